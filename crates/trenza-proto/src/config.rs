@@ -1,0 +1,58 @@
+//! Settings that both sides of a connection have.
+
+use std::time::Duration;
+
+/// Which congestion controller each link runs.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub enum CongestionAlgorithm {
+    /// Tracks delivery rate and queueing delay, and ignores random loss.
+    #[default]
+    Model,
+    /// RFC 9438.
+    Cubic,
+}
+
+/// Limits and timeouts of a connection. The defaults suit every supported network.
+#[derive(Clone, Debug)]
+pub struct TransportConfig {
+    /// A connection from which nothing arrives for this long fails.
+    pub idle_timeout: Duration,
+    /// Receive window with which each stream starts, in bytes.
+    pub initial_stream_receive_window: u64,
+    /// Size up to which a stream's receive window grows. Set both sizes equal for a fixed window.
+    pub max_stream_receive_window: u64,
+    /// Size up to which the receive window of all of a connection's streams grows.
+    pub max_connection_receive_window: u64,
+    /// Most bytes that a connection's streams hold for sending, unacknowledged ones included.
+    pub max_send_buffer: u64,
+    /// Bidirectional streams that the peer may have open at once.
+    pub max_bidirectional_streams: u64,
+    /// Unidirectional streams that the peer may have open at once.
+    pub max_unidirectional_streams: u64,
+    /// Bytes of datagrams queued in each direction; beyond it the oldest is dropped.
+    pub datagram_buffer: usize,
+    /// Largest UDP payload that MTU discovery tries, and that this endpoint accepts.
+    pub max_udp_payload: u16,
+    /// Whether to offer the multipath extension.
+    pub multipath: bool,
+    /// The congestion controller.
+    pub congestion: CongestionAlgorithm,
+}
+
+impl Default for TransportConfig {
+    fn default() -> Self {
+        Self {
+            idle_timeout: Duration::from_secs(300),
+            initial_stream_receive_window: 512 << 10,
+            max_stream_receive_window: 16 << 20,
+            max_connection_receive_window: 32 << 20,
+            max_send_buffer: 32 << 20,
+            max_bidirectional_streams: 8192,
+            max_unidirectional_streams: 1024,
+            datagram_buffer: 1 << 20,
+            max_udp_payload: 1472,
+            multipath: true,
+            congestion: CongestionAlgorithm::default(),
+        }
+    }
+}
