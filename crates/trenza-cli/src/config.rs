@@ -1,0 +1,186 @@
+//! The configuration files of the agent and the gateway.
+
+mod agent;
+mod gateway;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashSet;
+use std::fmt::{self, Display};
+use std::hash::Hash;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use agent::*;
+pub use gateway::*;
+
+/// Longest name of a service or a link, in bytes.
+const MAX_NAME_LENGTH: usize = 64;
+
+/// A configuration file's contents.
+pub trait Config: DeserializeOwned {
+    /// Checks the rules that involve several keys, and makes paths relative to `directory`.
+    fn resolve(&mut self, directory: &Path) -> Result<()>;
+
+    /// Reads and validates the file at `path`.
+    fn load(path: &Path) -> Result<Self> {
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let mut config: Self = read_toml(path)?;
+        config
+            .resolve(directory)
+            .with_context(|| path.display().to_string())?;
+        Ok(config)
+    }
+}
+
+/// The configuration of either role, for commands that accept both.
+#[derive(Debug)]
+pub enum AnyConfig {
+    Agent(AgentConfig),
+    Gateway(GatewayConfig),
+}
+
+impl AnyConfig {
+    /// Reads the file at `path` as the role that its keys indicate.
+    pub fn load(path: &Path) -> Result<Self> {
+        let table: toml::Table = read_toml(path)?;
+        if table.contains_key("listen") || table.contains_key("node_id") {
+            GatewayConfig::load(path).map(Self::Gateway)
+        } else {
+            AgentConfig::load(path).map(Self::Agent)
+        }
+    }
+}
+
+fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = fs_err::read_to_string(path)?;
+    let document =
+        toml::Deserializer::parse(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
+    // The TOML error quotes the line, and so the value; the key path covers multi-line values.
+    serde_path_to_error::deserialize(document).map_err(|error| {
+        let key = match error.path().iter().next() {
+            Some(_) => format!("key {}: ", error.path()),
+            None => String::new(),
+        };
+        anyhow!("{}: {key}{}", path.display(), error.inner())
+    })
+}
+
+/// The `[tls]` table.
+#[derive(Clone, Debug, Deserialize, PartialEq)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub ca: PathBuf,
+    pub certificate: PathBuf,
+    pub private_key: PathBuf,
+    pub revocation_list: Option<PathBuf>,
+}
+
+impl TlsFiles {
+    fn resolve(&mut self, directory: &Path) {
+        let required = [&mut self.ca, &mut self.certificate, &mut self.private_key];
+        for path in required.into_iter().chain(&mut self.revocation_list) {
+            *path = directory.join(&path);
+        }
+    }
+}
+
+/// The name of a service or a link. It is safe in logs, metric labels and terminals.
+#[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+#[serde(try_from = "String")]
+pub struct Name(String);
+
+impl Name {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for Name {
+    type Error = anyhow::Error;
+
+    fn try_from(name: String) -> Result<Self> {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        ensure!(
+            (1..=MAX_NAME_LENGTH).contains(&name.len()) && name.bytes().all(is_allowed),
+            "name {name:?} must have 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '-', '_' or '.'"
+        );
+        Ok(Self(name))
+    }
+}
+
+impl Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0)
+    }
+}
+
+/// A `host:port` pair whose host is an IP address or a DNS name.
+#[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq)]
+#[serde(try_from = "String")]
+pub struct HostPort(String);
+
+impl HostPort {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for HostPort {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        let is_valid = match text.parse::<std::net::SocketAddr>() {
+            Ok(address) => address.port() != 0,
+            Err(_) => text.rsplit_once(':').is_some_and(|(host, port)| {
+                rustls::pki_types::DnsName::try_from(host).is_ok()
+                    && port.parse::<std::num::NonZeroU16>().is_ok()
+            }),
+        };
+        ensure!(
+            is_valid,
+            "{text:?} must be HOST:PORT, such as \"192.0.2.1:4433\", \"[2001:db8::1]:4433\" or \
+             \"gateway.example:4433\", with a port from 1 to 65535"
+        );
+        Ok(Self(text))
+    }
+}
+
+impl Display for HostPort {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0)
+    }
+}
+
+/// The transport protocol of a forward or a service.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum Protocol {
+    Tcp,
+    Udp,
+}
+
+/// Returns whichever of a table's two alternative address keys is set.
+fn select_protocol<T>(tcp: Option<T>, udp: Option<T>, keys: &str) -> Result<(Protocol, T)> {
+    match (tcp, udp) {
+        (Some(address), None) => Ok((Protocol::Tcp, address)),
+        (None, Some(address)) => Ok((Protocol::Udp, address)),
+        _ => Err(anyhow!("exactly one of {keys} must be set")),
+    }
+}
+
+fn ensure_unique<T>(key: &str, values: impl IntoIterator<Item = T>) -> Result<()>
+where
+    T: Display + Eq + Hash,
+{
+    let mut seen = HashSet::new();
+    for value in values {
+        ensure!(!seen.contains(&value), "key {key}: \"{value}\" is repeated");
+        seen.insert(value);
+    }
+    Ok(())
+}

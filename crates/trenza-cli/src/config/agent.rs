@@ -1,0 +1,200 @@
+//! `agent.toml`.
+
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use rustls::pki_types::ServerName;
+use serde::{Deserialize, Serialize};
+use trenza_proto::Class;
+
+use super::{Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, select_protocol};
+
+const MAX_LINK_COUNT: usize = 8;
+/// `IFNAMSIZ` without the terminator.
+const MAX_INTERFACE_NAME_LENGTH: usize = 15;
+/// Covers the promised recovery time of 1 s + 3 RTT on a 650 ms satellite link.
+const DEFAULT_DEADLINE: Duration = Duration::from_secs(3);
+
+/// The vehicle agent's configuration.
+#[derive(Debug, Deserialize, PartialEq)]
+#[serde(deny_unknown_fields)]
+pub struct AgentConfig {
+    pub gateways: Vec<HostPort>,
+    pub server_name: String,
+    pub state_directory: PathBuf,
+    pub spool_directory: Option<PathBuf>,
+    pub metrics_listen: Option<SocketAddr>,
+    pub tls: TlsFiles,
+    pub links: Vec<LinkConfig>,
+    #[serde(default)]
+    pub forwards: Vec<ForwardConfig>,
+}
+
+impl Config for AgentConfig {
+    fn resolve(&mut self, directory: &Path) -> Result<()> {
+        ensure!(
+            !self.gateways.is_empty(),
+            "key gateways: [] must name at least one gateway"
+        );
+        ensure_unique("gateways", &self.gateways)?;
+        ensure!(
+            ServerName::try_from(self.server_name.as_str()).is_ok(),
+            "key server_name: {:?} is not a DNS name",
+            self.server_name
+        );
+        ensure!(
+            (1..=MAX_LINK_COUNT).contains(&self.links.len()),
+            "key links: there are {} links, expected 1 to {MAX_LINK_COUNT}",
+            self.links.len()
+        );
+        ensure_unique("links.name", self.links.iter().map(|link| &link.name))?;
+        for (index, link) in self.links.iter().enumerate() {
+            link.validate(index)?;
+        }
+        self.validate_forwards()?;
+        self.state_directory = directory.join(&self.state_directory);
+        self.spool_directory = self.spool_directory.take().map(|path| directory.join(path));
+        self.tls.resolve(directory);
+        Ok(())
+    }
+}
+
+impl AgentConfig {
+    /// Whether any link may carry `class`.
+    pub fn carries_class(&self, class: ClassName) -> bool {
+        self.links.iter().any(|link| link.classes.contains(&class))
+    }
+
+    fn validate_forwards(&self) -> Result<()> {
+        for (index, forward) in self.forwards.iter().enumerate() {
+            ensure!(
+                self.carries_class(forward.class),
+                "key forwards[{index}].class: no link carries \"{}\"",
+                forward.class
+            );
+        }
+        ensure!(
+            self.spool_directory.is_none() || self.carries_class(ClassName::Bulk),
+            "key spool_directory: uploads need a link that carries \"bulk\""
+        );
+        for (protocol, key) in [(Protocol::Tcp, "tcp_listen"), (Protocol::Udp, "udp_listen")] {
+            let forwards = self.forwards.iter();
+            let addresses = forwards
+                .filter(|forward| forward.protocol == protocol && forward.listen.port() != 0)
+                .map(|forward| forward.listen);
+            ensure_unique(&format!("forwards.{key}"), addresses)?;
+        }
+        Ok(())
+    }
+}
+
+/// A `[[links]]` table.
+#[derive(Debug, Deserialize, PartialEq)]
+#[serde(deny_unknown_fields)]
+pub struct LinkConfig {
+    pub name: Name,
+    pub address: Option<IpAddr>,
+    pub interface: Option<String>,
+    #[serde(default)]
+    pub backup: bool,
+    #[serde(default = "ClassName::list_all")]
+    pub classes: Vec<ClassName>,
+}
+
+impl LinkConfig {
+    fn validate(&self, index: usize) -> Result<()> {
+        match (&self.address, &self.interface) {
+            (Some(_), None) => {}
+            (None, Some(interface)) => ensure!(
+                (1..=MAX_INTERFACE_NAME_LENGTH).contains(&interface.len()),
+                "key links[{index}].interface: {interface:?} must have 1 to \
+                 {MAX_INTERFACE_NAME_LENGTH} bytes"
+            ),
+            _ => bail!(
+                "key links[{index}]: link \"{}\" must have exactly one of address and interface",
+                self.name
+            ),
+        }
+        ensure!(
+            !self.classes.is_empty(),
+            "key links[{index}].classes: [] must name at least one class"
+        );
+        Ok(())
+    }
+}
+
+/// A `[[forwards]]` table.
+#[derive(Clone, Debug, Deserialize, PartialEq)]
+#[serde(try_from = "ForwardTable")]
+pub struct ForwardConfig {
+    pub service: Name,
+    pub protocol: Protocol,
+    pub listen: SocketAddr,
+    pub class: ClassName,
+    /// For how long a UDP datagram is retransmitted.
+    pub deadline: Duration,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ForwardTable {
+    service: Name,
+    tcp_listen: Option<SocketAddr>,
+    udp_listen: Option<SocketAddr>,
+    #[serde(default)]
+    class: ClassName,
+    deadline_ms: Option<NonZeroU32>,
+}
+
+impl TryFrom<ForwardTable> for ForwardConfig {
+    type Error = anyhow::Error;
+
+    fn try_from(table: ForwardTable) -> Result<Self> {
+        let keys = "tcp_listen and udp_listen";
+        let (protocol, listen) = select_protocol(table.tcp_listen, table.udp_listen, keys)?;
+        let deadline = match (table.deadline_ms, protocol) {
+            (None, _) => DEFAULT_DEADLINE,
+            (Some(value), Protocol::Udp) => Duration::from_millis(value.get().into()),
+            (Some(value), Protocol::Tcp) => bail!("deadline_ms = {value} requires udp_listen"),
+        };
+        Ok(Self {
+            service: table.service,
+            protocol,
+            listen,
+            class: table.class,
+            deadline,
+        })
+    }
+}
+
+/// A traffic class as configuration files and status reports spell it.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum ClassName {
+    Realtime,
+    #[default]
+    Standard,
+    Video,
+    Bulk,
+}
+
+impl ClassName {
+    fn list_all() -> Vec<Self> {
+        vec![Self::Realtime, Self::Standard, Self::Video, Self::Bulk]
+    }
+}
+
+impl From<ClassName> for Class {
+    fn from(name: ClassName) -> Self {
+        match name {
+            ClassName::Realtime => Self::Realtime,
+            ClassName::Standard => Self::Standard,
+            ClassName::Video => Self::Video,
+            ClassName::Bulk => Self::Bulk,
+        }
+    }
+}

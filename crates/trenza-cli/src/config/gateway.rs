@@ -1,0 +1,106 @@
+//! `gateway.toml`.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU8;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use serde::Deserialize;
+
+use super::{Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, select_protocol};
+
+/// A gateway node's configuration.
+#[derive(Debug, Deserialize, PartialEq)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    pub listen: SocketAddr,
+    pub node_id: u16,
+    pub state_directory: PathBuf,
+    pub workers: Option<NonZeroU8>,
+    pub metrics_listen: Option<SocketAddr>,
+    pub upload_store: Option<StoreLocation>,
+    #[serde(default = "get_default_drain_timeout")]
+    pub drain_timeout_s: u32,
+    pub tls: TlsFiles,
+    #[serde(default)]
+    pub services: Vec<ServiceConfig>,
+}
+
+fn get_default_drain_timeout() -> u32 {
+    30
+}
+
+impl Config for GatewayConfig {
+    fn resolve(&mut self, directory: &Path) -> Result<()> {
+        let names = self.services.iter().map(|service| &service.name);
+        ensure_unique("services.name", names)?;
+        self.state_directory = directory.join(&self.state_directory);
+        if let Some(StoreLocation::Directory(path)) = &mut self.upload_store {
+            *path = directory.join(&path);
+        }
+        self.tls.resolve(directory);
+        Ok(())
+    }
+}
+
+/// Where uploads are stored.
+#[derive(Clone, Debug, Deserialize, PartialEq)]
+#[serde(try_from = "String")]
+pub enum StoreLocation {
+    Directory(PathBuf),
+    S3 { bucket: String, prefix: String },
+}
+
+impl TryFrom<String> for StoreLocation {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        match text.split_once("://") {
+            None if !text.is_empty() => Ok(Self::Directory(text.into())),
+            Some(("s3", location)) => {
+                let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+                ensure!(!bucket.is_empty(), "{text:?} names no bucket");
+                Ok(Self::S3 {
+                    bucket: bucket.to_owned(),
+                    prefix: prefix.to_owned(),
+                })
+            }
+            _ => bail!("{text:?} must be a directory or s3://BUCKET/PREFIX"),
+        }
+    }
+}
+
+/// A `[[services]]` table.
+#[derive(Clone, Debug, Deserialize, PartialEq)]
+#[serde(try_from = "ServiceTable")]
+pub struct ServiceConfig {
+    pub name: Name,
+    pub protocol: Protocol,
+    pub address: HostPort,
+    /// Whether the service receives a PROXY protocol v2 header with the vehicle's name.
+    pub proxy_protocol: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ServiceTable {
+    name: Name,
+    tcp: Option<HostPort>,
+    udp: Option<HostPort>,
+    #[serde(default)]
+    proxy_protocol: bool,
+}
+
+impl TryFrom<ServiceTable> for ServiceConfig {
+    type Error = anyhow::Error;
+
+    fn try_from(table: ServiceTable) -> Result<Self> {
+        let (protocol, address) = select_protocol(table.tcp, table.udp, "tcp and udp")?;
+        Ok(Self {
+            name: table.name,
+            protocol,
+            address,
+            proxy_protocol: table.proxy_protocol,
+        })
+    }
+}

@@ -1,0 +1,85 @@
+use super::*;
+
+const TLS: &str =
+    "[tls]\nca = \"ca.pem\"\ncertificate = \"a.pem\"\nprivate_key = \"/keys/a.key\"\n";
+const AGENT: &str = r#"gateways = ["127.0.0.1:4433", "b.example:4433"]
+server_name = "gateway.test"
+state_directory = "state"
+[[links]]
+name = "cellular"
+address = "127.1.0.1"
+[[forwards]]
+service = "monitor"
+tcp_listen = "127.0.0.1:12575"
+class = "realtime"
+"#;
+const GATEWAY: &str = r#"listen = "127.0.0.1:4433"
+node_id = 1
+state_directory = "state"
+upload_store = "uploads"
+[[services]]
+name = "monitor"
+tcp = "127.0.0.1:2575"
+"#;
+
+fn load_text(directory: &Path, text: &str) -> Result<AnyConfig> {
+    let path = directory.join("node.toml");
+    std::fs::write(&path, format!("{text}{TLS}")).unwrap();
+    AnyConfig::load(&path)
+}
+
+#[test]
+fn paths_are_relative_to_the_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let AnyConfig::Gateway(config) = load_text(directory, GATEWAY).unwrap() else {
+        panic!("expected a gateway configuration");
+    };
+    assert_eq!(config.state_directory, directory.join("state"));
+    assert_eq!(config.tls.ca, directory.join("ca.pem"));
+    assert_eq!(config.tls.private_key, Path::new("/keys/a.key"));
+    let expected = StoreLocation::Directory(directory.join("uploads"));
+    assert_eq!(config.upload_store, Some(expected));
+}
+
+#[test]
+fn byte_order_mark_and_crlf_change_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let windows_text = format!("\u{feff}{}", AGENT.replace('\n', "\r\n"));
+    let [expected, actual] = [AGENT, &windows_text]
+        .map(|text| format!("{:?}", load_text(directory.path(), text).unwrap()));
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn errors_name_the_file_the_key_and_the_value() {
+    let directory = tempfile::tempdir().unwrap();
+    let cases = [
+        (AGENT, "server_name", "servername", "servername"),
+        (AGENT, "gateway.test", "gateway test", "server_name"),
+        (AGENT, "b.example:4433", "b.example", "gateways[1]"),
+        (AGENT, "b.example:4433", "127.0.0.1:4433", "gateways"),
+        (AGENT, "127.1.0.1", "127.1.0.256", "links[0].address"),
+        (AGENT, "cellular", "cell ular", "links[0].name"),
+        (AGENT, "realtime", "urgent", "forwards[0].class"),
+        (AGENT, "class = \"realtime\"", "deadline_ms = 5", "forwards"),
+        (GATEWAY, "node_id = 1", "node_id = 70000", "node_id"),
+        (GATEWAY, "uploads", "ftp://host/uploads", "upload_store"),
+        (GATEWAY, "127.0.0.1:2575", "127.0.0.1:0", "services[0].tcp"),
+    ];
+    for (text, original, replacement, key) in cases {
+        let error = load_text(directory.path(), &text.replace(original, replacement)).unwrap_err();
+        let message = format!("{error:#}");
+        for expected in ["node.toml", key, replacement] {
+            assert!(message.contains(expected), "no {expected:?} in {message}");
+        }
+    }
+}
+
+#[test]
+fn forward_whose_class_no_link_carries_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let text = AGENT.replace("[[forwards]]", "classes = [\"bulk\"]\n[[forwards]]");
+    let message = format!("{:#}", load_text(directory.path(), &text).unwrap_err());
+    assert!(message.contains("forwards[0].class: no link carries \"realtime\""));
+}
