@@ -7,6 +7,8 @@ mod config;
 mod error;
 mod ids;
 mod time;
+#[doc(hidden)]
+pub mod wire;
 
 pub use class::{Class, ClassSet};
 pub use config::{CongestionAlgorithm, TransportConfig};
