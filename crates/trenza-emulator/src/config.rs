@@ -2,6 +2,8 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
+use serde::Deserialize;
+
 use crate::{Cell, Direction, Trace};
 
 const DEFAULT_QUEUE_DELAY: Duration = Duration::from_millis(200);
@@ -22,13 +24,15 @@ pub struct LinkConfig {
 }
 
 impl LinkConfig {
+    pub(crate) const DEFAULT_NAT_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
     /// A lossless link with 200 ms of queue, an MTU of 1,500 and a NAT timeout of 120 s.
     pub fn new(uplink_rate: u64, downlink_rate: u64, rtt: Duration) -> Self {
         Self {
             uplink: ChannelConfig::new(Capacity::Rate(uplink_rate), rtt / 2),
             downlink: ChannelConfig::new(Capacity::Rate(downlink_rate), rtt / 2),
             bursts: None,
-            nat_idle_timeout: Duration::from_secs(120),
+            nat_idle_timeout: Self::DEFAULT_NAT_IDLE_TIMEOUT,
             rebinding: None,
         }
     }
@@ -158,9 +162,11 @@ pub struct Rebinding {
 }
 
 /// What a NAT rebind changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum RebindMode {
     /// The external port of every mapping.
+    #[default]
     Port,
     /// The external IP address and the port of every mapping.
     AddressAndPort,

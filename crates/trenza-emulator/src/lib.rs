@@ -6,7 +6,8 @@
 //! ```
 //!
 //! A [`Link`] has no I/O and no clock: time is the [`Duration`](std::time::Duration) since the start
-//! of the run, and must not decrease between calls on one link.
+//! of the run, and must not decrease between calls on one link. A [`Relay`] drives links on real UDP
+//! sockets.
 //!
 //! ```
 //! use std::time::Duration;
@@ -37,6 +38,8 @@ mod link;
 mod nat;
 mod packet;
 mod policer;
+mod profile;
+mod relay;
 mod schedule;
 mod trace;
 
@@ -48,5 +51,7 @@ pub use config::{
 pub use link::Link;
 pub use nat::AddressPool;
 pub use packet::{Delivery, Direction, Packet, Payload};
+pub use profile::{LinkProfile, ProfileError};
+pub use relay::{Relay, RelayError, RelayLink, RelayRoute, RelayStats};
 pub use schedule::{BurstSchedule, RebindSchedule, derive_seed};
 pub use trace::{Trace, TraceError};
