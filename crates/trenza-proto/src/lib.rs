@@ -4,6 +4,8 @@
 
 mod class;
 mod config;
+#[doc(hidden)]
+pub mod congestion;
 mod error;
 mod ids;
 mod time;

@@ -1,0 +1,101 @@
+//! CUBIC (RFC 9438), in bytes.
+
+use super::{Feedback, INITIAL_RTT, INITIAL_WINDOW, PACKET_SIZE};
+use crate::Instant;
+
+/// Section 4.6.
+const BETA: f64 = 0.7;
+/// Section 5.1, in bytes per cubic second.
+const SCALE: f64 = 0.4 * PACKET_SIZE;
+/// Section 4.3.
+const ALPHA: f64 = 3.0 * (1.0 - BETA) / (1.0 + BETA);
+/// RFC 9002 section 7.2.
+const MIN_WINDOW: f64 = 2.0 * PACKET_SIZE;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Cubic {
+    window: f64,
+    slow_start_threshold: f64,
+    /// `W_max`.
+    plateau_window: f64,
+    /// `W_est`.
+    reno_window: f64,
+    /// `t - K` in seconds. It stands still while the sender is application-limited (section 5.8).
+    curve_position: f64,
+    update_time: Instant,
+    recovery_start: Option<Instant>,
+    rtt: f64,
+}
+
+impl Cubic {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            window: INITIAL_WINDOW,
+            slow_start_threshold: f64::INFINITY,
+            plateau_window: 0.0,
+            reno_window: 0.0,
+            curve_position: 0.0,
+            update_time: now,
+            recovery_start: None,
+            rtt: INITIAL_RTT,
+        }
+    }
+
+    pub fn window(&self) -> f64 {
+        self.window
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.window / self.rtt
+    }
+
+    /// RFC 9002 section 7.7. Slow start needs twice the rate to double the window.
+    pub fn pacing_rate(&self) -> f64 {
+        let is_slow_start = self.window < self.slow_start_threshold;
+        self.rate() * if is_slow_start { 2.0 } else { 1.25 }
+    }
+
+    pub fn on_feedback(&mut self, feedback: &Feedback) {
+        let elapsed = (feedback.now - self.update_time).as_secs_f64();
+        self.update_time = feedback.now;
+        self.rtt = feedback.smoothed_rtt;
+        let batch = feedback.batch;
+        if batch.lost_bytes > 0 && Some(batch.newest_loss_time) > self.recovery_start {
+            self.reduce_window(feedback.now);
+        }
+        let is_after_recovery =
+            batch.newest_acknowledged.map(|packet| packet.time) > self.recovery_start;
+        if is_after_recovery && feedback.sample.is_some_and(|sample| !sample.is_app_limited) {
+            self.grow_window(batch.acknowledged_bytes.into(), elapsed.min(self.rtt));
+        }
+    }
+
+    /// Sections 4.6 and 4.7.
+    fn reduce_window(&mut self, now: Instant) {
+        self.recovery_start = Some(now);
+        self.plateau_window = if self.window < self.plateau_window {
+            self.window * (1.0 + BETA) / 2.0
+        } else {
+            self.window
+        };
+        self.window = (self.window * BETA).max(MIN_WINDOW);
+        self.slow_start_threshold = self.window;
+        self.reno_window = self.window;
+        self.curve_position = ((self.window - self.plateau_window) / SCALE).cbrt();
+    }
+
+    /// Sections 4.2 to 4.5.
+    fn grow_window(&mut self, acknowledged_bytes: f64, elapsed: f64) {
+        if self.window < self.slow_start_threshold {
+            self.window += acknowledged_bytes;
+            return;
+        }
+        self.curve_position += elapsed;
+        let share = acknowledged_bytes / self.window;
+        let is_past_plateau = self.reno_window >= self.plateau_window;
+        self.reno_window += PACKET_SIZE * share * if is_past_plateau { 1.0 } else { ALPHA };
+        let target = SCALE * (self.curve_position + self.rtt).powi(3) + self.plateau_window;
+        let increase = (target - self.window).clamp(0.0, self.window / 2.0) * share;
+        self.window = (self.window + increase).max(self.reno_window);
+    }
+}

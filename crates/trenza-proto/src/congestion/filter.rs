@@ -1,0 +1,38 @@
+//! Filters over noisy samples.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// The least sample of the current and the previous period. A period without samples is skipped.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct WindowedMinimum {
+    current: f32,
+    previous: f32,
+    period_start: Instant,
+}
+
+impl Default for WindowedMinimum {
+    fn default() -> Self {
+        Self {
+            current: f32::INFINITY,
+            previous: f32::INFINITY,
+            period_start: Instant::ZERO,
+        }
+    }
+}
+
+impl WindowedMinimum {
+    pub fn update(&mut self, now: Instant, sample: f32, period: Duration) {
+        if now - self.period_start >= period || self.current.is_infinite() {
+            self.previous = self.current;
+            self.current = sample;
+            self.period_start = now;
+        }
+        self.current = self.current.min(sample);
+    }
+
+    pub fn get(&self) -> Option<f32> {
+        Some(self.current.min(self.previous)).filter(|minimum| minimum.is_finite())
+    }
+}

@@ -1,0 +1,74 @@
+//! Round-trip time estimation (RFC 9002 section 5).
+
+use std::time::Duration;
+
+use super::filter::WindowedMinimum;
+use crate::Instant;
+
+/// The minimum RTT covers between one and two of these periods.
+const MINIMUM_PERIOD: Duration = Duration::from_secs(10);
+
+/// The RTT statistics of one link.
+#[derive(Clone, Copy, Debug)]
+pub struct RttEstimator {
+    latest: Duration,
+    smoothed: Duration,
+    variation: Duration,
+    minimum: WindowedMinimum,
+}
+
+impl RttEstimator {
+    /// An estimator that reports `initial` until its first sample.
+    pub fn new(initial: Duration) -> Self {
+        Self {
+            latest: initial,
+            smoothed: initial,
+            variation: initial / 2,
+            minimum: WindowedMinimum::default(),
+        }
+    }
+
+    /// Adds a `sample`, for which the peer reported `ack_delay`.
+    pub fn update(&mut self, now: Instant, sample: Duration, ack_delay: Duration) {
+        let is_first = !self.has_sample();
+        self.minimum
+            .update(now, sample.as_secs_f32(), MINIMUM_PERIOD);
+        // Section 5.3 ignores an `ack_delay` that would take the sample below the minimum, which
+        // turns a rounding error into a sample 25 ms too long. Clamping keeps the same lower bound.
+        self.latest = sample.saturating_sub(ack_delay).max(self.min().min(sample));
+        if is_first {
+            self.smoothed = sample;
+            self.variation = sample / 2;
+        } else {
+            self.variation = (self.variation * 3 + self.smoothed.abs_diff(self.latest)) / 4;
+            self.smoothed = (self.smoothed * 7 + self.latest) / 8;
+        }
+    }
+
+    /// The moving average.
+    pub fn smoothed(&self) -> Duration {
+        self.smoothed
+    }
+
+    /// The mean deviation from the moving average.
+    pub fn variation(&self) -> Duration {
+        self.variation
+    }
+
+    /// The latest sample without the peer's ACK delay.
+    pub fn latest(&self) -> Duration {
+        self.latest
+    }
+
+    /// The least recent sample. Old samples expire, so it follows a route change.
+    pub fn min(&self) -> Duration {
+        self.minimum
+            .get()
+            .map_or(self.smoothed, Duration::from_secs_f32)
+    }
+
+    /// Whether the values are measured.
+    pub fn has_sample(&self) -> bool {
+        self.minimum.get().is_some()
+    }
+}
