@@ -1,0 +1,148 @@
+//! Buffers for many datagrams. A message is a run of datagrams of one size between two addresses.
+
+use std::collections::VecDeque;
+
+use super::Addresses;
+
+/// Most datagrams in one sent message (`UDP_MAX_SEGMENTS` of Linux 4.18).
+pub const MAX_SEGMENTS: usize = 64;
+/// Largest UDP payload over IPv4, which also bounds a segmented message.
+const MAX_MESSAGE_LENGTH: usize = 65_507;
+/// Holds any coalesced message. Not a power of two, so that slots use different cache sets.
+pub(super) const RECEIVE_SLOT_LENGTH: usize = (64 << 10) + 1600;
+const SEND_BUFFER_LENGTH: usize = 256 << 10;
+const SEND_MESSAGE_CAPACITY: usize = 128;
+
+/// Where a message lies in its batch's buffer.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Message {
+    pub addresses: Addresses,
+    pub offset: usize,
+    pub length: usize,
+    pub segment_size: usize,
+}
+
+impl Message {
+    pub fn is_segmented(&self) -> bool {
+        self.length > self.segment_size
+    }
+
+    fn split_segments(self) -> impl Iterator<Item = Self> {
+        (0..self.length)
+            .step_by(self.segment_size)
+            .map(move |start| Self {
+                offset: self.offset + start,
+                length: self.segment_size.min(self.length - start),
+                ..self
+            })
+    }
+}
+
+/// The result of one [`DatagramIo::receive`](super::DatagramIo::receive).
+pub struct ReceiveBatch {
+    pub(super) buffer: Vec<u8>,
+    /// Message `n` lies in slot `n` of the buffer.
+    pub(super) messages: Vec<Message>,
+}
+
+impl ReceiveBatch {
+    /// A batch of up to `message_capacity` messages. Only the pages that datagrams fill use memory.
+    pub fn new(message_capacity: usize) -> Self {
+        Self {
+            buffer: vec![0; message_capacity * RECEIVE_SLOT_LENGTH],
+            messages: Vec::with_capacity(message_capacity),
+        }
+    }
+
+    /// Whether every slot was used, so that more datagrams may be waiting.
+    pub fn is_full(&self) -> bool {
+        self.messages.len() * RECEIVE_SLOT_LENGTH == self.buffer.len()
+    }
+
+    /// Every datagram that is not empty, in order of arrival.
+    pub fn datagrams(&mut self) -> impl Iterator<Item = (Addresses, &mut [u8])> {
+        let slots = self.buffer.chunks_exact_mut(RECEIVE_SLOT_LENGTH);
+        self.messages.iter().zip(slots).flat_map(|(message, slot)| {
+            slot[..message.length]
+                .chunks_mut(message.segment_size.max(1))
+                .map(|datagram| (message.addresses, datagram))
+        })
+    }
+}
+
+/// Messages for one [`DatagramIo::send`](super::DatagramIo::send), to any number of addresses.
+pub struct SendBatch {
+    pub(super) buffer: Vec<u8>,
+    pub(super) messages: VecDeque<Message>,
+}
+
+impl Default for SendBatch {
+    fn default() -> Self {
+        Self {
+            buffer: vec![0; SEND_BUFFER_LENGTH],
+            messages: VecDeque::new(),
+        }
+    }
+}
+
+impl SendBatch {
+    /// Whether it holds no message.
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    /// Whether it must be sent or cleared before another message is added.
+    pub fn is_full(&self) -> bool {
+        self.messages.len() >= SEND_MESSAGE_CAPACITY
+            || self.used_length() + MAX_MESSAGE_LENGTH > self.buffer.len()
+    }
+
+    /// Room for the largest message, to be filled and then [committed](Self::commit).
+    ///
+    /// # Panics
+    /// May panic if the batch is full.
+    pub fn spare_buffer(&mut self) -> &mut [u8] {
+        let offset = self.used_length();
+        &mut self.buffer[offset..][..MAX_MESSAGE_LENGTH]
+    }
+
+    /// Adds the first `length` bytes of the spare buffer as datagrams of `segment_size` bytes; the
+    /// last may be shorter.
+    pub fn commit(&mut self, addresses: Addresses, length: usize, segment_size: usize) {
+        self.messages.push_back(Message {
+            addresses,
+            offset: self.used_length(),
+            length,
+            segment_size: segment_size.max(1),
+        });
+    }
+
+    /// Adds a copy of one datagram.
+    ///
+    /// # Panics
+    /// May panic if the batch is full, or if `datagram` is longer than 65,507 bytes.
+    pub fn push(&mut self, addresses: Addresses, datagram: &[u8]) {
+        self.spare_buffer()[..datagram.len()].copy_from_slice(datagram);
+        self.commit(addresses, datagram.len(), datagram.len());
+    }
+
+    /// Drops every message.
+    pub fn clear(&mut self) {
+        self.messages.clear();
+    }
+
+    /// Makes each datagram a message of its own.
+    pub(super) fn split_segments(&mut self) {
+        self.messages = self
+            .messages
+            .drain(..)
+            .flat_map(Message::split_segments)
+            .collect();
+    }
+
+    fn used_length(&self) -> usize {
+        self.messages
+            .back()
+            .map_or(0, |last| last.offset + last.length)
+    }
+}

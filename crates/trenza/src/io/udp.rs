@@ -1,0 +1,173 @@
+//! The back end that needs no privileges: a UDP socket with batching and segmentation offload.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+
+use socket2::{Domain, SockRef, Socket, Type};
+
+use super::system::{Headers, attach_group_filter, set_option};
+use super::{DatagramIo, ReceiveBatch, SendBatch};
+
+/// How to open a [`UdpIo`].
+#[derive(Clone, Debug)]
+pub struct SocketOptions {
+    /// The only network interface to use (`SO_BINDTODEVICE`).
+    pub device: Option<String>,
+    /// Whether to share the port with other sockets (`SO_REUSEPORT`).
+    pub reuse_port: bool,
+    /// Bytes of kernel buffer in each direction. Without `CAP_NET_ADMIN`, the kernel caps it at
+    /// `net.core.rmem_max` and `net.core.wmem_max`.
+    pub buffer_size: usize,
+}
+
+impl Default for SocketOptions {
+    fn default() -> Self {
+        Self {
+            device: None,
+            reuse_port: false,
+            buffer_size: 8 << 20,
+        }
+    }
+}
+
+/// A non-blocking UDP socket that never fragments.
+///
+/// Bound to a wildcard address, it reports each datagram's destination and sends from any local
+/// address; `[::]` serves IPv4 too.
+pub struct UdpIo {
+    socket: UdpSocket,
+    local_address: SocketAddr,
+    headers: Headers,
+    segmentation_failed: bool,
+}
+
+impl UdpIo {
+    /// Opens a socket on `address`.
+    pub fn bind(address: SocketAddr, options: &SocketOptions) -> io::Result<Self> {
+        let socket = Socket::new(
+            Domain::for_address(address),
+            Type::DGRAM.nonblocking(),
+            None,
+        )?;
+        let set = |level, name, value| set_option(socket.as_fd(), level, name, value);
+        let is_wildcard = address.ip().is_unspecified().into();
+        // PROBE sets don't-fragment and ignores ICMP, which RFC 8899's discovery does not need.
+        set(libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
+        if address.is_ipv4() {
+            set(libc::SOL_IP, libc::IP_PKTINFO, is_wildcard)?;
+        } else {
+            socket.set_only_v6(false)?;
+            set(
+                libc::SOL_IPV6,
+                libc::IPV6_MTU_DISCOVER,
+                libc::IPV6_PMTUDISC_PROBE,
+            )?;
+            set(libc::SOL_IPV6, libc::IPV6_RECVPKTINFO, is_wildcard)?;
+        }
+        set(libc::SOL_UDP, libc::UDP_GRO, 1)?;
+        let size = options.buffer_size.try_into().unwrap_or(i32::MAX);
+        for (forced, capped) in [
+            (libc::SO_RCVBUFFORCE, libc::SO_RCVBUF),
+            (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF),
+        ] {
+            set(libc::SOL_SOCKET, forced, size).or_else(|_| set(libc::SOL_SOCKET, capped, size))?;
+        }
+        if let Some(device) = &options.device {
+            socket.bind_device(Some(device.as_bytes()))?;
+        }
+        socket.set_reuse_port(options.reuse_port)?;
+        socket.bind(&address.into())?;
+        let socket = UdpSocket::from(socket);
+        Ok(Self {
+            local_address: socket.local_addr()?,
+            socket,
+            headers: Headers::default(),
+            segmentation_failed: false,
+        })
+    }
+
+    /// Opens `socket_count` sockets on one address. The classic BPF program `filter` reads each
+    /// datagram's payload and returns the index of the socket that receives it.
+    pub fn bind_group(
+        address: SocketAddr,
+        socket_count: usize,
+        filter: &mut [libc::sock_filter],
+    ) -> io::Result<Vec<Self>> {
+        // The first socket binds exclusively, so that it cannot join another process's group.
+        let mut sockets = vec![Self::bind(address, &SocketOptions::default())?];
+        if socket_count > 1 {
+            SockRef::from(&sockets[0]).set_reuse_port(true)?;
+            let options = SocketOptions {
+                reuse_port: true,
+                ..SocketOptions::default()
+            };
+            for _ in 1..socket_count {
+                sockets.push(Self::bind(sockets[0].local_address, &options)?);
+            }
+            attach_group_filter(sockets[0].as_fd(), filter)?;
+        }
+        Ok(sockets)
+    }
+
+    /// The bound address, with the port that the kernel chose.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    fn bound_ip(&self) -> Option<IpAddr> {
+        Some(self.local_address.ip().to_canonical()).filter(|ip| !ip.is_unspecified())
+    }
+
+    /// Changes `batch` so that the next attempt does not fail in the same way.
+    pub(super) fn handle_send_error(&mut self, error: &io::Error, batch: &mut SendBatch) {
+        let message = batch.messages[0];
+        tracing::debug!(remote = %message.addresses.remote, %error, "cannot send a message");
+        match error.raw_os_error() {
+            // The interface cannot segment.
+            Some(libc::EIO) if message.is_segmented() => {
+                self.segmentation_failed = true;
+                batch.split_segments();
+            }
+            // This message cannot be segmented, but some of its datagrams may pass.
+            Some(libc::EINVAL | libc::EMSGSIZE) if message.is_segmented() => batch.split_segments(),
+            _ => drop(batch.messages.pop_front()),
+        }
+    }
+}
+
+impl DatagramIo for UdpIo {
+    fn receive(&mut self, batch: &mut ReceiveBatch) -> io::Result<usize> {
+        self.headers
+            .receive_messages(self.socket.as_fd(), self.bound_ip(), batch)
+    }
+
+    fn send(&mut self, batch: &mut SendBatch) -> io::Result<()> {
+        if self.segmentation_failed {
+            batch.split_segments();
+        }
+        while !batch.is_empty() {
+            match self
+                .headers
+                .send_messages(self.socket.as_fd(), self.bound_ip(), batch)
+            {
+                Ok(count) => drop(batch.messages.drain(..count)),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Err(error),
+                Err(error) => self.handle_send_error(&error, batch),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl AsFd for UdpIo {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl AsRawFd for UdpIo {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+}
