@@ -1,0 +1,3 @@
+//! Support for running the `trenza` command, shared by its demo and its tests.
+
+pub mod testbed;

@@ -1,0 +1,183 @@
+//! A gateway or agent process with its files.
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{self, Pid, Signal};
+use toml::{Table, Value, toml};
+
+use super::wait_for;
+
+/// A child process that is killed on drop, or when the thread that spawned it ends in any way.
+#[derive(Debug)]
+pub struct Process(pub Child);
+
+impl Process {
+    /// Spawns `command` in its own process group, so that Ctrl-C reaches only the parent.
+    pub fn spawn(command: &mut Command) -> Result<Self> {
+        let parent = process::getpid();
+        let request_kill = move || {
+            process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            // The parent may have died before the request took effect.
+            if process::getppid() != Some(parent) {
+                return Err(rustix::io::Errno::SRCH.into());
+            }
+            Ok(())
+        };
+        // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
+        unsafe { command.pre_exec(request_kill) };
+        let child = command.process_group(0).stdin(Stdio::null()).spawn();
+        Ok(Self(
+            child.with_context(|| format!("cannot run {command:?}"))?,
+        ))
+    }
+
+    /// Sends `signal` to the process.
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        Ok(process::kill_process(Pid::from_child(&self.0), signal)?)
+    }
+
+    /// Waits for the process to exit.
+    pub fn wait_for_exit(&mut self) -> Result<ExitStatus> {
+        wait_for("a process to exit", || Ok(self.0.try_wait()?))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // Both fail only if the process no longer exists.
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// A gateway or an agent, which can be stopped and started again.
+#[derive(Debug)]
+pub struct Node {
+    /// The stem of its file names; for an agent, also the vehicle's name.
+    pub name: String,
+    /// The process, unless the node is stopped.
+    pub process: Option<Process>,
+    program: PathBuf,
+    role: &'static str,
+    config: Table,
+    config_path: PathBuf,
+}
+
+impl Node {
+    pub(super) fn new(
+        program: &Path,
+        directory: &Path,
+        role: &'static str,
+        name: String,
+        certificate_name: &str,
+    ) -> Self {
+        let config = toml! {
+            state_directory = (format!("{name}.state"))
+
+            [tls]
+            ca = "pki/ca.pem"
+            certificate = (format!("pki/{certificate_name}.pem"))
+            private_key = (format!("pki/{certificate_name}.key"))
+        };
+        Self {
+            config_path: directory.join(format!("{name}.toml")),
+            name,
+            process: None,
+            program: program.to_owned(),
+            role,
+            config,
+        }
+    }
+
+    /// Updates the configuration file: arrays of tables and tables grow, other values are replaced.
+    pub fn merge_config(&mut self, changes: Table) -> Result<()> {
+        for (key, change) in changes {
+            match (self.config.get_mut(&key), change) {
+                (Some(Value::Table(table)), Value::Table(change)) => table.extend(change),
+                (Some(Value::Array(array)), Value::Array(change))
+                    if array.iter().all(Value::is_table) =>
+                {
+                    array.extend(change)
+                }
+                (_, change) => drop(self.config.insert(key, change)),
+            }
+        }
+        Ok(fs_err::write(&self.config_path, self.config.to_string())?)
+    }
+
+    /// The configuration file.
+    pub fn config_path(&self) -> &Path {
+        &self.config_path
+    }
+
+    /// The node's `state_directory`.
+    pub fn state_directory(&self) -> PathBuf {
+        self.config_path.with_extension("state")
+    }
+
+    /// `trenza SUBCOMMAND --config FILE` with this node's configuration.
+    pub fn create_command(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(&self.program);
+        command
+            .args([subcommand, "--config"])
+            .arg(&self.config_path);
+        command
+    }
+
+    /// Spawns `command` with its output appended to the node's log.
+    pub fn spawn_logged(&self, command: &mut Command) -> Result<Process> {
+        let path = self.config_path.with_extension("log");
+        let log = std::fs::File::options()
+            .create(true)
+            .append(true)
+            .open(path)?;
+        Process::spawn(command.stdout(log.try_clone()?).stderr(log))
+    }
+
+    /// Starts the process, after killing any earlier one, and waits until it reports its status.
+    pub fn start(&mut self) -> Result<()> {
+        self.kill();
+        self.process = Some(self.spawn_logged(&mut self.create_command(self.role))?);
+        wait_for(&format!("{} to start", self.name), || {
+            self.ensure_running()?;
+            let output = self.create_command("status").output()?;
+            Ok(output.status.success().then_some(()))
+        })
+    }
+
+    /// Ends the process with SIGKILL.
+    pub fn kill(&mut self) {
+        self.process = None;
+    }
+
+    /// Sends `signal` to the process.
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        let process = self.process.as_ref();
+        process.context("the node is stopped")?.send_signal(signal)
+    }
+
+    /// Fails, with the log, if the process has exited by itself.
+    pub fn ensure_running(&mut self) -> Result<()> {
+        let process = self.process.as_mut().context("the node is stopped")?;
+        if let Some(status) = process.0.try_wait()? {
+            bail!("{} ended with {status}:\n{}", self.name, self.read_log());
+        }
+        Ok(())
+    }
+
+    /// The output of all the node's processes so far.
+    pub fn read_log(&self) -> String {
+        std::fs::read_to_string(self.config_path.with_extension("log")).unwrap_or_default()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("--- log of {} ---\n{}", self.name, self.read_log());
+        }
+    }
+}
