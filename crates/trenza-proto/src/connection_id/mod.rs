@@ -1,0 +1,127 @@
+//! Locally issued connection IDs, which are computed and never stored.
+//!
+//! ```text
+//! | QUIC-LB first octet | AES(node 2, slot 3, serial 5, path 3, sequence 3) | steering byte |
+//! ```
+//!
+//! This is the single-pass encryption of QUIC-LB with a 2-byte server ID and a 14-byte nonce.
+//! `journal/connection-id-layout.md` gives the reasons.
+
+mod half_siphash;
+mod socket_filter;
+mod steering;
+
+use aes::Aes128;
+use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
+use aws_lc_rs::hmac;
+
+pub use socket_filter::FilterInstruction;
+pub use steering::Steering;
+
+use crate::crypto::{compute_mac, derive_key};
+use crate::wire::{ConnectionId, ResetToken};
+use crate::{ConnectionHandle, PathId};
+
+/// The length of every ID that an endpoint issues.
+pub const LOCAL_ID_LENGTH: usize = 18;
+/// The largest connection slot that an ID can hold.
+pub const MAX_SLOT: u32 = (1 << 24) - 1;
+/// The bits of a connection's serial number that an ID holds.
+pub const SERIAL_MASK: u64 = (1 << 40) - 1;
+/// The largest path ID that an ID can hold.
+pub const MAX_LOCAL_PATH_ID: u32 = (1 << 24) - 1;
+/// The largest sequence number that an ID can hold.
+pub const MAX_LOCAL_SEQUENCE: u64 = (1 << 24) - 1;
+
+/// Configuration 0, and the length of the rest (QUIC-LB, "First CID octet").
+const FIRST_OCTET: u8 = LOCAL_ID_LENGTH as u8 - 1;
+const NODE_SHIFT: u32 = 112;
+const SLOT_SHIFT: u32 = 88;
+const SERIAL_SHIFT: u32 = 48;
+const PATH_SHIFT: u32 = 24;
+
+/// What a local connection ID says.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct LocalId {
+    /// The connection.
+    pub handle: ConnectionHandle,
+    /// The path that the ID was issued for.
+    pub path: PathId,
+    /// Its sequence number on that path.
+    pub sequence: u64,
+}
+
+/// Converts between connection IDs and their meaning, for one worker.
+pub struct IdCodec {
+    cipher: Aes128,
+    reset_key: hmac::Key,
+    node_id: u16,
+    steering: Steering,
+    worker_index: u16,
+}
+
+impl IdCodec {
+    /// The codec of a worker. Without a `load_balancer_key`, one is derived from `secret`.
+    pub fn new(
+        secret: &[u8; 32],
+        load_balancer_key: Option<[u8; 16]>,
+        node_id: u16,
+        steering: Steering,
+        worker_index: u16,
+    ) -> Self {
+        let key = load_balancer_key.unwrap_or_else(|| derive_key(secret, b"connection ID"));
+        Self {
+            cipher: Aes128::new(&key.into()),
+            reset_key: hmac::Key::new(
+                hmac::HMAC_SHA256,
+                &derive_key::<32>(secret, b"stateless reset"),
+            ),
+            node_id,
+            steering,
+            worker_index,
+        }
+    }
+
+    /// The ID for `id`, steered to this worker. Each field is cut to its limit's width.
+    pub fn encode(&self, id: LocalId) -> ConnectionId {
+        let plaintext = u128::from(self.node_id) << NODE_SHIFT
+            | u128::from(id.handle.slot & MAX_SLOT) << SLOT_SHIFT
+            | u128::from(id.handle.serial & SERIAL_MASK) << SERIAL_SHIFT
+            | u128::from(id.path.0 & MAX_LOCAL_PATH_ID) << PATH_SHIFT
+            | u128::from(id.sequence & MAX_LOCAL_SEQUENCE);
+        let mut block = plaintext.to_be_bytes().into();
+        self.cipher.encrypt_block(&mut block);
+        let mut bytes = [FIRST_OCTET; LOCAL_ID_LENGTH];
+        bytes[1..17].copy_from_slice(&block);
+        self.steering
+            .set_steering_byte(&mut bytes, self.worker_index);
+        ConnectionId::new(&bytes).expect("18 bytes fit in a connection ID")
+    }
+
+    /// The meaning of `id`, if it has this node's format. The steering byte is not checked, and
+    /// a random ID passes once in 65,536 tries: the caller compares the serial number.
+    #[inline]
+    pub fn decode(&self, id: &ConnectionId) -> Option<LocalId> {
+        let [FIRST_OCTET, ciphertext @ .., _] = <[u8; LOCAL_ID_LENGTH]>::try_from(&**id).ok()?
+        else {
+            return None;
+        };
+        let mut block = ciphertext.into();
+        self.cipher.decrypt_block(&mut block);
+        let plaintext = u128::from_be_bytes(block.into());
+        ((plaintext >> NODE_SHIFT) as u16 == self.node_id).then_some(LocalId {
+            handle: ConnectionHandle {
+                slot: (plaintext >> SLOT_SHIFT) as u32 & MAX_SLOT,
+                serial: (plaintext >> SERIAL_SHIFT) as u64 & SERIAL_MASK,
+            },
+            path: PathId((plaintext >> PATH_SHIFT) as u32 & MAX_LOCAL_PATH_ID),
+            sequence: plaintext as u64 & MAX_LOCAL_SEQUENCE,
+        })
+    }
+
+    /// The stateless reset token of `id` (RFC 9000 section 10.3.2). It covers the steering byte,
+    /// so altering that byte to reach another worker reveals no live token (section 21.11).
+    pub fn derive_reset_token(&self, id: &ConnectionId) -> ResetToken {
+        ResetToken(compute_mac(&self.reset_key, id))
+    }
+}

@@ -1,0 +1,184 @@
+//! The TLS handshake of one connection (RFC 9001 section 4).
+
+use std::sync::Arc;
+
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::quic::{ClientConnection, Connection, KeyChange, ServerConnection, Space, Version};
+use rustls::time_provider::TimeProvider;
+use rustls::{AlertDescription, ClientConfig, HandshakeKind, ServerConfig};
+
+use super::{ApplicationKeys, HandshakeKeys};
+use crate::identity::find_expiry;
+use crate::wire::TransportParameters;
+use crate::{ErrorCode, Side, TransportError};
+
+/// An encryption level. There is no 0-RTT.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Level {
+    /// Initial packets.
+    Initial,
+    /// Handshake packets.
+    Handshake,
+    /// 1-RTT packets.
+    Application,
+}
+
+/// What TLS hands to the transport.
+#[expect(clippy::large_enum_variant, reason = "a handshake yields only a few")]
+pub enum TlsOutput {
+    /// Bytes to send in CRYPTO frames of this level.
+    Data(Level, Vec<u8>),
+    /// The keys of the Handshake level.
+    HandshakeKeys(HandshakeKeys),
+    /// The 1-RTT keys. A server gets them before the client is authenticated.
+    ApplicationKeys(ApplicationKeys),
+}
+
+/// A TLS session, which can be dropped once the handshake is done and the tickets have arrived.
+pub struct TlsSession {
+    connection: Connection,
+    clock: Arc<dyn TimeProvider>,
+    write_level: Level,
+    output: Vec<TlsOutput>,
+}
+
+impl TlsSession {
+    /// Starts a handshake; `drain_output` then gives the ClientHello.
+    pub fn new_client(
+        config: Arc<ClientConfig>,
+        server_name: ServerName<'static>,
+        parameters: &TransportParameters,
+    ) -> Result<Self, TransportError> {
+        let clock = config.time_provider.clone();
+        let connection =
+            ClientConnection::new(config, Version::V1, server_name, parameters.encode());
+        Self::new(connection.map(Connection::from), clock)
+    }
+
+    /// A session that waits for a ClientHello.
+    pub fn new_server(
+        config: Arc<ServerConfig>,
+        parameters: &TransportParameters,
+    ) -> Result<Self, TransportError> {
+        let clock = config.time_provider.clone();
+        let connection = ServerConnection::new(config, Version::V1, parameters.encode());
+        Self::new(connection.map(Connection::from), clock)
+    }
+
+    fn new(
+        connection: Result<Connection, rustls::Error>,
+        clock: Arc<dyn TimeProvider>,
+    ) -> Result<Self, TransportError> {
+        let mut session = Self {
+            connection: connection
+                .map_err(|error| ErrorCode::INTERNAL_ERROR.with_reason(error.to_string()))?,
+            clock,
+            write_level: Level::Initial,
+            output: Vec::new(),
+        };
+        session.collect_output();
+        Ok(session)
+    }
+
+    /// Processes the next bytes of the CRYPTO stream of `level`.
+    pub fn read(&mut self, level: Level, data: &[u8]) -> Result<(), TransportError> {
+        if data.is_empty() {
+            return Ok(());
+        }
+        // RFC 9001 section 4.1.3.
+        let (expected_level, space) = match (self.write_level, self.is_handshaking()) {
+            (Level::Initial, _) => (Level::Initial, Space::Initial),
+            (_, true) => (Level::Handshake, Space::Handshake),
+            (_, false) => (Level::Application, Space::ApplicationData),
+        };
+        if level != expected_level {
+            let reason = format!("CRYPTO data at level {level:?}, expected {expected_level:?}");
+            return Err(ErrorCode::PROTOCOL_VIOLATION.with_reason(reason));
+        }
+        if let Err(error) = self.connection.read_hs_in_space(data, space) {
+            let alert = self
+                .connection
+                .alert()
+                .unwrap_or(AlertDescription::DecodeError);
+            return Err(ErrorCode::from_alert(alert).with_reason(error.to_string()));
+        }
+        if level == Level::Handshake && self.has_resumed_expired_server() {
+            return Err(ErrorCode::from_alert(AlertDescription::CertificateExpired)
+                .with_reason("the resumed session's server certificate has expired"));
+        }
+        self.collect_output();
+        Ok(())
+    }
+
+    /// Takes the data and keys that are ready, in the order in which they apply.
+    pub fn drain_output(&mut self) -> Vec<TlsOutput> {
+        std::mem::take(&mut self.output)
+    }
+
+    /// False once the handshake is complete (RFC 9001 section 4.1.1).
+    pub fn is_handshaking(&self) -> bool {
+        self.connection.is_handshaking()
+    }
+
+    /// Whether the handshake resumes an earlier session.
+    pub fn is_resumed(&self) -> bool {
+        self.connection.handshake_kind() == Some(HandshakeKind::Resumed)
+    }
+
+    /// The peer's transport parameters, once they have arrived.
+    pub fn peer_parameters(&self) -> Result<Option<TransportParameters>, TransportError> {
+        let sender = match self.connection {
+            Connection::Client(_) => Side::Server,
+            Connection::Server(_) => Side::Client,
+        };
+        let bytes = self.connection.quic_transport_parameters();
+        bytes
+            .map(|bytes| TransportParameters::decode(bytes, sender))
+            .transpose()
+    }
+
+    /// The peer's chain, which is authenticated only once the handshake is complete.
+    pub fn peer_certificates(&self) -> Option<&[CertificateDer<'static>]> {
+        self.connection.peer_certificates()
+    }
+
+    /// The number of session tickets that a client has received.
+    pub fn ticket_count(&self) -> u32 {
+        match &self.connection {
+            Connection::Client(client) => client.tls13_tickets_received(),
+            Connection::Server(_) => 0,
+        }
+    }
+
+    /// The ticket store avoids this case, except for tickets that arrive after the expiry.
+    fn has_resumed_expired_server(&self) -> bool {
+        matches!(self.connection, Connection::Client(_))
+            && self.is_resumed()
+            && self
+                .peer_certificates()
+                .is_some_and(|chain| Some(find_expiry(chain)) < self.clock.current_time())
+    }
+
+    fn collect_output(&mut self) {
+        loop {
+            let mut data = Vec::new();
+            let key_change = self.connection.write_hs(&mut data);
+            if !data.is_empty() {
+                self.output.push(TlsOutput::Data(self.write_level, data));
+            }
+            let (level, keys) = match key_change {
+                None => return,
+                Some(KeyChange::Handshake { keys }) => (
+                    Level::Handshake,
+                    TlsOutput::HandshakeKeys(HandshakeKeys(keys)),
+                ),
+                Some(KeyChange::OneRtt { keys, next }) => (
+                    Level::Application,
+                    TlsOutput::ApplicationKeys(ApplicationKeys::new(keys, next)),
+                ),
+            };
+            self.write_level = level;
+            self.output.push(keys);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Who a peer is, according to its certificate.
+
+use std::time::Duration;
+
+use rustls::pki_types::{CertificateDer, UnixTime};
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
+
+/// An authenticated peer.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct PeerIdentity {
+    /// The chain that it presented, its own certificate first.
+    pub certificates: Vec<CertificateDer<'static>>,
+    /// When the first of these certificates expires.
+    pub not_after: UnixTime,
+    name: String,
+}
+
+impl PeerIdentity {
+    /// Describes the owner of `certificates`, without verifying them.
+    pub fn new(certificates: Vec<CertificateDer<'static>>) -> Self {
+        Self {
+            name: certificates.first().and_then(find_name).unwrap_or_default(),
+            not_after: find_expiry(&certificates),
+            certificates,
+        }
+    }
+
+    /// The certificate's common name, or else its first DNS name, or else the empty string.
+    /// The issuer chose it: escape it before using it in a path, a label or a log line.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+}
+
+pub(crate) fn parse_certificate<'a>(
+    certificate: &'a CertificateDer<'_>,
+) -> Option<X509Certificate<'a>> {
+    Some(X509Certificate::from_der(certificate).ok()?.1)
+}
+
+/// The earliest `notAfter` in `chain`. An empty or unparsable chain expired at the epoch.
+pub(crate) fn find_expiry<'a, 'b: 'a>(
+    chain: impl IntoIterator<Item = &'a CertificateDer<'b>>,
+) -> UnixTime {
+    let timestamps = chain.into_iter().map(|certificate| {
+        u64::try_from(
+            parse_certificate(certificate)?
+                .validity()
+                .not_after
+                .timestamp(),
+        )
+        .ok()
+    });
+    UnixTime::since_unix_epoch(Duration::from_secs(timestamps.min().flatten().unwrap_or(0)))
+}
+
+fn find_name(certificate: &CertificateDer<'_>) -> Option<String> {
+    let certificate = parse_certificate(certificate)?;
+    if let Some(name) = certificate
+        .subject()
+        .iter_common_name()
+        .find_map(|name| name.as_str().ok())
+    {
+        return Some(name.to_owned());
+    }
+    let extension = certificate.subject_alternative_name().ok()??;
+    extension
+        .value
+        .general_names
+        .iter()
+        .find_map(|name| match name {
+            GeneralName::DNSName(name) => Some((*name).to_owned()),
+            _ => None,
+        })
+}

@@ -1,0 +1,263 @@
+//! A small certificate authority: P-256 certificates for gateways and vehicles, and revocation.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    PublicKeyData, RevokedCertParams, SerialNumber,
+};
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName};
+use thiserror::Error;
+use time::OffsetDateTime;
+use x509_parser::prelude::{CertificateRevocationList, FromDer};
+
+use crate::identity::parse_certificate;
+use crate::tls::Credentials;
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const AUTHORITY_VALIDITY: Duration = DAY.saturating_mul(20 * 365);
+/// Certificates are backdated, so that a peer whose clock is behind accepts them.
+const CLOCK_TOLERANCE: Duration = DAY;
+/// The longest common name (RFC 5280 appendix A.1).
+const MAX_NAME_LENGTH: usize = 64;
+
+/// What a certificate may be used for. Its extended key usage excludes the other role.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Role {
+    /// A server. The name is the DNS name or IP address that clients expect.
+    Gateway,
+    /// A client. The name is its identity at the gateway.
+    Vehicle,
+}
+
+/// Why the authority refused a request.
+#[derive(Debug, Error)]
+pub enum PkiError {
+    /// The name is not allowed for its role.
+    #[error("invalid name {0:?}: expected {1}")]
+    InvalidName(String, &'static str),
+    /// The validity period cannot be encoded.
+    #[error(
+        "invalid validity period: it must end after it starts, and lie within the years 1970 to 9999"
+    )]
+    InvalidValidity,
+    /// The authority's private key belongs to another certificate.
+    #[error("the private key does not match the authority's certificate")]
+    KeyMismatch,
+    /// A certificate or revocation list is malformed or has another issuer.
+    #[error("the {0} was not issued by this authority")]
+    UnknownIssuer(&'static str),
+    /// PEM text is malformed.
+    #[error("invalid PEM: {0}")]
+    Pem(#[from] pem::Error),
+    /// A key or certificate could not be read, generated or signed.
+    #[error(transparent)]
+    Certificate(#[from] rcgen::Error),
+}
+
+/// A certificate with its private key.
+#[derive(Clone)]
+pub struct Issued {
+    /// The certificate.
+    pub certificate_pem: String,
+    /// Its key, in PKCS #8.
+    pub private_key_pem: String,
+}
+
+/// A certificate authority with its private key.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate: CertificateDer<'static>,
+    certificate_pem: String,
+}
+
+impl Authority {
+    /// A new authority, valid for 20 years.
+    pub fn generate() -> Result<Self, PkiError> {
+        // Revocation lists are matched by issuer name, so two authorities must not share one.
+        let name = format!("Trenza CA {:08x}", rand::random::<u32>());
+        let now = SystemTime::now();
+        let mut parameters =
+            build_parameters(&name, now - CLOCK_TOLERANCE, now + AUTHORITY_VALIDITY)?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let key = KeyPair::generate()?;
+        Self::from_pem(&parameters.self_signed(&key)?.pem(), &key.serialize_pem())
+    }
+
+    /// The authority with this certificate and key.
+    pub fn from_pem(certificate_pem: &str, private_key_pem: &str) -> Result<Self, PkiError> {
+        let certificate = CertificateDer::from_pem_slice(
+            certificate_pem.trim_start_matches('\u{feff}').as_bytes(),
+        )?;
+        let key = KeyPair::from_pem(private_key_pem)?;
+        let parsed =
+            parse_certificate(&certificate).ok_or(rcgen::Error::CouldNotParseCertificate)?;
+        if parsed.public_key().subject_public_key.as_ref() != key.der_bytes() {
+            return Err(PkiError::KeyMismatch);
+        }
+        Ok(Self {
+            issuer: Issuer::from_ca_cert_der(&certificate, key)?,
+            certificate,
+            certificate_pem: certificate_pem.to_owned(),
+        })
+    }
+
+    /// The certificate that peers trust.
+    pub fn certificate(&self) -> &CertificateDer<'static> {
+        &self.certificate
+    }
+
+    /// [`Authority::certificate`] as PEM.
+    pub fn certificate_pem(&self) -> &str {
+        &self.certificate_pem
+    }
+
+    /// The authority's private key, in PKCS #8.
+    pub fn private_key_pem(&self) -> String {
+        self.issuer.key().serialize_pem()
+    }
+
+    /// A new key and a certificate that expires after `validity`.
+    pub fn issue(&self, role: Role, name: &str, validity: Duration) -> Result<Issued, PkiError> {
+        let now = SystemTime::now();
+        let not_after = now.checked_add(validity).ok_or(PkiError::InvalidValidity)?;
+        self.issue_between(role, name, now - CLOCK_TOLERANCE, not_after)
+    }
+
+    /// A new key and a certificate with an explicit validity period.
+    pub fn issue_between(
+        &self,
+        role: Role,
+        name: &str,
+        not_before: SystemTime,
+        not_after: SystemTime,
+    ) -> Result<Issued, PkiError> {
+        check_name(role, name)?;
+        let mut parameters = build_parameters(name, not_before, not_after)?;
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![match role {
+            Role::Gateway => ExtendedKeyUsagePurpose::ServerAuth,
+            Role::Vehicle => ExtendedKeyUsagePurpose::ClientAuth,
+        }];
+        if role == Role::Gateway {
+            parameters.subject_alt_names =
+                CertificateParams::new([name.to_owned()])?.subject_alt_names;
+        }
+        let key = KeyPair::generate()?;
+        Ok(Issued {
+            certificate_pem: parameters.signed_by(&key, &self.issuer)?.pem(),
+            private_key_pem: key.serialize_pem(),
+        })
+    }
+
+    /// Credentials that trust this authority, with a new certificate valid for a year.
+    pub fn issue_credentials(&self, role: Role, name: &str) -> Result<Credentials, PkiError> {
+        self.build_credentials(&self.issue(role, name, 365 * DAY)?)
+    }
+
+    /// Credentials that trust this authority and present `issued`.
+    pub fn build_credentials(&self, issued: &Issued) -> Result<Credentials, PkiError> {
+        Ok(Credentials {
+            authorities: vec![self.certificate.clone()],
+            certificates: vec![CertificateDer::from_pem_slice(
+                issued.certificate_pem.as_bytes(),
+            )?],
+            private_key: PrivateKeyDer::from_pem_slice(issued.private_key_pem.as_bytes())?,
+            revocation_lists: Vec::new(),
+        })
+    }
+
+    /// A revocation list, as PEM, with the entries of `previous` and the `revoked` certificates.
+    pub fn sign_revocation_list(
+        &self,
+        previous: Option<&CertificateRevocationListDer<'_>>,
+        revoked: &[CertificateDer<'_>],
+    ) -> Result<String, PkiError> {
+        let now = OffsetDateTime::now_utc();
+        let authority =
+            parse_certificate(&self.certificate).ok_or(rcgen::Error::CouldNotParseCertificate)?;
+        let mut entries = BTreeMap::new();
+        if let Some(previous) = previous {
+            let (_, list) = CertificateRevocationList::from_der(previous)
+                .ok()
+                .filter(|(_, list)| list.issuer() == authority.subject())
+                .ok_or(PkiError::UnknownIssuer("revocation list"))?;
+            entries.extend(list.iter_revoked_certificates().map(|entry| {
+                (
+                    entry.serial().to_bytes_be(),
+                    entry.revocation_date.to_datetime(),
+                )
+            }));
+        }
+        for certificate in revoked {
+            let certificate = parse_certificate(certificate)
+                .filter(|certificate| certificate.issuer() == authority.subject())
+                .ok_or(PkiError::UnknownIssuer("certificate"))?;
+            entries
+                .entry(certificate.serial.to_bytes_be())
+                .or_insert(now);
+        }
+        let parameters = CertificateRevocationListParams {
+            this_update: now,
+            next_update: now + AUTHORITY_VALIDITY,
+            crl_number: SerialNumber::from(now.unix_timestamp_nanos() as u64),
+            issuing_distribution_point: None,
+            revoked_certs: entries
+                .into_iter()
+                .map(|(serial_number, revocation_time)| RevokedCertParams {
+                    serial_number: serial_number.into(),
+                    revocation_time,
+                    reason_code: None,
+                    invalidity_date: None,
+                })
+                .collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        Ok(parameters.signed_by(&self.issuer)?.pem()?)
+    }
+}
+
+/// Names become file and object names, so they are limited to characters that are safe there.
+fn check_name(role: Role, name: &str) -> Result<(), PkiError> {
+    let (is_valid, expected) = match role {
+        Role::Gateway => (
+            ServerName::try_from(name).is_ok(),
+            "a DNS name or IP address of at most 64 characters",
+        ),
+        Role::Vehicle => (
+            name.starts_with(|first: char| first.is_ascii_alphanumeric())
+                && name
+                    .bytes()
+                    .all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte)),
+            "at most 64 ASCII letters, digits, '.', '_' and '-', starting with a letter or digit",
+        ),
+    };
+    if !is_valid || name.len() > MAX_NAME_LENGTH {
+        return Err(PkiError::InvalidName(name.to_owned(), expected));
+    }
+    Ok(())
+}
+
+fn build_parameters(
+    name: &str,
+    not_before: SystemTime,
+    not_after: SystemTime,
+) -> Result<CertificateParams, PkiError> {
+    let convert_time = |time: SystemTime| {
+        let seconds = time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_secs();
+        OffsetDateTime::from_unix_timestamp(seconds.try_into().ok()?).ok()
+    };
+    let mut parameters = CertificateParams::default();
+    (parameters.not_before, parameters.not_after) = convert_time(not_before)
+        .zip(convert_time(not_after))
+        .filter(|(start, end)| start < end)
+        .ok_or(PkiError::InvalidValidity)?;
+    parameters.distinguished_name = DistinguishedName::new();
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    Ok(parameters)
+}

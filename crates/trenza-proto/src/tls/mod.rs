@@ -1,0 +1,132 @@
+//! TLS configurations: TLS 1.3 with mutual authentication and resumption, without 0-RTT.
+
+mod ticket_store;
+mod ticketer;
+mod verifier;
+
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
+use rustls::server::NoServerSessionStorage;
+use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, Error, ServerConfig};
+
+use ticket_store::TicketStore;
+use ticketer::Ticketer;
+pub use verifier::PeerVerifier;
+
+/// The application protocol that both configurations name.
+pub const ALPN: &[u8] = b"trenza/1";
+
+/// One replaces the ticket that the handshake used, and one that of a handshake that lost a race.
+const TICKETS_PER_HANDSHAKE: usize = 2;
+
+/// What an endpoint trusts, and how it proves its own identity.
+#[derive(Debug)]
+pub struct Credentials {
+    /// The certificate authorities that issue the peers' certificates.
+    pub authorities: Vec<CertificateDer<'static>>,
+    /// The endpoint's own certificate, then any intermediate ones.
+    pub certificates: Vec<CertificateDer<'static>>,
+    /// The key of the first of `certificates`.
+    pub private_key: PrivateKeyDer<'static>,
+    /// At most one list for each issuer. An issuer without a list has revoked nothing, and a list
+    /// stays in force past its `nextUpdate`, so that a late renewal disconnects nobody.
+    pub revocation_lists: Vec<CertificateRevocationListDer<'static>>,
+}
+
+impl Clone for Credentials {
+    fn clone(&self) -> Self {
+        Self {
+            authorities: self.authorities.clone(),
+            certificates: self.certificates.clone(),
+            private_key: self.private_key.clone_key(),
+            revocation_lists: self.revocation_lists.clone(),
+        }
+    }
+}
+
+/// A vehicle's configuration. Its session tickets are never used by another configuration, so
+/// replacing the credentials makes the next handshakes verify the gateway again.
+pub fn build_client_tls(credentials: &Credentials) -> Result<ClientConfig, Error> {
+    build_client_with_clock(credentials, Arc::new(DefaultTimeProvider))
+}
+
+/// A gateway's configuration. Nodes with the same `ticket_secret` resume each other's sessions;
+/// `None` picks a random one. A ticket whose certificate is no longer valid under `credentials`
+/// is ignored, which leads to a full handshake.
+pub fn build_server_tls(
+    credentials: &Credentials,
+    ticket_secret: Option<[u8; 32]>,
+) -> Result<ServerConfig, Error> {
+    build_server_with_clock(credentials, ticket_secret, Arc::new(DefaultTimeProvider))
+}
+
+fn build_client_with_clock(
+    credentials: &Credentials,
+    clock: Arc<dyn TimeProvider>,
+) -> Result<ClientConfig, Error> {
+    let store = Arc::new(TicketStore::new(
+        PeerVerifier::new(credentials)?.gateways,
+        clock.clone(),
+    ));
+    let mut config = ClientConfig::builder_with_details(build_provider(), clock)
+        .with_protocol_versions(&[&TLS13])?
+        // The store passes every verification to the standard verifier.
+        .dangerous()
+        .with_custom_certificate_verifier(store.clone())
+        .with_client_auth_cert(
+            credentials.certificates.clone(),
+            credentials.private_key.clone_key(),
+        )?;
+    config.alpn_protocols = vec![ALPN.to_vec()];
+    config.resumption = Resumption::store(store);
+    Ok(config)
+}
+
+fn build_server_with_clock(
+    credentials: &Credentials,
+    ticket_secret: Option<[u8; 32]>,
+    clock: Arc<dyn TimeProvider>,
+) -> Result<ServerConfig, Error> {
+    let verifier = PeerVerifier::new(credentials)?;
+    let mut config = ServerConfig::builder_with_details(build_provider(), clock.clone())
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(verifier.vehicles.clone())
+        .with_single_cert(
+            credentials.certificates.clone(),
+            credentials.private_key.clone_key(),
+        )?;
+    config.alpn_protocols = vec![ALPN.to_vec()];
+    config.ignore_client_order = true;
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.ticketer = Arc::new(Ticketer::new(
+        ticket_secret.unwrap_or_else(rand::random),
+        verifier,
+        clock,
+    ));
+    config.send_tls13_tickets = TICKETS_PER_HANDSHAKE;
+    Ok(config)
+}
+
+/// X25519 comes first because it keeps the ClientHello in one datagram.
+fn build_provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            cipher_suite::TLS13_AES_128_GCM_SHA256,
+            cipher_suite::TLS13_AES_256_GCM_SHA384,
+            cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ],
+        kx_groups: vec![
+            kx_group::X25519,
+            kx_group::SECP256R1,
+            kx_group::SECP384R1,
+            kx_group::X25519MLKEM768,
+        ],
+        ..default_provider()
+    })
+}
