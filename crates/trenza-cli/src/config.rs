@@ -173,7 +173,7 @@ fn select_protocol<T>(tcp: Option<T>, udp: Option<T>, keys: &str) -> Result<(Pro
     }
 }
 
-fn ensure_unique<T>(key: &str, values: impl IntoIterator<Item = T>) -> Result<()>
+pub fn ensure_unique<T>(key: &str, values: impl IntoIterator<Item = T>) -> Result<()>
 where
     T: Display + Eq + Hash,
 {

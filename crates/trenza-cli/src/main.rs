@@ -1,6 +1,8 @@
 //! The `trenza` command.
 
 mod config;
+mod demo;
+mod emulate;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -18,6 +20,10 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a cluster and three vehicles on failing emulated links, and verify every byte.
+    Demo(demo::Arguments),
+    /// Relay UDP through emulated links with loss, delay, outages and a NAT.
+    Emulate(emulate::Arguments),
     /// Validate an agent or gateway configuration without starting anything.
     Check(ConfigArgument),
     /// Print a shell completion script.
@@ -46,6 +52,8 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> Result<()> {
     match command {
+        Command::Demo(arguments) => demo::run(arguments),
+        Command::Emulate(arguments) => emulate::run(arguments),
         Command::Check(ConfigArgument { config }) => {
             match config::AnyConfig::load(&config)? {
                 config::AnyConfig::Agent(agent) => {

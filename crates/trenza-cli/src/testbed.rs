@@ -4,6 +4,7 @@ mod feed;
 mod network;
 mod node;
 mod services;
+mod upload;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
@@ -18,6 +19,7 @@ pub use feed::{Feed, FeedEnd, FeedRate, FeedReport};
 pub use network::{LinkSpec, Network};
 pub use node::{Node, Process};
 pub use services::{Connection, Service};
+pub use upload::Upload;
 
 /// The longest wait for anything that should happen promptly.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(30);

@@ -4,10 +4,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use trenza_emulator::{Direction, Link, LinkConfig, Relay, RelayLink, RelayRoute, derive_seed};
 
-use super::TestbedConfig;
+use super::{FeedEnd, FeedReport, TestbedConfig};
 
 /// One of a vehicle's links.
 #[derive(Clone, Debug)]
@@ -119,8 +119,27 @@ impl Network {
         periods.set_usable(Instant::now(), directions.is_empty());
     }
 
+    /// Checks that a vehicle's feed arrived complete, and resumed within the bound after each fault.
+    pub fn check_feed(&self, vehicle_index: usize, report: &FeedReport) -> Result<()> {
+        let offset = report.verified_bytes;
+        match report.end {
+            Some(FeedEnd::Complete) => {}
+            Some(end) => bail!("the feed ended as {end:?} after {offset} bytes"),
+            None => bail!("the feed has not ended after {offset} bytes"),
+        }
+        for stall in &report.stalls {
+            ensure!(
+                !self.is_recovery_violation(vehicle_index, stall),
+                "a stall of {:.2?}, which ended {:.1?} ago, exceeded 1 s + 3 RTT of a working link",
+                stall.end - stall.start,
+                stall.end.elapsed()
+            );
+        }
+        Ok(())
+    }
+
     /// Whether one of the vehicle's links worked for its whole recovery bound during `stall`.
-    pub fn is_recovery_violation(&self, vehicle_index: usize, stall: &Range<Instant>) -> bool {
+    fn is_recovery_violation(&self, vehicle_index: usize, stall: &Range<Instant>) -> bool {
         let periods = &self.usable_periods[vehicle_index * self.links.len()..];
         let mut links = self.links.iter().zip(periods);
         links.any(|(link, periods)| periods.find_longest_overlap(stall) > link.recovery_bound())

@@ -1,0 +1,4 @@
+//! Tests that run real `trenza` processes.
+
+mod emulate;
+mod support;
