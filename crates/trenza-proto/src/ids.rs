@@ -12,7 +12,7 @@ pub enum Side {
 }
 
 /// Whether both ends of a stream can send, or only its initiator.
-#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub enum Direction {
     /// Both ends send.
     Bidirectional,

@@ -10,12 +10,15 @@ pub mod congestion;
 pub mod connection_id;
 #[doc(hidden)]
 pub mod crypto;
+mod datagram;
 mod error;
 mod gateway_ranking;
 mod identity;
 mod ids;
 #[cfg(feature = "pki")]
 pub mod pki;
+mod range_set;
+mod stream;
 mod time;
 pub mod tls;
 #[doc(hidden)]
@@ -24,8 +27,10 @@ pub mod wire;
 pub use class::{Class, ClassSet};
 pub use config::{CongestionAlgorithm, TransportConfig};
 pub use connection_id::{FilterInstruction, Steering};
+pub use datagram::SendDatagramError;
 pub use error::{ConnectionError, ErrorCode, TransportError};
 pub use gateway_ranking::rank_gateways;
 pub use identity::PeerIdentity;
 pub use ids::{ConnectionHandle, DialId, Direction, InterfaceId, PathId, Side, StreamId};
+pub use stream::{ReadError, StreamEvent, WriteError};
 pub use time::Instant;

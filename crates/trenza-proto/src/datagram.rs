@@ -1,0 +1,130 @@
+//! Queues of unreliable datagrams (RFC 9221).
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use thiserror::Error;
+
+use crate::wire::{Frame, Writer, varint_length};
+use crate::{Class, ClassSet, ConnectionError, Instant};
+
+/// Bytes that a queued datagram counts beyond its length, so that empty ones are limited too.
+const ENTRY_OVERHEAD: usize = 64;
+
+/// Why a datagram was not queued.
+#[derive(Clone, Debug, Eq, Error, PartialEq)]
+pub enum SendDatagramError {
+    /// The peer did not offer the DATAGRAM extension.
+    #[error("the peer does not accept datagrams")]
+    Unsupported,
+    /// The datagram does not fit in one packet.
+    #[error("datagram length {length} exceeds the limit of {limit} bytes")]
+    TooLarge {
+        /// Length of the datagram.
+        length: usize,
+        /// Largest length that can be sent now.
+        limit: usize,
+    },
+    /// The connection has ended.
+    #[error(transparent)]
+    Connection(#[from] ConnectionError),
+}
+
+/// Datagrams with their deadlines, oldest first.
+#[derive(Debug, Default)]
+struct Queue {
+    entries: VecDeque<(Bytes, Instant)>,
+    byte_count: usize,
+}
+
+impl Queue {
+    fn push(&mut self, data: Bytes, deadline: Instant) {
+        self.byte_count += data.len();
+        self.entries.push_back((data, deadline));
+    }
+
+    fn pop(&mut self) -> Option<Bytes> {
+        let (data, _) = self.entries.pop_front()?;
+        self.byte_count -= data.len();
+        if self.entries.is_empty() {
+            self.entries = VecDeque::new();
+        }
+        Some(data)
+    }
+
+    fn memory_usage(&self) -> usize {
+        self.byte_count + self.entries.len() * ENTRY_OVERHEAD
+    }
+}
+
+/// A connection's datagrams in both directions. Holds no heap memory while empty.
+#[derive(Debug, Default)]
+pub struct Datagrams {
+    outgoing: [Queue; Class::ALL.len()],
+    incoming: Queue,
+}
+
+impl Datagrams {
+    /// Queues `data`. Beyond `limit` bytes, the oldest datagrams of the lowest class are dropped.
+    pub fn queue(&mut self, data: Bytes, class: Class, deadline: Instant, limit: usize) {
+        self.outgoing[class.index()].push(data, deadline);
+        while self.outgoing.iter().map(Queue::memory_usage).sum::<usize>() > limit {
+            self.outgoing.iter_mut().rev().find_map(Queue::pop);
+        }
+    }
+
+    /// The classes that have datagrams to send.
+    pub fn pending_classes(&self) -> ClassSet {
+        let classes = Class::ALL.into_iter();
+        classes.filter(|class| self.backlog(*class) > 0).collect()
+    }
+
+    /// Bytes of `class` that wait to be sent, with one for each frame's type.
+    pub fn backlog(&self, class: Class) -> u64 {
+        let queue = &self.outgoing[class.index()];
+        (queue.byte_count + queue.entries.len()) as u64
+    }
+
+    /// Writes the oldest datagram of `class` if it fits, and returns its length.
+    ///
+    /// Drops datagrams that have expired or whose frame exceeds `max_frame_length`, the room in an
+    /// empty packet, since they would block the queue.
+    pub fn write_next(
+        &mut self,
+        now: Instant,
+        class: Class,
+        writer: &mut Writer<'_>,
+        max_frame_length: usize,
+    ) -> Option<usize> {
+        let queue = &mut self.outgoing[class.index()];
+        loop {
+            let (data, deadline) = queue.entries.front()?;
+            if *deadline > now {
+                if writer.put_frame(&Frame::Datagram(data)) {
+                    return queue.pop().map(|data| data.len());
+                }
+                if 1 + varint_length(data.len() as u64) + data.len() <= max_frame_length {
+                    return None;
+                }
+            }
+            queue.pop();
+        }
+    }
+
+    /// Stores a received datagram, dropping the oldest beyond `limit` bytes. Returns whether the
+    /// queue was empty before.
+    pub fn on_received(&mut self, data: &[u8], limit: usize) -> bool {
+        let was_empty = self.incoming.entries.is_empty();
+        let data = Bytes::copy_from_slice(data);
+        self.incoming.push(data, Instant::NEVER);
+        while self.incoming.memory_usage() > limit {
+            self.incoming.pop();
+        }
+        was_empty
+    }
+
+    /// Removes the oldest received datagram.
+    pub fn receive(&mut self) -> Option<Bytes> {
+        self.incoming.pop()
+    }
+}

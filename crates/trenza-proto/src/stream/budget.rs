@@ -1,0 +1,112 @@
+//! How streams share the connection's send credit and send buffer.
+
+use std::collections::BTreeSet;
+
+use super::credit::SendCredit;
+use super::send_half::{SendHalf, Waiting};
+use crate::{Class, StreamId};
+
+/// Each class leaves this fraction of the credit and of the buffer to every higher class.
+const RESERVE_DIVISOR: u64 = 32;
+const MAX_CREDIT_RESERVE: u64 = 256 << 10;
+const MIN_SEND_WINDOW: u64 = 64 << 10;
+
+/// Credit is taken when the application writes, so everything that is buffered may be sent.
+#[derive(Debug)]
+pub(super) struct SendBudget {
+    pub credit: SendCredit,
+    pub buffered_bytes: u64,
+    /// Most unsent bytes of one stream.
+    send_window: u64,
+    buffer_limit: u64,
+    credit_reserve: u64,
+    /// Writers that wait for the connection's credit or buffer, in order of arrival.
+    waiting: BTreeSet<(Class, u64, StreamId)>,
+    arrival_count: u64,
+}
+
+impl SendBudget {
+    pub fn new(buffer_limit: u64) -> Self {
+        Self {
+            credit: SendCredit::default(),
+            buffered_bytes: 0,
+            send_window: MIN_SEND_WINDOW,
+            buffer_limit,
+            credit_reserve: 0,
+            waiting: BTreeSet::new(),
+            arrival_count: 0,
+        }
+    }
+
+    pub fn set_initial_credit(&mut self, limit: u64) {
+        self.credit.raise_limit(limit);
+        self.credit_reserve = (limit / RESERVE_DIVISOR).min(MAX_CREDIT_RESERVE);
+    }
+
+    pub fn set_send_window(&mut self, bytes: u64) {
+        self.send_window = bytes.max(MIN_SEND_WINDOW);
+    }
+
+    /// Bytes that the stream's own credit and the send window allow.
+    pub fn stream_room(&self, half: &SendHalf) -> u64 {
+        let window_room = self.send_window.saturating_sub(half.buffer.unsent_count());
+        window_room.min(half.credit.available())
+    }
+
+    /// Bytes of the connection's credit that `class` may use.
+    pub fn credit_room(&self, class: Class) -> u64 {
+        let reserve = self.credit_reserve * class.index() as u64;
+        self.credit.available().saturating_sub(reserve)
+    }
+
+    /// Bytes of the send buffer that `class` may use.
+    pub fn buffer_room(&self, class: Class) -> u64 {
+        let reserve = self.buffer_limit / RESERVE_DIVISOR * class.index() as u64;
+        (self.buffer_limit - reserve).saturating_sub(self.buffered_bytes)
+    }
+
+    /// Ends the wait of a writer whose stream has room again, and returns whether it did. Waiting
+    /// for half of the send window avoids a wake-up for every packet.
+    pub fn resume_stream_writer(&self, half: &mut SendHalf) -> bool {
+        let can_resume = half.waiting == Some(Waiting::Stream)
+            && half.credit.available() > 0
+            && half.buffer.unsent_count() <= self.send_window / 2;
+        half.waiting.take_if(|_| can_resume).is_some()
+    }
+
+    /// Makes the stream's writer wait for the connection. One that already does keeps its turn.
+    pub fn add_waiter(&mut self, id: StreamId, half: &mut SendHalf) {
+        if !matches!(half.waiting, Some(Waiting::Connection(_))) {
+            self.arrival_count += 1;
+            half.waiting = Some(Waiting::Connection(self.arrival_count));
+            self.waiting.insert((half.class, self.arrival_count, id));
+        }
+    }
+
+    /// Ends any wait of the stream's writer, and returns whether there was one.
+    pub fn remove_waiter(&mut self, id: StreamId, half: &mut SendHalf) -> bool {
+        if let Some(Waiting::Connection(arrival)) = half.waiting {
+            self.waiting.remove(&(half.class, arrival, id));
+        }
+        half.waiting.take().is_some()
+    }
+
+    /// Removes the first waiting writer if its class has room.
+    ///
+    /// All writers of a class resume together, since any one might not use the room. The buffer
+    /// must first have room for many packets, so that this is rare.
+    pub fn pop_resumable_waiter(&mut self) -> Option<StreamId> {
+        let &(class, _, id) = self.waiting.first()?;
+        let min_room = (self.buffer_limit / RESERVE_DIVISOR).max(1);
+        if self.buffer_room(class) < min_room || self.credit_room(class) == 0 {
+            return None;
+        }
+        self.waiting.pop_first();
+        Some(id)
+    }
+
+    /// Whether a waiting writer lacks connection credit.
+    pub fn is_waiter_out_of_credit(&self) -> bool {
+        matches!(self.waiting.last(), Some((class, ..)) if self.credit_room(*class) == 0)
+    }
+}

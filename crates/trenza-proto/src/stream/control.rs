@@ -1,0 +1,121 @@
+//! Delivery of the frames that carry limits, resets and stop requests (RFC 9000 section 13.3).
+
+use super::receive_half::ReceiveState;
+use super::send_half::SendState;
+use super::{SentStreamFrame, Streams};
+use crate::wire::{Frame, StreamFrame, Writer};
+use crate::{Direction, StreamId};
+
+/// A control frame without its values, which are read when it is sent. Earlier variants go first.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Control {
+    MaxData,
+    MaxStreams(Direction),
+    DataBlocked,
+    StreamsBlocked(Direction),
+    MaxStreamData(StreamId),
+    Reset(StreamId),
+    StopSending(StreamId),
+    StreamDataBlocked(StreamId),
+}
+
+impl Control {
+    /// Every frame that concerns only the stream `id`.
+    pub(super) fn list_for_stream(id: StreamId) -> [Self; 4] {
+        [
+            Self::MaxStreamData(id),
+            Self::Reset(id),
+            Self::StopSending(id),
+            Self::StreamDataBlocked(id),
+        ]
+    }
+}
+
+impl Streams {
+    /// Whether [`Streams::write_control_frames`] has something to write.
+    pub fn has_control_frames(&self) -> bool {
+        let mut controls = self.controls.iter();
+        controls.any(|control| self.build_frame(*control).is_some())
+    }
+
+    /// Writes as many control frames as fit, and passes each to `record`.
+    pub fn write_control_frames(
+        &mut self,
+        writer: &mut Writer<'_>,
+        mut record: impl FnMut(SentStreamFrame),
+    ) {
+        while let Some(&control) = self.controls.first() {
+            if let Some((frame, value)) = self.build_frame(control) {
+                if !writer.put_frame(&Frame::Stream(frame)) {
+                    return;
+                }
+                record(SentStreamFrame::Control(control, value));
+            }
+            self.controls.pop_first();
+        }
+    }
+
+    /// Queues a lost frame again, unless a later one with another value has replaced it.
+    pub(super) fn on_control_lost(&mut self, control: Control, value: u64) {
+        if matches!(self.build_frame(control), Some((_, current)) if current == value) {
+            self.controls.insert(control);
+        }
+    }
+
+    /// The frame with its current limit or final size, or `None` if it is no longer needed.
+    fn build_frame(&self, control: Control) -> Option<(StreamFrame<'static>, u64)> {
+        let get_stream = |id| self.table.streams.get(&id);
+        Some(match control {
+            Control::MaxData => {
+                let limit = self.receive_credit.limit;
+                (StreamFrame::MaxData(limit), limit)
+            }
+            Control::MaxStreams(direction) => {
+                let limit = self.table.counts[direction as usize].remote.limit;
+                (StreamFrame::MaxStreams { direction, limit }, limit)
+            }
+            Control::DataBlocked => {
+                let limit = self.budget.credit.blocked_limit()?;
+                (StreamFrame::DataBlocked(limit), limit)
+            }
+            Control::StreamsBlocked(direction) => {
+                let limit = self.table.counts[direction as usize]
+                    .local
+                    .blocked_limit()?;
+                (StreamFrame::StreamsBlocked { direction, limit }, limit)
+            }
+            Control::MaxStreamData(id) => {
+                let half = &get_stream(id)?.receive;
+                let limit = half.needs_credit().then_some(half.credit.limit)?;
+                (StreamFrame::MaxStreamData { id, limit }, limit)
+            }
+            Control::Reset(id) => {
+                let half = &get_stream(id)?.send;
+                let SendState::Resetting { code } = half.state else {
+                    return None;
+                };
+                let final_size = half.credit.used;
+                (
+                    StreamFrame::Reset {
+                        id,
+                        code,
+                        final_size,
+                    },
+                    final_size,
+                )
+            }
+            Control::StopSending(id) => {
+                let ReceiveState::Stopping { code } = get_stream(id)?.receive.state else {
+                    return None;
+                };
+                (StreamFrame::StopSending { id, code }, 0)
+            }
+            Control::StreamDataBlocked(id) => {
+                let half = &get_stream(id)?.send;
+                half.check_writable().ok()?;
+                let limit = half.credit.blocked_limit()?;
+                (StreamFrame::StreamDataBlocked { id, limit }, limit)
+            }
+        })
+    }
+}

@@ -1,0 +1,125 @@
+//! The order in which the streams of a class send.
+
+use std::collections::BTreeSet;
+
+use super::send_half::SendHalf;
+use crate::{Class, ClassSet, StreamId};
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+enum Group {
+    /// Streams with lost data, in turn and before all others.
+    Retransmission,
+    /// Streams with a deadline, earliest first.
+    Deadline,
+    /// The other streams, in turn.
+    RoundRobin,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+struct Position {
+    class: Class,
+    group: Group,
+    /// The deadline in nanoseconds, or the number of the turn.
+    rank: u64,
+}
+
+/// What the queue has recorded of one stream.
+#[derive(Debug, Default)]
+pub(super) struct QueueEntry {
+    position: Option<Position>,
+    pending_count: u64,
+}
+
+/// The streams that have something to send.
+#[derive(Debug, Default)]
+pub(super) struct SendQueue {
+    streams: BTreeSet<(Position, StreamId)>,
+    backlogs: [u64; Class::ALL.len()],
+    turn_count: u64,
+    /// Bit `n` is set if `Class::ALL[n]` last served a stream with a deadline. Such streams
+    /// alternate with the others, so that neither group starves.
+    served_deadline: u8,
+}
+
+impl SendQueue {
+    pub fn backlog(&self, class: Class) -> u64 {
+        self.backlogs[class.index()]
+    }
+
+    pub fn pending_classes(&self) -> ClassSet {
+        let classes = Class::ALL.into_iter();
+        classes.filter(|class| self.backlog(*class) > 0).collect()
+    }
+
+    /// The streams of `class` in the order in which they send next.
+    pub fn iter(&self, class: Class) -> impl DoubleEndedIterator<Item = StreamId> {
+        let mut groups = [Group::Retransmission, Group::Deadline, Group::RoundRobin];
+        if self.served_deadline & (1 << class.index()) != 0 {
+            groups.swap(1, 2);
+        }
+        groups.into_iter().flat_map(move |group| {
+            let bound = |rank| (Position { class, group, rank }, StreamId(rank));
+            let entries = self.streams.range(bound(0)..=bound(u64::MAX));
+            entries.map(|(_, id)| *id)
+        })
+    }
+
+    /// The first of [`SendQueue::iter`], without a search if only one stream is queued.
+    pub fn first(&self, class: Class) -> Option<StreamId> {
+        match self.streams.first()? {
+            (position, id) if self.streams.len() == 1 => (position.class == class).then_some(*id),
+            _ => self.iter(class).next(),
+        }
+    }
+
+    /// Follows a change of the stream's pending data, class or deadline.
+    pub fn update(&mut self, id: StreamId, half: &mut SendHalf) {
+        self.reposition(id, half, false);
+    }
+
+    /// Like [`SendQueue::update`] after the stream has sent a frame, which ends its turn.
+    pub fn end_turn(&mut self, id: StreamId, half: &mut SendHalf) {
+        self.served_deadline &= !(1 << half.class.index());
+        self.served_deadline |= u8::from(half.deadline.is_some()) << half.class.index();
+        self.reposition(id, half, self.streams.len() > 1);
+    }
+
+    fn reposition(&mut self, id: StreamId, half: &mut SendHalf, has_turn_ended: bool) {
+        let previous = half.queue_entry.position;
+        if let Some(position) = previous {
+            self.backlogs[position.class.index()] -= half.queue_entry.pending_count;
+        }
+        let pending_count = half.buffer.pending_count();
+        self.backlogs[half.class.index()] += pending_count;
+        let kept = previous.filter(|_| !has_turn_ended);
+        let position = (pending_count > 0).then(|| self.select_position(half, kept));
+        if position != previous {
+            if let Some(previous) = previous {
+                self.streams.remove(&(previous, id));
+            }
+            self.streams.extend(position.map(|position| (position, id)));
+        }
+        half.queue_entry = QueueEntry {
+            position,
+            pending_count,
+        };
+    }
+
+    fn select_position(&mut self, half: &SendHalf, previous: Option<Position>) -> Position {
+        let group = match half.deadline {
+            _ if half.buffer.pending_count() > half.buffer.unsent_count() => Group::Retransmission,
+            Some(_) => Group::Deadline,
+            None => Group::RoundRobin,
+        };
+        let rank = match (half.deadline, previous) {
+            (Some((deadline, _)), _) if group == Group::Deadline => deadline.as_nanos(),
+            (_, Some(previous)) if previous.group == group => previous.rank,
+            _ => {
+                self.turn_count += 1;
+                self.turn_count
+            }
+        };
+        let class = half.class;
+        Position { class, group, rank }
+    }
+}

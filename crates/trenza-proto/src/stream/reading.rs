@@ -1,0 +1,170 @@
+//! The receiving part of a stream, from the peer's frames to the application.
+
+use std::time::Duration;
+
+use super::control::Control;
+use super::credit::ReceiveCredit;
+use super::receive_half::{ReceiveHalf, ReceiveState};
+use super::{Accepted, ReadError, ReceiveBuffer, StreamEvent, Streams};
+use crate::{ErrorCode, Instant, StreamId, TransportError};
+
+impl Streams {
+    /// Moves the next bytes to `buffer` and returns their number, or `None` at the stream's end.
+    /// `now` and `rtt` tune the receive window.
+    pub fn read(
+        &mut self,
+        now: Instant,
+        rtt: Duration,
+        id: StreamId,
+        buffer: &mut [u8],
+    ) -> Result<Option<usize>, ReadError> {
+        let half = &mut self
+            .table
+            .get_mut(id)
+            .ok_or(ReadError::ClosedStream)?
+            .receive;
+        match half.state {
+            ReceiveState::Open => {}
+            ReceiveState::Reset { code } => {
+                self.discard_received(id, ReceiveState::Closed);
+                return Err(ReadError::Reset(code));
+            }
+            ReceiveState::Stopping { .. } | ReceiveState::Closed => {
+                return Err(ReadError::ClosedStream);
+            }
+        }
+        if half.buffer.readable_bytes() == 0 {
+            if half.is_complete() {
+                self.discard_received(id, ReceiveState::Closed);
+                return Ok(None);
+            }
+            half.is_reader_waiting = true;
+            return Err(ReadError::Blocked);
+        }
+        let length = half.buffer.read(buffer);
+        half.credit.released += length as u64;
+        if half.needs_credit() {
+            half.tune_window(now, rtt, &mut self.window_pool);
+            if half.credit.raise_limit() {
+                self.controls.insert(Control::MaxStreamData(id));
+            }
+        }
+        self.receive_credit.released += length as u64;
+        self.raise_connection_limit();
+        Ok(Some(length))
+    }
+
+    /// Discards the stream's data and asks the peer, with `code`, to send no more.
+    pub fn stop(&mut self, id: StreamId, code: u64) {
+        let Some(stream) = self.table.get_mut(id) else {
+            return;
+        };
+        match stream.receive.state {
+            ReceiveState::Stopping { .. } | ReceiveState::Closed => {}
+            _ if stream.receive.is_size_known => self.discard_received(id, ReceiveState::Closed),
+            _ => {
+                self.discard_received(id, ReceiveState::Stopping { code });
+                self.controls.insert(Control::StopSending(id));
+            }
+        }
+    }
+
+    pub(super) fn handle_data(
+        &mut self,
+        id: StreamId,
+        offset: u64,
+        data: &[u8],
+        fin: bool,
+    ) -> Result<Accepted, TransportError> {
+        let Some(stream) = self.table.get_mut(id) else {
+            return Ok(Accepted::Yes);
+        };
+        let half = &mut stream.receive;
+        let new_bytes = half.check_end(id, offset + data.len() as u64, fin)?;
+        check_connection_limit(&self.receive_credit, new_bytes)?;
+        if half.state == ReceiveState::Open && half.buffer.insert(offset, data).is_err() {
+            return Ok(Accepted::No);
+        }
+        use_credit(half, &mut self.receive_credit, new_bytes, fin);
+        match half.state {
+            ReceiveState::Open if half.buffer.readable_bytes() > 0 || half.is_complete() => {
+                self.events.extend(resume_reader(id, half));
+            }
+            ReceiveState::Stopping { .. } if fin => self.discard_received(id, ReceiveState::Closed),
+            state @ ReceiveState::Stopping { .. } => self.discard_received(id, state),
+            _ => {}
+        }
+        self.raise_connection_limit();
+        Ok(Accepted::Yes)
+    }
+
+    pub(super) fn handle_reset(
+        &mut self,
+        id: StreamId,
+        code: u64,
+        final_size: u64,
+    ) -> Result<(), TransportError> {
+        let Some(stream) = self.table.get_mut(id) else {
+            return Ok(());
+        };
+        let half = &mut stream.receive;
+        let new_bytes = half.check_end(id, final_size, true)?;
+        check_connection_limit(&self.receive_credit, new_bytes)?;
+        // A stream that has arrived completely is delivered (RFC 9000 section 3.2).
+        let was_complete = half.is_complete();
+        use_credit(half, &mut self.receive_credit, new_bytes, true);
+        match half.state {
+            ReceiveState::Open if !was_complete => {
+                self.events.extend(resume_reader(id, half));
+                self.discard_received(id, ReceiveState::Reset { code });
+            }
+            ReceiveState::Stopping { .. } => self.discard_received(id, ReceiveState::Closed),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Enters `state`, in which nothing is read, and returns the stream's share of the connection's
+    /// window.
+    fn discard_received(&mut self, id: StreamId, state: ReceiveState) {
+        let Some(stream) = self.table.get_mut(id) else {
+            return;
+        };
+        let half = &mut stream.receive;
+        half.state = state;
+        half.buffer = ReceiveBuffer::default();
+        half.credit.window = self.window_pool.resize(half.credit.window, 0);
+        self.receive_credit.released += half.credit.used - half.credit.released;
+        half.credit.released = half.credit.used;
+        if stream.is_closed() {
+            self.remove_stream(id);
+        }
+        self.raise_connection_limit();
+    }
+
+    fn raise_connection_limit(&mut self) {
+        if self.receive_credit.raise_limit() {
+            self.controls.insert(Control::MaxData);
+        }
+    }
+}
+
+fn check_connection_limit(credit: &ReceiveCredit, new_bytes: u64) -> Result<(), TransportError> {
+    let (total, limit) = (credit.used + new_bytes, credit.limit);
+    if total > limit {
+        return Err(ErrorCode::FLOW_CONTROL_ERROR.with_reason(format!(
+            "{total} bytes of stream data exceed the connection's limit of {limit}"
+        )));
+    }
+    Ok(())
+}
+
+fn use_credit(half: &mut ReceiveHalf, connection: &mut ReceiveCredit, bytes: u64, is_final: bool) {
+    half.credit.used += bytes;
+    half.is_size_known |= is_final;
+    connection.used += bytes;
+}
+
+fn resume_reader(id: StreamId, half: &mut ReceiveHalf) -> Option<StreamEvent> {
+    std::mem::take(&mut half.is_reader_waiting).then_some(StreamEvent::Readable(id))
+}

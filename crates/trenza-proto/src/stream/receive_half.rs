@@ -1,0 +1,145 @@
+//! The receiving part of one stream (RFC 9000 section 3.2) and the size of its window.
+
+use std::time::Duration;
+
+use super::ReceiveBuffer;
+use super::credit::ReceiveCredit;
+use crate::{ErrorCode, Instant, StreamId, TransportConfig, TransportError};
+
+/// A window doubles if half of it is read within this many round trips. It thus covers four times
+/// the bandwidth-delay product, which leaves room for a retransmission that is lost too.
+const GROWTH_ROUND_TRIPS: u32 = 2;
+/// A window halves if reading half of it takes longer than this many round trips.
+const SHRINK_ROUND_TRIPS: u32 = 32;
+/// Lower bound of the round trip in both rules, since readers and timers are not that punctual.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub(super) enum ReceiveState {
+    /// "Recv", "Size Known" and "Data Recvd".
+    Open,
+    /// The application stopped reading; data is discarded until the final size is known.
+    Stopping { code: u64 },
+    /// "Reset Recvd".
+    Reset { code: u64 },
+    /// "Data Read" and "Reset Read", or a stream that only this endpoint sends on.
+    #[default]
+    Closed,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct ReceiveHalf {
+    pub state: ReceiveState,
+    pub buffer: ReceiveBuffer,
+    pub credit: ReceiveCredit,
+    /// Whether `credit.used` is the final size.
+    pub is_size_known: bool,
+    pub is_reader_waiting: bool,
+    /// Time and read offset at which the current measurement of the read rate began.
+    measurement_start: Option<(Instant, u64)>,
+    /// The limit when the window last grew. Being blocked up to it says nothing of the new window.
+    limit_at_growth: u64,
+}
+
+impl ReceiveHalf {
+    pub fn new(window: u64) -> Self {
+        Self {
+            state: ReceiveState::Open,
+            credit: ReceiveCredit::new(window),
+            is_reader_waiting: true,
+            ..Self::default()
+        }
+    }
+
+    /// Whether the peer can use more credit.
+    pub fn needs_credit(&self) -> bool {
+        self.state == ReceiveState::Open && !self.is_size_known
+    }
+
+    /// Whether every byte up to the final size has arrived.
+    pub fn is_complete(&self) -> bool {
+        let contiguous_end = self.buffer.read_offset() + self.buffer.readable_bytes();
+        self.is_size_known && contiguous_end == self.credit.used
+    }
+
+    /// Checks a frame that ends at offset `end` (RFC 9000 sections 4.1 and 4.5), and returns how
+    /// much new credit it uses.
+    pub fn check_end(&self, id: StreamId, end: u64, is_final: bool) -> Result<u64, TransportError> {
+        let ReceiveCredit { used, limit, .. } = self.credit;
+        if (self.is_size_known && end > used) || (is_final && end < used) {
+            return Err(ErrorCode::FINAL_SIZE_ERROR.with_reason(format!(
+                "a frame of stream {id} ends at offset {end}, in conflict with size {used}"
+            )));
+        }
+        if end > limit {
+            return Err(ErrorCode::FLOW_CONTROL_ERROR.with_reason(format!(
+                "offset {end} of stream {id} exceeds the limit of {limit}"
+            )));
+        }
+        Ok(end.saturating_sub(used))
+    }
+
+    /// Adapts the window to the rate at which the application reads.
+    pub fn tune_window(&mut self, now: Instant, rtt: Duration, pool: &mut WindowPool) {
+        let offset = self.buffer.read_offset();
+        let (start_time, start_offset) = *self.measurement_start.get_or_insert((now, offset));
+        if offset - start_offset < self.credit.window / 2 {
+            return;
+        }
+        self.measurement_start = Some((now, offset));
+        let rtt = rtt.max(MIN_ROUND_TRIP);
+        if now - start_time < rtt * GROWTH_ROUND_TRIPS {
+            self.grow_window(pool);
+        } else if now - start_time > rtt * SHRINK_ROUND_TRIPS {
+            self.credit.window = pool.resize(self.credit.window, self.credit.window / 2);
+        }
+    }
+
+    /// Handles STREAM_DATA_BLOCKED, and returns whether to send MAX_STREAM_DATA.
+    pub fn on_blocked(&mut self, limit: u64, pool: &mut WindowPool) -> bool {
+        // A larger window helps only if the sender waits for the network and not for the reader.
+        let is_reader_fast =
+            self.buffer.read_offset() > 0 && self.buffer.readable_bytes() < self.credit.window / 4;
+        if is_reader_fast && limit > self.limit_at_growth && limit <= self.credit.limit {
+            self.grow_window(pool);
+        }
+        self.credit.on_blocked(limit)
+    }
+
+    fn grow_window(&mut self, pool: &mut WindowPool) {
+        self.credit.window = pool.resize(self.credit.window, self.credit.window * 2);
+        self.limit_at_growth = self.credit.limit;
+    }
+}
+
+/// The part of the connection's window by which stream windows may grow.
+///
+/// It is three quarters, so that streams which grew and then paused leave credit for the others.
+#[derive(Debug)]
+pub(super) struct WindowPool {
+    pub initial_window: u64,
+    max_window: u64,
+    available: u64,
+}
+
+impl WindowPool {
+    pub fn new(config: &TransportConfig) -> Self {
+        Self {
+            initial_window: super::limit_window(config.initial_stream_receive_window),
+            max_window: config.max_stream_receive_window,
+            available: super::limit_window(config.max_connection_receive_window) / 4 * 3,
+        }
+    }
+
+    /// Exchanges a window of size `current` for one as close to `requested` as the pool allows.
+    /// One stream takes at most two thirds of what the others have left.
+    pub fn resize(&mut self, current: u64, requested: u64) -> u64 {
+        self.available += current - self.initial_window;
+        let growth = requested
+            .min(self.max_window)
+            .saturating_sub(self.initial_window)
+            .min(self.available / 3 * 2);
+        self.available -= growth;
+        self.initial_window + growth
+    }
+}

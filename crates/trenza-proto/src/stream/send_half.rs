@@ -1,0 +1,166 @@
+//! The sending part of one stream (RFC 9000 section 3.1).
+
+use std::ops::Range;
+
+use super::credit::SendCredit;
+use super::queue::QueueEntry;
+use super::{Chunk, ChunkRequest, SendBuffer, WriteError, WrittenChunk};
+use crate::wire::Writer;
+use crate::{Class, Instant, StreamId};
+
+/// Most bytes that a frame repeats from earlier frames.
+const MAX_REPEATED_BYTES: u64 = 600;
+/// Type, stream ID, offset and length of a STREAM frame.
+const MAX_HEADER_LENGTH: u64 = 1 + 8 + 8 + 2;
+
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub(super) enum SendState {
+    /// "Ready", "Send" and "Data Sent".
+    Open,
+    /// "Reset Sent". The final size is the credit used.
+    Resetting { code: u64 },
+    /// "Data Recvd" and "Reset Recvd", or a stream that only the peer sends on.
+    #[default]
+    Closed,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum ResetCause {
+    Application,
+    Stopped(u64),
+    Expired,
+}
+
+/// What a writer that was refused waits for.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Waiting {
+    /// The stream's own credit or send window.
+    Stream,
+    /// The connection's credit or send buffer, with this position among the waiting writers.
+    Connection(u64),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct SendHalf {
+    pub state: SendState,
+    pub buffer: SendBuffer,
+    pub credit: SendCredit,
+    pub class: Class,
+    /// When to reset the stream, and with which code.
+    pub deadline: Option<(Instant, u64)>,
+    pub reset_cause: Option<ResetCause>,
+    pub waiting: Option<Waiting>,
+    pub is_watched: bool,
+    pub queue_entry: QueueEntry,
+    /// When the acknowledged offset last advanced, or the byte at it was first sent.
+    pub progress_time: Instant,
+    /// New bytes of the latest frames that extended the stream, latest first.
+    recent_lengths: [u16; 4],
+}
+
+impl SendHalf {
+    pub fn new(class: Class, limit: u64) -> Self {
+        let mut half = Self {
+            state: SendState::Open,
+            class,
+            ..Self::default()
+        };
+        half.credit.raise_limit(limit);
+        half
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.state == SendState::Open
+    }
+
+    pub fn check_writable(&self) -> Result<(), WriteError> {
+        match self.reset_cause {
+            Some(ResetCause::Stopped(code)) => Err(WriteError::Stopped(code)),
+            Some(ResetCause::Expired) => Err(WriteError::Expired),
+            _ if self.is_open() && !self.buffer.has_fin() => Ok(()),
+            _ => Err(WriteError::ClosedStream),
+        }
+    }
+
+    /// Bytes held for sending or retransmission.
+    pub fn buffered_bytes(&self) -> u64 {
+        self.buffer.length() - self.buffer.acknowledged_offset()
+    }
+
+    /// Writes a frame with the pending bytes that follow this stream's first `request.skip`.
+    pub fn write_pending(
+        &mut self,
+        now: Instant,
+        id: StreamId,
+        request: ChunkRequest,
+        writer: &mut Writer<'_>,
+    ) -> Option<WrittenChunk> {
+        let pending = self.buffer.find_pending(request.skip)?;
+        let is_extension = pending.start >= self.buffer.sent_offset();
+        let start = if is_extension && request.skip == 0 && request.repeat > 0 {
+            self.find_repetition_start(&pending, request.repeat, writer.remaining())
+        } else {
+            pending.start
+        };
+        let chunk = self.write_range(id, start..pending.end, writer)?;
+        let data_end = chunk.offset + u64::from(chunk.length);
+        let new_bytes = self.buffer.mark_sent(pending.start..data_end) as u16;
+        if chunk.fin {
+            self.buffer.mark_sent(data_end..data_end + 1);
+        }
+        if is_extension {
+            self.recent_lengths.rotate_right(1);
+            self.recent_lengths[0] = new_bytes;
+        }
+        let acknowledged_offset = self.buffer.acknowledged_offset();
+        if is_extension && pending.start == acknowledged_offset {
+            self.progress_time = now;
+        }
+        Some(WrittenChunk {
+            chunk,
+            new_bytes,
+            repeated_bytes: (pending.start - start) as u16,
+            blocks_stream_since: (start == acknowledged_offset).then_some(self.progress_time),
+        })
+    }
+
+    /// Writes a frame with as much of the send buffer's `range` as fits.
+    pub fn write_range(
+        &self,
+        id: StreamId,
+        range: Range<u64>,
+        writer: &mut Writer<'_>,
+    ) -> Option<Chunk> {
+        let data_length = range.end.min(self.buffer.length()) - range.start;
+        let length = data_length.min(u16::MAX.into());
+        let fin = range.end > self.buffer.length() && length == data_length;
+        let destination = writer.put_stream(id, range.start, length as usize, fin)?;
+        self.buffer.copy(range.start, destination);
+        Some(Chunk {
+            id,
+            offset: range.start,
+            length: destination.len() as u16,
+            fin: fin && destination.len() as u64 == length,
+            class: self.class,
+        })
+    }
+
+    /// Where a frame starts that repeats up to `chunk_count` whole chunks before `pending`.
+    /// Repetition uses only the room that the pending bytes leave.
+    fn find_repetition_start(&self, pending: &Range<u64>, chunk_count: u8, room: usize) -> u64 {
+        let budget = (room as u64)
+            .saturating_sub(MAX_HEADER_LENGTH + pending.end - pending.start)
+            .min(MAX_REPEATED_BYTES);
+        let mut total = 0;
+        for length in self.recent_lengths.into_iter().take(chunk_count.into()) {
+            if total + u64::from(length) > budget {
+                break;
+            }
+            total += u64::from(length);
+        }
+        let repeated = self
+            .buffer
+            .trim_acknowledged(pending.start - total..pending.start);
+        repeated.map_or(pending.start, |range| range.start)
+    }
+}

@@ -1,0 +1,139 @@
+//! STREAM frames from packet assembly to acknowledgment or loss.
+
+use super::control::Control;
+use super::send_half::SendState;
+use super::{Chunk, ChunkRequest, SentStreamFrame, StreamEvent, Streams, WrittenChunk};
+use crate::wire::Writer;
+use crate::{Class, ClassSet, Instant, StreamId};
+
+/// Most streams examined to skip bytes, which keeps the work for each packet constant.
+const MAX_SKIPPED_STREAMS: usize = 8;
+
+impl Streams {
+    /// The classes that have data to send.
+    pub fn pending_classes(&self) -> ClassSet {
+        self.queue.pending_classes()
+    }
+
+    /// Bytes of `class` that can be sent now, retransmissions included. A FIN counts as one.
+    pub fn backlog(&self, class: Class) -> u64 {
+        self.queue.backlog(class)
+    }
+
+    /// Writes one STREAM frame of pending data.
+    pub fn write_chunk(
+        &mut self,
+        now: Instant,
+        request: ChunkRequest,
+        writer: &mut Writer<'_>,
+    ) -> Option<WrittenChunk> {
+        let (id, skip) = self.select_stream(request, writer.remaining())?;
+        let half = &mut self.table.streams.get_mut(&id)?.send;
+        let written = half.write_pending(now, id, ChunkRequest { skip, ..request }, writer)?;
+        self.queue.end_turn(id, half);
+        if self.budget.resume_stream_writer(half) {
+            self.events.push_back(StreamEvent::Writable(id));
+        }
+        Some(written)
+    }
+
+    /// Writes the unacknowledged part of `chunk` again, as far as it fits.
+    pub fn write_copy(&mut self, chunk: Chunk, writer: &mut Writer<'_>) -> Option<Chunk> {
+        let half = self.table.get_open_sender(chunk.id)?;
+        let range = half.buffer.trim_acknowledged(chunk.range())?;
+        half.write_range(chunk.id, range, writer)
+    }
+
+    /// Whether the peer still needs part of `chunk`.
+    pub fn is_unacknowledged(&self, chunk: Chunk) -> bool {
+        self.table.streams.get(&chunk.id).is_some_and(|stream| {
+            stream.send.is_open()
+                && stream
+                    .send
+                    .buffer
+                    .trim_acknowledged(chunk.range())
+                    .is_some()
+        })
+    }
+
+    /// Handles the acknowledgment of a frame, also a repeated one or one after its loss.
+    pub fn on_acknowledged(&mut self, now: Instant, frame: SentStreamFrame) {
+        match frame {
+            SentStreamFrame::Data(chunk) => self.on_chunk_acknowledged(now, chunk),
+            SentStreamFrame::Control(Control::Reset(id), _) => self.close_sender(id),
+            SentStreamFrame::Control(..) => {}
+        }
+    }
+
+    /// Queues what the peer still needs of a frame that is lost or overdue.
+    pub fn on_lost(&mut self, frame: SentStreamFrame) {
+        match frame {
+            SentStreamFrame::Data(chunk) => {
+                if let Some(half) = self.table.get_open_sender(chunk.id) {
+                    half.buffer.on_lost(chunk.range());
+                    self.queue.update(chunk.id, half);
+                }
+            }
+            SentStreamFrame::Control(control, value) => self.on_control_lost(control, value),
+        }
+    }
+
+    /// The stream to send from, and how many of its pending bytes to skip.
+    fn select_stream(&self, request: ChunkRequest, room: usize) -> Option<(StreamId, u64)> {
+        let ChunkRequest {
+            class, mut skip, ..
+        } = request;
+        if skip >= self.queue.backlog(class) {
+            return None;
+        }
+        if skip == 0 {
+            return Some((self.queue.first(class)?, 0));
+        }
+        let count_pending = |id| Some(self.table.streams.get(&id)?.send.buffer.pending_count());
+        for id in self.queue.iter(class).take(MAX_SKIPPED_STREAMS) {
+            match skip.checked_sub(count_pending(id)?) {
+                Some(rest) => skip = rest,
+                None => return Some((id, skip)),
+            }
+        }
+        // The end of the queue is what faster paths would reach last.
+        let id = self.queue.iter(class).next_back()?;
+        Some((id, count_pending(id)?.saturating_sub(room as u64 / 2)))
+    }
+
+    fn on_chunk_acknowledged(&mut self, now: Instant, chunk: Chunk) {
+        let id = chunk.id;
+        let Some(half) = self.table.get_open_sender(id) else {
+            return;
+        };
+        let previously_buffered = half.buffered_bytes();
+        half.buffer.on_acknowledged(chunk.range());
+        self.queue.update(id, half);
+        let freed_bytes = previously_buffered - half.buffered_bytes();
+        if freed_bytes > 0 {
+            half.progress_time = now;
+            self.budget.buffered_bytes -= freed_bytes;
+            if std::mem::take(&mut half.is_watched) {
+                self.events.push_back(StreamEvent::Acknowledged(id));
+            }
+        }
+        if half.buffer.has_fin() && half.buffer.is_fully_acknowledged() {
+            self.events.push_back(StreamEvent::Finished(id));
+            self.close_sender(id);
+        }
+        self.resume_writers();
+    }
+
+    fn close_sender(&mut self, id: StreamId) {
+        let Some(stream) = self.table.streams.get_mut(&id) else {
+            return;
+        };
+        stream.send.state = SendState::Closed;
+        if let Some((deadline, _)) = stream.send.deadline.take() {
+            self.deadlines.remove(&(deadline, id));
+        }
+        if stream.is_closed() {
+            self.remove_stream(id);
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The application's calls on the sending part of a stream.
+
+use super::control::Control;
+use super::send_half::{ResetCause, SendState, Waiting};
+use super::{SendBuffer, StreamEvent, Streams, WriteError};
+use crate::{Class, Direction, Instant, StreamId};
+
+impl Streams {
+    /// Buffers as much of `data` as flow control and the send buffer allow, and returns how much.
+    pub fn write(&mut self, id: StreamId, data: &[u8]) -> Result<usize, WriteError> {
+        let half = &mut self.table.get_mut(id).ok_or(WriteError::ClosedStream)?.send;
+        half.check_writable()?;
+        if data.is_empty() {
+            return Ok(0);
+        }
+        let budget = &mut self.budget;
+        let stream_room = budget.stream_room(half);
+        if stream_room == 0 {
+            budget.remove_waiter(id, half);
+            half.waiting = Some(Waiting::Stream);
+            if half.credit.available() == 0 && half.credit.mark_blocked() {
+                self.controls.insert(Control::StreamDataBlocked(id));
+            }
+            return Err(WriteError::Blocked);
+        }
+        let length = (data.len() as u64)
+            .min(stream_room)
+            .min(budget.credit_room(half.class))
+            .min(budget.buffer_room(half.class));
+        if length == 0 {
+            budget.add_waiter(id, half);
+            self.report_data_blocked();
+            return Err(WriteError::Blocked);
+        }
+        half.buffer.append(&data[..length as usize]);
+        half.credit.used += length;
+        budget.credit.used += length;
+        budget.buffered_bytes += length;
+        self.queue.update(id, half);
+        Ok(length as usize)
+    }
+
+    /// Ends the stream after the data written so far.
+    pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
+        let half = &mut self.table.get_mut(id).ok_or(WriteError::ClosedStream)?.send;
+        half.check_writable()?;
+        half.buffer.append_fin();
+        self.budget.remove_waiter(id, half);
+        self.queue.update(id, half);
+        Ok(())
+    }
+
+    /// Abandons the stream's unacknowledged data and tells the peer `code`.
+    pub fn reset(&mut self, id: StreamId, code: u64) {
+        self.reset_sender(id, code, ResetCause::Application);
+    }
+
+    /// The number of consecutive bytes that the peer has acknowledged, or `None` once the stream
+    /// is reset or completely acknowledged.
+    pub fn acknowledged_offset(&self, id: StreamId) -> Option<u64> {
+        if id.direction() == Direction::Bidirectional && self.table.is_unused(id) {
+            return Some(0);
+        }
+        let half = &self.table.streams.get(&id)?.send;
+        half.is_open().then(|| half.buffer.acknowledged_offset())
+    }
+
+    /// Requests one [`StreamEvent::Acknowledged`].
+    pub fn watch_acknowledged(&mut self, id: StreamId) {
+        if let Some(half) = self.table.get_open_sender(id) {
+            half.is_watched = true;
+        }
+    }
+
+    /// Changes the class of the stream's data that is sent from now on.
+    pub fn set_stream_class(&mut self, id: StreamId, class: Class) {
+        let Some(half) = self.table.get_open_sender(id) else {
+            return;
+        };
+        if half.class != class && self.budget.remove_waiter(id, half) {
+            self.events.push_back(StreamEvent::Writable(id));
+        }
+        half.class = class;
+        self.queue.update(id, half);
+    }
+
+    /// Resets the stream with `reset_code` unless it is completely acknowledged by `deadline`.
+    pub fn set_stream_deadline(&mut self, id: StreamId, deadline: Instant, reset_code: u64) {
+        let Some(half) = self.table.get_open_sender(id) else {
+            return;
+        };
+        if let Some((previous, _)) = half.deadline.replace((deadline, reset_code)) {
+            self.deadlines.remove(&(previous, id));
+        }
+        self.deadlines.insert((deadline, id), reset_code);
+        self.queue.update(id, half);
+    }
+
+    /// Sets how many unsent bytes a stream may buffer. The minimum is 64 KiB.
+    pub fn set_send_window(&mut self, bytes: u64) {
+        self.budget.set_send_window(bytes);
+    }
+
+    /// The earliest deadline of a stream, or [`Instant::NEVER`].
+    pub fn next_deadline(&self) -> Instant {
+        let first = self.deadlines.first_key_value();
+        first.map_or(Instant::NEVER, |((deadline, _), _)| *deadline)
+    }
+
+    /// Resets the streams whose deadline has passed.
+    pub fn expire_deadlines(&mut self, now: Instant) {
+        while let Some(entry) = self.deadlines.first_entry()
+            && entry.key().0 <= now
+        {
+            let ((_, id), code) = entry.remove_entry();
+            self.reset_sender(id, code, ResetCause::Expired);
+        }
+    }
+
+    pub(super) fn reset_sender(&mut self, id: StreamId, code: u64, cause: ResetCause) {
+        let Some(half) = self.table.get_open_sender(id) else {
+            return;
+        };
+        // The peer counts only the final size against its limit (RFC 9000 section 4.5).
+        let final_size = half.buffer.sent_offset();
+        self.budget.credit.used -= half.credit.used - final_size;
+        half.credit.used = final_size;
+        self.budget.buffered_bytes -= half.buffered_bytes();
+        self.budget.remove_waiter(id, half);
+        half.buffer = SendBuffer::default();
+        half.state = SendState::Resetting { code };
+        half.reset_cause = Some(cause);
+        if let Some((deadline, _)) = half.deadline.take() {
+            self.deadlines.remove(&(deadline, id));
+        }
+        self.queue.update(id, half);
+        self.controls.insert(Control::Reset(id));
+        self.events.extend(match cause {
+            ResetCause::Application => None,
+            ResetCause::Stopped(code) => Some(StreamEvent::Stopped(id, code)),
+            ResetCause::Expired => Some(StreamEvent::Expired(id)),
+        });
+        self.resume_writers();
+    }
+
+    /// Notifies the writers for which the connection has credit and buffer space again.
+    pub(super) fn resume_writers(&mut self) {
+        while let Some(id) = self.budget.pop_resumable_waiter() {
+            if let Some(half) = self.table.get_open_sender(id) {
+                half.waiting = None;
+                self.events.push_back(StreamEvent::Writable(id));
+            }
+        }
+        self.report_data_blocked();
+    }
+
+    fn report_data_blocked(&mut self) {
+        if self.budget.is_waiter_out_of_credit() && self.budget.credit.mark_blocked() {
+            self.controls.insert(Control::DataBlocked);
+        }
+    }
+}
