@@ -128,3 +128,54 @@ impl Datagrams {
         self.incoming.pop()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write_length(datagrams: &mut Datagrams, class: Class, room: usize) -> Option<usize> {
+        let mut packet = vec![0; room];
+        datagrams.write_next(
+            Instant::from_nanos(10),
+            class,
+            &mut Writer::new(&mut packet),
+            1200,
+        )
+    }
+
+    #[test]
+    fn expired_and_oversized_datagrams_block_no_queue() {
+        let mut datagrams = Datagrams::default();
+        for (length, deadline) in [(10, 10), (1400, 11), (1197, 11)] {
+            let deadline = Instant::from_nanos(deadline);
+            datagrams.queue(vec![0; length].into(), Class::Video, deadline, 10_000);
+        }
+        assert_eq!(write_length(&mut datagrams, Class::Video, 600), None);
+        assert_eq!(write_length(&mut datagrams, Class::Video, 1200), Some(1197));
+        assert!(datagrams.pending_classes().is_empty());
+    }
+
+    #[test]
+    fn overflow_drops_the_oldest_of_the_lowest_class() {
+        let mut datagrams = Datagrams::default();
+        datagrams.queue(vec![0; 900].into(), Class::Realtime, Instant::NEVER, 2500);
+        for length in 1000..1010 {
+            datagrams.queue(vec![0; length].into(), Class::Bulk, Instant::NEVER, 2500);
+        }
+        assert_eq!(
+            write_length(&mut datagrams, Class::Realtime, 1200),
+            Some(900)
+        );
+        assert_eq!(write_length(&mut datagrams, Class::Bulk, 1200), Some(1009));
+    }
+
+    #[test]
+    fn empty_datagrams_count_against_the_limit() {
+        let mut datagrams = Datagrams::default();
+        for index in 0..1000 {
+            assert_eq!(datagrams.on_received(&[], 10 * ENTRY_OVERHEAD), index == 0);
+        }
+        assert_eq!(std::iter::from_fn(|| datagrams.receive()).count(), 10);
+        assert_eq!(datagrams.incoming.entries.capacity(), 0);
+    }
+}

@@ -135,3 +135,35 @@ impl RangeSet {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::RangeSet;
+
+    proptest! {
+        #[test]
+        fn matches_a_bit_set(operations in prop::collection::vec((0..8u8, 0..100u64, 0..12u64), 0..100)) {
+            let (mut set, mut model) = (RangeSet::default(), 0u128);
+            for (kind, start, length) in operations {
+                let mask = ((1u128 << length) - 1) << start;
+                if kind < 5 {
+                    prop_assert_eq!(set.insert(start..start + length), mask & !model != 0);
+                    model |= mask;
+                } else if kind < 7 {
+                    let expected_count = u64::from((model & mask).count_ones());
+                    prop_assert_eq!(set.remove(start..start + length), expected_count);
+                    model &= !mask;
+                } else if let Some(first) = set.pop_first() {
+                    prop_assert_eq!(first.start, u64::from(model.trailing_zeros()));
+                    model &= model + (1 << first.start);
+                }
+                for value in 0..128 {
+                    prop_assert_eq!(set.contains(value), model >> value & 1 == 1);
+                }
+                prop_assert_eq!(set.len() as u32, (model & !(model << 1)).count_ones());
+            }
+        }
+    }
+}

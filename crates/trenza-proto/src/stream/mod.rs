@@ -12,6 +12,8 @@ mod receive_half;
 mod send_buffer;
 mod send_half;
 mod table;
+#[cfg(test)]
+mod tests;
 mod transmission;
 mod types;
 mod writing;

@@ -1,0 +1,136 @@
+//! Credit, windows and the isolation of streams from one another.
+
+use super::*;
+
+/// Runs `round_count` round trips in which `id` sends all that it may and the server reads it.
+/// Returns the bytes of the last round trip.
+fn transfer_rounds(client: &mut Peer, server: &mut Peer, id: StreamId, round_count: u32) -> usize {
+    let mut byte_count = 0;
+    for _ in 0..round_count {
+        byte_count = 0;
+        loop {
+            client.fill(id);
+            if !client.flush_to(server) {
+                break;
+            }
+            byte_count += server.drain(id);
+        }
+        server.flush_to(client);
+        server.now = server.now + RTT;
+    }
+    byte_count
+}
+
+/// Sends on `id` until the server, which does not read, gives no more credit.
+fn transfer_until_blocked(client: &mut Peer, server: &mut Peer, id: StreamId) -> usize {
+    let mut byte_count = 0;
+    while let length @ 1.. = client.fill(id) {
+        byte_count += length;
+        exchange_until_idle(client, server);
+    }
+    byte_count
+}
+
+#[test]
+fn window_grows_to_its_maximum_for_a_fast_reader() {
+    let [mut client, mut server] = create_peers(&TransportConfig::default());
+    let id = client.open(Class::Bulk);
+    assert!(transfer_rounds(&mut client, &mut server, id, 8) > 14 << 20);
+}
+
+#[test]
+fn window_keeps_its_size_for_a_slow_reader() {
+    let [mut client, mut server] = create_peers(&TransportConfig::default());
+    let id = client.open(Class::Bulk);
+    let mut buffered_bytes = 0;
+    for _ in 0..200 {
+        buffered_bytes += transfer_until_blocked(&mut client, &mut server, id);
+        assert!(buffered_bytes <= 512 << 10);
+        buffered_bytes -= server.read(id, 20_000).unwrap().unwrap().len();
+        server.now = server.now + RTT;
+        server.flush_to(&mut client);
+    }
+}
+
+#[test]
+fn blocked_frame_grows_the_window_once_for_each_limit() {
+    let [mut client, mut server] = create_peers(&TransportConfig::default());
+    let id = client.open(Class::Bulk);
+    client.streams.write(id, b"x").unwrap();
+    client.flush_to(&mut server);
+    server.drain(id);
+    for _ in 0..3 {
+        let frame = StreamFrame::StreamDataBlocked {
+            id,
+            limit: 512 << 10,
+        };
+        server.streams.handle_frame(frame).unwrap();
+        let limit = 1 + (1 << 20);
+        assert_eq!(
+            server.send_all()[0].decode(),
+            [StreamFrame::MaxStreamData { id, limit }]
+        );
+    }
+}
+
+#[test]
+fn lost_update_is_resent_with_the_current_limit() {
+    let [mut client, mut server] = create_peers(&configure_windows(1000, 1000));
+    let id = client.open(Class::Realtime);
+    client.streams.write(id, &[0; 1000]).unwrap();
+    client.flush_to(&mut server);
+    server.read(id, 200).unwrap();
+    let lost = server.send_all().remove(0);
+    server.declare_lost(&lost);
+    server.read(id, 300).unwrap();
+    let expected = [
+        StreamFrame::MaxData(1500),
+        StreamFrame::MaxStreamData { id, limit: 1500 },
+    ];
+    assert_eq!(server.send_all()[0].decode(), expected);
+    server.declare_lost(&lost);
+    assert!(!server.streams.has_control_frames());
+}
+
+#[test]
+fn paused_streams_with_grown_windows_leave_credit_for_others() {
+    let [mut client, mut server] = create_peers(&TransportConfig::default());
+    let paused = [(); 4].map(|()| client.open(Class::Bulk));
+    for id in paused {
+        transfer_rounds(&mut client, &mut server, id, 7);
+    }
+    for id in paused {
+        transfer_until_blocked(&mut client, &mut server, id);
+    }
+    let id = client.open(Class::Bulk);
+    assert!(transfer_rounds(&mut client, &mut server, id, 20) >= 448 << 10);
+}
+
+#[test]
+fn unread_bulk_data_leaves_credit_for_a_realtime_stream() {
+    let [mut client, mut server] = create_peers(&configure_windows(100_000, 100_000));
+    for _ in 0..3 {
+        let id = client.open(Class::Bulk);
+        transfer_until_blocked(&mut client, &mut server, id);
+    }
+    let id = client.open(Class::Realtime);
+    for _ in 0..2000 {
+        assert_eq!(client.streams.write(id, &[0; 200]), Ok(200));
+        exchange_until_idle(&mut client, &mut server);
+        assert_eq!(server.drain(id), 200);
+    }
+}
+
+#[test]
+fn bulk_data_leaves_send_buffer_for_higher_classes() {
+    let config = TransportConfig {
+        max_send_buffer: 32_000,
+        ..TransportConfig::default()
+    };
+    let [mut client, mut server] = create_peers(&config);
+    let ids = Class::ALL.map(|class| client.open(class));
+    let lengths: Vec<_> = ids.iter().rev().map(|id| client.fill(*id)).collect();
+    assert_eq!(lengths, [29_000, 1000, 1000, 1000]);
+    client.flush_to(&mut server);
+    assert_eq!(client.take_events(), ids.map(StreamEvent::Writable));
+}

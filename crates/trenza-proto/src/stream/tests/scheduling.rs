@@ -1,0 +1,109 @@
+//! Which bytes the next STREAM frame carries.
+
+use super::*;
+
+fn write_chunk(peer: &mut Peer, skip: u64, repeat: u8) -> WrittenChunk {
+    let request = ChunkRequest {
+        class: Class::Video,
+        skip,
+        repeat,
+    };
+    let mut packet = [0; 1200];
+    peer.streams
+        .write_chunk(peer.now, request, &mut Writer::new(&mut packet))
+        .unwrap()
+}
+
+/// A client with `stream_count` streams that each have `length` bytes to send.
+fn create_sender(stream_count: usize, length: usize) -> Peer {
+    let [mut client, _] = create_peers(&TransportConfig::default());
+    for _ in 0..stream_count {
+        let id = client.open(Class::Video);
+        client.streams.write(id, &vec![0; length]).unwrap();
+    }
+    client
+}
+
+fn get_id(index: u64) -> StreamId {
+    StreamId::new(Side::Client, Unidirectional, index)
+}
+
+fn list_senders<const N: usize>(peer: &mut Peer) -> [u64; N] {
+    [(); N].map(|()| write_chunk(peer, 0, 0).chunk.id.index())
+}
+
+#[test]
+fn streams_take_turns_after_retransmissions() {
+    let mut client = create_sender(3, 10_000);
+    let lost = write_chunk(&mut client, 0, 0).chunk;
+    assert_eq!(list_senders(&mut client), [1, 2, 0]);
+    client.streams.on_lost(SentStreamFrame::Data(lost));
+    let retransmission = write_chunk(&mut client, 0, 0);
+    assert_eq!((retransmission.chunk, retransmission.new_bytes), (lost, 0));
+    assert_eq!(list_senders(&mut client), [1, 2, 0]);
+}
+
+#[test]
+fn streams_with_deadlines_go_in_order_and_starve_no_other() {
+    let mut client = create_sender(3, 3000);
+    client
+        .streams
+        .set_stream_deadline(get_id(1), Instant::from_nanos(20), 0);
+    client
+        .streams
+        .set_stream_deadline(get_id(2), Instant::from_nanos(10), 0);
+    assert_eq!(list_senders(&mut client), [2, 0, 2, 0, 2, 0, 1, 1, 1]);
+}
+
+#[test]
+fn skipped_bytes_stay_pending() {
+    let mut client = create_sender(2, 5000);
+    let ahead = write_chunk(&mut client, 8000, 0).chunk;
+    assert_eq!((ahead.id, ahead.offset), (get_id(1), 3000));
+    assert_eq!(
+        client.streams.backlog(Class::Video),
+        10_000 - u64::from(ahead.length)
+    );
+    assert_eq!(write_chunk(&mut client, 0, 0).chunk.offset, 0);
+}
+
+#[test]
+fn skip_past_many_streams_takes_the_last() {
+    let mut client = create_sender(1000, 100);
+    assert_eq!(write_chunk(&mut client, 50_000, 0).chunk.id, get_id(999));
+}
+
+#[test]
+fn repetition_covers_recent_unacknowledged_chunks() {
+    let mut client = create_sender(1, 0);
+    let mut write_record = |repeat| {
+        client.streams.write(get_id(0), &[0; 200]).unwrap();
+        let written = write_chunk(&mut client, 0, repeat);
+        if written.chunk.offset == 600 {
+            client
+                .streams
+                .on_acknowledged(client.now, SentStreamFrame::Data(written.chunk));
+        }
+        (written.new_bytes, written.repeated_bytes)
+    };
+    let repeated = [2, 2, 2, 1, 4, 2, 2].map(&mut write_record);
+    assert_eq!(
+        repeated,
+        [0, 200, 400, 200, 600, 400, 0].map(|bytes| (200, bytes))
+    );
+}
+
+#[test]
+fn chunk_at_the_acknowledged_offset_reports_how_long_it_has_blocked() {
+    let mut client = create_sender(1, 5000);
+    let start = Instant::ZERO + RTT;
+    client.now = start;
+    let lost = write_chunk(&mut client, 0, 0).chunk;
+    client.now = start + RTT;
+    assert_eq!(write_chunk(&mut client, 0, 0).blocks_stream_since, None);
+    client.streams.on_lost(SentStreamFrame::Data(lost));
+    assert_eq!(
+        write_chunk(&mut client, 0, 0).blocks_stream_since,
+        Some(start)
+    );
+}
