@@ -125,3 +125,6 @@ impl IdCodec {
         ResetToken(compute_mac(&self.reset_key, id))
     }
 }
+
+#[cfg(test)]
+mod tests;

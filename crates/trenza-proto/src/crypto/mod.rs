@@ -28,3 +28,6 @@ pub(crate) fn compute_mac<const N: usize>(key: &hmac::Key, message: &[u8]) -> [u
     let tag = hmac::sign(key, message);
     std::array::from_fn(|index| tag.as_ref()[index])
 }
+
+#[cfg(test)]
+mod tests;

@@ -113,7 +113,7 @@ fn build_server_with_clock(
     Ok(config)
 }
 
-/// X25519 comes first because it keeps the ClientHello in one datagram.
+/// There is no ML-KEM group: its key share would spread the ClientHello over two datagrams.
 fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
@@ -121,12 +121,10 @@ fn build_provider() -> Arc<CryptoProvider> {
             cipher_suite::TLS13_AES_256_GCM_SHA384,
             cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ],
-        kx_groups: vec![
-            kx_group::X25519,
-            kx_group::SECP256R1,
-            kx_group::SECP384R1,
-            kx_group::X25519MLKEM768,
-        ],
+        kx_groups: vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1],
         ..default_provider()
     })
 }
+
+#[cfg(test)]
+pub(crate) mod tests;

@@ -33,3 +33,6 @@ pub const MAX_VARINT: u64 = (1 << 62) - 1;
 
 /// The largest limit on the streams of one type (RFC 9000 section 4.6).
 pub const MAX_STREAM_COUNT: u64 = 1 << 60;
+
+#[cfg(test)]
+mod tests;

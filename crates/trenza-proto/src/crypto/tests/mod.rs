@@ -1,0 +1,3 @@
+mod key_update;
+mod tokens;
+mod vectors;
