@@ -113,7 +113,8 @@ fn build_server_with_clock(
     Ok(config)
 }
 
-/// There is no ML-KEM group: its key share would spread the ClientHello over two datagrams.
+/// An ML-KEM key share would spread the ClientHello over two datagrams. P-384 is left out because
+/// a rustls server ranks it above X25519, and spends a HelloRetryRequest round trip to get it.
 fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
@@ -121,7 +122,7 @@ fn build_provider() -> Arc<CryptoProvider> {
             cipher_suite::TLS13_AES_256_GCM_SHA384,
             cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ],
-        kx_groups: vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1],
+        kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
         ..default_provider()
     })
 }
