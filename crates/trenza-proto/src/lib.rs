@@ -6,31 +6,47 @@ mod class;
 mod config;
 #[doc(hidden)]
 pub mod congestion;
+mod connection;
 #[doc(hidden)]
 pub mod connection_id;
 #[doc(hidden)]
 pub mod crypto;
 mod datagram;
+mod endpoint;
 mod error;
+mod event;
 mod gateway_ranking;
 mod identity;
 mod ids;
+mod link;
+mod path;
 #[cfg(feature = "pki")]
 pub mod pki;
 mod range_set;
+mod recovery;
+mod route;
+mod scheduler;
+mod stats;
 mod stream;
 mod time;
+mod timer;
 pub mod tls;
 #[doc(hidden)]
 pub mod wire;
 
 pub use class::{Class, ClassSet};
 pub use config::{CongestionAlgorithm, TransportConfig};
+pub use connection::ConnectionRef;
 pub use connection_id::{FilterInstruction, Steering};
 pub use datagram::SendDatagramError;
+pub use endpoint::{ClientConfig, Endpoint, Handover, InterfaceConfig, ServerConfig, ServerLimits};
 pub use error::{ConnectionError, ErrorCode, TransportError};
+pub use event::{ConnectionEvent, Event, PathEvent};
 pub use gateway_ranking::rank_gateways;
 pub use identity::PeerIdentity;
 pub use ids::{ConnectionHandle, DialId, Direction, InterfaceId, PathId, Side, StreamId};
+pub use link::LinkHealth;
+pub use route::{Families, Route, Transmit};
+pub use stats::{ConnectionStats, EndpointStats, LinkStats, PathStats};
 pub use stream::{ReadError, StreamEvent, WriteError};
 pub use time::Instant;

@@ -1,0 +1,140 @@
+//! Which path carries which acknowledgment.
+//!
+//! An acknowledgment returns on its own path while that works, so that it measures one link. Those of
+//! paths with few packets also ride on any link that is no slower: a feed that is sent on two paths
+//! then costs the server one packet for both.
+
+use std::time::Duration;
+
+use super::packet::Packet;
+use super::{Connection, Shared};
+use crate::link::{BASE_MTU, LinkHealth};
+use crate::scheduler::Ranking;
+use crate::{Class, Side, Transmit};
+
+/// An acknowledgment may take a link whose RTT is this much longer than its own link's.
+const CARRIER_RTT_TOLERANCE: Duration = Duration::from_millis(4);
+
+impl Connection {
+    /// Sends the acknowledgment that is due on the path at `index`. It bypasses congestion control.
+    pub(super) fn write_ack_packet(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        if let Some(checks) = self.paths[index]
+            .checks
+            .as_mut()
+            .filter(|_| shared.side == Side::Server)
+        {
+            // The peer may be at the new address only, and would stall without acknowledgments.
+            checks
+                .candidates
+                .iter_mut()
+                .for_each(|candidate| candidate.is_ack_due = candidate.is_target);
+        }
+        let carrier = self.select_ack_carrier(shared, index);
+        let length = carrier.and_then(|carrier| {
+            self.write_tracked_packet(
+                shared,
+                carrier,
+                &mut buffer[..BASE_MTU.into()],
+                |connection, shared, packet| {
+                    if carrier != index {
+                        connection.write_ack_frame(shared, index, packet);
+                    }
+                    connection.write_pending_acks(shared, carrier, packet);
+                    connection.request_link_sample(shared, carrier, packet);
+                },
+            )
+        });
+        let path = &mut self.paths[index];
+        if path.received.is_pending() {
+            path.received.cancel_ack();
+        }
+        Some(Transmit::from_datagram(self.paths[carrier?].route, length?))
+    }
+
+    fn select_ack_carrier(&self, shared: &Shared, index: usize) -> Option<usize> {
+        let path = &self.paths[index];
+        let health = path
+            .sending_link_id()
+            .map(|link| shared.links[link].health.state());
+        if matches!(health, Some(LinkHealth::Healthy | LinkHealth::Unproven))
+            || (health.is_some() && path.is_ack_pinned)
+        {
+            return Some(index);
+        }
+        let best =
+            Ranking::for_control(shared.now, &self.paths, &shared.links, Class::Realtime).best();
+        best.map(|choice| choice.path_index)
+            .or(health.map(|_| index))
+    }
+
+    /// A server that only receives would never learn its links' RTT, or that one has failed.
+    fn request_link_sample(&self, shared: &mut Shared, index: usize, packet: &mut Packet<'_>) {
+        let Some(link) = self.paths[index]
+            .link_id()
+            .map(|link| &mut shared.links[link])
+        else {
+            return;
+        };
+        if shared.side == Side::Server && link.health.needs_sample(shared.now) {
+            link.health.on_probe_sent(shared.now);
+            self.write_ack_request(packet);
+            link.congestion.on_app_limited();
+        }
+    }
+
+    /// Adds the pending acknowledgments that may ride on the path at `carrier`.
+    pub(super) fn write_pending_acks(
+        &mut self,
+        shared: &Shared,
+        carrier: usize,
+        packet: &mut Packet<'_>,
+    ) {
+        self.write_own_ack(shared, carrier, packet);
+        let Some(carrier_link) = self.paths[carrier]
+            .link_id()
+            .map(|link| &shared.links[link])
+        else {
+            return;
+        };
+        for index in 0..self.paths.len() {
+            let path = &self.paths[index];
+            if !path.received.is_pending()
+                || !path.received.is_sparse()
+                || path.is_ack_pinned
+                || path.checks.is_some()
+            {
+                continue;
+            }
+            let is_no_slower = |link| {
+                carrier_link.rtt.min() <= shared.links[link].rtt.min() + CARRIER_RTT_TOLERANCE
+            };
+            if carrier_link.health.state() == LinkHealth::Healthy
+                && path.link_id().is_none_or(is_no_slower)
+            {
+                self.write_ack_frame(shared, index, packet);
+            }
+        }
+    }
+
+    /// Returns whether an acknowledgment was pending and fitted.
+    pub(super) fn write_own_ack(
+        &mut self,
+        shared: &Shared,
+        index: usize,
+        packet: &mut Packet<'_>,
+    ) -> bool {
+        self.paths[index].received.is_pending() && self.write_ack_frame(shared, index, packet)
+    }
+
+    fn write_ack_frame(&mut self, shared: &Shared, index: usize, packet: &mut Packet<'_>) -> bool {
+        let id = self.encode_path_id(self.paths[index].id);
+        let path = &mut self.paths[index];
+        path.is_ack_pinned = false;
+        path.received.write_ack(shared.now, id, &mut packet.writer)
+    }
+}

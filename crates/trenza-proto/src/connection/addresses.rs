@@ -1,0 +1,375 @@
+//! Following a peer to a new address without letting a forged one divert anything (RFC 9000 section 9.3).
+//!
+//! The source of the newest non-probing packet becomes the target. Data keeps going to the last
+//! validated address, or to other paths, until the target has answered a challenge.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use super::receive::Arrival;
+use super::{Connection, Control, Shared};
+use crate::link::{INITIAL_RTT, LinkId};
+use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation};
+use crate::wire::{Frame, Frames};
+use crate::{Route, Side};
+
+/// RFC 9000 section 8.2.4: three times the initial PTO.
+pub(super) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often a candidate checks whether another connection has validated its address.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
+/// One challenge of a link's old address serves all the migrations that appear within this time.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A link that has been silent for longer is validated again before it gets a new path.
+const VALIDATION_LIFETIME: Duration = Duration::from_secs(30);
+
+/// Records that the peer answered on `link`, after `rtt` if that was measured.
+pub(super) fn confirm_link(shared: &mut Shared, link_id: LinkId, rtt: Option<Duration>) {
+    let now = shared.now;
+    let link = &mut shared.links[link_id];
+    if let Some(rtt) = rtt {
+        link.rtt.update(now, rtt, Duration::ZERO);
+        link.congestion.on_ack_end(now, &link.rtt, true);
+    }
+    let sent_time = now - rtt.unwrap_or(link.rtt.smoothed());
+    link.validator = None;
+    if !std::mem::replace(&mut link.is_validated, true) {
+        shared.links.mark_changed(link_id);
+    }
+    shared
+        .links
+        .update_health(now, link_id, |health| health.on_round_trip(now, sent_time));
+}
+
+impl Connection {
+    /// Server: a link at `route` that the path may join without a challenge of its own. A new path
+    /// may join any working link of the same identity (multipath section 3.1). An open path may only
+    /// follow a rebinding that another connection on its link has validated.
+    pub(super) fn find_validated_link(
+        &self,
+        shared: &Shared,
+        index: usize,
+        route: Route,
+    ) -> Option<LinkId> {
+        let link_id = shared.links.find(self.registration.peer?.0, route)?;
+        let link = &shared.links[link_id];
+        let is_allowed = match self.paths[index].link_id() {
+            Some(current) => link.lineage.is_successor_of(shared.links[current].lineage),
+            None => link.is_working(),
+        };
+        let last_evidence = link
+            .health
+            .last_received()
+            .max(link.health.latest_round_trip());
+        (is_allowed && shared.now - last_evidence < VALIDATION_LIFETIME).then_some(link_id)
+    }
+
+    /// Server: accounts for a packet from an address that is not the path's own.
+    pub(super) fn credit_candidate(
+        &mut self,
+        shared: &mut Shared,
+        arrival: &Arrival,
+        length: usize,
+        needs_own_id: bool,
+    ) {
+        let (index, now) = (arrival.path_index, shared.now);
+        let probe_timeout = self.get_path_probe_timeout(shared, index);
+        let checks = self.paths[index].get_checks_mut();
+        if checks.find_candidate(arrival.route).is_none() {
+            if let Some(evicted) = checks.select_eviction() {
+                self.remove_candidate(index, evicted);
+            }
+            self.add_candidate(index, Candidate::new(now, arrival.route, needs_own_id));
+        }
+        let Some(candidate) = self.paths[index].find_candidate_mut(arrival.route) else {
+            return;
+        };
+        candidate.credit += AMPLIFICATION_FACTOR * length as u64;
+        candidate.packet_count = candidate.packet_count.saturating_add(1);
+        candidate.last_received = now;
+        if candidate.proof.is_none() {
+            let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
+            let validation = candidate
+                .validation
+                .get_or_insert_with(|| Validation::new(2, probe_timeout, timeout, timeout));
+            validation
+                .on_packet_received(now, super::challenges::get_challenge_spacing(probe_timeout));
+        }
+    }
+
+    pub(super) fn add_candidate(&mut self, index: usize, mut candidate: Candidate) {
+        let path = &mut self.paths[index];
+        if candidate.needs_own_id {
+            candidate.own_id = self
+                .ids
+                .get_mut(path.id)
+                .and_then(|slot| slot.take_remote());
+            if candidate.own_id.is_none() {
+                self.control.push(Control::IdsBlocked(path.id));
+            }
+        }
+        path.get_checks_mut().candidates.push(candidate);
+    }
+
+    pub(super) fn remove_candidate(&mut self, index: usize, candidate_index: usize) {
+        let path = &mut self.paths[index];
+        let candidate = path.get_checks_mut().candidates.remove(candidate_index);
+        if let (Some(own_id), Some(slot)) = (candidate.own_id, self.ids.get_mut(path.id)) {
+            slot.retire_remote(own_id.sequence, &mut self.control);
+        }
+    }
+
+    pub(super) fn get_path_probe_timeout(&self, shared: &Shared, index: usize) -> Duration {
+        self.paths[index]
+            .link_id()
+            .map_or(3 * INITIAL_RTT, |link| shared.links[link].probe_timeout())
+    }
+
+    /// Applies what a new packet's source says, on a path that has validations in progress.
+    pub(super) fn follow_source(
+        &mut self,
+        shared: &mut Shared,
+        arrival: &Arrival,
+        is_newest: bool,
+    ) {
+        let (index, now) = (arrival.path_index, shared.now);
+        let spacing = self.get_path_probe_timeout(shared, index);
+        let path = &mut self.paths[index];
+        let (is_own_address, is_opening) =
+            (path.is_at(arrival.route), path.state == PathState::Opening);
+        let checks = path.get_checks_mut();
+        if let Some(validation) = checks
+            .validation
+            .as_mut()
+            .filter(|_| is_own_address && is_opening)
+        {
+            validation.on_packet_received(now, super::challenges::get_challenge_spacing(spacing));
+        }
+        if shared.side == Side::Server && (is_newest || is_opening) {
+            checks.is_own_address_alive = is_own_address;
+            let mut is_new_target = false;
+            for candidate in &mut checks.candidates {
+                let is_source = candidate.route == arrival.route;
+                is_new_target |= is_source && !candidate.is_target;
+                // Until its own address is heard, an earlier target may be the genuine one.
+                candidate.is_target = is_source || (candidate.is_target && !is_own_address);
+            }
+            if !self.settle_candidates(shared, index) && is_new_target {
+                self.challenge_own_address(shared, index);
+            }
+        }
+    }
+
+    /// RFC 9000 section 9.3.3: a peer that is still at its old address answers from there.
+    fn challenge_own_address(&mut self, shared: &mut Shared, index: usize) {
+        let Some(link_id) = self.paths[index].link_id() else {
+            return;
+        };
+        let link = &mut shared.links[link_id];
+        if link
+            .last_recheck
+            .is_none_or(|time| shared.now - time >= RECHECK_INTERVAL)
+        {
+            link.last_recheck = Some(shared.now);
+            self.start_own_validation(link.probe_timeout(), index);
+        }
+    }
+
+    fn start_own_validation(&mut self, probe_timeout: Duration, index: usize) {
+        let validation = &mut self.paths[index].get_checks_mut().validation;
+        validation.get_or_insert_with(|| {
+            Validation::new(1, probe_timeout, VALIDATION_TIMEOUT, VALIDATION_TIMEOUT)
+        });
+    }
+
+    /// When a forged copy wins the race, the genuine packet is the duplicate. Its source still shows
+    /// where the peer is, which matters if every packet is raced.
+    pub(super) fn handle_duplicate(
+        &mut self,
+        shared: &mut Shared,
+        arrival: &Arrival,
+        length: usize,
+        payload: &[u8],
+    ) {
+        let path = &mut self.paths[arrival.path_index];
+        let is_own_address = path.is_at(arrival.route);
+        let Some(checks) = path.checks.as_mut().filter(|_| shared.side == Side::Server) else {
+            return;
+        };
+        if !checks
+            .candidates
+            .iter()
+            .any(|candidate| candidate.is_target && candidate.route != arrival.route)
+        {
+            return;
+        }
+        if is_own_address {
+            checks.is_own_address_alive = true;
+            checks
+                .candidates
+                .iter_mut()
+                .for_each(|candidate| candidate.is_target = false);
+        } else if checks.is_own_address_alive {
+            return;
+        } else {
+            self.credit_candidate(shared, arrival, length, false);
+            self.follow_source(shared, arrival, true);
+        }
+        for frame in Frames::new(payload).flatten() {
+            if let Frame::PathChallenge(data) = frame {
+                self.queue_response(arrival, data);
+            }
+        }
+    }
+
+    /// RFC 9000 section 8.2.3: a response on any path validates the address that was challenged.
+    pub(super) fn handle_response(&mut self, shared: &mut Shared, data: u64) {
+        for index in 0..self.paths.len() {
+            let link = self.paths[index].link_id();
+            let Some(checks) = &mut self.paths[index].checks else {
+                continue;
+            };
+            if let Some(challenge) = checks
+                .validation
+                .as_ref()
+                .and_then(|validation| validation.find_challenge(data))
+            {
+                checks.validation = None;
+                if let Some(link) = link {
+                    confirm_link(shared, link, Some(shared.now - challenge.time));
+                    self.mark_path_open(shared, index);
+                }
+                return;
+            }
+            for candidate in &mut checks.candidates {
+                if let Some(challenge) = candidate
+                    .validation
+                    .as_ref()
+                    .and_then(|validation| validation.find_challenge(data))
+                {
+                    candidate.validation = None;
+                    candidate.proof = Some((shared.now - challenge.time, challenge.is_padded));
+                    self.settle_candidates(shared, index);
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Moves the path to a target whose address is validated. Returns whether it moved.
+    fn settle_candidates(&mut self, shared: &mut Shared, index: usize) -> bool {
+        let Some(checks) = &self.paths[index].checks else {
+            return false;
+        };
+        let is_adoptable = |candidate: &Candidate| {
+            shared.side == Side::Server
+                && !candidate.needs_own_id
+                && self
+                    .find_validated_link(shared, index, candidate.route)
+                    .is_some()
+        };
+        let is_ready = |candidate: &Candidate| {
+            candidate.is_target && (candidate.proof.is_some() || is_adoptable(candidate))
+        };
+        let Some(position) = checks.candidates.iter().rposition(is_ready) else {
+            return false;
+        };
+        let candidate = self.paths[index]
+            .get_checks_mut()
+            .candidates
+            .remove(position);
+        let Some(link) = self.find_target_link(shared, index, &candidate) else {
+            return false;
+        };
+        while !self.paths[index].get_checks_mut().candidates.is_empty() {
+            self.remove_candidate(index, 0);
+        }
+        let checks = self.paths[index].get_checks_mut();
+        checks.validation = None;
+        checks.responses = candidate.responses;
+        if let Some(own_id) = candidate.own_id {
+            self.replace_remote_id(shared, index, Some(own_id));
+        }
+        self.move_path(shared, index, link);
+        if let Some((_, false)) = candidate.proof {
+            // RFC 9000 section 8.2.1: the MTU is not validated yet.
+            self.start_own_validation(shared.links[link].probe_timeout(), index);
+        }
+        true
+    }
+
+    fn find_target_link(
+        &self,
+        shared: &mut Shared,
+        index: usize,
+        candidate: &Candidate,
+    ) -> Option<LinkId> {
+        let (peer, now) = (self.registration.peer?.0, shared.now);
+        let existing = shared.links.find(peer, candidate.route);
+        let Some((rtt, _)) = candidate.proof else {
+            return existing;
+        };
+        let rebound = self.paths[index]
+            .link_id()
+            .filter(|_| !candidate.needs_own_id);
+        let link = match (existing, rebound) {
+            (Some(link), _) => link,
+            _ if shared.side == Side::Client => return None,
+            (None, Some(old)) => shared.links.insert(shared.links[old].create_successor(
+                now,
+                candidate.route,
+                shared.config.congestion,
+            )),
+            (None, None) => {
+                shared
+                    .links
+                    .insert(self.create_server_link(shared, peer, candidate.route))
+            }
+        };
+        confirm_link(shared, link, Some(rtt));
+        if let Some(old) = rebound {
+            debug!(from = %shared.links[old].route.remote, to = %candidate.route.remote, "link rebound");
+            let old_lineage = shared.links[old].lineage;
+            shared.links[link].lineage.succeed(old_lineage);
+            shared
+                .links
+                .update_health(now, old, |health| health.mark_failed(now));
+            shared.links.mark_changed(old);
+        }
+        Some(link)
+    }
+
+    /// Ends the validations that have timed out, and settles the candidates that others have validated.
+    pub(super) fn review_addresses(&mut self, shared: &mut Shared, index: usize) {
+        let now = shared.now;
+        self.settle_candidates(shared, index);
+        let is_open = self.paths[index].state == PathState::Open;
+        let Some(checks) = &mut self.paths[index].checks else {
+            return;
+        };
+        checks.next_review = now + REVIEW_INTERVAL;
+        checks
+            .validation
+            .take_if(|validation| is_open && validation.deadline() <= now);
+        if shared.side == Side::Server {
+            for candidate in &mut checks.candidates {
+                candidate
+                    .validation
+                    .take_if(|validation| validation.deadline() <= now);
+            }
+            // A target stays without being challenged, in case another connection validates it.
+            let is_stale = |candidate: &Candidate| {
+                !candidate.is_target && now - candidate.last_received > VALIDATION_TIMEOUT
+            };
+            while let Some(stale) = self.paths[index]
+                .get_checks_mut()
+                .candidates
+                .iter()
+                .position(is_stale)
+            {
+                self.remove_candidate(index, stale);
+            }
+        }
+        self.paths[index].checks.take_if(|checks| checks.is_empty());
+    }
+}

@@ -1,0 +1,230 @@
+//! What an application can do with a connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{Connection, Control, Shared};
+use crate::path::PathState;
+use crate::scheduler::Ranking;
+use crate::{
+    Class, ConnectionError, ConnectionStats, Direction, Instant, PathStats, PeerIdentity,
+    ReadError, SendDatagramError, Side, StreamId, WriteError,
+};
+
+/// Unsent data covers this long beyond the RTTs, so that a late application task leaves no link idle.
+const SEND_WINDOW_MARGIN: Duration = Duration::from_millis(10);
+/// Payload bytes in 100 bytes of full packets.
+const PAYLOAD_PERCENT: f32 = 96.0;
+
+/// A connection, borrowed from its [`Endpoint`](crate::Endpoint).
+///
+/// After the connection has closed, what was received stays readable. Every further call returns the
+/// connection's error, never the end of a stream that the peer did not finish.
+pub struct ConnectionRef<'a> {
+    pub(crate) connection: &'a mut Connection,
+    pub(crate) shared: &'a mut Shared,
+}
+
+impl ConnectionRef<'_> {
+    fn check_open(&self) -> Result<(), ConnectionError> {
+        self.connection.close_reason().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Opens a stream. `None` if the peer's limit is reached, or the connection has closed.
+    pub fn open_stream(&mut self, direction: Direction) -> Option<StreamId> {
+        self.check_open().ok()?;
+        self.connection.streams.open_stream(direction)
+    }
+
+    /// The next stream that the peer has opened.
+    pub fn accept_stream(&mut self, direction: Direction) -> Option<StreamId> {
+        self.connection.streams.accept_stream(direction)
+    }
+
+    /// Buffers a prefix of `data`, and returns its length.
+    pub fn write(&mut self, id: StreamId, data: &[u8]) -> Result<usize, WriteError> {
+        self.check_open().map_err(WriteError::Connection)?;
+        // A slower path sends bytes that lie ahead of the faster ones by twice the difference in delay.
+        let links = self
+            .connection
+            .paths
+            .iter()
+            .filter_map(|path| path.get_working_link(&self.shared.links));
+        let rate: u64 = links.map(|link| link.congestion.rate()).sum();
+        let period = self.connection.window_rtt * 3 / 2 + SEND_WINDOW_MARGIN;
+        self.connection
+            .streams
+            .set_send_window((rate as f32 * period.as_secs_f32()) as u64);
+        self.connection.streams.write(id, data)
+    }
+
+    /// Ends the stream after the bytes written so far.
+    pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
+        self.check_open().map_err(WriteError::Connection)?;
+        self.connection.streams.finish(id)
+    }
+
+    /// Abandons the sending half. The peer's reads end in an error with `code`.
+    pub fn reset(&mut self, id: StreamId, code: u64) {
+        self.connection.streams.reset(id, code);
+    }
+
+    /// Copies the next bytes to `buffer`, and returns their count; `None` at the end of the stream.
+    pub fn read(&mut self, id: StreamId, buffer: &mut [u8]) -> Result<Option<usize>, ReadError> {
+        match self
+            .connection
+            .streams
+            .read(self.shared.now, self.connection.window_rtt, id, buffer)
+        {
+            Err(ReadError::Blocked) => Err(self
+                .check_open()
+                .err()
+                .map_or(ReadError::Blocked, ReadError::Connection)),
+            result => result,
+        }
+    }
+
+    /// Abandons the receiving half, and asks the peer to stop sending.
+    pub fn stop(&mut self, id: StreamId, code: u64) {
+        self.connection.streams.stop(id, code);
+    }
+
+    /// The peer's transport has all bytes before this offset. `None` once the sending half is gone.
+    pub fn acknowledged_offset(&self, id: StreamId) -> Option<u64> {
+        self.connection.streams.acknowledged_offset(id)
+    }
+
+    /// Asks for one [`StreamEvent::Acknowledged`](crate::StreamEvent::Acknowledged) when that offset advances.
+    pub fn watch_acknowledged(&mut self, id: StreamId) {
+        self.connection.streams.watch_acknowledged(id);
+    }
+
+    /// Sets the class of the stream's unsent bytes.
+    pub fn set_stream_class(&mut self, id: StreamId, class: Class) {
+        self.connection.streams.set_stream_class(id, class);
+    }
+
+    /// Resets the stream with `reset_code` unless all of it is acknowledged by `deadline`.
+    pub fn set_stream_deadline(&mut self, id: StreamId, deadline: Instant, reset_code: u64) {
+        self.connection
+            .streams
+            .set_stream_deadline(id, deadline, reset_code);
+    }
+
+    /// Sets the class of new streams.
+    pub fn set_default_class(&mut self, class: Class) {
+        self.connection.streams.set_default_class(class);
+    }
+
+    /// The class of new streams.
+    pub fn default_class(&self) -> Class {
+        self.connection.streams.default_class()
+    }
+
+    /// Queues an unreliable datagram (RFC 9221), which is dropped if it is not sent by `deadline`.
+    pub fn send_datagram(
+        &mut self,
+        data: Bytes,
+        class: Class,
+        deadline: Option<Instant>,
+    ) -> Result<(), SendDatagramError> {
+        self.check_open().map_err(SendDatagramError::Connection)?;
+        let limit = self
+            .max_datagram_size()
+            .ok_or(SendDatagramError::Unsupported)?;
+        if data.len() > limit {
+            return Err(SendDatagramError::TooLarge {
+                length: data.len(),
+                limit,
+            });
+        }
+        self.connection.datagrams.queue(
+            data,
+            class,
+            deadline.unwrap_or(Instant::NEVER),
+            self.shared.config.datagram_buffer,
+        );
+        Ok(())
+    }
+
+    /// The oldest datagram that has not been read.
+    pub fn receive_datagram(&mut self) -> Option<Bytes> {
+        self.connection.datagrams.receive()
+    }
+
+    /// The largest datagram that every path can carry. `None` if the peer accepts no datagrams.
+    pub fn max_datagram_size(&self) -> Option<usize> {
+        self.connection.get_max_datagram_size()
+    }
+
+    /// Closes the connection at once. Unacknowledged data is lost.
+    pub fn close(&mut self, code: u64, reason: &str) {
+        self.connection
+            .close_by_application(self.shared, code, reason);
+    }
+
+    /// Why the connection closed, if it has.
+    pub fn close_reason(&self) -> Option<&ConnectionError> {
+        self.connection.close_reason()
+    }
+
+    /// Starts a key update as soon as RFC 9001 allows one. Updates also happen without this call.
+    pub fn update_keys(&mut self) {
+        if let Some(keys) = &mut self.connection.keys {
+            keys.request_update();
+            self.connection.control.push(Control::Ping);
+        }
+    }
+
+    /// The certificates with which the peer authenticated.
+    pub fn peer_identity(&self) -> Option<&Arc<PeerIdentity>> {
+        self.connection.identity.as_ref()
+    }
+
+    /// Payload bytes per second that the links which may carry `class` can deliver together.
+    pub fn rate_estimate(&self, class: Class) -> u64 {
+        let ranking = Ranking::for_data(
+            self.shared.now,
+            &self.connection.paths,
+            &self.shared.links,
+            class,
+        );
+        let controllers = ranking
+            .choices()
+            .iter()
+            .map(|choice| &self.shared.links[choice.link].congestion);
+        controllers
+            .map(|congestion| {
+                (congestion.rate() as f32 * (1.0 - congestion.loss_rate()) * PAYLOAD_PERCENT
+                    / 100.0) as u64
+            })
+            .sum()
+    }
+
+    /// The paths that are on a link.
+    pub fn paths(&self) -> impl Iterator<Item = PathStats> {
+        self.connection.paths.iter().filter_map(|path| {
+            Some(PathStats {
+                id: path.id,
+                validated: path.state == PathState::Open,
+                link: self.shared.links.get_stats(path.link_id()?),
+            })
+        })
+    }
+
+    /// What the connection has sent.
+    pub fn stats(&self) -> ConnectionStats {
+        self.connection.stats
+    }
+
+    /// Client: the gateway's position in [`ClientConfig::gateways`](crate::ClientConfig::gateways), while the connection is open.
+    pub fn gateway_index(&self) -> Option<usize> {
+        self.connection
+            .registration
+            .peer
+            .filter(|_| self.shared.side == Side::Client)
+            .map(|(peer, _)| peer)
+    }
+}

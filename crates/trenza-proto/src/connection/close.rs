@@ -1,0 +1,267 @@
+//! Closing and draining (RFC 9000 section 10.2).
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tracing::debug;
+
+use super::{Connection, Notice, Phase, Shared};
+use crate::link::BASE_MTU;
+use crate::path::PathState;
+use crate::wire::Frame;
+use crate::{
+    ConnectionError, ConnectionEvent, ErrorCode, Instant, Route, Transmit, TransportError,
+};
+
+/// Longer reason phrases are cut, in both directions.
+const MAX_REASON_LENGTH: usize = 512;
+const MAX_CLOSING_PERIOD: Duration = Duration::from_secs(5);
+
+/// The contents of our CONNECTION_CLOSE frame.
+struct CloseFrame {
+    code: u64,
+    /// `None` for the application's close.
+    frame_type: Option<u64>,
+    reason: String,
+}
+
+/// Where CONNECTION_CLOSE goes.
+#[derive(Clone, Copy)]
+enum Target {
+    Handshake,
+    Path(usize),
+}
+
+pub(super) struct Closing {
+    pub(super) error: ConnectionError,
+    /// The end of the closing or draining period; `NEVER` after it.
+    pub(super) deadline: Instant,
+    /// `None` while draining, when nothing is sent.
+    frame: Option<CloseFrame>,
+    /// Only validated addresses, so no amplification limit applies beyond the handshake's own.
+    targets: SmallVec<[Target; 4]>,
+    next_target: usize,
+    received_count: u32,
+}
+
+impl Closing {
+    pub(super) fn has_unsent_close(&self) -> bool {
+        self.frame.is_some() && self.next_target < self.targets.len()
+    }
+}
+
+pub(super) fn decode_close(code: u64, frame_type: Option<u64>, reason: &[u8]) -> ConnectionError {
+    let reason =
+        String::from_utf8_lossy(&reason[..reason.len().min(MAX_REASON_LENGTH)]).into_owned();
+    match frame_type {
+        Some(frame_type) => ConnectionError::PeerTransport(TransportError {
+            frame_type,
+            ..ErrorCode(code).with_reason(reason)
+        }),
+        None => ConnectionError::PeerApplication { code, reason },
+    }
+}
+
+fn truncate_reason(reason: &str) -> String {
+    reason[..reason.floor_char_boundary(MAX_REASON_LENGTH)].to_owned()
+}
+
+impl Connection {
+    /// Ends the connection with `error`, and tells the peer unless it knows or cannot be told.
+    pub(crate) fn close(&mut self, shared: &mut Shared, error: ConnectionError) {
+        let frame = match &error {
+            ConnectionError::Transport(error) => Some(CloseFrame {
+                code: error.code.0,
+                frame_type: Some(error.frame_type),
+                reason: truncate_reason(&error.reason),
+            }),
+            ConnectionError::GatewayFailed | ConnectionError::ClientRestarted => Some(CloseFrame {
+                code: ErrorCode::NO_VIABLE_PATH.0,
+                frame_type: Some(0),
+                reason: error.to_string(),
+            }),
+            // A server that has completed the handshake would otherwise keep the connection.
+            ConnectionError::ConnectTimeout if matches!(self.phase, Phase::Authenticated) => {
+                Some(CloseFrame {
+                    code: ErrorCode::NO_ERROR.0,
+                    frame_type: Some(0),
+                    reason: error.to_string(),
+                })
+            }
+            _ => None,
+        };
+        self.enter_closed_phase(shared, error, frame);
+    }
+
+    pub(crate) fn close_by_application(&mut self, shared: &mut Shared, code: u64, reason: &str) {
+        let frame = CloseFrame {
+            code: code.min(crate::wire::MAX_VARINT),
+            frame_type: None,
+            reason: truncate_reason(reason),
+        };
+        self.enter_closed_phase(shared, ConnectionError::LocallyClosed, Some(frame));
+    }
+
+    fn enter_closed_phase(
+        &mut self,
+        shared: &mut Shared,
+        error: ConnectionError,
+        frame: Option<CloseFrame>,
+    ) {
+        if self.close_reason().is_some() {
+            return;
+        }
+        debug!(connection = self.handle.slot, side = ?shared.side, %error, "connection closed");
+        let deadline =
+            shared.now + (3 * self.get_largest_probe_timeout(shared)).min(MAX_CLOSING_PERIOD);
+        let targets = self.select_close_targets(shared);
+        for index in 0..self.paths.len() {
+            self.detach_path(shared, index);
+            self.paths[index].checks = None;
+        }
+        self.tls = None;
+        self.flush_stream_events(shared);
+        self.emit_event(shared, ConnectionEvent::Closed(error.clone()));
+        shared.notices.push_back((self.handle, Notice::Closed));
+        self.phase = Phase::Closed(Box::new(Closing {
+            error,
+            deadline,
+            frame,
+            targets,
+            next_target: 0,
+            received_count: 0,
+        }));
+    }
+
+    /// Every validated path, since any of them may have failed; a backup only if no other works.
+    fn select_close_targets(&self, shared: &Shared) -> SmallVec<[Target; 4]> {
+        let has_regular = self
+            .paths
+            .iter()
+            .any(|path| !path.policy.backup && path.get_working_link(&shared.links).is_some());
+        let paths = self.paths.iter().enumerate();
+        let usable = paths.filter(|(_, path)| {
+            path.state == PathState::Open
+                && path.sending_link_id().is_some()
+                && !(has_regular && path.policy.backup)
+        });
+        self.handshake
+            .iter()
+            .map(|_| Target::Handshake)
+            .chain(usable.map(|(index, _)| Target::Path(index)))
+            .collect()
+    }
+
+    /// Repeats the close, less often with each packet (RFC 9000 section 10.2.1).
+    pub(super) fn on_packet_while_closing(&mut self) {
+        if let Phase::Closed(closing) = &mut self.phase {
+            closing.received_count = closing.received_count.saturating_add(1);
+            if closing.received_count.is_power_of_two() {
+                closing.next_target = 0;
+            }
+        }
+    }
+
+    pub(super) fn write_close(
+        &mut self,
+        shared: &mut Shared,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        loop {
+            let Phase::Closed(closing) = &mut self.phase else {
+                return None;
+            };
+            let (close, target) = (
+                closing.frame.as_ref()?,
+                *closing.targets.get(closing.next_target)?,
+            );
+            closing.next_target += 1;
+            let reason = close.reason.clone();
+            let frame = match (target, close.frame_type) {
+                // RFC 9000 section 10.2.3.
+                (Target::Handshake, None) => Frame::Close {
+                    code: ErrorCode::APPLICATION_ERROR.0,
+                    frame_type: Some(0),
+                    reason: &[],
+                },
+                _ => Frame::Close {
+                    code: close.code,
+                    frame_type: close.frame_type,
+                    reason: reason.as_bytes(),
+                },
+            };
+            if let Some((route, length @ 1..)) = self.write_close_to(shared, target, &frame, buffer)
+            {
+                return Some(Transmit::from_datagram(route, length));
+            }
+        }
+    }
+
+    fn write_close_to(
+        &mut self,
+        shared: &mut Shared,
+        target: Target,
+        frame: &Frame<'_>,
+        buffer: &mut [u8],
+    ) -> Option<(Route, usize)> {
+        match target {
+            Target::Handshake => {
+                let handshake = self.handshake.as_mut()?;
+                Some((
+                    handshake.route,
+                    handshake.write_datagram(shared.now, buffer, Some(frame)),
+                ))
+            }
+            Target::Path(index) => {
+                let (route, id) = (self.paths[index].route, self.paths[index].remote_id?.id);
+                let packet = self.write_packet(
+                    shared,
+                    index,
+                    id,
+                    &mut buffer[..BASE_MTU.into()],
+                    |_, _, packet| {
+                        packet.writer.put_frame(frame);
+                    },
+                );
+                Some((route, packet?.length))
+            }
+        }
+    }
+
+    /// A stateless reset from `source` ends the connection, or its closing period's sending.
+    pub(crate) fn handle_stateless_reset(&mut self, shared: &mut Shared, source: Route) {
+        if self
+            .paths
+            .iter()
+            .any(|path| path.route.remote == source.remote)
+        {
+            self.close(shared, ConnectionError::StatelessReset);
+            if let Phase::Closed(closing) = &mut self.phase {
+                closing.frame = None;
+            }
+        }
+    }
+
+    /// Drops everything but what the application may still read.
+    pub(crate) fn finish_closing(&mut self, shared: &mut Shared) {
+        for index in 0..self.paths.len() {
+            self.replace_remote_id(shared, index, None);
+        }
+        self.paths = Vec::new();
+        self.keys = None;
+        self.handshake = None;
+        if let Phase::Closed(closing) = &mut self.phase {
+            closing.deadline = Instant::NEVER;
+            closing.frame = None;
+        }
+    }
+
+    pub(crate) fn is_drained(&self) -> bool {
+        matches!(&self.phase, Phase::Closed(closing) if closing.deadline == Instant::NEVER)
+    }
+
+    /// Whether the connection is open, or the peer has yet to be sent its close.
+    pub(crate) fn is_active(&self) -> bool {
+        !matches!(&self.phase, Phase::Closed(closing) if !closing.has_unsent_close())
+    }
+}

@@ -1,0 +1,260 @@
+//! Control frames that any path may carry.
+//!
+//! The queue names what the peer has to be told. The frame is built from the current state when it
+//! is sent, so a retransmission is never stale and an obsolete one is dropped (RFC 9000 section 13.3).
+
+use std::collections::VecDeque;
+
+use super::packet::Packet;
+use super::{Connection, Shared};
+use crate::connection_id::LocalId;
+use crate::path::IdState;
+use crate::recovery::{AckPolicy, SentFrame};
+use crate::wire::Frame;
+use crate::{PathId, Side};
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Control {
+    Ping,
+    HandshakeDone,
+    NewToken,
+    AckFrequency,
+    NewId { path: PathId, sequence: u32 },
+    RetireId { path: PathId, sequence: u64 },
+    Abandon(PathId),
+    MaxPathId,
+    PathsBlocked(u32),
+    IdsBlocked(PathId),
+    ClientInstance,
+    Drain,
+}
+
+/// The pending frames, and the limit that was last reported as blocking a new path.
+#[derive(Default)]
+pub(crate) struct ControlQueue(VecDeque<Control>, Option<Control>);
+
+impl ControlQueue {
+    /// Returns false if `blocked` is what the peer was told last (multipath section 4.7).
+    pub(crate) fn mark_reported(&mut self, blocked: Control) -> bool {
+        self.1.replace(blocked) != Some(blocked)
+    }
+
+    pub(crate) fn push(&mut self, control: Control) {
+        if !self.0.contains(&control) {
+            self.0.push_back(control);
+        }
+    }
+}
+
+impl Connection {
+    pub(crate) fn queue_control(&mut self, control: Control) {
+        if control != Control::Drain || self.peer.fleet_extension {
+            self.control.push(control);
+        }
+    }
+
+    pub(super) fn has_control_frames(&self) -> bool {
+        !self.control.0.is_empty()
+            || self.streams.has_control_frames()
+            || self.tls.as_ref().is_some_and(|tls| tls.send.has_pending())
+    }
+
+    pub(super) fn write_control_frames(&mut self, shared: &mut Shared, packet: &mut Packet<'_>) {
+        self.streams
+            .write_control_frames(&mut packet.writer, |frame| {
+                packet.frames.push(SentFrame::Stream(frame))
+            });
+        while let Some(&control) = self.control.0.front() {
+            if !self.write_control_frame(shared, control, packet) {
+                return;
+            }
+            self.control.0.pop_front();
+        }
+        self.control.0 = VecDeque::new();
+        if let Some(tls) = &mut self.tls
+            && let Some(range) =
+                super::handshake::write_crypto_frame(&mut tls.send, &mut packet.writer)
+        {
+            packet.frames.push(SentFrame::Crypto {
+                offset: range.start,
+                length: (range.end - range.start) as u16,
+            });
+        }
+    }
+
+    /// Returns false if the frame is still needed and does not fit.
+    pub(super) fn write_control_frame(
+        &mut self,
+        shared: &mut Shared,
+        control: Control,
+        packet: &mut Packet<'_>,
+    ) -> bool {
+        let token = match (control, self.paths.first()) {
+            (Control::NewToken, Some(path)) => shared.issue_address_token(path.route.remote.ip()),
+            _ => None,
+        };
+        let Some(frame) = token
+            .as_deref()
+            .map(Frame::NewToken)
+            .or_else(|| self.build_control_frame(shared, control))
+        else {
+            return true;
+        };
+        let fits = packet.writer.put_frame(&frame);
+        if fits {
+            packet.frames.push(SentFrame::Control(control));
+        }
+        fits
+    }
+
+    fn build_control_frame(&self, shared: &Shared, control: Control) -> Option<Frame<'static>> {
+        Some(match control {
+            Control::Ping => Frame::Ping,
+            Control::HandshakeDone => Frame::HandshakeDone,
+            Control::NewToken => return None,
+            Control::AckFrequency => Frame::AckFrequency {
+                sequence: 0,
+                threshold: AckPolicy::REQUESTED.threshold.into(),
+                max_delay_us: self.peer.max_ack_delay.as_micros() as u64,
+                reordering: AckPolicy::REQUESTED.reordering.into(),
+            },
+            Control::NewId { path, sequence } => {
+                self.ids.get(path).filter(|slot| slot.is_issued(sequence))?;
+                let id = shared.codec.encode(LocalId {
+                    handle: self.handle,
+                    path,
+                    sequence: sequence.into(),
+                });
+                let retire_prior_to = if path.0 == 0 {
+                    self.ids.first_path_retire_prior_to
+                } else {
+                    0
+                };
+                // The handshake's ID was issued by its packet header, and may name another worker.
+                (path.0 > 0 || sequence > 0).then(|| Frame::NewConnectionId {
+                    path: self.encode_path_id(path),
+                    sequence: sequence.into(),
+                    retire_prior_to: retire_prior_to.into(),
+                    id,
+                    token: shared.codec.derive_reset_token(&id),
+                })?
+            }
+            Control::RetireId { path, sequence } => {
+                self.ids
+                    .get(path)
+                    .filter(|slot| slot.is_retiring(sequence))?;
+                Frame::RetireConnectionId {
+                    path: self.encode_path_id(path),
+                    sequence,
+                }
+            }
+            Control::Abandon(path) => match self.ids.get(path)?.state {
+                IdState::Abandoned {
+                    code,
+                    is_acknowledged: false,
+                    ..
+                } => Frame::PathAbandon { path, code },
+                _ => return None,
+            },
+            Control::MaxPathId => Frame::MaxPathId(self.ids.local_max().into()),
+            Control::PathsBlocked(limit) => {
+                (limit == self.ids.peer_max).then_some(Frame::PathsBlocked(limit.into()))?
+            }
+            Control::IdsBlocked(path) => {
+                let slot = self
+                    .ids
+                    .get(path)
+                    .filter(|slot| !slot.has_spare_remote() && !slot.is_abandoned())?;
+                self.peer.multipath.then_some(Frame::PathCidsBlocked {
+                    path,
+                    next_sequence: slot.next_remote(),
+                })?
+            }
+            Control::ClientInstance => Frame::ClientInstance(shared.instance),
+            Control::Drain => Frame::Drain,
+        })
+    }
+
+    pub(super) fn on_control_acknowledged(&mut self, control: Control) {
+        if control != Control::MaxPathId {
+            // A copy may have been queued when the packet was overdue.
+            self.control.0.retain(|queued| *queued != control);
+        }
+        let (Control::NewId { path, .. } | Control::RetireId { path, .. } | Control::Abandon(path)) =
+            control
+        else {
+            return;
+        };
+        let Some(slot) = self.ids.get_mut(path) else {
+            return;
+        };
+        match (control, &mut slot.state) {
+            (Control::NewId { .. }, _) => slot.is_issue_acknowledged = true,
+            (Control::RetireId { sequence, .. }, _) => slot.on_retirement_acknowledged(sequence),
+            (
+                _,
+                IdState::Abandoned {
+                    is_acknowledged, ..
+                },
+            ) => *is_acknowledged = true,
+            _ => {}
+        }
+        self.timers.path_release = self.ids.next_release_time();
+    }
+
+    /// Writes what the server needs before it can use a path. It goes on that path, because every
+    /// other one may have failed.
+    pub(super) fn write_announcement(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        packet: &mut Packet<'_>,
+    ) {
+        let path = &mut self.paths[index];
+        if shared.side == Side::Server || !path.announcement.is_unacknowledged {
+            return;
+        }
+        let (id, epoch, sequence) = (
+            path.id,
+            path.announcement.epoch,
+            path.announcement.status_sequence,
+        );
+        path.announcement.unsent_count = path.announcement.unsent_count.saturating_sub(1);
+        packet.writer.put_frame(&Frame::Ping);
+        packet.frames.push(SentFrame::Announcement(epoch));
+        if let Some(link) = path
+            .link_id()
+            .filter(|_| sequence > 0 && self.peer.multipath)
+        {
+            let policy = shared.links[link].policy;
+            packet.writer.put_frame(&Frame::PathStatus {
+                path: id,
+                sequence: sequence.into(),
+                backup: policy.backup,
+            });
+            if self.peer.fleet_extension {
+                packet.writer.put_frame(&Frame::PathClasses {
+                    path: id,
+                    classes: policy.classes,
+                });
+            }
+        }
+        self.write_missing_id(shared, id, packet);
+    }
+
+    /// Writes one of our connection IDs for `path` unless the peer is known to have one.
+    pub(super) fn write_missing_id(
+        &mut self,
+        shared: &mut Shared,
+        path: PathId,
+        packet: &mut Packet<'_>,
+    ) {
+        let slot = self
+            .ids
+            .get(path)
+            .filter(|slot| !slot.is_issue_acknowledged);
+        if let Some(sequence) = slot.and_then(|slot| slot.first_issued()) {
+            self.write_control_frame(shared, Control::NewId { path, sequence }, packet);
+        }
+    }
+}

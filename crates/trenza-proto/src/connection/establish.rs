@@ -1,0 +1,397 @@
+//! From the first packet to an established connection: TLS, transport parameters and the first path.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::CertificateDer;
+
+use super::handshake::reassemble_crypto;
+use super::{Connection, Control, HandshakeIds, Notice, PeerSettings, Phase, Shared};
+use crate::crypto::{Level, OpenError, TlsOutput};
+use crate::link::{Link, ProbeRole};
+use crate::path::{PATH_ID_COUNT, Path, RemoteId};
+use crate::recovery::MAX_ACK_DELAY;
+use crate::stream::Streams;
+use crate::wire::{ConnectionId, Frame, Frames, TransportParameters};
+use crate::{
+    ConnectionError, ErrorCode, PathEvent, PathId, PeerIdentity, Route, Side, TransportError,
+};
+
+/// How long a client keeps its TLS session for the server's tickets.
+const TICKET_WAIT: Duration = Duration::from_secs(5);
+pub(super) const MIN_ACK_DELAY: Duration = Duration::from_millis(1);
+/// Values of the address discovery transport parameter.
+const PROVIDES_ADDRESSES: u64 = 0;
+const WANTS_ADDRESSES: u64 = 1;
+
+/// Our `active_connection_id_limit`. A client needs spares for interfaces that restart while no
+/// path works; a server stores the peer's IDs for each of many connections.
+pub(super) fn get_remote_id_limit(side: Side) -> u64 {
+    match side {
+        Side::Client => 4,
+        Side::Server => 2,
+    }
+}
+
+impl Connection {
+    pub(crate) fn build_parameters(shared: &Shared, ids: &HandshakeIds) -> TransportParameters {
+        let is_server = shared.side == Side::Server;
+        let config = &shared.config;
+        let mut parameters = TransportParameters {
+            initial_source_connection_id: Some(ids.local),
+            original_destination_connection_id: is_server.then_some(ids.original_destination),
+            retry_source_connection_id: ids.retry_source.filter(|_| is_server),
+            stateless_reset_token: is_server.then(|| shared.codec.derive_reset_token(&ids.local)),
+            max_idle_timeout: config.idle_timeout.as_millis().min(u32::MAX.into()) as u64,
+            max_udp_payload_size: config.max_udp_payload.into(),
+            max_ack_delay: MAX_ACK_DELAY.as_millis() as u64,
+            min_ack_delay: Some(MIN_ACK_DELAY.as_micros() as u64),
+            active_connection_id_limit: get_remote_id_limit(shared.side),
+            max_datagram_frame_size: Some(u16::MAX.into()),
+            // Multipath section 2.1: not with a zero-length connection ID.
+            initial_max_path_id: (config.multipath && !ids.remote.is_empty())
+                .then_some(PATH_ID_COUNT - 1),
+            address_discovery: Some(if is_server {
+                PROVIDES_ADDRESSES
+            } else {
+                WANTS_ADDRESSES
+            }),
+            fleet_extension: true,
+            ..TransportParameters::default()
+        };
+        Streams::advertise_limits(config, &mut parameters);
+        parameters
+    }
+
+    /// Handles an Initial or Handshake packet. Returns false if it was dropped.
+    pub(crate) fn handle_long_packet(
+        &mut self,
+        shared: &mut Shared,
+        level: Level,
+        source: ConnectionId,
+        packet: &mut [u8],
+        number_offset: usize,
+    ) -> bool {
+        let Some(handshake) = &mut self.handshake else {
+            return false;
+        };
+        let result = match handshake.open_packet(shared.now, level, source, packet, number_offset) {
+            Err(OpenError::Undecryptable) => return false,
+            _ if self.close_reason().is_some() => {
+                self.on_packet_while_closing();
+                return true;
+            }
+            Err(OpenError::Fatal(error)) => Err(error.into()),
+            Ok((number, payload)) => {
+                self.handle_long_frames(shared, level, number, &packet[payload])
+            }
+        };
+        if let Err(error) = result {
+            self.close(shared, error);
+        }
+        true
+    }
+
+    /// Whether a long-header datagram from `route` is for this handshake; if so, it earns credit.
+    /// A copy from a forged address is dropped unread, so the original is not a duplicate of it.
+    pub(crate) fn admit_long_packet(&mut self, route: Route, credited_length: usize) -> bool {
+        let handshake = self
+            .handshake
+            .as_mut()
+            .filter(|handshake| handshake.route == route);
+        handshake
+            .map(|handshake| handshake.add_credit(credited_length))
+            .is_some()
+    }
+
+    pub(crate) fn handshake_mut(&mut self) -> Option<&mut super::Handshake> {
+        self.handshake
+            .as_deref_mut()
+            .filter(|_| matches!(self.phase, Phase::Handshaking))
+    }
+
+    fn handle_long_frames(
+        &mut self,
+        shared: &mut Shared,
+        level: Level,
+        number: u64,
+        payload: &[u8],
+    ) -> Result<(), ConnectionError> {
+        let mut is_ack_eliciting = false;
+        for frame in Frames::new(payload) {
+            let frame = frame?;
+            is_ack_eliciting |= frame.is_ack_eliciting();
+            let (Some(handshake), Some(tls)) = (&mut self.handshake, &mut self.tls) else {
+                break;
+            };
+            match frame {
+                Frame::Padding | Frame::Ping => {}
+                Frame::Ack(ack) if ack.path.is_none() => {
+                    handshake.handle_ack(shared.now, level, &ack)?
+                }
+                Frame::Crypto { offset, data } => {
+                    let contiguous = handshake.receive_crypto(level, offset, data)?;
+                    if !contiguous.is_empty() {
+                        tls.session.read(level, &contiguous)?;
+                        self.advance_tls(shared)?;
+                    }
+                }
+                Frame::Close {
+                    code,
+                    frame_type: frame_type @ Some(_),
+                    reason,
+                } => return Err(super::close::decode_close(code, frame_type, reason)),
+                // RFC 9000 section 12.4, multipath section 4.
+                _ => {
+                    return Err(
+                        super::frames::reject_frame(&frame, "is not allowed before 1-RTT").into(),
+                    );
+                }
+            }
+        }
+        if let Some(handshake) = &mut self.handshake {
+            handshake.record_packet(shared.now, level, number, is_ack_eliciting);
+        }
+        Ok(())
+    }
+
+    /// Takes the messages and keys that TLS has produced.
+    pub(crate) fn advance_tls(&mut self, shared: &mut Shared) -> Result<(), TransportError> {
+        let (Some(handshake), Some(tls)) = (&mut self.handshake, &mut self.tls) else {
+            return Ok(());
+        };
+        for output in tls.session.drain_output() {
+            match output {
+                TlsOutput::Data(Level::Application, data) => tls.send.append(&data),
+                TlsOutput::Data(level, data) => handshake.queue_crypto(level, &data),
+                TlsOutput::HandshakeKeys(keys) => handshake.install_keys(keys),
+                TlsOutput::ApplicationKeys(keys) => self.keys = Some(keys),
+            }
+        }
+        if tls.session.is_handshaking() || !matches!(self.phase, Phase::Handshaking) {
+            return Ok(());
+        }
+        let missing = || {
+            ErrorCode::from_alert(rustls::AlertDescription::MissingExtension)
+                .with_reason("no transport parameters")
+        };
+        let parameters = tls.session.peer_parameters()?.ok_or_else(missing)?;
+        let (ids, route) = (handshake.ids, handshake.route);
+        self.apply_parameters(shared, &ids, &parameters)?;
+        self.paths.reserve_exact(4);
+        self.paths.push(Path::new(PathId(0), route));
+        self.phase = Phase::Authenticated;
+        if shared.side == Side::Client {
+            self.attach_first_path(shared);
+        }
+        Ok(())
+    }
+
+    fn apply_parameters(
+        &mut self,
+        shared: &mut Shared,
+        ids: &HandshakeIds,
+        parameters: &TransportParameters,
+    ) -> Result<(), TransportError> {
+        check_authenticated_ids(shared.side, ids, parameters)?;
+        let peer_max_path = parameters
+            .initial_max_path_id
+            .filter(|_| shared.config.multipath);
+        let peer_idle_timeout = (parameters.max_idle_timeout > 0)
+            .then(|| Duration::from_millis(parameters.max_idle_timeout));
+        let narrow = |value: u64| u16::try_from(value).unwrap_or(u16::MAX);
+        self.peer = PeerSettings {
+            multipath: peer_max_path.is_some(),
+            fleet_extension: parameters.fleet_extension,
+            ack_frequency: parameters.min_ack_delay.is_some(),
+            wants_observed_address: parameters
+                .address_discovery
+                .is_some_and(|role| role != PROVIDES_ADDRESSES),
+            allows_migration: !parameters.disable_active_migration,
+            ack_delay_exponent: parameters.ack_delay_exponent as u8,
+            max_udp_payload: narrow(parameters.max_udp_payload_size),
+            max_datagram_frame: parameters
+                .max_datagram_frame_size
+                .filter(|size| *size > 0)
+                .map(narrow),
+            max_ack_delay: Duration::from_millis(parameters.max_ack_delay),
+            idle_timeout: shared
+                .config
+                .idle_timeout
+                .min(peer_idle_timeout.unwrap_or(Duration::MAX)),
+            ..PeerSettings::default()
+        };
+        self.streams.set_peer_limits(parameters);
+        self.ids.peer_limit = parameters.active_connection_id_limit;
+        if let Some(peer_max) = peer_max_path {
+            self.ids.enable_multipath(peer_max);
+        }
+        let first = RemoteId {
+            sequence: 0,
+            id: ids.remote,
+            token: parameters.stateless_reset_token,
+        };
+        let preferred = parameters.preferred_address_id.map(|(id, token)| RemoteId {
+            sequence: 1,
+            id,
+            token: Some(token),
+        });
+        if let Some(slot) = self.ids.get_mut(PathId(0)) {
+            for id in [first].into_iter().chain(preferred) {
+                slot.add_remote(id, 0, get_remote_id_limit(shared.side), &mut self.control)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The peer's certificates, once TLS is complete and until the connection is established.
+    pub(crate) fn get_authenticated_chain(&self) -> Option<&[CertificateDer<'static>]> {
+        let tls = self
+            .tls
+            .as_ref()
+            .filter(|_| matches!(self.phase, Phase::Authenticated))?;
+        Some(tls.session.peer_certificates().unwrap_or_default())
+    }
+
+    /// Puts path 0 on its link, which the handshake has validated and measured.
+    fn attach_first_path(&mut self, shared: &mut Shared) {
+        let (Some(handshake), Some((peer, _))) = (&self.handshake, self.registration.peer) else {
+            return;
+        };
+        let (route, sample) = (
+            handshake.route,
+            handshake.rtt.has_sample().then(|| handshake.rtt.min()),
+        );
+        let link = match (shared.links.find(peer, route), shared.side) {
+            (Some(link), _) => link,
+            (None, Side::Server) => shared
+                .links
+                .insert(self.create_server_link(shared, peer, route)),
+            (None, Side::Client) => return,
+        };
+        // A handshake's RTT includes signing and verifying, so it only seeds a link without samples.
+        let sample = sample.filter(|_| !shared.links[link].rtt.has_sample());
+        super::addresses::confirm_link(shared, link, sample);
+        self.take_remote_id(shared, 0);
+        self.attach_path(shared, 0, link);
+        self.paths[0].state = crate::path::PathState::Open;
+    }
+
+    pub(super) fn create_server_link(&self, shared: &Shared, peer: usize, route: Route) -> Link {
+        let role = if self.peer.fleet_extension {
+            ProbeRole::Server
+        } else {
+            ProbeRole::ServerAlone
+        };
+        Link::new(shared.now, peer, route, shared.config.congestion, role)
+    }
+
+    pub(super) fn handle_handshake_done(&mut self, shared: &mut Shared) {
+        if matches!(self.phase, Phase::Authenticated) {
+            shared.notices.push_back((self.handle, Notice::Confirmed));
+        }
+    }
+
+    /// Completes the connection once the endpoint has registered it with its peer.
+    pub(crate) fn establish(&mut self, shared: &mut Shared, identity: Arc<PeerIdentity>) {
+        if shared.side == Side::Server {
+            self.attach_first_path(shared);
+            self.control.push(Control::HandshakeDone);
+            self.control.push(Control::NewToken);
+            self.ids.first_path_retire_prior_to = self.registration.foreign_id.is_some().into();
+        } else if self.peer.fleet_extension {
+            self.control.push(Control::ClientInstance);
+        }
+        if self.peer.ack_frequency {
+            self.control.push(Control::AckFrequency);
+        }
+        self.ids.issue_ids(&mut self.control);
+        if let Some(tls) = &mut self.tls {
+            tls.expiry = shared.now + TICKET_WAIT;
+        }
+        self.identity = Some(identity);
+        self.handshake = None;
+        self.phase = Phase::Established;
+        self.timers.on_packet_received(shared.now);
+        self.needs_path_review = true;
+        self.drop_finished_tls(shared);
+        shared.stats.handshakes += 1;
+        self.emit_path_event(
+            shared,
+            PathEvent::Opened {
+                path: PathId(0),
+                route: self.paths[0].route,
+            },
+        );
+    }
+
+    /// CRYPTO frames in 1-RTT packets carry session tickets.
+    pub(super) fn handle_ticket_data(
+        &mut self,
+        shared: &Shared,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<(), TransportError> {
+        if shared.side == Side::Server {
+            return Err(
+                ErrorCode::from_alert(rustls::AlertDescription::UnexpectedMessage)
+                    .with_reason("CRYPTO frame after the handshake"),
+            );
+        }
+        let Some(tls) = &mut self.tls else {
+            return Ok(());
+        };
+        let contiguous = reassemble_crypto(&mut tls.receive, offset, data)?;
+        if contiguous.is_empty() {
+            Ok(())
+        } else {
+            tls.session.read(Level::Application, &contiguous)
+        }
+    }
+
+    /// A finished session holds over 5 KB, and key updates do not need it.
+    pub(super) fn drop_finished_tls(&mut self, shared: &Shared) {
+        let is_server = shared.side == Side::Server && self.is_established();
+        self.tls.take_if(|tls| {
+            tls.expiry <= shared.now || (is_server && tls.send.is_fully_acknowledged())
+        });
+    }
+}
+
+/// RFC 9000 section 7.3, multipath section 2.1.
+fn check_authenticated_ids(
+    side: Side,
+    ids: &HandshakeIds,
+    parameters: &TransportParameters,
+) -> Result<(), TransportError> {
+    let is_client = side == Side::Client;
+    let checks = [
+        (
+            "initial_source_connection_id",
+            parameters.initial_source_connection_id,
+            Some(ids.remote),
+        ),
+        (
+            "original_destination_connection_id",
+            parameters.original_destination_connection_id,
+            is_client.then_some(ids.original_destination),
+        ),
+        (
+            "retry_source_connection_id",
+            parameters.retry_source_connection_id,
+            ids.retry_source.filter(|_| is_client),
+        ),
+    ];
+    if let Some((name, actual, expected)) = checks
+        .into_iter()
+        .find(|(_, actual, expected)| actual != expected)
+    {
+        return Err(ErrorCode::TRANSPORT_PARAMETER_ERROR
+            .with_reason(format!("{name} is {actual:?}, expected {expected:?}")));
+    }
+    if parameters.initial_max_path_id.is_some() && ids.remote.is_empty() {
+        return Err(ErrorCode::PROTOCOL_VIOLATION
+            .with_reason("initial_max_path_id with a zero-length connection ID"));
+    }
+    Ok(())
+}

@@ -1,0 +1,282 @@
+//! Dispatch of the frames of 1-RTT packets.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::close::decode_close;
+use super::establish::{MIN_ACK_DELAY, get_remote_id_limit};
+use super::receive::Arrival;
+use super::{Connection, Notice, Shared};
+use crate::path::{IdState, RemoteId};
+use crate::recovery::AckPolicy;
+use crate::stream::Accepted;
+use crate::wire::Frame;
+use crate::{ConnectionError, ConnectionEvent, ErrorCode, PathId, Side, TransportError};
+
+/// Values of `max_ack_delay` from here on are invalid (RFC 9000 section 18.2).
+const ACK_DELAY_LIMIT: Duration = Duration::from_millis(1 << 14);
+
+pub(super) fn reject_frame(frame: &Frame<'_>, reason: &str) -> TransportError {
+    let frame_type = frame.frame_type();
+    TransportError {
+        frame_type,
+        ..report_violation(format!("frame type {frame_type:#x} {reason}"))
+    }
+}
+
+fn report_violation(reason: String) -> TransportError {
+    ErrorCode::PROTOCOL_VIOLATION.with_reason(reason)
+}
+
+impl Connection {
+    pub(super) fn handle_frame(
+        &mut self,
+        shared: &mut Shared,
+        arrival: &mut Arrival,
+        frame: Frame<'_>,
+    ) -> Result<(), ConnectionError> {
+        self.check_frame_allowed(shared.side, &frame)?;
+        match frame {
+            Frame::Padding | Frame::Ping => {}
+            Frame::Stream(frame) => {
+                let accepted = self.streams.handle_frame(frame)?;
+                arrival.is_stored &= matches!(accepted, Accepted::Yes);
+            }
+            Frame::Ack(ack) => self.handle_ack(shared, arrival.route, &ack)?,
+            Frame::ImmediateAck => {
+                let path = &mut self.paths[arrival.path_index];
+                path.received.request_ack(shared.now);
+                path.is_ack_pinned = true;
+            }
+            Frame::Datagram(data) => {
+                if self
+                    .datagrams
+                    .on_received(data, shared.config.datagram_buffer)
+                {
+                    self.emit_event(shared, ConnectionEvent::DatagramReceived);
+                }
+            }
+            Frame::Crypto { offset, data } => self.handle_ticket_data(shared, offset, data)?,
+            Frame::HandshakeDone => self.handle_handshake_done(shared),
+            Frame::Close {
+                code,
+                frame_type,
+                reason,
+            } => return Err(decode_close(code, frame_type, reason)),
+            Frame::PathChallenge(data) => self.queue_response(arrival, data),
+            Frame::PathResponse(data) => self.handle_response(shared, data),
+            Frame::ObservedAddress { sequence, address } => {
+                self.handle_observation(shared, arrival, sequence, address)
+            }
+            Frame::AckFrequency {
+                sequence,
+                threshold,
+                max_delay_us,
+                reordering,
+            } => {
+                self.handle_ack_frequency(
+                    sequence,
+                    threshold,
+                    Duration::from_micros(max_delay_us),
+                    reordering,
+                )?;
+            }
+            Frame::NewToken(token) => shared.notices.push_back((
+                self.handle,
+                Notice::Token(arrival.route.interface, token.to_vec()),
+            )),
+            Frame::ClientInstance(instance) => shared
+                .notices
+                .push_back((self.handle, Notice::Instance(instance))),
+            Frame::Drain => {
+                shared.notices.push_back((self.handle, Notice::Draining));
+                self.emit_event(shared, ConnectionEvent::Draining);
+            }
+            _ => self.handle_path_frame(shared, frame)?,
+        }
+        Ok(())
+    }
+
+    fn check_frame_allowed(&self, side: Side, frame: &Frame<'_>) -> Result<(), TransportError> {
+        let (is_negotiated, receiver) = match frame {
+            Frame::Stream(_) => return Ok(()),
+            Frame::HandshakeDone | Frame::NewToken(_) | Frame::ObservedAddress { .. } => {
+                (true, Side::Client)
+            }
+            Frame::Drain => (self.peer.fleet_extension, Side::Client),
+            Frame::ClientInstance(_) => (self.peer.fleet_extension, Side::Server),
+            Frame::PathClasses { .. } => (
+                self.peer.fleet_extension && self.peer.multipath,
+                Side::Server,
+            ),
+            _ => (self.peer.multipath || !frame.is_multipath(), side),
+        };
+        match (is_negotiated, receiver == side) {
+            (true, true) => Ok(()),
+            (false, _) => Err(reject_frame(
+                frame,
+                "belongs to an extension that was not negotiated",
+            )),
+            (true, false) => Err(reject_frame(frame, "may not be sent by this side")),
+        }
+    }
+
+    /// The frames about path IDs and connection IDs. One that names a released path ID is ignored.
+    fn handle_path_frame(
+        &mut self,
+        shared: &mut Shared,
+        frame: Frame<'_>,
+    ) -> Result<(), TransportError> {
+        let path = match frame {
+            Frame::MaxPathId(limit) => return self.handle_max_path_id(limit),
+            Frame::PathsBlocked(limit) => PathId(u32::try_from(limit).unwrap_or(u32::MAX)),
+            Frame::NewConnectionId { path, .. } | Frame::RetireConnectionId { path, .. } => {
+                path.unwrap_or_default()
+            }
+            Frame::PathAbandon { path, .. }
+            | Frame::PathStatus { path, .. }
+            | Frame::PathCidsBlocked { path, .. }
+            | Frame::PathClasses { path, .. } => path,
+            _ => return Ok(()),
+        };
+        let uses_empty_id = self
+            .paths
+            .first()
+            .and_then(|path| path.remote_id)
+            .is_some_and(|remote| remote.id.is_empty());
+        let Some(slot) = self.ids.find_for_frame(path)? else {
+            return Ok(());
+        };
+        match frame {
+            Frame::PathAbandon { .. } => self.handle_abandon(shared, path),
+            _ if slot.is_abandoned() => {}
+            Frame::NewConnectionId { .. } if uses_empty_id => {
+                return Err(reject_frame(&frame, "follows a zero-length connection ID"));
+            }
+            Frame::NewConnectionId {
+                sequence,
+                retire_prior_to,
+                id,
+                token,
+                ..
+            } => {
+                let remote = RemoteId {
+                    sequence,
+                    id,
+                    token: Some(token),
+                };
+                slot.add_remote(
+                    remote,
+                    retire_prior_to,
+                    get_remote_id_limit(shared.side),
+                    &mut self.control,
+                )?;
+                self.refresh_remote_ids(shared, path);
+            }
+            Frame::RetireConnectionId { sequence, .. } => {
+                slot.retire_issued(sequence)?;
+                self.ids.issue_ids(&mut self.control);
+            }
+            Frame::PathStatus {
+                sequence, backup, ..
+            } if slot.peer_status.is_none_or(|(known, _)| sequence > known) => {
+                slot.peer_status = Some((sequence, backup));
+                self.refresh_policy(shared, path);
+            }
+            Frame::PathClasses { classes, .. } => {
+                slot.peer_classes = classes;
+                self.refresh_policy(shared, path);
+            }
+            Frame::PathCidsBlocked { next_sequence, .. } if next_sequence > slot.next_issued() => {
+                return Err(report_violation(format!(
+                    "PATH_CIDS_BLOCKED expects sequence number {next_sequence}, but the next is {}",
+                    slot.next_issued()
+                )));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_max_path_id(&mut self, limit: u64) -> Result<(), TransportError> {
+        let valid = u32::try_from(limit)
+            .ok()
+            .filter(|limit| *limit >= self.ids.initial_peer_max);
+        let limit = valid.ok_or_else(|| {
+            report_violation(format!(
+                "MAX_PATH_ID {limit} is below initial_max_path_id or above 2^32-1"
+            ))
+        })?;
+        if limit > self.ids.peer_max {
+            self.ids.peer_max = limit;
+            self.needs_path_review = true;
+            if self.is_established() {
+                self.ids.issue_ids(&mut self.control);
+            }
+        }
+        Ok(())
+    }
+
+    /// Multipath section 3.4.
+    fn handle_abandon(&mut self, shared: &mut Shared, path: PathId) {
+        let retention = 3 * self.get_largest_probe_timeout(shared);
+        if self.ids.get(path).is_some_and(|slot| !slot.is_abandoned()) {
+            self.abandon_path(shared, path, ErrorCode::NO_ERROR.0);
+            self.timers.delay_path_opening(shared.now);
+        }
+        if let Some(IdState::Abandoned { release_time, .. }) =
+            self.ids.get_mut(path).map(|slot| &mut slot.state)
+        {
+            *release_time = (*release_time).min(shared.now + retention);
+        }
+        self.timers.path_release = self.ids.next_release_time();
+    }
+
+    fn handle_ack_frequency(
+        &mut self,
+        sequence: u64,
+        threshold: u64,
+        max_delay: Duration,
+        reordering: u64,
+    ) -> Result<(), TransportError> {
+        if !(MIN_ACK_DELAY..ACK_DELAY_LIMIT).contains(&max_delay) {
+            return Err(report_violation(format!(
+                "requested max_ack_delay {max_delay:?} is outside {MIN_ACK_DELAY:?} to {ACK_DELAY_LIMIT:?}"
+            )));
+        }
+        if sequence >= self.peer.next_ack_policy_sequence {
+            self.peer.next_ack_policy_sequence = sequence + 1;
+            let narrow = |value: u64| value.min(u16::MAX.into()) as u32;
+            self.peer.ack_policy = AckPolicy {
+                threshold: narrow(threshold),
+                reordering: narrow(reordering),
+                max_delay,
+            };
+        }
+        Ok(())
+    }
+
+    /// A changed address means that the NAT has rebound the link. The server learns the new address
+    /// of each connection only from a packet of that connection, so all of them announce themselves.
+    fn handle_observation(
+        &mut self,
+        shared: &mut Shared,
+        arrival: &Arrival,
+        sequence: u64,
+        address: SocketAddr,
+    ) {
+        let path = &self.paths[arrival.path_index];
+        let Some(link_id) = path.link_id().filter(|_| {
+            path.route == arrival.route && sequence >= self.peer.next_observation_sequence
+        }) else {
+            return;
+        };
+        self.peer.next_observation_sequence = sequence + 1;
+        let link = &mut shared.links[link_id];
+        if link.observed_address.replace(address) != Some(address) {
+            link.address_epoch = link.address_epoch.wrapping_add(1);
+            self.paths[arrival.path_index].announcement.epoch = link.address_epoch;
+            shared.links.mark_changed(link_id);
+        }
+    }
+}

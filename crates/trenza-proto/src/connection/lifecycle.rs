@@ -1,0 +1,438 @@
+//! Opening, moving and abandoning paths. A client keeps one path on each of its links.
+//!
+//! A link that fails silently keeps its paths: they cost nothing, and are usable one round trip after
+//! it returns. Nothing is abandoned while no path works, because new path IDs could not be obtained.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tracing::debug;
+
+use super::addresses::VALIDATION_TIMEOUT;
+use super::{Connection, Control, Shared};
+use crate::link::{INITIAL_RTT, LinkId, ProbeRole};
+use crate::path::{Candidate, IdState, Path, PathState, RemoteId, Validation};
+use crate::{ConnectionEvent, InterfaceConfig, PathEvent, PathId, Side};
+
+/// PATH_ABANDON error codes (multipath section 4.2.1).
+const APPLICATION_ABANDON_PATH: u64 = 0x3e;
+const PATH_UNSTABLE_OR_POOR: u64 = 0x3e76;
+/// How long a new path may stay unvalidated. Small probes find out when its link starts to work, so
+/// a longer time only saves path IDs and, on a metered link, 1,200 bytes for each challenge.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
+const BACKUP_OPENING_TIMEOUT: Duration = Duration::from_secs(120);
+const MIGRATION_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
+/// On a slower link an announcement is sent twice, since repeating it later would take too long.
+const DOUBLE_ANNOUNCEMENT_RTT: Duration = Duration::from_millis(150);
+
+impl Connection {
+    pub(super) fn review_paths(&mut self, shared: &mut Shared) {
+        for index in 0..self.paths.len() {
+            if self.paths[index]
+                .link_id()
+                .is_some_and(|link| shared.links[link].is_down)
+            {
+                self.detach_path(shared, index);
+                self.paths[index].checks = None;
+            }
+            self.review_addresses(shared, index);
+            self.detect_losses(shared, index);
+        }
+        self.refresh_window_rtt(shared);
+        if !self.is_established() {
+            return;
+        }
+        let has_working_path = self
+            .paths
+            .iter()
+            .any(|path| path.get_working_link(&shared.links).is_some());
+        for index in 0..self.paths.len() {
+            self.abandon_if_useless(shared, index, has_working_path);
+        }
+        if shared.side == Side::Client {
+            self.announce_rebound_paths(shared);
+            self.cover_links(shared, has_working_path);
+        }
+        if self.is_stalled == has_working_path {
+            self.is_stalled = !has_working_path;
+            self.emit_event(
+                shared,
+                if has_working_path {
+                    ConnectionEvent::Resumed
+                } else {
+                    ConnectionEvent::Stalled
+                },
+            );
+        }
+    }
+
+    fn abandon_if_useless(&mut self, shared: &mut Shared, index: usize, has_working_path: bool) {
+        let (now, path) = (shared.now, &mut self.paths[index]);
+        let can_abandon = has_working_path && self.peer.multipath;
+        let checks = path.checks.as_deref_mut();
+        let code = match (shared.side, path.state, checks) {
+            (_, PathState::Abandoned, _) => return,
+            (Side::Client, ..) if path.membership.is_none() => APPLICATION_ABANDON_PATH,
+            (Side::Client, PathState::Opening, Some(checks)) => {
+                let Some(validation) = checks
+                    .validation
+                    .as_mut()
+                    .filter(|validation| validation.deadline() <= now)
+                else {
+                    return;
+                };
+                validation.extend_deadline(now);
+                PATH_UNSTABLE_OR_POOR
+            }
+            // The client gives up first, unless it is gone.
+            (Side::Server, PathState::Opening, Some(checks))
+                if checks
+                    .candidates
+                    .iter()
+                    .all(|candidate| now - candidate.last_received > BACKUP_OPENING_TIMEOUT) =>
+            {
+                PATH_UNSTABLE_OR_POOR
+            }
+            _ => return,
+        };
+        if can_abandon {
+            let id = path.id;
+            self.abandon_path(shared, id, code);
+        }
+    }
+
+    /// A standby link's paths wait until it is needed, which saves metered bytes.
+    fn announce_rebound_paths(&mut self, shared: &Shared) {
+        for path in &mut self.paths {
+            let Some(link) = path.link_id().map(|link| &shared.links[link]) else {
+                continue;
+            };
+            if path.announcement.epoch != link.address_epoch
+                && link.probe_role != ProbeRole::Standby
+            {
+                path.announcement.epoch = link.address_epoch;
+                path.announce(1 + u8::from(link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT));
+            }
+        }
+    }
+
+    /// Opens a path on each link that has none. Without a path ID for that, an existing path migrates.
+    fn cover_links(&mut self, shared: &mut Shared, has_working_path: bool) {
+        let Some((peer, _)) = self
+            .registration
+            .peer
+            .filter(|_| self.peer.allows_migration)
+        else {
+            return;
+        };
+        let mut migration_targets = SmallVec::<[LinkId; 4]>::new();
+        for link_id in shared.links.peers[peer].links.clone() {
+            let link = &shared.links[link_id];
+            let is_covered = self
+                .paths
+                .iter()
+                .any(|path| path.link_id() == Some(link_id));
+            if is_covered
+                || link.validator.is_some()
+                || (has_working_path && self.timers.is_path_opening_delayed(shared.now))
+            {
+                continue;
+            }
+            let is_improvement = !link.policy.backup
+                && self
+                    .paths
+                    .iter()
+                    .all(|path| path.policy.backup || path.membership.is_none());
+            if !self.open_path(shared, link_id) && (!has_working_path || is_improvement) {
+                migration_targets.push(link_id);
+            }
+        }
+        for index in 0..self.paths.len() {
+            let is_obsolete = |candidate: &Candidate| {
+                migration_targets
+                    .iter()
+                    .all(|link| shared.links[*link].route != candidate.route)
+            };
+            while let Some(obsolete) = self.paths[index]
+                .checks
+                .as_ref()
+                .and_then(|checks| checks.candidates.iter().position(is_obsolete))
+            {
+                self.remove_candidate(index, obsolete);
+            }
+        }
+        for link in migration_targets {
+            self.start_migration(shared, link);
+        }
+    }
+
+    fn open_path(&mut self, shared: &mut Shared, link_id: LinkId) -> bool {
+        let Some(id) = self
+            .ids
+            .iter_unused()
+            .find(|slot| slot.has_spare_remote())
+            .map(|slot| slot.path)
+        else {
+            let blocked = self
+                .ids
+                .iter_unused()
+                .next()
+                .map_or(Control::PathsBlocked(self.ids.peer_max), |slot| {
+                    Control::IdsBlocked(slot.path)
+                });
+            let is_peer_limit = blocked != Control::PathsBlocked(self.ids.peer_max)
+                || self.ids.peer_max <= self.ids.local_max();
+            if self.peer.multipath && is_peer_limit && self.control.mark_reported(blocked) {
+                self.control.push(blocked);
+            }
+            return false;
+        };
+        let index = self.add_path(shared, Path::new(id, shared.links[link_id].route));
+        self.attach_path(shared, index, link_id);
+        let link = &mut shared.links[link_id];
+        if link.is_validated {
+            self.paths[index].announce(1 + u8::from(link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT));
+            self.mark_path_open(shared, index);
+        } else {
+            link.validator = Some(self.handle);
+            let timeout = if link.policy.backup {
+                BACKUP_OPENING_TIMEOUT
+            } else {
+                OPENING_TIMEOUT
+            };
+            self.paths[index].announce(0);
+            self.paths[index].get_checks_mut().validation =
+                Some(Validation::new(1, 3 * INITIAL_RTT, timeout, timeout));
+        }
+        true
+    }
+
+    /// RFC 9000 sections 9.1 and 9.2: probe from the other link with a new connection ID, then move.
+    fn start_migration(&mut self, shared: &mut Shared, link: LinkId) {
+        let route = shared.links[link].route;
+        if self
+            .paths
+            .iter_mut()
+            .any(|path| path.find_candidate_mut(route).is_some())
+        {
+            return;
+        }
+        let has_spare_id = |path: &Path| {
+            self.ids
+                .get(path.id)
+                .is_some_and(|slot| slot.has_spare_remote())
+        };
+        let movable = self
+            .paths
+            .iter()
+            .enumerate()
+            .filter(|(_, path)| has_spare_id(path));
+        let Some((index, _)) = movable.min_by_key(|(_, path)| path.membership.is_some()) else {
+            return;
+        };
+        let validation = Validation::new(
+            1,
+            3 * INITIAL_RTT,
+            MIGRATION_CHALLENGE_INTERVAL,
+            VALIDATION_TIMEOUT,
+        );
+        let candidate = Candidate {
+            validation: Some(validation),
+            credit: u64::MAX,
+            is_target: true,
+            ..Candidate::new(shared.now, route, true)
+        };
+        self.add_candidate(index, candidate);
+    }
+
+    pub(super) fn add_path(&mut self, shared: &mut Shared, path: Path) -> usize {
+        let (id, index) = (path.id, self.paths.len());
+        if let Some(slot) = self.ids.get_mut(id) {
+            slot.state = IdState::Used;
+        }
+        self.paths.reserve_exact(1);
+        self.paths.push(path);
+        self.take_remote_id(shared, index);
+        index
+    }
+
+    pub(super) fn attach_path(&mut self, shared: &mut Shared, index: usize, link_id: LinkId) {
+        let path = &mut self.paths[index];
+        path.membership = Some(shared.links.join(link_id, self.handle));
+        path.timeout_count = 0;
+        let link = &shared.links[link_id];
+        path.route = link.route;
+        path.announcement.epoch = link.address_epoch;
+        if shared.side == Side::Client
+            && (link.policy != InterfaceConfig::default() || path.announcement.status_sequence > 0)
+        {
+            path.announcement.status_sequence += 1;
+            path.announce(1);
+        }
+        let id = path.id;
+        self.refresh_policy(shared, id);
+    }
+
+    /// Takes the path off its link. What it had in flight is sent again, and is no sign of congestion.
+    pub(super) fn detach_path(&mut self, shared: &mut Shared, index: usize) {
+        self.discard_flight(shared, index);
+        let path = &mut self.paths[index];
+        path.queued = crate::ClassSet::EMPTY;
+        if let Some(membership) = path.membership.take() {
+            shared.links.leave(membership);
+        }
+    }
+
+    /// Puts the path on a link whose address is validated.
+    pub(super) fn move_path(&mut self, shared: &mut Shared, index: usize, link: LinkId) {
+        self.detach_path(shared, index);
+        self.attach_path(shared, index, link);
+        let path = &mut self.paths[index];
+        if shared.side == Side::Client {
+            path.announce(2);
+        }
+        if path.state == PathState::Open {
+            shared.stats.migrations += 1;
+            let event = PathEvent::Migrated {
+                path: path.id,
+                route: path.route,
+            };
+            self.emit_path_event(shared, event);
+        }
+        self.mark_path_open(shared, index);
+    }
+
+    pub(super) fn mark_path_open(&mut self, shared: &mut Shared, index: usize) {
+        let path = &mut self.paths[index];
+        self.needs_path_review = true;
+        if path.state == PathState::Opening {
+            path.state = PathState::Open;
+            let event = PathEvent::Opened {
+                path: path.id,
+                route: path.route,
+            };
+            self.emit_path_event(shared, event);
+        }
+    }
+
+    /// Multipath section 3.4. The path ID need not have been used.
+    pub(super) fn abandon_path(&mut self, shared: &mut Shared, id: PathId, code: u64) {
+        if let Some(slot) = self.ids.get_mut(id) {
+            slot.abandon(code, &mut self.control);
+        }
+        self.needs_path_review = true;
+        let Some(index) = self.find_path(id) else {
+            return;
+        };
+        self.detach_path(shared, index);
+        self.replace_remote_id(shared, index, None);
+        let path = &mut self.paths[index];
+        path.checks = None;
+        if std::mem::replace(&mut path.state, PathState::Abandoned) == PathState::Open {
+            let event = PathEvent::Closed {
+                path: id,
+                route: path.route,
+            };
+            self.emit_path_event(shared, event);
+        }
+    }
+
+    pub(super) fn release_abandoned_paths(&mut self, shared: &Shared) {
+        while let Some(id) = self.ids.release_next(shared.now, &mut self.control) {
+            self.paths.retain(|path| path.id != id);
+            self.needs_path_review = true;
+        }
+        self.timers.path_release = self.ids.next_release_time();
+    }
+
+    pub(super) fn take_remote_id(&mut self, shared: &mut Shared, index: usize) {
+        let id = self.paths[index].id;
+        let spare = self.ids.get_mut(id).and_then(|slot| slot.take_remote());
+        if spare.is_none() {
+            self.control.push(Control::IdsBlocked(id));
+        }
+        self.replace_remote_id(shared, index, spare);
+    }
+
+    pub(super) fn replace_remote_id(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        new: Option<RemoteId>,
+    ) {
+        let path = &mut self.paths[index];
+        if let Some(old) = std::mem::replace(&mut path.remote_id, new) {
+            if let Some(token) = old
+                .token
+                .filter(|token| shared.reset_tokens.get(token) == Some(&self.handle))
+            {
+                shared.reset_tokens.remove(&token);
+            }
+            if let Some(slot) = self.ids.get_mut(path.id) {
+                slot.retire_remote(old.sequence, &mut self.control);
+            }
+        }
+        if let Some(token) = new.and_then(|new| new.token) {
+            shared.reset_tokens.entry(token).or_insert(self.handle);
+        }
+    }
+
+    /// Replaces the IDs that the peer has retired, and supplies those that were missing.
+    pub(super) fn refresh_remote_ids(&mut self, shared: &mut Shared, id: PathId) {
+        self.needs_path_review = true;
+        let (Some(index), Some(slot)) = (self.find_live_path(id), self.ids.get(id)) else {
+            return;
+        };
+        if !self.paths[index]
+            .remote_id
+            .is_some_and(|remote| slot.is_remote_active(remote.sequence))
+        {
+            self.take_remote_id(shared, index);
+        }
+        let (Some(checks), Some(slot)) = (&mut self.paths[index].checks, self.ids.get_mut(id))
+        else {
+            return;
+        };
+        for candidate in checks
+            .candidates
+            .iter_mut()
+            .filter(|candidate| candidate.needs_own_id)
+        {
+            if !candidate
+                .own_id
+                .is_some_and(|own| slot.is_remote_active(own.sequence))
+            {
+                candidate.own_id = slot.take_remote();
+            }
+        }
+    }
+
+    pub(super) fn refresh_policy(&mut self, shared: &mut Shared, id: PathId) {
+        let (Some(index), Some(slot)) = (self.find_live_path(id), self.ids.get(id)) else {
+            return;
+        };
+        let path = &mut self.paths[index];
+        let Some(link) = path.link_id().map(|link| &mut shared.links[link]) else {
+            return;
+        };
+        let is_peer_backup = slot.peer_status.is_some_and(|(_, backup)| backup);
+        path.policy = match shared.side {
+            Side::Client => InterfaceConfig {
+                backup: link.policy.backup || is_peer_backup,
+                ..link.policy
+            },
+            Side::Server => InterfaceConfig {
+                backup: is_peer_backup,
+                classes: slot.peer_classes,
+            },
+        };
+        if shared.side == Side::Server && slot.peer_status.is_some() {
+            link.policy = path.policy;
+        }
+    }
+
+    pub(super) fn emit_path_event(&self, shared: &mut Shared, event: PathEvent) {
+        debug!(connection = self.handle.slot, side = ?shared.side, ?event, "path changed");
+        self.emit_event(shared, ConnectionEvent::Path(event));
+    }
+}

@@ -1,0 +1,358 @@
+//! Acknowledged, overdue and lost packets (RFC 9002 sections 5 and 6, multipath section 5.7).
+//!
+//! A packet is *overdue* when its acknowledgment should have come. Its frames are queued again at
+//! once, for whichever path is best by then, but it stays in flight. It is *lost*, which the
+//! congestion controller hears of, only once a later packet on the link is known to have arrived.
+
+use std::time::Duration;
+
+use tracing::trace;
+
+use super::{Connection, Shared};
+use crate::link::{Link, LinkHealth, LinkId};
+use crate::path::Path;
+use crate::recovery::{SentFrame, SentPacket};
+use crate::wire::Ack;
+use crate::{Instant, Route, Side, TransportError};
+
+/// RFC 9002 section 6.1.1.
+const PACKET_THRESHOLD: u64 = 3;
+/// A packet on a silent link is forgotten after this long, which is more than any modem queue.
+const MAX_FLIGHT_TIME: Duration = Duration::from_secs(10);
+/// Without a round trip on the link itself for this long, acknowledgments on other links measure its RTT.
+const OWN_SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
+
+impl Connection {
+    pub(super) fn handle_ack(
+        &mut self,
+        shared: &mut Shared,
+        source: Route,
+        ack: &Ack<'_>,
+    ) -> Result<(), TransportError> {
+        let id = ack.path.unwrap_or_default();
+        let Some(index) = self.find_live_path(id) else {
+            return self.ids.find_for_frame(id).map(drop);
+        };
+        let path = &mut self.paths[index];
+        path.sent.validate_ack(ack)?;
+        let Some(link_id) = path.link_id() else {
+            return Ok(());
+        };
+        let mut packets = std::mem::take(&mut shared.acknowledged);
+        path.sent.take_acknowledged(ack, &mut packets);
+        let has_sample = packets
+            .last()
+            .is_some_and(|newest| self.measure_link(shared, index, link_id, source, ack, newest));
+        for packet in packets.drain(..) {
+            self.on_packet_acknowledged(shared, index, link_id, packet);
+        }
+        shared.acknowledged = packets;
+        self.declare_losses(shared, index, link_id);
+        let link = &mut shared.links[link_id];
+        link.congestion
+            .on_ack_end(shared.now, &link.rtt, has_sample);
+        shared.links.mark_ready(link_id);
+        if has_sample {
+            self.refresh_window_rtt(shared);
+        }
+        Ok(())
+    }
+
+    /// Updates the link's health and RTT from the newest acknowledged packet. Returns whether that gave a sample.
+    fn measure_link(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        link_id: LinkId,
+        source: Route,
+        ack: &Ack<'_>,
+        newest: &SentPacket,
+    ) -> bool {
+        let (now, sent_time, path) = (shared.now, newest.info.time, &mut self.paths[index]);
+        path.timeout_count = 0;
+        let is_own_link = source == path.route;
+        let link = &mut shared.links[link_id];
+        let has_sample = newest.number == ack.largest
+            && (is_own_link || now - link.health.latest_round_trip() > OWN_SAMPLE_LIFETIME);
+        if has_sample {
+            let delay =
+                Duration::from_micros(ack.delay.saturating_mul(1 << self.peer.ack_delay_exponent));
+            link.rtt
+                .update(now, now - sent_time, delay.min(self.peer.max_ack_delay));
+        }
+        // Our own kind answers probes on their link. Another peer may never acknowledge there.
+        let proves_link = is_own_link
+            || (!self.peer.fleet_extension && link.health.state() != LinkHealth::Healthy);
+        shared.links.update_health(now, link_id, |health| {
+            if proves_link {
+                health.on_round_trip(now, sent_time)
+            } else {
+                health.on_delivered(sent_time)
+            }
+        });
+        has_sample
+    }
+
+    fn on_packet_acknowledged(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        link_id: LinkId,
+        packet: SentPacket,
+    ) {
+        let (now, link) = (shared.now, &mut shared.links[link_id]);
+        if packet.is_mtu_probe {
+            link.mtu.on_probe_acknowledged(packet.info.size);
+        }
+        link.mtu.on_acknowledged(packet.info.time, packet.info.size);
+        link.congestion.on_acknowledged(now, packet.info);
+        if let Some(keys) = &mut self.keys {
+            keys.on_packet_acknowledged(now, packet.key_generation);
+        }
+        for frame in packet.frames {
+            match frame {
+                SentFrame::Stream(frame) => self.streams.on_acknowledged(now, frame),
+                SentFrame::Control(control) => self.on_control_acknowledged(control),
+                SentFrame::Crypto { offset, length } => {
+                    if let Some(tls) = &mut self.tls {
+                        tls.send.on_acknowledged(offset..offset + u64::from(length));
+                    }
+                    self.drop_finished_tls(shared);
+                }
+                SentFrame::Announcement(epoch) => {
+                    self.paths[index].announcement.on_acknowledged(epoch)
+                }
+            }
+        }
+    }
+
+    fn requeue_frames(&mut self, index: usize, frames: &[SentFrame]) {
+        for frame in frames {
+            match *frame {
+                SentFrame::Stream(frame) => self.streams.on_lost(frame),
+                SentFrame::Control(control) => self.control.push(control),
+                SentFrame::Crypto { offset, length } => {
+                    if let Some(tls) = &mut self.tls {
+                        tls.send.on_lost(offset..offset + u64::from(length));
+                    }
+                }
+                SentFrame::Announcement(_) => self.paths[index].announcement.on_lost(),
+            }
+        }
+    }
+
+    /// Time after sending at which `packet` should have been acknowledged.
+    fn get_ack_timeout(&self, path: &Path, link: &Link, packet: &SentPacket) -> Duration {
+        let timeout = link.probe_timeout()
+            + if packet.requests_immediate_ack {
+                Duration::ZERO
+            } else {
+                self.peer.max_ack_delay
+            };
+        timeout + path.get_backoff(timeout)
+    }
+
+    fn get_overdue_time(&self, path: &Path, link: &Link) -> Instant {
+        match path.sent.oldest_pending() {
+            None => Instant::NEVER,
+            Some(_) if link.health.state() == LinkHealth::Failed => Instant::ZERO,
+            Some(packet) => packet.info.time + self.get_ack_timeout(path, link, packet),
+        }
+    }
+
+    fn get_loss_time(&self, path: &Path, link: &Link) -> Instant {
+        let Some(packet) = path.sent.oldest() else {
+            return Instant::NEVER;
+        };
+        let sent_time = packet.info.time;
+        match path
+            .sent
+            .largest_acknowledged()
+            .and_then(|largest| largest.checked_sub(packet.number))
+        {
+            Some(PACKET_THRESHOLD..) => Instant::ZERO,
+            // RFC 9002 section 6.1.2.
+            Some(_) => {
+                sent_time
+                    + (link.rtt.smoothed().max(link.rtt.latest()) * 9 / 8)
+                        .max(Duration::from_millis(1))
+            }
+            None if sent_time < link.health.outage_end() => Instant::ZERO,
+            // Only the acknowledgment may be missing, and the next one would repeat it.
+            None if link.health.has_delivered_since(sent_time) => {
+                sent_time + 3 * self.get_ack_timeout(path, link, packet)
+            }
+            None => sent_time + MAX_FLIGHT_TIME,
+        }
+    }
+
+    /// When `detect_losses` next has something to do on `path`.
+    pub(super) fn get_recovery_deadline(&self, shared: &Shared, path: &Path) -> Instant {
+        match path.link_id() {
+            Some(link) if !path.sent.is_empty() => self
+                .get_overdue_time(path, &shared.links[link])
+                .min(self.get_loss_time(path, &shared.links[link])),
+            _ => Instant::NEVER,
+        }
+    }
+
+    pub(super) fn detect_losses(&mut self, shared: &mut Shared, index: usize) {
+        let Some(link_id) = self.paths[index]
+            .link_id()
+            .filter(|_| !self.paths[index].sent.is_empty())
+        else {
+            return;
+        };
+        if self.declare_losses(shared, index, link_id) {
+            let link = &mut shared.links[link_id];
+            link.congestion.on_ack_end(shared.now, &link.rtt, false);
+            shared.links.mark_ready(link_id);
+        }
+        while self.get_overdue_time(&self.paths[index], &shared.links[link_id]) <= shared.now {
+            self.handle_overdue_packet(shared, index, link_id);
+        }
+    }
+
+    fn declare_losses(&mut self, shared: &mut Shared, index: usize, link_id: LinkId) -> bool {
+        let mut has_losses = false;
+        while self.get_loss_time(&self.paths[index], &shared.links[link_id]) <= shared.now {
+            let path = &self.paths[index];
+            let (link, Some(oldest)) = (&shared.links[link_id], path.sent.oldest()) else {
+                break;
+            };
+            // RFC 9000 section 9.4: packets sent to a dead address are no sign of congestion.
+            let is_moving = path.checks.as_ref().is_some_and(|checks| {
+                checks
+                    .candidates
+                    .iter()
+                    .any(|candidate| candidate.is_target)
+            });
+            let is_signal =
+                link.is_working() && oldest.info.time >= link.health.outage_end() && !is_moving;
+            self.remove_oldest_packet(shared, index, link_id, is_signal);
+            has_losses = true;
+        }
+        has_losses
+    }
+
+    /// Takes the oldest packet out of flight. `is_signal` says whether its loss tells anything about the link.
+    fn remove_oldest_packet(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        link_id: LinkId,
+        is_signal: bool,
+    ) {
+        let (now, link, sent) = (
+            shared.now,
+            &mut shared.links[link_id],
+            &mut self.paths[index].sent,
+        );
+        let Some(packet) = sent.pop_oldest() else {
+            return;
+        };
+        let was_overdue = sent.is_overdue(&packet);
+        trace!(
+            connection = self.handle.slot,
+            path = self.paths[index].id.0,
+            number = packet.number,
+            is_signal,
+            "packet lost"
+        );
+        match (packet.is_mtu_probe, is_signal) {
+            (true, true) => link.mtu.on_probe_lost(now, packet.info.size),
+            (true, false) => link.mtu.on_probe_discarded(),
+            (false, true) if !was_overdue => {
+                link.mtu.on_missing(now, packet.info.time, packet.info.size)
+            }
+            (false, _) => {}
+        }
+        if is_signal && !packet.is_mtu_probe {
+            link.congestion.on_lost(now, packet.info);
+        } else {
+            link.congestion.on_discarded(packet.info);
+        }
+        if !was_overdue {
+            self.requeue_frames(index, &packet.frames);
+        }
+    }
+
+    pub(super) fn discard_flight(&mut self, shared: &mut Shared, index: usize) {
+        let Some(link_id) = self.paths[index].link_id() else {
+            return;
+        };
+        while !self.paths[index].sent.is_empty() {
+            self.remove_oldest_packet(shared, index, link_id, false);
+        }
+    }
+
+    fn handle_overdue_packet(&mut self, shared: &mut Shared, index: usize, link_id: LinkId) {
+        let (now, path) = (shared.now, &mut self.paths[index]);
+        let Some(packet) = path.sent.mark_overdue() else {
+            return;
+        };
+        let (sent_time, size, frames) = (packet.info.time, packet.info.size, packet.frames.clone());
+        trace!(
+            connection = self.handle.slot,
+            path = path.id.0,
+            number = packet.number,
+            "packet overdue"
+        );
+        if packet.is_mtu_probe {
+            return;
+        }
+        let link = &mut shared.links[link_id];
+        link.mtu.on_missing(now, sent_time, size);
+        if link.health.has_delivered_since(sent_time) && sent_time >= path.last_timeout {
+            path.timeout_count = path.timeout_count.saturating_add(1);
+            path.last_timeout = now;
+        }
+        self.requeue_frames(index, &frames);
+        let previous = link.health.state();
+        shared
+            .links
+            .update_health(now, link_id, |health| health.on_overdue(now, sent_time));
+        if shared.side == Side::Server && shared.links[link_id].health.state() != previous {
+            self.probe_idle_links(shared, sent_time);
+        }
+    }
+
+    /// Server: the links may have failed together, and trying one after the other would add up their
+    /// timeouts. A client probes all of them anyway.
+    fn probe_idle_links(&self, shared: &mut Shared, since: Instant) {
+        for link in self
+            .paths
+            .iter()
+            .filter(|path| !path.policy.backup && path.sent.is_empty())
+            .filter_map(Path::sending_link_id)
+        {
+            shared.links[link].health.request_probe(since);
+            shared.links.mark_ready(link);
+        }
+    }
+
+    pub(super) fn refresh_window_rtt(&mut self, shared: &Shared) {
+        let find_largest = |backup: bool| {
+            let paths = self
+                .paths
+                .iter()
+                .filter(|path| path.policy.backup == backup);
+            paths
+                .filter_map(|path| Some(path.get_working_link(&shared.links)?.rtt.smoothed()))
+                .max()
+        };
+        self.window_rtt = find_largest(false)
+            .or_else(|| find_largest(true))
+            .unwrap_or(self.window_rtt);
+    }
+
+    /// For the timers of the whole connection (multipath sections 2.5 and 2.6).
+    pub(super) fn get_largest_probe_timeout(&self, shared: &Shared) -> Duration {
+        let timeouts = self
+            .paths
+            .iter()
+            .filter_map(Path::link_id)
+            .map(|link| shared.links[link].probe_timeout());
+        timeouts.max().unwrap_or(3 * crate::link::INITIAL_RTT) + self.peer.max_ack_delay
+    }
+}

@@ -1,0 +1,241 @@
+//! One connection. Its state is declared here; each submodule handles one kind of input or output.
+
+mod acknowledgments;
+mod addresses;
+mod api;
+mod challenges;
+mod close;
+mod control;
+mod establish;
+mod frames;
+mod handshake;
+mod lifecycle;
+mod loss;
+mod packet;
+mod receive;
+mod redundancy;
+mod schedule;
+mod shared;
+mod timers;
+mod transmit;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use api::ConnectionRef;
+pub(crate) use control::{Control, ControlQueue};
+pub(crate) use handshake::{Handshake, HandshakeIds, write_initial_close};
+pub(crate) use shared::{Notice, Shared};
+
+use crate::crypto::{ApplicationKeys, TlsSession};
+use crate::datagram::Datagrams;
+use crate::link::PeerId;
+use crate::path::{IdTable, Path, PathState};
+use crate::recovery::{AckPolicy, MAX_ACK_DELAY};
+use crate::stream::{ReceiveBuffer, SendBuffer, Streams};
+use crate::timer::Armed;
+use crate::wire::ConnectionId;
+use crate::{
+    Class, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionStats, Event, Instant,
+    PathId, PeerIdentity,
+};
+
+use close::Closing;
+use redundancy::Redundancy;
+
+enum Phase {
+    Handshaking,
+    /// TLS is complete. A client waits for HANDSHAKE_DONE; a server is being placed on its worker.
+    Authenticated,
+    Established,
+    Closed(Box<Closing>),
+}
+
+/// The TLS session, and the CRYPTO stream that carries its tickets. Dropped soon after the handshake.
+struct Tls {
+    session: TlsSession,
+    send: SendBuffer,
+    receive: ReceiveBuffer,
+    expiry: Instant,
+}
+
+/// What the peer's transport parameters and frames said.
+#[derive(Debug)]
+struct PeerSettings {
+    multipath: bool,
+    fleet_extension: bool,
+    ack_frequency: bool,
+    wants_observed_address: bool,
+    allows_migration: bool,
+    ack_delay_exponent: u8,
+    max_udp_payload: u16,
+    max_datagram_frame: Option<u16>,
+    max_ack_delay: Duration,
+    idle_timeout: Duration,
+    ack_policy: AckPolicy,
+    next_ack_policy_sequence: u64,
+    next_observation_sequence: u64,
+}
+
+impl Default for PeerSettings {
+    fn default() -> Self {
+        Self {
+            multipath: false,
+            fleet_extension: false,
+            ack_frequency: false,
+            wants_observed_address: false,
+            allows_migration: true,
+            ack_delay_exponent: 3,
+            max_udp_payload: u16::MAX,
+            max_datagram_frame: None,
+            max_ack_delay: MAX_ACK_DELAY,
+            idle_timeout: Duration::MAX,
+            ack_policy: AckPolicy::DEFAULT,
+            next_ack_policy_sequence: 0,
+            next_observation_sequence: 0,
+        }
+    }
+}
+
+/// What the endpoint records about a connection.
+#[derive(Default)]
+pub(crate) struct Registration {
+    pub(crate) timer: Armed,
+    pub(crate) is_dirty: bool,
+    pub(crate) is_urgent: bool,
+    /// The application knows the handle, so the slot is kept until it is released.
+    pub(crate) is_held: bool,
+    /// The peer, and the key in its member list.
+    pub(crate) peer: Option<(PeerId, usize)>,
+    /// Server: the client's process.
+    pub(crate) instance: Option<u64>,
+    /// Server: the handshake's connection ID if it names another worker, which forwards packets
+    /// while this reference lives.
+    pub(crate) foreign_id: Option<(ConnectionId, Arc<()>)>,
+}
+
+pub(crate) struct Connection {
+    pub(crate) handle: ConnectionHandle,
+    pub(crate) registration: Registration,
+    phase: Phase,
+    handshake: Option<Box<Handshake>>,
+    tls: Option<Box<Tls>>,
+    keys: Option<ApplicationKeys>,
+    peer: PeerSettings,
+    identity: Option<Arc<PeerIdentity>>,
+    paths: Vec<Path>,
+    ids: IdTable,
+    control: ControlQueue,
+    streams: Streams,
+    datagrams: Datagrams,
+    redundancy: Redundancy,
+    /// The largest RTT of the links that carry data, which flow control windows have to cover.
+    window_rtt: Duration,
+    timers: timers::Timers,
+    /// A link's health or address changed, or a path ID became usable.
+    needs_path_review: bool,
+    is_stalled: bool,
+    observation_sequence: u32,
+    stats: ConnectionStats,
+}
+
+impl Connection {
+    pub(crate) fn new(
+        shared: &Shared,
+        handle: ConnectionHandle,
+        session: TlsSession,
+        handshake: Handshake,
+        class: Class,
+    ) -> Self {
+        let tls = Tls {
+            session,
+            send: SendBuffer::default(),
+            receive: ReceiveBuffer::default(),
+            expiry: Instant::NEVER,
+        };
+        Self {
+            handle,
+            registration: Registration::default(),
+            phase: Phase::Handshaking,
+            handshake: Some(Box::new(handshake)),
+            tls: Some(Box::new(tls)),
+            keys: None,
+            peer: PeerSettings::default(),
+            identity: None,
+            paths: Vec::new(),
+            ids: IdTable::new(),
+            control: ControlQueue::default(),
+            streams: Streams::new(shared.side, &shared.config, class),
+            datagrams: Datagrams::default(),
+            redundancy: Redundancy::default(),
+            window_rtt: Duration::ZERO,
+            timers: timers::Timers::new(shared.now),
+            needs_path_review: false,
+            is_stalled: false,
+            observation_sequence: 0,
+            stats: ConnectionStats::default(),
+        }
+    }
+
+    pub(crate) fn is_established(&self) -> bool {
+        matches!(self.phase, Phase::Established)
+    }
+
+    pub(crate) fn close_reason(&self) -> Option<&ConnectionError> {
+        match &self.phase {
+            Phase::Closed(closing) => Some(&closing.error),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn handshake(&self) -> Option<&Handshake> {
+        self.handshake.as_deref()
+    }
+
+    pub(crate) fn request_path_review(&mut self) {
+        self.needs_path_review = true;
+    }
+
+    /// Brings everything derived from the connection's state up to date after any input: its paths,
+    /// its entries in the links' queues, and the application's events.
+    pub(crate) fn update(&mut self, shared: &mut Shared) {
+        if self.close_reason().is_some() {
+            return;
+        }
+        if std::mem::take(&mut self.needs_path_review) {
+            self.review_paths(shared);
+        }
+        self.schedule(shared);
+        if self.is_established() {
+            self.flush_stream_events(shared);
+        }
+    }
+
+    fn flush_stream_events(&mut self, shared: &mut Shared) {
+        while let Some(event) = self.streams.poll_event() {
+            self.emit_event(shared, ConnectionEvent::Stream(event));
+        }
+    }
+
+    fn emit_event(&self, shared: &mut Shared, event: ConnectionEvent) {
+        if self.registration.is_held {
+            shared
+                .events
+                .push_back(Event::Connection(self.handle, event));
+        }
+    }
+
+    fn find_path(&self, id: PathId) -> Option<usize> {
+        self.paths.iter().position(|path| path.id == id)
+    }
+
+    fn find_live_path(&self, id: PathId) -> Option<usize> {
+        self.find_path(id)
+            .filter(|index| self.paths[*index].state != PathState::Abandoned)
+    }
+
+    /// The path ID as frames carry it: without multipath, only their RFC 9000 forms exist.
+    fn encode_path_id(&self, id: PathId) -> Option<PathId> {
+        self.peer.multipath.then_some(id)
+    }
+}

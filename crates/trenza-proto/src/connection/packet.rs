@@ -1,0 +1,161 @@
+//! Framing, protecting and recording one 1-RTT packet.
+
+use super::{Connection, Shared};
+use crate::congestion::SentInfo;
+use crate::crypto::TAG_LENGTH;
+use crate::recovery::{SentFrames, SentPacket};
+use crate::wire::{ConnectionId, Frame, Writer, write_short_header};
+
+/// The largest header and the authentication tag.
+pub(super) const SHORT_PACKET_OVERHEAD: usize = 1 + 20 + 4 + TAG_LENGTH;
+/// Header protection needs 4 bytes (RFC 9001 section 5.4.2), and one more lets a stateless reset be
+/// smaller than any packet and still look like one (RFC 9000 section 10.3).
+const MIN_NUMBER_AND_PAYLOAD: usize = 5;
+
+/// A packet whose frames are being written.
+pub(super) struct Packet<'a> {
+    pub(super) writer: Writer<'a>,
+    pub(super) frames: SentFrames,
+    /// Set for ack-eliciting frames that leave no entry in `frames`.
+    pub(super) is_ack_eliciting: bool,
+    pub(super) requests_immediate_ack: bool,
+}
+
+impl Packet<'_> {
+    pub(super) fn pad(&mut self) {
+        self.writer.pad(self.writer.remaining());
+    }
+}
+
+/// A protected packet.
+pub(super) struct SealedPacket {
+    pub(super) length: usize,
+    number: u64,
+    frames: SentFrames,
+    is_ack_eliciting: bool,
+    requests_immediate_ack: bool,
+}
+
+impl Connection {
+    /// Writes a packet of at most `buffer.len()` bytes with the frames that `fill` adds, if it adds any.
+    pub(super) fn write_packet(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        destination: ConnectionId,
+        buffer: &mut [u8],
+        fill: impl FnOnce(&mut Self, &mut Shared, &mut Packet<'_>),
+    ) -> Option<SealedPacket> {
+        let (number, number_length) = self.paths[index].sent.peek_number();
+        let layout = write_short_header(
+            buffer,
+            &destination,
+            self.keys.as_ref()?.key_phase(),
+            number,
+            number_length,
+        );
+        let payload_end = buffer.len() - TAG_LENGTH;
+        let mut packet = Packet {
+            writer: Writer::new(&mut buffer[layout.length..payload_end]),
+            frames: SentFrames::new(),
+            is_ack_eliciting: false,
+            requests_immediate_ack: false,
+        };
+        fill(self, shared, &mut packet);
+        let Packet {
+            mut writer,
+            frames,
+            is_ack_eliciting,
+            requests_immediate_ack,
+        } = packet;
+        if writer.position() == 0 {
+            return None;
+        }
+        writer.pad(MIN_NUMBER_AND_PAYLOAD.saturating_sub(number_length + writer.position()));
+        let length = layout.length + writer.position() + TAG_LENGTH;
+        let path = &mut self.paths[index];
+        self.keys
+            .as_mut()?
+            .seal(&mut buffer[..length], layout, path.id, number);
+        path.sent.advance_number(&mut shared.rng);
+        Some(SealedPacket {
+            length,
+            number,
+            is_ack_eliciting: is_ack_eliciting || !frames.is_empty(),
+            frames,
+            requests_immediate_ack,
+        })
+    }
+
+    /// Writes a packet to the path's own address, and puts it in flight if it is ack-eliciting.
+    pub(super) fn write_tracked_packet(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        buffer: &mut [u8],
+        fill: impl FnOnce(&mut Self, &mut Shared, &mut Packet<'_>),
+    ) -> Option<usize> {
+        let (link_id, destination) = (
+            self.paths[index].link_id()?,
+            self.paths[index].remote_id?.id,
+        );
+        let sealed = self.write_packet(shared, index, destination, buffer, fill)?;
+        let (now, link) = (shared.now, &mut shared.links[link_id]);
+        link.sent_bytes += sealed.length as u64;
+        if sealed.is_ack_eliciting {
+            let size = sealed.length as u16;
+            link.bytes_since_immediate_ack = if sealed.requests_immediate_ack {
+                0
+            } else {
+                link.bytes_since_immediate_ack + u64::from(size)
+            };
+            self.paths[index].sent.push(SentPacket {
+                number: sealed.number,
+                info: SentInfo {
+                    time: now,
+                    size,
+                    state: link.congestion.on_sent(now, size),
+                },
+                frames: sealed.frames,
+                key_generation: self.keys.as_ref()?.generation(),
+                requests_immediate_ack: sealed.requests_immediate_ack,
+                is_mtu_probe: size > link.mtu.current(),
+            });
+            self.timers.on_ack_eliciting_sent(now);
+        }
+        Some(sealed.length)
+    }
+
+    /// Makes the packet ack-eliciting, with no delay if the peer supports that.
+    pub(super) fn write_ack_request(&self, packet: &mut Packet<'_>) {
+        let frame = if self.peer.ack_frequency {
+            Frame::ImmediateAck
+        } else {
+            Frame::Ping
+        };
+        if packet.writer.put_frame(&frame) {
+            packet.is_ack_eliciting = true;
+            packet.requests_immediate_ack = self.peer.ack_frequency;
+        }
+    }
+
+    /// Starts a key update that is due, and discards old keys. Returns false if the connection had to close.
+    pub(super) fn maintain_keys(&mut self, shared: &mut Shared) -> bool {
+        if !self.is_established()
+            || !self
+                .keys
+                .as_ref()
+                .is_some_and(|keys| keys.needs_maintenance())
+        {
+            return true;
+        }
+        let timeout = self.get_largest_probe_timeout(shared);
+        let result = self
+            .keys
+            .as_mut()
+            .map_or(Ok(()), |keys| keys.maintain(shared.now, timeout));
+        result
+            .map_err(|error| self.close(shared, error.into()))
+            .is_ok()
+    }
+}

@@ -1,0 +1,181 @@
+//! 1-RTT packets: decryption, duplicates, and what their arrival says about paths.
+
+use super::{Connection, Phase, Shared};
+use crate::connection_id::LocalId;
+use crate::crypto::{OpenError, Opened};
+use crate::path::{IdState, Path, PathState};
+use crate::wire::Frames;
+use crate::{ConnectionError, Route, Side};
+
+/// The packet whose frames are being handled.
+pub(super) struct Arrival {
+    pub(super) path_index: usize,
+    pub(super) route: Route,
+    /// Cleared by a frame that could not be stored; the packet is then not acknowledged.
+    pub(super) is_stored: bool,
+}
+
+impl Connection {
+    /// Returns false if the packet could not be authenticated, and so may be a stateless reset.
+    pub(crate) fn handle_short_packet(
+        &mut self,
+        shared: &mut Shared,
+        route: Route,
+        local: LocalId,
+        packet: &mut [u8],
+        number_offset: usize,
+    ) -> bool {
+        let index = self.find_path(local.path);
+        if !self.admits_packet(shared.side, route, local, index) {
+            return false;
+        }
+        let Some(keys) = &mut self.keys else {
+            return false;
+        };
+        let expected_number = index.map_or(0, |index| self.paths[index].received.next_expected());
+        let result = match keys.open(
+            shared.now,
+            packet,
+            number_offset,
+            local.path,
+            expected_number,
+        ) {
+            Err(OpenError::Undecryptable) => return false,
+            _ if self.close_reason().is_some() => {
+                self.on_packet_while_closing();
+                return true;
+            }
+            Err(OpenError::Fatal(error)) => Err(error.into()),
+            Ok(opened) => {
+                let index = index.unwrap_or_else(|| self.accept_path(shared, route, local));
+                self.handle_opened_packet(
+                    shared,
+                    Arrival {
+                        path_index: index,
+                        route,
+                        is_stored: true,
+                    },
+                    local,
+                    packet,
+                    opened,
+                )
+            }
+        };
+        if let Err(error) = result {
+            self.close(shared, error);
+        }
+        true
+    }
+
+    fn admits_packet(
+        &self,
+        side: Side,
+        route: Route,
+        local: LocalId,
+        index: Option<usize>,
+    ) -> bool {
+        match (side, index) {
+            // RFC 9001 section 5.7.
+            _ if matches!(self.phase, Phase::Handshaking) => false,
+            (Side::Server, Some(_)) => true,
+            (Side::Server, None) => self
+                .ids
+                .get(local.path)
+                .is_some_and(|slot| matches!(slot.state, IdState::Unused)),
+            // RFC 9000 section 9: a client discards packets from an unknown server address.
+            (Side::Client, Some(index)) => {
+                let path = &self.paths[index];
+                path.route.remote == route.remote
+                    || path
+                        .checks
+                        .as_ref()
+                        .is_some_and(|checks| checks.find_candidate(route).is_some())
+            }
+            (Side::Client, None) => false,
+        }
+    }
+
+    /// Server: the first authenticated packet with an unused path ID opens that path.
+    fn accept_path(&mut self, shared: &mut Shared, route: Route, local: LocalId) -> usize {
+        let index = self.add_path(
+            shared,
+            Path {
+                local_sequence: local.sequence as u32,
+                ..Path::new(local.path, route)
+            },
+        );
+        if let Some(link) = self.find_validated_link(shared, index, route) {
+            self.move_path(shared, index, link);
+        }
+        index
+    }
+
+    fn handle_opened_packet(
+        &mut self,
+        shared: &mut Shared,
+        mut arrival: Arrival,
+        local: LocalId,
+        packet: &[u8],
+        opened: Opened,
+    ) -> Result<(), ConnectionError> {
+        let (index, now) = (arrival.path_index, shared.now);
+        let payload = &packet[opened.payload];
+        if self.paths[index].received.is_duplicate(opened.number) {
+            shared.stats.dropped_packets += 1;
+            self.handle_duplicate(shared, &arrival, packet.len(), payload);
+            return Ok(());
+        }
+        self.timers.on_packet_received(now);
+        let is_own_address = self.paths[index].is_at(arrival.route);
+        if is_own_address {
+            self.paths[index].local_sequence = local.sequence as u32;
+        } else if shared.side == Side::Server && self.paths[index].state != PathState::Abandoned {
+            let needs_own_id = self.paths[index].membership.is_some()
+                && self.paths[index].local_sequence != local.sequence as u32;
+            self.credit_candidate(shared, &arrival, packet.len(), needs_own_id);
+        }
+
+        let (mut is_ack_eliciting, mut is_probing) = (false, true);
+        for frame in Frames::new(payload) {
+            let frame = frame?;
+            is_ack_eliciting |= frame.is_ack_eliciting();
+            is_probing &= frame.is_probing();
+            let frame_type = frame.frame_type();
+            self.handle_frame(shared, &mut arrival, frame)
+                .map_err(|mut error| {
+                    if let ConnectionError::Transport(error) = &mut error {
+                        error.frame_type = frame_type;
+                    }
+                    error
+                })?;
+        }
+
+        let path = &mut self.paths[index];
+        if arrival.is_stored {
+            path.received
+                .insert(now, opened.number, is_ack_eliciting, self.peer.ack_policy);
+        }
+        let is_newest = !is_probing && opened.number >= path.next_non_probing;
+        if is_newest {
+            path.next_non_probing = opened.number + 1;
+        }
+        if path.checks.is_some() {
+            self.follow_source(shared, &arrival, is_newest);
+        }
+        if let Some(link_id) = self.paths[index]
+            .link_id()
+            .filter(|_| self.paths[index].route == arrival.route)
+        {
+            let link = &mut shared.links[link_id];
+            link.received_bytes += packet.len() as u64;
+            let rtt = &link.rtt;
+            if link
+                .health
+                .on_received(now, || crate::link::compute_probe_timeout(rtt))
+            {
+                shared.links.mark_ready(link_id);
+            }
+        }
+        Ok(())
+    }
+}

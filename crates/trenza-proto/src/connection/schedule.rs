@@ -1,0 +1,103 @@
+//! Entering the connection in the queues of the links that should carry its pending frames.
+
+use super::{Connection, Shared};
+use crate::link::LinkHealth;
+use crate::path::Path;
+use crate::scheduler::Ranking;
+use crate::{Class, ClassSet};
+
+impl Connection {
+    /// Control frames are small and others wait for them, so they are at least `Standard`.
+    pub(super) fn get_control_class(&self) -> Class {
+        self.streams.default_class().min(Class::Standard)
+    }
+
+    pub(super) fn get_backlog(&self, class: Class) -> u64 {
+        self.streams.backlog(class) + self.datagrams.backlog(class)
+    }
+
+    /// The bytes that the path of `rank` leaves to faster ones, if it has anything to send after them.
+    pub(super) fn find_skip(
+        &self,
+        shared: &Shared,
+        ranking: &Ranking,
+        rank: usize,
+        class: Class,
+    ) -> Option<u64> {
+        // Whichever of the two best paths is ready first takes realtime bytes; the other gets the copy.
+        let is_duplicating = class == Class::Realtime
+            && rank == 1
+            && self.redundancy.has_budget(shared.now)
+            && self.datagrams.backlog(class) == 0;
+        let skip = if is_duplicating {
+            0
+        } else {
+            ranking.compute_skip(&shared.links, rank)
+        };
+        (self.get_backlog(class) > skip).then_some(skip)
+    }
+
+    pub(super) fn find_control_path(&self, shared: &Shared) -> Option<usize> {
+        let ranking = self.has_control_frames().then(|| {
+            Ranking::for_control(
+                shared.now,
+                &self.paths,
+                &shared.links,
+                self.get_control_class(),
+            )
+        });
+        Some(ranking?.best()?.path_index)
+    }
+
+    pub(super) fn schedule(&mut self, shared: &mut Shared) {
+        let pending = ClassSet::from_bits(
+            self.streams.pending_classes().bits() | self.datagrams.pending_classes().bits(),
+        );
+        for class in pending.iter() {
+            let ranking = Ranking::for_data(shared.now, &self.paths, &shared.links, class);
+            for (rank, choice) in ranking.choices().iter().enumerate() {
+                let Some(skip) = self.find_skip(shared, &ranking, rank, class) else {
+                    break;
+                };
+                self.enqueue(
+                    shared,
+                    choice.path_index,
+                    class,
+                    self.get_backlog(class) - skip,
+                );
+            }
+        }
+        if !self.redundancy.copies().is_empty() {
+            self.drop_useless_copies(shared);
+            for position in 0..self.redundancy.copies().len() {
+                let (path, chunk) = self.redundancy.copies()[position];
+                if let Some(index) = self.find_path(path) {
+                    self.enqueue(shared, index, chunk.class, chunk.length.into());
+                }
+            }
+        }
+        let control_path = self.find_control_path(shared);
+        for index in 0..self.paths.len() {
+            if control_path == Some(index) || can_announce(shared, &self.paths[index]) {
+                self.enqueue(shared, index, self.get_control_class(), 0);
+            }
+        }
+    }
+
+    fn enqueue(&mut self, shared: &mut Shared, index: usize, class: Class, backlog: u64) {
+        let path = &mut self.paths[index];
+        if let Some(link) = path.link_id().filter(|_| !path.queued.contains(class)) {
+            path.queued.insert(class);
+            shared.links[link].queue.push(class, self.handle, backlog);
+            shared.links.mark_ready(link);
+        }
+    }
+}
+
+/// Whether `path` has an announcement to send, and a link that is known to deliver it.
+pub(super) fn can_announce(shared: &Shared, path: &Path) -> bool {
+    path.announcement.unsent_count > 0
+        && path
+            .sending_link_id()
+            .is_some_and(|link| shared.links[link].health.state() == LinkHealth::Healthy)
+}

@@ -1,0 +1,85 @@
+//! The part of an endpoint that its connections read and write.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::connection_id::IdCodec;
+use crate::crypto::TokenKey;
+use crate::link::Links;
+use crate::recovery::SentPacket;
+use crate::wire::ResetToken;
+use crate::{ConnectionHandle, EndpointStats, Event, Instant, InterfaceId, Side, TransportConfig};
+
+/// Something about one connection that concerns the endpoint or its other connections.
+pub(crate) enum Notice {
+    /// Client: the server confirmed the handshake.
+    Confirmed,
+    Closed,
+    /// Client: the gateway is draining.
+    Draining,
+    /// Client: a token for later connections over this interface.
+    Token(InterfaceId, Vec<u8>),
+    /// Server: the client named its process.
+    Instance(u64),
+}
+
+pub(crate) struct Shared {
+    pub(crate) now: Instant,
+    pub(crate) side: Side,
+    pub(crate) config: Arc<TransportConfig>,
+    pub(crate) links: Links,
+    pub(crate) rng: StdRng,
+    pub(crate) codec: IdCodec,
+    /// Server: the key of address validation tokens, and the wall time at `Instant::ZERO`.
+    pub(crate) token_issuer: Option<(TokenKey, Duration)>,
+    /// Client: tells a server this process from an earlier one with the same identity.
+    pub(crate) instance: u64,
+    /// The tokens of the peers' connection IDs that are in use (RFC 9000 section 10.3.1).
+    pub(crate) reset_tokens: HashMap<ResetToken, ConnectionHandle>,
+    pub(crate) events: VecDeque<Event>,
+    pub(crate) notices: VecDeque<(ConnectionHandle, Notice)>,
+    pub(crate) stats: EndpointStats,
+    /// Reused by every ACK frame.
+    pub(crate) acknowledged: Vec<SentPacket>,
+}
+
+impl Shared {
+    pub(crate) fn new(
+        side: Side,
+        config: Arc<TransportConfig>,
+        codec: IdCodec,
+        seed: [u8; 32],
+    ) -> Self {
+        let mut rng = StdRng::from_seed(seed);
+        Self {
+            now: Instant::ZERO,
+            side,
+            config,
+            links: Links::default(),
+            instance: rng.random(),
+            rng,
+            codec,
+            token_issuer: None,
+            reset_tokens: HashMap::new(),
+            events: VecDeque::new(),
+            notices: VecDeque::new(),
+            stats: EndpointStats::default(),
+            acknowledged: Vec::new(),
+        }
+    }
+
+    /// Time never moves backwards, even if two threads read the clock and then take the lock in the other order.
+    pub(crate) fn advance_time(&mut self, now: Instant) {
+        self.now = self.now.max(now);
+    }
+
+    pub(crate) fn issue_address_token(&mut self, ip: IpAddr) -> Option<Vec<u8>> {
+        let (key, epoch) = self.token_issuer.as_ref()?;
+        Some(key.issue_address_token(&mut self.rng, *epoch + (self.now - Instant::ZERO), ip))
+    }
+}

@@ -1,0 +1,196 @@
+//! A connection's deadlines. They are computed from its state, so none can be left unarmed.
+
+use std::time::Duration;
+
+use super::challenges::get_validation_send_time;
+use super::{Connection, Control, Phase, Shared};
+use crate::path::PathState;
+use crate::{ConnectionError, Instant, Side};
+
+/// A path that the peer abandoned is replaced after this long, so that a refusal causes no busy loop.
+const REOPEN_DELAY: Duration = Duration::from_secs(1);
+/// How long a connection may stay silent after a new process with its identity has connected.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Timers {
+    last_received: Instant,
+    /// The last packet received, or the first ack-eliciting one sent after it (RFC 9000 section 10.1).
+    idle_start: Instant,
+    is_keep_alive_queued: bool,
+    pub(super) path_release: Instant,
+    path_opening: Instant,
+    /// Server: the connection fails then, unless a packet arrives first.
+    restart_verdict: Instant,
+}
+
+impl Timers {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            last_received: now,
+            idle_start: now,
+            is_keep_alive_queued: false,
+            path_release: Instant::NEVER,
+            path_opening: Instant::NEVER,
+            restart_verdict: Instant::NEVER,
+        }
+    }
+
+    pub(super) fn on_packet_received(&mut self, now: Instant) {
+        self.last_received = now;
+        self.idle_start = now;
+        self.is_keep_alive_queued = false;
+        self.restart_verdict = Instant::NEVER;
+    }
+
+    pub(super) fn on_ack_eliciting_sent(&mut self, now: Instant) {
+        if self.idle_start == self.last_received {
+            self.idle_start = now;
+        }
+    }
+
+    pub(super) fn delay_path_opening(&mut self, now: Instant) {
+        self.path_opening = now + REOPEN_DELAY;
+    }
+
+    pub(super) fn is_path_opening_delayed(&self, now: Instant) -> bool {
+        self.path_opening != Instant::NEVER && self.path_opening > now
+    }
+}
+
+impl Connection {
+    /// When `write_urgent` next has a packet.
+    pub(crate) fn get_urgent_time(&self) -> Instant {
+        if let Phase::Closed(closing) = &self.phase {
+            return if closing.has_unsent_close() {
+                Instant::ZERO
+            } else {
+                Instant::NEVER
+            };
+        }
+        if self
+            .handshake
+            .as_ref()
+            .is_some_and(|handshake| handshake.can_send())
+        {
+            return Instant::ZERO;
+        }
+        let times = self
+            .paths
+            .iter()
+            .map(|path| path.received.deadline().min(get_validation_send_time(path)));
+        times.min().unwrap_or(Instant::NEVER)
+    }
+
+    /// When `handle_timeout` next has something to do.
+    pub(crate) fn get_deadline(&self, shared: &Shared) -> Instant {
+        if let Phase::Closed(closing) = &self.phase {
+            return closing.deadline;
+        }
+        let mut deadline = match &self.handshake {
+            Some(handshake) => handshake.get_deadline().min(handshake.get_probe_deadline()),
+            None => self
+                .get_idle_deadline()
+                .min(self.get_keep_alive_time(shared.side)),
+        };
+        for path in &self.paths {
+            deadline = deadline.min(self.get_recovery_deadline(shared, path));
+            if let Some(checks) = &path.checks {
+                deadline = deadline.min(checks.next_review);
+            }
+        }
+        let timers = &self.timers;
+        let tls_expiry = self.tls.as_ref().map_or(Instant::NEVER, |tls| tls.expiry);
+        [
+            timers.path_release,
+            timers.path_opening,
+            timers.restart_verdict,
+            tls_expiry,
+            self.streams.next_deadline(),
+        ]
+        .into_iter()
+        .fold(deadline, Instant::min)
+    }
+
+    fn get_idle_deadline(&self) -> Instant {
+        // RFC 9000 section 10.1: at least three PTOs, each of which is at most three RTTs.
+        self.timers.idle_start
+            + self
+                .peer
+                .idle_timeout
+                .max(3 * (3 * self.window_rtt + self.peer.max_ack_delay))
+    }
+
+    /// A third of the idle timeout leaves the other two for a loss of coverage.
+    fn get_keep_alive_time(&self, side: Side) -> Instant {
+        if side == Side::Server || self.timers.is_keep_alive_queued {
+            Instant::NEVER
+        } else {
+            self.timers.last_received + self.peer.idle_timeout / 3
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, shared: &mut Shared) {
+        let now = shared.now;
+        if let Phase::Closed(closing) = &mut self.phase {
+            if closing.deadline <= now {
+                self.finish_closing(shared);
+            }
+            return;
+        }
+        if let Some(error) = self.find_fatal_timeout(now) {
+            return self.close(shared, error);
+        }
+        if let Some(handshake) = self
+            .handshake
+            .as_mut()
+            .filter(|handshake| handshake.get_probe_deadline() <= now)
+        {
+            handshake.handle_probe_timeout(now);
+        }
+        if self.get_keep_alive_time(shared.side) <= now {
+            self.timers.is_keep_alive_queued = true;
+            self.control.push(Control::Ping);
+        }
+        for index in 0..self.paths.len() {
+            self.detect_losses(shared, index);
+            self.needs_path_review |= self.paths[index]
+                .checks
+                .as_ref()
+                .is_some_and(|checks| checks.next_review <= now);
+        }
+        if self.timers.path_release <= now {
+            self.release_abandoned_paths(shared);
+        }
+        if self.timers.path_opening <= now {
+            self.timers.path_opening = Instant::NEVER;
+            self.needs_path_review = true;
+        }
+        if self.streams.next_deadline() <= now {
+            self.streams.expire_deadlines(now);
+        }
+        self.drop_finished_tls(shared);
+    }
+
+    fn find_fatal_timeout(&self, now: Instant) -> Option<ConnectionError> {
+        match &self.handshake {
+            Some(handshake) => {
+                (handshake.get_deadline() <= now).then_some(ConnectionError::ConnectTimeout)
+            }
+            None if self.timers.restart_verdict <= now => Some(ConnectionError::ClientRestarted),
+            None => (self.get_idle_deadline() <= now).then_some(ConnectionError::IdleTimeout),
+        }
+    }
+
+    /// Server: another process with this identity has connected, so this one may have crashed.
+    pub(crate) fn check_client_alive(&mut self, shared: &Shared) {
+        let verdict = shared.now
+            + RESTART_TIMEOUT
+            + 3 * self
+                .get_largest_probe_timeout(shared)
+                .min(RESTART_TIMEOUT / 2);
+        self.timers.restart_verdict = self.timers.restart_verdict.min(verdict);
+        if self.paths.iter().any(|path| path.state == PathState::Open) {
+            self.control.push(Control::Ping);
+        }
+    }
+}

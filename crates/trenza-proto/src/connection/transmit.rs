@@ -1,0 +1,280 @@
+//! What a connection sends: urgent packets by itself, and data and probes when a link asks for them.
+
+use tracing::trace;
+
+use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
+use super::schedule::can_announce;
+use super::{Connection, Shared};
+use crate::link::{BASE_MTU, Link, LinkHealth, LinkId};
+use crate::recovery::SentFrame;
+use crate::scheduler::Ranking;
+use crate::stream::{ChunkRequest, SentStreamFrame};
+use crate::{Class, ConnectionStats, Transmit};
+
+/// An IPv6 header is this much longer than an IPv4 header.
+const IPV6_EXTRA_HEADER: u16 = 20;
+/// A packet with less room left is padded, so that the next can share its segmentation batch.
+const MAX_BATCH_PADDING: usize = 32;
+/// With a smaller window, waiting for the peer's acknowledgment threshold would leave the link idle.
+const SMALL_WINDOW_PACKETS: u64 = 40;
+
+/// One turn of a connection on a link.
+struct Turn {
+    index: usize,
+    link: LinkId,
+    class: Class,
+    ranking: Ranking,
+}
+
+impl Connection {
+    /// Writes the next packet that waits for no link: handshake, close, validation or acknowledgment.
+    pub(crate) fn write_urgent(
+        &mut self,
+        shared: &mut Shared,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        if !self.maintain_keys(shared) || self.close_reason().is_some() {
+            return self.write_close(shared, buffer);
+        }
+        if let Some(handshake) = self
+            .handshake
+            .as_mut()
+            .filter(|handshake| handshake.can_send())
+        {
+            return Some(Transmit::from_datagram(
+                handshake.route,
+                handshake.write_datagram(shared.now, buffer, None),
+            ));
+        }
+        (0..self.paths.len()).find_map(|index| {
+            self.write_validation_packet(shared, index, buffer)
+                .or_else(|| {
+                    let is_ack_due = self.paths[index].received.deadline() <= shared.now;
+                    is_ack_due.then(|| self.write_ack_packet(shared, index, buffer))?
+                })
+        })
+    }
+
+    /// Writes the link's liveness probe.
+    pub(crate) fn write_probe(
+        &mut self,
+        shared: &mut Shared,
+        link: LinkId,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        let index = self
+            .paths
+            .iter()
+            .position(|path| path.sending_link_id() == Some(link))?;
+        let length = self.write_tracked_packet(
+            shared,
+            index,
+            &mut buffer[..BASE_MTU.into()],
+            |connection, shared, packet| {
+                connection.write_ack_request(packet);
+                connection.write_announcement(shared, index, packet);
+                connection.write_own_ack(shared, index, packet);
+            },
+        )?;
+        Some(Transmit::from_datagram(self.paths[index].route, length))
+    }
+
+    /// Takes the connection's turn for `class` on `link`: up to `max_segments` packets of equal size.
+    pub(crate) fn write_data(
+        &mut self,
+        shared: &mut Shared,
+        link: LinkId,
+        class: Class,
+        buffer: &mut [u8],
+        max_segments: usize,
+    ) -> Option<Transmit> {
+        let index = self
+            .paths
+            .iter()
+            .position(|path| path.link_id() == Some(link) && path.queued.contains(class))?;
+        self.paths[index].queued.remove(class);
+        if !self.maintain_keys(shared) {
+            return None;
+        }
+        let turn = Turn {
+            index,
+            link,
+            class,
+            ranking: Ranking::for_data(shared.now, &self.paths, &shared.links, class),
+        };
+        let route = self.paths[index].route;
+        if let Some(length) = self.write_mtu_probe(shared, &turn, buffer) {
+            return Some(Transmit::from_datagram(route, length));
+        }
+        let segment_size = usize::from(
+            shared.links[link]
+                .mtu
+                .current()
+                .min(self.peer.max_udp_payload),
+        )
+        .min(buffer.len());
+        let mut length = 0;
+        for segment in buffer.chunks_exact_mut(segment_size).take(max_segments) {
+            let fill = |connection: &mut Self, shared: &mut Shared, packet: &mut Packet<'_>| {
+                connection.fill_packet(shared, &turn, packet)
+            };
+            let Some(packet_length) = self.write_tracked_packet(shared, index, segment, fill)
+            else {
+                break;
+            };
+            length += packet_length;
+            if packet_length < segment_size {
+                break;
+            }
+        }
+        trace!(
+            connection = self.handle.slot,
+            path = self.paths[index].id.0,
+            ?class,
+            length,
+            "data sent"
+        );
+        (length > 0).then_some(Transmit {
+            route,
+            length,
+            segment_size: segment_size.min(length),
+        })
+    }
+
+    fn write_mtu_probe(
+        &mut self,
+        shared: &mut Shared,
+        turn: &Turn,
+        buffer: &mut [u8],
+    ) -> Option<usize> {
+        let link = &shared.links[turn.link];
+        let header_extra = if link.route.remote.is_ipv6() {
+            IPV6_EXTRA_HEADER
+        } else {
+            0
+        };
+        let limit = shared
+            .config
+            .max_udp_payload
+            .saturating_sub(header_extra)
+            .min(self.peer.max_udp_payload);
+        let size = usize::from(link.mtu.next_probe_size(shared.now, limit)?);
+        let is_worthwhile = self.get_backlog(turn.class) > link.mtu.current().into()
+            && turn.ranking.find_rank(turn.index).is_some();
+        if !is_worthwhile || size > buffer.len() || link.health.state() != LinkHealth::Healthy {
+            return None;
+        }
+        shared.links[turn.link].mtu.on_probe_sent();
+        self.write_tracked_packet(
+            shared,
+            turn.index,
+            &mut buffer[..size],
+            |connection, _, packet| {
+                connection.write_ack_request(packet);
+                packet.pad();
+            },
+        )
+    }
+
+    fn fill_packet(&mut self, shared: &mut Shared, turn: &Turn, packet: &mut Packet<'_>) {
+        let (index, class) = (turn.index, turn.class);
+        let rank = turn.ranking.find_rank(index);
+        let skip = rank.and_then(|rank| self.find_skip(shared, &turn.ranking, rank, class));
+        let has_control = self.find_control_path(shared) == Some(index);
+        let id = self.paths[index].id;
+        let has_copies = self
+            .redundancy
+            .copies()
+            .iter()
+            .any(|(path, chunk)| *path == id && chunk.class == class);
+        if skip.is_none()
+            && !has_control
+            && !has_copies
+            && !can_announce(shared, &self.paths[index])
+        {
+            return;
+        }
+        let empty_room = packet.writer.remaining();
+        self.write_announcement(shared, index, packet);
+        self.write_pending_acks(shared, index, packet);
+        if skip.is_some() && needs_prompt_ack(&shared.links[turn.link]) {
+            self.write_ack_request(packet);
+        }
+        if has_control {
+            self.write_control_frames(shared, packet);
+        }
+        let mut stats = if has_copies {
+            self.write_copies(index, class, packet)
+        } else {
+            ConnectionStats::default()
+        };
+        if let (Some(rank), Some(skip)) = (rank, skip) {
+            while self
+                .datagrams
+                .write_next(shared.now, class, &mut packet.writer, empty_room)
+                .is_some()
+            {
+                packet.is_ack_eliciting = true;
+            }
+            stats.add(self.write_chunks(shared, turn, rank, skip, packet));
+            if packet.writer.remaining() < MAX_BATCH_PADDING {
+                packet.pad();
+            }
+        }
+        self.stats.add(stats);
+        shared.stats.payload.add(stats);
+    }
+
+    fn write_chunks(
+        &mut self,
+        shared: &Shared,
+        turn: &Turn,
+        rank: usize,
+        skip: u64,
+        packet: &mut Packet<'_>,
+    ) -> ConnectionStats {
+        let mut stats = ConnectionStats::default();
+        let repeat = self.select_repeat_count(shared, &turn.ranking, turn.class);
+        while let Some(written) = self.streams.write_chunk(
+            shared.now,
+            ChunkRequest {
+                class: turn.class,
+                skip,
+                repeat,
+            },
+            &mut packet.writer,
+        ) {
+            stats.stream_bytes += u64::from(written.new_bytes);
+            stats.redundant_bytes += u64::from(written.repeated_bytes);
+            stats.retransmitted_bytes +=
+                u64::from(written.chunk.length - written.new_bytes - written.repeated_bytes);
+            packet
+                .frames
+                .push(SentFrame::Stream(SentStreamFrame::Data(written.chunk)));
+            self.plan_copies(shared, &turn.ranking, rank, &written);
+        }
+        stats
+    }
+
+    /// The largest datagram that fits a packet on any path, so that it survives a failover.
+    pub(super) fn get_max_datagram_size(&self) -> Option<usize> {
+        const FRAME_HEADER: usize = 3;
+        // Leaves room for an IMMEDIATE_ACK frame.
+        let packet_room = usize::from(BASE_MTU) - SHORT_PACKET_OVERHEAD - 1;
+        Some(
+            usize::from(self.peer.max_datagram_frame?)
+                .min(packet_room)
+                .saturating_sub(FRAME_HEADER),
+        )
+    }
+}
+
+/// Whether the next packet should be acknowledged without delay.
+fn needs_prompt_ack(link: &Link) -> bool {
+    let (window, mtu) = (link.congestion.window(), u64::from(link.mtu.current()));
+    let fills_window = link.congestion.bytes_in_flight() + 2 * mtu > window;
+    let is_starved = fills_window
+        && window < SMALL_WINDOW_PACKETS * mtu
+        && link.bytes_since_immediate_ack >= window / 4;
+    is_starved || link.health.state() == LinkHealth::Suspect
+}

@@ -1,0 +1,187 @@
+//! Admitting new clients: tokens, Retry, refusal, and the share of a worker that handshakes get.
+
+use rand::RngExt;
+
+use super::Core;
+use super::receive::{Input, Origin, Outcome};
+use super::server::Server;
+use crate::connection::{Connection, Handshake, HandshakeIds, write_initial_close};
+use crate::connection_id::LocalId;
+use crate::crypto::{TlsSession, TokenStatus, write_retry};
+use crate::wire::{ConnectionId, Header};
+use crate::{Class, ErrorCode, Instant, PathId, Route, Side, TransportError};
+
+/// Handshakes that start between two rounds of input. One takes about as long as 100 packets.
+const HANDSHAKES_PER_ROUND: u32 = 4;
+/// RFC 9000 section 7.2.
+const MIN_INITIAL_ID_LENGTH: usize = 8;
+const RETRY_ID_LENGTH: usize = 16;
+
+impl Server {
+    pub(super) fn has_waiting_handshakes(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// The next Initial datagram, unless this round's share is used up.
+    pub(super) fn pop_waiting_handshake(&mut self) -> Option<(Route, Vec<u8>)> {
+        let next = (self.started_count < HANDSHAKES_PER_ROUND)
+            .then(|| self.waiting.pop_front())
+            .flatten();
+        self.started_count = if next.is_some() {
+            self.started_count + 1
+        } else {
+            0
+        };
+        next
+    }
+
+    /// Handles an Initial packet that belongs to no connection. Returns the new connection, if there is one.
+    pub(super) fn admit_client(
+        &mut self,
+        core: &mut Core,
+        input: &Input<'_>,
+    ) -> Result<LocalId, Outcome> {
+        let Header::Initial {
+            destination,
+            source,
+            token,
+        } = &input.parsed.header
+        else {
+            return Err(Outcome::Dropped);
+        };
+        let (route, token, shared) = (input.route, &input.rest[token.clone()], &mut core.shared);
+        let Some((key, epoch)) = shared
+            .token_issuer
+            .as_ref()
+            .filter(|_| destination.len() >= MIN_INITIAL_ID_LENGTH)
+        else {
+            return Err(Outcome::Dropped);
+        };
+        let time = *epoch + (shared.now - Instant::ZERO);
+        let mut ids = HandshakeIds {
+            local: *destination,
+            remote: *source,
+            original_destination: *destination,
+            retry_source: None,
+        };
+        let (limits, load) = (
+            self.config.limits,
+            self.handshakes.len() + self.waiting.len(),
+        );
+        let is_validated = match key.check_token(time, token, route.remote, destination) {
+            _ if self.is_draining => {
+                return Err(refuse(
+                    core,
+                    route,
+                    ids,
+                    ErrorCode::CONNECTION_REFUSED.with_reason("the gateway is draining"),
+                ));
+            }
+            _ if core.connections.len() >= limits.max_connections => {
+                let reason = format!(
+                    "the worker has max_connections = {}",
+                    limits.max_connections
+                );
+                return Err(refuse(
+                    core,
+                    route,
+                    ids,
+                    ErrorCode::CONNECTION_REFUSED.with_reason(reason),
+                ));
+            }
+            // RFC 9000 section 8.1.2.
+            TokenStatus::InvalidRetry => {
+                return Err(refuse(
+                    core,
+                    route,
+                    ids,
+                    ErrorCode::INVALID_TOKEN
+                        .with_reason("the Retry token is expired or for another address"),
+                ));
+            }
+            TokenStatus::Retry {
+                original_destination,
+            } => {
+                ids = HandshakeIds {
+                    original_destination,
+                    retry_source: Some(*destination),
+                    ..ids
+                };
+                true
+            }
+            TokenStatus::Address => true,
+            TokenStatus::Unknown
+                if load >= limits.retry_threshold && input.origin != Origin::HandshakeQueue =>
+            {
+                let retry_source = ConnectionId::new(&shared.rng.random::<[u8; RETRY_ID_LENGTH]>())
+                    .ok_or(Outcome::Dropped)?;
+                let token = key.issue_retry_token(
+                    &mut shared.rng,
+                    time,
+                    route.remote,
+                    destination,
+                    &retry_source,
+                );
+                core.responses.push(route, |buffer| {
+                    write_retry(buffer, source, &retry_source, destination, &token)
+                });
+                shared.stats.retries += 1;
+                return Err(Outcome::Consumed);
+            }
+            TokenStatus::Unknown => false,
+        };
+        if input.origin == Origin::HandshakeQueue {
+            return self
+                .create_connection(core, route, ids, is_validated)
+                .ok_or(Outcome::Dropped);
+        }
+        if load >= limits.max_handshakes || input.rest.len() != input.datagram_length {
+            return Err(Outcome::Dropped);
+        }
+        self.waiting.push_back((route, input.rest.to_vec()));
+        Err(Outcome::Consumed)
+    }
+
+    fn create_connection(
+        &mut self,
+        core: &mut Core,
+        route: Route,
+        mut ids: HandshakeIds,
+        is_validated: bool,
+    ) -> Option<LocalId> {
+        let shared = &mut core.shared;
+        let local = LocalId {
+            handle: core.connections.create_handle(shared)?,
+            path: PathId(0),
+            sequence: 0,
+        };
+        ids.local = shared.codec.encode(local);
+        let session = TlsSession::new_server(
+            self.tls.clone(),
+            &Connection::build_parameters(shared, &ids),
+        )
+        .ok()?;
+        let mut handshake = Handshake::new(shared.now, Side::Server, route, ids, None);
+        if is_validated {
+            handshake.mark_address_validated();
+        }
+        core.connections.insert(Box::new(Connection::new(
+            shared,
+            local.handle,
+            session,
+            handshake,
+            Class::default(),
+        )));
+        self.handshakes
+            .insert((ids.get_initial_destination(), route.remote), local.handle);
+        Some(local)
+    }
+}
+
+fn refuse(core: &mut Core, route: Route, ids: HandshakeIds, error: TransportError) -> Outcome {
+    core.shared.stats.refusals += 1;
+    core.responses.push(route, |buffer| {
+        write_initial_close(core.shared.now, route, ids, &error, buffer)
+    });
+    Outcome::Consumed
+}

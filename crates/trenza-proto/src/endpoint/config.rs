@@ -1,0 +1,139 @@
+//! Settings of client and server endpoints.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::ServerName;
+
+use crate::{ClassSet, Steering, TransportConfig};
+
+/// What a client's interface may be used for.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct InterfaceConfig {
+    /// Used only when no other interface works.
+    pub backup: bool,
+    /// The classes that it carries, in both directions.
+    pub classes: ClassSet,
+}
+
+impl Default for InterfaceConfig {
+    fn default() -> Self {
+        Self {
+            backup: false,
+            classes: ClassSet::ALL,
+        }
+    }
+}
+
+/// Settings of a client endpoint.
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// See [`tls::build_client_tls`](crate::tls::build_client_tls).
+    pub tls: Arc<rustls::ClientConfig>,
+    /// The name that every gateway's certificate must have.
+    pub server_name: ServerName<'static>,
+    /// Limits and timeouts.
+    pub transport: Arc<TransportConfig>,
+    /// The gateways, best first. An interface uses a gateway's first address of a family that it has.
+    pub gateways: Vec<Vec<SocketAddr>>,
+    /// The interfaces, indexed by [`InterfaceId`](crate::InterfaceId). All start down.
+    pub interfaces: Vec<InterfaceConfig>,
+    /// Keys connection IDs and stateless resets. A client that restarts with it resets its old connections.
+    pub secret: [u8; 32],
+    /// A dial fails after this long.
+    pub connect_timeout: Duration,
+}
+
+impl ClientConfig {
+    /// The settings with default limits and timeouts.
+    pub fn new(
+        tls: Arc<rustls::ClientConfig>,
+        server_name: ServerName<'static>,
+        gateways: Vec<Vec<SocketAddr>>,
+        interfaces: Vec<InterfaceConfig>,
+        secret: [u8; 32],
+    ) -> Self {
+        Self {
+            tls,
+            server_name,
+            transport: Arc::default(),
+            gateways,
+            interfaces,
+            secret,
+            connect_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+/// What one worker of a server accepts.
+#[derive(Clone, Copy, Debug)]
+pub struct ServerLimits {
+    /// Further clients are refused.
+    pub max_connections: usize,
+    /// Further connections with the same certificate are refused.
+    pub max_connections_per_identity: usize,
+    /// Further Initial packets are dropped while this many handshakes are unfinished or waiting.
+    pub max_handshakes: usize,
+    /// While this many handshakes are unfinished or waiting, a client without a token gets a Retry.
+    pub retry_threshold: usize,
+}
+
+impl Default for ServerLimits {
+    fn default() -> Self {
+        Self {
+            max_connections: 1 << 21,
+            max_connections_per_identity: 1 << 14,
+            max_handshakes: 8192,
+            retry_threshold: 2048,
+        }
+    }
+}
+
+/// Settings that all workers of a server share.
+#[derive(Clone)]
+pub struct ServerConfig {
+    /// See [`tls::build_server_tls`](crate::tls::build_server_tls).
+    pub tls: Arc<rustls::ServerConfig>,
+    /// Limits and timeouts of each connection.
+    pub transport: Arc<TransportConfig>,
+    /// The QUIC-LB server ID.
+    pub node_id: u16,
+    /// Keys stateless resets, tokens and steering. It belongs to one node, and survives its restarts.
+    pub secret: [u8; 32],
+    /// The QUIC-LB key shared with a load balancer. Without one, a key is derived from `secret`.
+    pub load_balancer_key: Option<[u8; 16]>,
+    /// Endpoints that share the server's address.
+    pub worker_count: u16,
+    /// Limits of each worker.
+    pub limits: ServerLimits,
+    /// Wall time at [`Instant::ZERO`](crate::Instant::ZERO), by which tokens expire.
+    pub unix_time_at_epoch: Duration,
+}
+
+impl ServerConfig {
+    /// The settings with default limits and timeouts.
+    pub fn new(
+        tls: Arc<rustls::ServerConfig>,
+        node_id: u16,
+        secret: [u8; 32],
+        worker_count: u16,
+        unix_time_at_epoch: Duration,
+    ) -> Self {
+        Self {
+            tls,
+            transport: Arc::default(),
+            node_id,
+            secret,
+            load_balancer_key: None,
+            worker_count,
+            limits: ServerLimits::default(),
+            unix_time_at_epoch,
+        }
+    }
+
+    /// The function that assigns datagrams to workers.
+    pub fn steering(&self) -> Steering {
+        Steering::new(&self.secret, self.worker_count)
+    }
+}

@@ -1,0 +1,294 @@
+//! The endpoint: all connections and links of one client, or of one worker of a server.
+
+mod accept;
+mod client;
+mod config;
+mod dial;
+mod failover;
+mod receive;
+mod server;
+mod table;
+mod transmit;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
+pub use server::Handover;
+
+use crate::connection::{ConnectionRef, Notice, Shared};
+use crate::connection_id::IdCodec;
+use crate::crypto::TokenKey;
+use crate::link::{LinkId, Peer};
+use crate::timer::{TimerOwner, TimerQueue};
+use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side, Steering};
+
+use client::Client;
+use server::Server;
+use table::ConnectionTable;
+
+/// A timer that is already due when it is armed fires after this long, which rules out a busy loop.
+const MIN_TIMER_DELAY: Duration = Duration::from_micros(1);
+
+/// The state that every endpoint has.
+struct Core {
+    shared: Shared,
+    connections: ConnectionTable,
+    timers: TimerQueue,
+    responses: receive::Responses,
+}
+
+enum Role {
+    Client(Box<Client>),
+    Server(Box<Server>),
+}
+
+/// A multipath QUIC endpoint without I/O.
+///
+/// After any call that takes `now`, call [`poll_event`](Self::poll_event) and
+/// [`poll_transmit`](Self::poll_transmit) until both return `None`. Then wait for a datagram or for
+/// [`next_timeout`](Self::next_timeout).
+pub struct Endpoint {
+    core: Core,
+    role: Role,
+}
+
+impl Endpoint {
+    /// A client. `seed` must be unpredictable, except in a simulation.
+    pub fn new_client(config: ClientConfig, seed: [u8; 32]) -> Self {
+        let codec = IdCodec::new(&config.secret, None, 0, Steering::new(&config.secret, 1), 0);
+        let mut shared = Shared::new(Side::Client, config.transport.clone(), codec, seed);
+        for _ in &config.gateways {
+            shared.links.peers.insert(Peer::default());
+        }
+        Self::new(shared, Role::Client(Box::new(Client::new(config))))
+    }
+
+    /// One worker of a server. `seed` must be unpredictable, except in a simulation.
+    pub fn new_server(config: Arc<ServerConfig>, worker_index: u16, seed: [u8; 32]) -> Self {
+        let codec = IdCodec::new(
+            &config.secret,
+            config.load_balancer_key,
+            config.node_id,
+            config.steering(),
+            worker_index,
+        );
+        let mut shared = Shared::new(Side::Server, config.transport.clone(), codec, seed);
+        shared.token_issuer = Some((TokenKey::new(&config.secret), config.unix_time_at_epoch));
+        Self::new(
+            shared,
+            Role::Server(Box::new(Server::new(config, worker_index))),
+        )
+    }
+
+    fn new(shared: Shared, role: Role) -> Self {
+        let core = Core {
+            shared,
+            connections: ConnectionTable::default(),
+            timers: TimerQueue::default(),
+            responses: receive::Responses::default(),
+        };
+        Self { core, role }
+    }
+
+    /// The next event for the application.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        if self.core.shared.events.is_empty() {
+            self.settle();
+        }
+        self.core.shared.events.pop_front()
+    }
+
+    /// When to call [`handle_timeout`](Self::handle_timeout). The time may already have passed.
+    pub fn next_timeout(&self) -> Option<Instant> {
+        let role_deadline = match &self.role {
+            Role::Client(client) => client.next_deadline(),
+            Role::Server(server) if server.has_waiting_handshakes() => self.core.shared.now,
+            Role::Server(_) => Instant::NEVER,
+        };
+        Some(self.core.timers.next_deadline().min(role_deadline))
+            .filter(|deadline| *deadline != Instant::NEVER)
+    }
+
+    /// Handles the timers that have expired.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let Core {
+            shared,
+            connections,
+            timers,
+            ..
+        } = &mut self.core;
+        shared.advance_time(now);
+        while let Some((time, owner)) = timers.pop_expired(shared.now) {
+            match owner {
+                TimerOwner::Connection(slot) => {
+                    if let Some(connection) = connections
+                        .find_handle(slot)
+                        .and_then(|handle| connections.modify(handle))
+                        && connection.registration.timer.take_entry(time)
+                    {
+                        connection.handle_timeout(shared);
+                    }
+                }
+                TimerOwner::Link(id) => {
+                    if shared
+                        .links
+                        .get_mut(id)
+                        .is_some_and(|link| link.timer.take_entry(time))
+                    {
+                        shared.links.mark_ready(id);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Borrows a connection. `None` after it was released.
+    pub fn connection(
+        &mut self,
+        now: Instant,
+        handle: ConnectionHandle,
+    ) -> Option<ConnectionRef<'_>> {
+        self.core.shared.advance_time(now);
+        let connection = self
+            .core
+            .connections
+            .modify(handle)
+            .filter(|connection| connection.registration.is_held)?;
+        Some(ConnectionRef {
+            connection,
+            shared: &mut self.core.shared,
+        })
+    }
+
+    /// Gives up a handle, which frees the connection once it has closed. An open one is closed with code 0.
+    pub fn release_connection(&mut self, now: Instant, handle: ConnectionHandle) {
+        self.core.shared.advance_time(now);
+        if let Some(connection) = self.core.connections.modify(handle) {
+            connection.registration.is_held = false;
+            connection.close_by_application(&mut self.core.shared, 0, "");
+        }
+    }
+
+    /// The handles that the application holds.
+    pub fn connection_handles(&self) -> impl Iterator<Item = ConnectionHandle> {
+        self.core
+            .connections
+            .iter()
+            .filter(|connection| connection.registration.is_held)
+            .map(|connection| connection.handle)
+    }
+
+    /// Whether every established connection has closed and sent its close.
+    pub fn is_idle(&self) -> bool {
+        self.core
+            .connections
+            .iter()
+            .all(|connection| connection.handshake().is_some() || !connection.is_active())
+    }
+
+    /// The state of every link.
+    pub fn link_stats(&self) -> impl Iterator<Item = LinkStats> {
+        let links = &self.core.shared.links;
+        links
+            .ids()
+            .filter(|id| !links[*id].is_down)
+            .map(|id| links.get_stats(id))
+    }
+
+    /// The endpoint's counters.
+    pub fn stats(&self) -> EndpointStats {
+        EndpointStats {
+            connection_count: self.core.connections.len(),
+            ..self.core.shared.stats
+        }
+    }
+
+    /// Carries out everything that follows from earlier input, short of sending.
+    fn settle(&mut self) {
+        loop {
+            if let Some((handle, notice)) = self.core.shared.notices.pop_front() {
+                self.handle_notice(handle, notice);
+            } else if let Some(link) = self.core.shared.links.pop_changed() {
+                self.handle_link_change(link);
+            } else if let Some(handle) = self.core.connections.pop_dirty() {
+                self.update_connection(handle, true);
+            } else if let Role::Client(client) = &mut self.role
+                && client.next_deadline() <= self.core.shared.now
+            {
+                client.advance(&mut self.core);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn handle_notice(&mut self, handle: ConnectionHandle, notice: Notice) {
+        match &mut self.role {
+            Role::Client(client) => client.handle_notice(&mut self.core, handle, notice),
+            Role::Server(server) => server.handle_notice(&mut self.core, handle, notice),
+        }
+    }
+
+    fn handle_link_change(&mut self, link: LinkId) {
+        let Core {
+            shared,
+            connections,
+            ..
+        } = &mut self.core;
+        let (peer, is_down) = (shared.links[link].peer, shared.links[link].is_down);
+        let members = match &mut self.role {
+            // Connections without a path on the link may be waiting to open one.
+            Role::Client(client) if !is_down => {
+                client.review_gateway(shared, peer);
+                &shared.links.peers[peer].members
+            }
+            _ => &shared.links[link].members,
+        };
+        for (_, handle) in members {
+            if let Some(connection) = connections.modify(*handle) {
+                connection.request_path_review();
+            }
+        }
+    }
+
+    /// Updates a connection, queues its urgent packet if `may_send`, and arms its timer.
+    fn update_connection(&mut self, handle: ConnectionHandle, may_send: bool) {
+        let Core {
+            shared,
+            connections,
+            timers,
+            ..
+        } = &mut self.core;
+        let Some(connection) = connections.get_mut(handle) else {
+            return;
+        };
+        if connection.is_drained() && !connection.registration.is_held {
+            if let (Some(connection), Role::Server(server)) =
+                (connections.remove(handle), &mut self.role)
+            {
+                server.forget_connection(&connection);
+            }
+            return;
+        }
+        connection.update(shared);
+        let urgent_time = connection.get_urgent_time();
+        let is_urgent = urgent_time <= shared.now && may_send;
+        let deadline = connection.get_deadline(shared).min(if is_urgent {
+            Instant::NEVER
+        } else {
+            urgent_time
+        });
+        let registration = &mut connection.registration;
+        registration.is_dirty = false;
+        timers.arm(
+            shared.now,
+            TimerOwner::Connection(handle.slot),
+            &mut registration.timer,
+            deadline.max(shared.now + MIN_TIMER_DELAY),
+        );
+        if is_urgent && !std::mem::replace(&mut registration.is_urgent, true) {
+            connections.urgent.push_back(handle);
+        }
+    }
+}

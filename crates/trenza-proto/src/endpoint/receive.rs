@@ -1,0 +1,304 @@
+//! Finding the connection of each packet, and answering those that have none (RFC 9000 section 5.2).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::{Core, Endpoint, Role};
+use crate::connection_id::{LOCAL_ID_LENGTH, LocalId};
+use crate::crypto::Level;
+use crate::link::BASE_MTU;
+use crate::wire::{
+    ConnectionId, Header, ParsedPacket, ResetToken, parse_packet, write_version_negotiation,
+};
+use crate::{ConnectionError, ConnectionHandle, Instant, Route, Side, Transmit};
+
+/// RFC 9000 section 10.3.
+const MIN_RESET_LENGTH: usize = 21;
+const MAX_RESET_LENGTH: usize = 43;
+const MAX_QUEUED_RESPONSES: usize = 4096;
+
+/// Limits an event to one for each `interval` on average, with bursts of 100 ms.
+#[derive(Default)]
+pub(super) struct RateLimit {
+    spent_until: Instant,
+}
+
+impl RateLimit {
+    pub(super) fn permit(&mut self, now: Instant, interval: Duration) -> bool {
+        let is_permitted = self.spent_until <= now;
+        if is_permitted {
+            self.spent_until = self.spent_until.max(now - Duration::from_millis(100)) + interval;
+        }
+        is_permitted
+    }
+}
+
+/// Datagrams that are sent without connection state.
+#[derive(Default)]
+pub(super) struct Responses(VecDeque<(Route, Vec<u8>)>);
+
+impl Responses {
+    /// Queues what `write` puts in a buffer of 1,200 bytes, unless the queue is full.
+    pub(super) fn push(&mut self, route: Route, write: impl FnOnce(&mut [u8]) -> usize) {
+        if self.0.len() < MAX_QUEUED_RESPONSES {
+            let mut buffer = [0; BASE_MTU as usize];
+            let length = write(&mut buffer);
+            self.0.push_back((route, buffer[..length].to_vec()));
+        }
+    }
+
+    pub(super) fn pop(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        let (route, datagram) = self.0.pop_front()?;
+        buffer[..datagram.len()].copy_from_slice(&datagram);
+        Some(Transmit::from_datagram(route, datagram.len()))
+    }
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum Origin {
+    Network,
+    /// Another worker has handed it over, so it is not returned to the worker that steering names.
+    Worker,
+    /// It starts a handshake, and has waited for its turn.
+    HandshakeQueue,
+}
+
+/// One packet with the rest of its datagram.
+pub(super) struct Input<'a> {
+    pub(super) route: Route,
+    pub(super) origin: Origin,
+    pub(super) datagram_length: usize,
+    pub(super) rest: &'a mut [u8],
+    pub(super) parsed: ParsedPacket,
+}
+
+/// What is left to do with a datagram after one of its packets.
+pub(super) enum Outcome {
+    Accepted,
+    /// The packet was dropped; the next may still be valid.
+    Dropped,
+    /// The rest of the datagram was queued, forwarded or answered.
+    Consumed,
+}
+
+impl Endpoint {
+    /// Handles one datagram, which is decrypted in place.
+    pub fn handle_datagram(&mut self, now: Instant, route: Route, datagram: &mut [u8]) {
+        let shared = &mut self.core.shared;
+        shared.advance_time(now);
+        shared.stats.received_datagrams += 1;
+        shared.stats.received_bytes += datagram.len() as u64;
+        self.route_datagram(route, datagram, Origin::Network);
+    }
+
+    pub(super) fn route_datagram(&mut self, route: Route, datagram: &mut [u8], origin: Origin) {
+        let datagram_length = datagram.len();
+        // Failed decryption destroys the packet.
+        let token = datagram
+            .last_chunk()
+            .filter(|_| datagram_length >= MIN_RESET_LENGTH)
+            .map(|token| ResetToken(*token));
+        let mut offset = 0;
+        let mut is_recognized = false;
+        while let Some(parsed) = parse_packet(&datagram[offset..], LOCAL_ID_LENGTH) {
+            let length = parsed.length;
+            match self.route_packet(Input {
+                route,
+                origin,
+                datagram_length,
+                rest: &mut datagram[offset..],
+                parsed,
+            }) {
+                Outcome::Accepted => is_recognized = true,
+                Outcome::Dropped => {}
+                Outcome::Consumed => return,
+            }
+            offset += length;
+            if offset >= datagram_length {
+                break;
+            }
+        }
+        if !is_recognized {
+            self.core.shared.stats.dropped_packets += 1;
+            if let Some(token) = token
+                && !self.core.handle_reset_token(route, token)
+                && let Role::Server(server) = &mut self.role
+            {
+                server.share_reset_token(self.core.shared.now, route, token);
+            }
+        }
+    }
+
+    fn route_packet(&mut self, mut input: Input<'_>) -> Outcome {
+        let destination = match input.parsed.header {
+            Header::Short { destination }
+            | Header::Initial { destination, .. }
+            | Header::Handshake { destination, .. }
+            | Header::Retry { destination, .. }
+            | Header::VersionNegotiation { destination, .. } => destination,
+            Header::ZeroRtt => return Outcome::Dropped,
+            Header::UnknownVersion { .. } => return self.core.negotiate_version(&input),
+        };
+        let is_short_initial = matches!(input.parsed.header, Header::Initial { .. })
+            && input.datagram_length < BASE_MTU.into();
+        if is_short_initial && self.core.shared.side == Side::Server {
+            // RFC 9000 section 14.1.
+            return Outcome::Dropped;
+        }
+        let decoded = self.core.shared.codec.decode(&destination);
+        let local = decoded.filter(|local| {
+            self.core
+                .connections
+                .get(local.handle)
+                .is_some_and(|connection| !connection.is_drained())
+        });
+        let local = match (local, &mut self.role) {
+            (Some(local), _) => local,
+            (None, Role::Server(server)) => {
+                match server.locate_packet(&mut self.core, &mut input, destination) {
+                    Ok(local) => local,
+                    Err(Outcome::Dropped)
+                        if decoded.is_some() && input.origin == Origin::Network =>
+                    {
+                        return self.core.send_reset(&input, destination);
+                    }
+                    Err(outcome) => return outcome,
+                }
+            }
+            (None, Role::Client(_)) if decoded.is_some() => {
+                return self.core.send_reset(&input, destination);
+            }
+            (None, Role::Client(_)) => return Outcome::Dropped,
+        };
+        let is_long = !matches!(input.parsed.header, Header::Short { .. });
+        let is_accepted = self.core.deliver_packet(local, &mut input);
+        match &mut self.role {
+            Role::Server(server) if is_long => {
+                server.review_handshake(&mut self.core, local.handle)
+            }
+            Role::Client(client) if is_long => client.request_advance(),
+            _ => {}
+        }
+        if is_accepted {
+            Outcome::Accepted
+        } else {
+            Outcome::Dropped
+        }
+    }
+}
+
+impl Core {
+    fn deliver_packet(&mut self, local: LocalId, input: &mut Input<'_>) -> bool {
+        let Some(connection) = self.connections.modify(local.handle) else {
+            return false;
+        };
+        let (shared, route) = (&mut self.shared, input.route);
+        let credited_length = if input.rest.len() == input.datagram_length {
+            input.datagram_length
+        } else {
+            0
+        };
+        let (packet, number_offset) = (
+            &mut input.rest[..input.parsed.length],
+            input.parsed.packet_number_offset,
+        );
+        match &input.parsed.header {
+            Header::Short { .. } => {
+                connection.handle_short_packet(shared, route, local, packet, number_offset)
+            }
+            _ if !connection.admit_long_packet(route, credited_length) => false,
+            // RFC 9000 section 17.2.2: a server's Initial packet has no token.
+            Header::Initial { token, .. } if shared.side == Side::Client && !token.is_empty() => {
+                false
+            }
+            Header::Initial { source, .. } => connection.handle_long_packet(
+                shared,
+                Level::Initial,
+                *source,
+                packet,
+                number_offset,
+            ),
+            Header::Handshake { source, .. } => connection.handle_long_packet(
+                shared,
+                Level::Handshake,
+                *source,
+                packet,
+                number_offset,
+            ),
+            Header::Retry { source, token, .. } => connection
+                .handshake_mut()
+                .is_some_and(|handshake| handshake.handle_retry(*source, token.clone(), packet)),
+            Header::VersionNegotiation {
+                source,
+                offers_version_1: false,
+                ..
+            } if shared.side == Side::Client => {
+                // RFC 9000 section 6.2.
+                let is_valid = connection.handshake_mut().is_some_and(|handshake| {
+                    handshake.last_progress().is_none()
+                        && handshake.ids.retry_source.is_none()
+                        && handshake.ids.original_destination == *source
+                });
+                if is_valid {
+                    connection.close(shared, ConnectionError::VersionMismatch);
+                }
+                is_valid
+            }
+            _ => false,
+        }
+    }
+
+    /// RFC 9000 sections 5.2.2 and 6.1.
+    fn negotiate_version(&mut self, input: &Input<'_>) -> Outcome {
+        let Header::UnknownVersion {
+            destination,
+            source,
+        } = &input.parsed.header
+        else {
+            return Outcome::Dropped;
+        };
+        if self.shared.side == Side::Client || input.rest.len() < BASE_MTU.into() {
+            return Outcome::Dropped;
+        }
+        let random = self.shared.rng.random();
+        self.responses.push(input.route, |buffer| {
+            write_version_negotiation(
+                buffer,
+                &input.rest[destination.clone()],
+                &input.rest[source.clone()],
+                random,
+            )
+        });
+        Outcome::Consumed
+    }
+
+    /// Answers a packet for a connection that this endpoint has forgotten (RFC 9000 section 10.3).
+    /// The reset is smaller than the packet, so it neither amplifies nor loops.
+    fn send_reset(&mut self, input: &Input<'_>, destination: ConnectionId) -> Outcome {
+        let length = (input.rest.len() - 1).min(MAX_RESET_LENGTH);
+        if !matches!(input.parsed.header, Header::Short { .. }) || length < MIN_RESET_LENGTH {
+            return Outcome::Dropped;
+        }
+        let shared = &mut self.shared;
+        self.responses.push(input.route, |buffer| {
+            let (random, token) = buffer[..length].split_at_mut(length - size_of::<ResetToken>());
+            shared.rng.fill(random);
+            random[0] = random[0] & 0x3f | 0x40;
+            token.copy_from_slice(&shared.codec.derive_reset_token(&destination).0);
+            shared.stats.stateless_resets += 1;
+            length
+        });
+        Outcome::Consumed
+    }
+
+    /// Returns whether `token` belongs to a connection of this endpoint.
+    pub(super) fn handle_reset_token(&mut self, route: Route, token: ResetToken) -> bool {
+        let handle: Option<ConnectionHandle> = self.shared.reset_tokens.get(&token).copied();
+        let connection = handle.and_then(|handle| self.connections.modify(handle));
+        connection
+            .map(|connection| connection.handle_stateless_reset(&mut self.shared, route))
+            .is_some()
+    }
+}

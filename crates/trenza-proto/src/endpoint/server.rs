@@ -1,0 +1,360 @@
+//! A server worker: its clients' identities, and what it exchanges with the other workers.
+//!
+//! A handshake runs on whichever worker the client's random connection ID selects. The connection
+//! then moves to the worker of its identity, where it can share links with the vehicle's others.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use rustls::pki_types::CertificateDer;
+
+use super::receive::{Input, Origin, Outcome, RateLimit};
+use super::{Core, Endpoint, Role, ServerConfig};
+use crate::connection::{Connection, Control, Notice, Registration};
+use crate::connection_id::LocalId;
+use crate::link::{Peer, PeerId};
+use crate::wire::{ConnectionId, Header, ResetToken};
+use crate::{ConnectionHandle, ErrorCode, Event, Instant, PathId, PeerIdentity, Route, Steering};
+
+/// A stateless reset has a random connection ID, so every worker has to see it. This bounds the cost
+/// of undecryptable datagrams.
+const SHARED_TOKEN_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A message from one worker of a server to another.
+pub struct Handover(Message);
+
+enum Message {
+    Datagram(Route, Vec<u8>),
+    Connection(Box<Connection>),
+    ResetToken(Route, ResetToken),
+}
+
+pub(super) struct Server {
+    pub(super) config: Arc<ServerConfig>,
+    pub(super) tls: Arc<rustls::ServerConfig>,
+    steering: Steering,
+    worker_index: u16,
+    pub(super) is_draining: bool,
+    /// Initial datagrams whose handshakes have not started.
+    pub(super) waiting: VecDeque<(Route, Vec<u8>)>,
+    pub(super) started_count: u32,
+    /// Unfinished handshakes. The address is part of the key, so a copy of an Initial packet from
+    /// a forged source cannot capture the original's handshake.
+    pub(super) handshakes: HashMap<(ConnectionId, SocketAddr), ConnectionHandle>,
+    identities: HashMap<CertificateDer<'static>, PeerId>,
+    /// Handshake IDs of the connections that moved here.
+    adopted: HashMap<ConnectionId, ConnectionHandle>,
+    /// Handshake IDs of the connections that moved away, with their workers, while they exist.
+    forwards: HashMap<ConnectionId, (u16, Weak<()>)>,
+    outbox: VecDeque<(u16, Handover)>,
+    shared_token_limit: RateLimit,
+}
+
+impl Server {
+    pub(super) fn new(config: Arc<ServerConfig>, worker_index: u16) -> Self {
+        Self {
+            tls: config.tls.clone(),
+            steering: config.steering(),
+            config,
+            worker_index,
+            is_draining: false,
+            waiting: VecDeque::new(),
+            started_count: 0,
+            handshakes: HashMap::new(),
+            identities: HashMap::new(),
+            adopted: HashMap::new(),
+            forwards: HashMap::new(),
+            outbox: VecDeque::new(),
+            shared_token_limit: RateLimit::default(),
+        }
+    }
+
+    /// Finds the connection of a packet whose connection ID does not name one here. `Dropped` means
+    /// that no worker has it, unless the packet came from another worker.
+    pub(super) fn locate_packet(
+        &mut self,
+        core: &mut Core,
+        input: &mut Input<'_>,
+        destination: ConnectionId,
+    ) -> Result<LocalId, Outcome> {
+        let is_initial = matches!(input.parsed.header, Header::Initial { .. });
+        let known = self.adopted.get(&destination).or_else(|| {
+            self.handshakes
+                .get(&(destination, input.route.remote))
+                .filter(|_| is_initial)
+        });
+        if let Some(&handle) = known {
+            return Ok(LocalId {
+                handle,
+                path: PathId(0),
+                sequence: 0,
+            });
+        }
+        let forward = self
+            .forwards
+            .get(&destination)
+            .filter(|(_, owner)| owner.strong_count() > 0)
+            .map(|(worker, _)| *worker);
+        // A stateless reset is not ours to decode, and is shared with all workers instead.
+        let is_routable = input.origin == Origin::Network
+            && (is_initial || core.shared.codec.decode(&destination).is_some());
+        let steered = self
+            .steering
+            .select_worker(input.rest)
+            .filter(|worker| *worker != self.worker_index && is_routable);
+        if let Some(worker) = forward.or(steered) {
+            self.outbox.push_back((
+                worker,
+                Handover(Message::Datagram(input.route, input.rest.to_vec())),
+            ));
+            return Err(Outcome::Consumed);
+        }
+        self.admit_client(core, input)
+    }
+
+    pub(super) fn share_reset_token(&mut self, now: Instant, route: Route, token: ResetToken) {
+        if self.config.worker_count > 1
+            && self.shared_token_limit.permit(now, SHARED_TOKEN_INTERVAL)
+        {
+            let others =
+                (0..self.config.worker_count).filter(|worker| *worker != self.worker_index);
+            self.outbox
+                .extend(others.map(|worker| (worker, Handover(Message::ResetToken(route, token)))));
+        }
+    }
+
+    /// After a long-header packet: drops a connection that has seen no valid packet, and places one
+    /// whose handshake is complete.
+    pub(super) fn review_handshake(&mut self, core: &mut Core, handle: ConnectionHandle) {
+        let Some(connection) = core.connections.get(handle) else {
+            return;
+        };
+        let Some(handshake) = connection.handshake() else {
+            return;
+        };
+        let certificate = connection
+            .get_authenticated_chain()
+            .map(|chain| chain.first().map_or(&[][..], |leaf| leaf));
+        if certificate.is_none() && handshake.last_progress().is_some() {
+            return;
+        }
+        self.forget_handshake(connection);
+        let (worker, id) = (
+            certificate.map(|certificate| self.steering.select_identity_worker(certificate)),
+            handshake.ids.local,
+        );
+        if worker == Some(self.worker_index) {
+            return self.establish_connection(core, handle);
+        }
+        let (Some(mut connection), Some(worker)) = (core.connections.remove(handle), worker) else {
+            return;
+        };
+        let owner = Arc::new(());
+        if self.forwards.len() == self.forwards.capacity() {
+            self.forwards
+                .retain(|_, (_, owner)| owner.strong_count() > 0);
+            self.forwards.reserve(self.forwards.len());
+        }
+        self.forwards.insert(id, (worker, Arc::downgrade(&owner)));
+        connection.registration = Registration {
+            foreign_id: Some((id, owner)),
+            ..Registration::default()
+        };
+        self.outbox
+            .push_back((worker, Handover(Message::Connection(connection))));
+    }
+
+    fn adopt_connection(&mut self, core: &mut Core, mut connection: Box<Connection>) {
+        let Some(handle) = core.connections.create_handle(&mut core.shared) else {
+            return;
+        };
+        connection.handle = handle;
+        self.adopted.extend(
+            connection
+                .registration
+                .foreign_id
+                .as_ref()
+                .map(|(id, _)| (*id, handle)),
+        );
+        core.connections.insert(connection);
+        self.establish_connection(core, handle);
+    }
+
+    fn establish_connection(&mut self, core: &mut Core, handle: ConnectionHandle) {
+        let Core {
+            shared,
+            connections,
+            ..
+        } = core;
+        let Some(chain) = connections
+            .get(handle)
+            .and_then(Connection::get_authenticated_chain)
+        else {
+            return;
+        };
+        let peer = *self
+            .identities
+            .entry(chain.first().cloned().unwrap_or_else(|| Vec::new().into()))
+            .or_insert_with(|| {
+                let identity = Arc::new(PeerIdentity::new(chain.to_vec()));
+                shared.links.peers.insert(Peer::with_identity(identity))
+            });
+        connections.join_peer(shared, handle, peer);
+        let (limits, total_count) = (self.config.limits, connections.len());
+        let (Some(connection), Some(identity)) = (
+            connections.modify(handle),
+            shared.links.peers[peer].identity.clone(),
+        ) else {
+            return;
+        };
+        if shared.links.peers[peer].members.len() > limits.max_connections_per_identity
+            || total_count > limits.max_connections
+        {
+            shared.stats.refusals += 1;
+            let reason = format!(
+                "max_connections_per_identity = {} or max_connections = {} is reached",
+                limits.max_connections_per_identity, limits.max_connections
+            );
+            return connection.close(
+                shared,
+                ErrorCode::CONNECTION_REFUSED.with_reason(reason).into(),
+            );
+        }
+        connection.registration.is_held = true;
+        shared.events.push_back(Event::Accepted(handle));
+        connection.establish(shared, identity);
+        if self.is_draining {
+            connection.queue_control(Control::Drain);
+        }
+    }
+
+    pub(super) fn handle_notice(
+        &mut self,
+        core: &mut Core,
+        handle: ConnectionHandle,
+        notice: Notice,
+    ) {
+        let Core {
+            shared,
+            connections,
+            ..
+        } = core;
+        match notice {
+            Notice::Closed => {
+                if let Some(peer) = connections
+                    .leave_peer(shared, handle)
+                    .filter(|peer| shared.links.peers[*peer].members.is_empty())
+                    && let Some(identity) = shared.links.peers.remove(peer).identity
+                {
+                    self.identities.remove(
+                        &identity
+                            .certificates
+                            .first()
+                            .cloned()
+                            .unwrap_or_else(|| Vec::new().into()),
+                    );
+                }
+                // The handshake's state goes at the end of the closing period, and its key with it.
+                if let Some(connection) = connections.get(handle) {
+                    self.forget_handshake(connection);
+                }
+            }
+            Notice::Instance(instance) => {
+                let registration = connections
+                    .get_mut(handle)
+                    .map(|connection| &mut connection.registration);
+                let Some(Registration {
+                    peer: Some((peer, _)),
+                    instance: known @ None,
+                    ..
+                }) = registration
+                else {
+                    return;
+                };
+                *known = Some(instance);
+                let peer = *peer;
+                if !shared.links.peers[peer].add_instance(instance) {
+                    return;
+                }
+                for (_, member) in &shared.links.peers[peer].members {
+                    if let Some(other) = connections
+                        .modify(*member)
+                        .filter(|other| other.registration.instance != Some(instance))
+                    {
+                        other.check_client_alive(shared);
+                    }
+                }
+            }
+            Notice::Confirmed | Notice::Draining | Notice::Token(..) => {}
+        }
+    }
+
+    fn forget_handshake(&mut self, connection: &Connection) {
+        if let Some(handshake) = connection.handshake() {
+            let key = (
+                handshake.ids.get_initial_destination(),
+                handshake.route.remote,
+            );
+            if self.handshakes.get(&key) == Some(&connection.handle) {
+                self.handshakes.remove(&key);
+            }
+        }
+    }
+
+    pub(super) fn forget_connection(&mut self, connection: &Connection) {
+        if let Some((id, _)) = &connection.registration.foreign_id {
+            self.adopted.remove(id);
+        }
+    }
+}
+
+impl Endpoint {
+    /// The next message for another worker, with that worker's index. Messages between two workers
+    /// must stay in order. Dropping one is like losing a packet.
+    pub fn poll_handover(&mut self) -> Option<(u16, Handover)> {
+        let Role::Server(server) = &mut self.role else {
+            return None;
+        };
+        server.outbox.pop_front()
+    }
+
+    /// Handles a message from another worker.
+    pub fn accept_handover(&mut self, now: Instant, handover: Handover) {
+        self.core.shared.advance_time(now);
+        match (handover.0, &mut self.role) {
+            (Message::Datagram(route, mut datagram), _) => {
+                self.route_datagram(route, &mut datagram, Origin::Worker)
+            }
+            (Message::ResetToken(route, token), _) => {
+                self.core.handle_reset_token(route, token);
+            }
+            (Message::Connection(connection), Role::Server(server)) => {
+                server.adopt_connection(&mut self.core, connection)
+            }
+            (Message::Connection(_), Role::Client(_)) => {}
+        }
+    }
+
+    /// Server: refuses new connections, and asks connected clients to dial another gateway from now on.
+    pub fn start_draining(&mut self, now: Instant) {
+        self.core.shared.advance_time(now);
+        let Role::Server(server) = &mut self.role else {
+            return;
+        };
+        server.is_draining = true;
+        for handle in self.connection_handles().collect::<Vec<_>>() {
+            if let Some(connection) = self.core.connections.modify(handle) {
+                connection.queue_control(Control::Drain);
+            }
+        }
+    }
+
+    /// Server: replaces the TLS configuration of later handshakes.
+    pub fn set_server_tls(&mut self, tls: Arc<rustls::ServerConfig>) {
+        if let Role::Server(server) = &mut self.role {
+            server.tls = tls;
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! An endpoint's connections, and which of them have work pending.
+
+use std::collections::VecDeque;
+
+use rand::RngExt;
+use slab::Slab;
+
+use crate::ConnectionHandle;
+use crate::connection::{Connection, Shared};
+use crate::connection_id::{MAX_SLOT, SERIAL_MASK};
+use crate::link::PeerId;
+
+#[derive(Default)]
+pub(super) struct ConnectionTable {
+    /// The serial is beside the pointer, so that a foreign connection ID costs no second cache miss.
+    slots: Slab<(u64, Box<Connection>)>,
+    /// Connections that had input since their last update.
+    dirty: VecDeque<ConnectionHandle>,
+    /// Connections with a packet that waits for no link.
+    pub(super) urgent: VecDeque<ConnectionHandle>,
+}
+
+impl ConnectionTable {
+    pub(super) fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// The handle for the next `insert`, if connection IDs can name another connection.
+    pub(super) fn create_handle(&self, shared: &mut Shared) -> Option<ConnectionHandle> {
+        let slot = u32::try_from(self.slots.vacant_key())
+            .ok()
+            .filter(|slot| *slot <= MAX_SLOT)?;
+        Some(ConnectionHandle {
+            slot,
+            serial: shared.rng.random::<u64>() & SERIAL_MASK,
+        })
+    }
+
+    pub(super) fn insert(&mut self, connection: Box<Connection>) {
+        let handle = connection.handle;
+        let slot = self.slots.insert((handle.serial, connection));
+        debug_assert_eq!(slot, handle.index());
+        self.modify(handle);
+    }
+
+    pub(super) fn remove(&mut self, handle: ConnectionHandle) -> Option<Box<Connection>> {
+        self.get(handle)?;
+        Some(self.slots.remove(handle.index()).1)
+    }
+
+    pub(super) fn get(&self, handle: ConnectionHandle) -> Option<&Connection> {
+        self.slots
+            .get(handle.index())
+            .filter(|(serial, _)| *serial == handle.serial)
+            .map(|(_, connection)| &**connection)
+    }
+
+    /// For changes that need no update afterwards.
+    pub(super) fn get_mut(&mut self, handle: ConnectionHandle) -> Option<&mut Connection> {
+        self.slots
+            .get_mut(handle.index())
+            .filter(|(serial, _)| *serial == handle.serial)
+            .map(|(_, connection)| &mut **connection)
+    }
+
+    /// Returns the connection, and has it updated before the endpoint next produces output.
+    pub(super) fn modify(&mut self, handle: ConnectionHandle) -> Option<&mut Connection> {
+        let (_, connection) = self
+            .slots
+            .get_mut(handle.index())
+            .filter(|(serial, _)| *serial == handle.serial)?;
+        if !std::mem::replace(&mut connection.registration.is_dirty, true) {
+            self.dirty.push_back(handle);
+        }
+        Some(connection)
+    }
+
+    pub(super) fn find_handle(&self, slot: u32) -> Option<ConnectionHandle> {
+        self.slots
+            .get(slot as usize)
+            .map(|(serial, _)| ConnectionHandle {
+                slot,
+                serial: *serial,
+            })
+    }
+
+    pub(super) fn pop_dirty(&mut self) -> Option<ConnectionHandle> {
+        self.dirty.pop_front()
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Connection> {
+        self.slots.iter().map(|(_, (_, connection))| &**connection)
+    }
+
+    pub(super) fn join_peer(
+        &mut self,
+        shared: &mut Shared,
+        handle: ConnectionHandle,
+        peer: PeerId,
+    ) {
+        if let Some(connection) = self.get_mut(handle) {
+            connection.registration.peer =
+                Some((peer, shared.links.peers[peer].members.insert(handle)));
+        }
+    }
+
+    /// Returns the peer that the connection belonged to.
+    pub(super) fn leave_peer(
+        &mut self,
+        shared: &mut Shared,
+        handle: ConnectionHandle,
+    ) -> Option<PeerId> {
+        let registration = &mut self.get_mut(handle)?.registration;
+        let (peer, key) = registration.peer.take()?;
+        shared.links.peers[peer].members.remove(key);
+        if let Some(instance) = registration.instance.take() {
+            shared.links.peers[peer].remove_instance(instance);
+        }
+        Some(peer)
+    }
+}

@@ -1,0 +1,161 @@
+//! Choosing what the endpoint sends next.
+
+use super::{Core, Endpoint, MIN_TIMER_DELAY, Role};
+use crate::link::LinkId;
+use crate::timer::TimerOwner;
+use crate::{Class, Instant, Transmit};
+
+/// Packets in one turn of a connection while others of its class wait.
+const SHARED_TURN_SEGMENTS: usize = 16;
+/// Turns that may yield no packet before the link waits for its timer, which rules out a busy loop.
+const MAX_EMPTY_TURNS: u32 = 1 << 16;
+
+impl Endpoint {
+    /// Writes the next datagrams to `buffer`, which must hold at least 1,500 bytes. Up to
+    /// `max_segments` of them, all of one size but the last, form a batch for segmentation offload.
+    pub fn poll_transmit(
+        &mut self,
+        now: Instant,
+        buffer: &mut [u8],
+        max_segments: usize,
+    ) -> Option<Transmit> {
+        self.core.shared.advance_time(now);
+        let transmit = self.write_next(buffer, max_segments.max(1))?;
+        let stats = &mut self.core.shared.stats;
+        stats.sent_datagrams += transmit.length.div_ceil(transmit.segment_size) as u64;
+        stats.sent_bytes += transmit.length as u64;
+        Some(transmit)
+    }
+
+    fn write_next(&mut self, buffer: &mut [u8], max_segments: usize) -> Option<Transmit> {
+        let mut empty_turn_count = 0;
+        loop {
+            self.settle();
+            let transmit = if let Some(handle) = self.core.connections.urgent.pop_front() {
+                let Some(connection) = self.core.connections.get_mut(handle) else {
+                    continue;
+                };
+                connection.registration.is_urgent = false;
+                let transmit = connection.write_urgent(&mut self.core.shared, buffer);
+                self.update_connection(handle, transmit.is_some());
+                transmit
+            } else if let Some(link) = self.core.shared.links.pop_ready() {
+                empty_turn_count += 1;
+                self.core.serve_link(
+                    link,
+                    buffer,
+                    max_segments,
+                    empty_turn_count < MAX_EMPTY_TURNS,
+                )
+            } else if let Some(transmit) = self.core.responses.pop(buffer) {
+                Some(transmit)
+            } else if self.start_waiting_handshake() {
+                None
+            } else {
+                return None;
+            };
+            if transmit.is_some() {
+                return transmit;
+            }
+        }
+    }
+
+    /// New handshakes come after everything that established connections have to send.
+    fn start_waiting_handshake(&mut self) -> bool {
+        let Role::Server(server) = &mut self.role else {
+            return false;
+        };
+        let Some((route, mut datagram)) = server.pop_waiting_handshake() else {
+            return false;
+        };
+        self.route_datagram(route, &mut datagram, super::receive::Origin::HandshakeQueue);
+        true
+    }
+}
+
+impl Core {
+    /// Gives one turn to the link's probe or to the connection that is next, or else arms the link's timer.
+    fn serve_link(
+        &mut self,
+        id: LinkId,
+        buffer: &mut [u8],
+        max_segments: usize,
+        may_send: bool,
+    ) -> Option<Transmit> {
+        let Self {
+            shared,
+            connections,
+            timers,
+            ..
+        } = self;
+        let (now, probe_timeout) = (shared.now, shared.links[id].probe_timeout());
+        if shared.links[id].health.failure_deadline(probe_timeout) <= now {
+            shared
+                .links
+                .update_health(now, id, |health| health.handle_timeout(now, probe_timeout));
+            return None;
+        }
+        let link = &mut shared.links[id];
+        let has_members = !link.members.is_empty() && !link.is_down;
+        let probe_time = if has_members {
+            link.health.next_probe_time(link.probe_role, probe_timeout)
+        } else {
+            Instant::NEVER
+        };
+        if probe_time <= now {
+            link.health.on_probe_sent(now);
+            let prober = link.select_prober();
+            shared.links.mark_ready(id);
+            return connections.modify(prober?)?.write_probe(shared, id, buffer);
+        }
+        let get_send_time = |class| {
+            link.congestion
+                .next_send_time(now, class == Class::Realtime)
+        };
+        // A lower class whose turn it is must not hold back realtime data, which may pass the pacer.
+        let classes = link
+            .queue
+            .next_class()
+            .into_iter()
+            .chain((link.queue.waiter_count(Class::Realtime) > 0).then_some(Class::Realtime));
+        let next = classes
+            .map(|class| (get_send_time(class).max(now), class))
+            .min_by_key(|(time, _)| *time);
+        let Some((_, class)) = next.filter(|(time, _)| *time <= now && may_send) else {
+            if next.is_none() && get_send_time(Class::Standard) != Instant::NEVER {
+                link.congestion.on_app_limited();
+            }
+            let send_time = next.map_or(Instant::NEVER, |(time, _)| time);
+            let deadline = send_time
+                .min(probe_time)
+                .min(link.health.failure_deadline(probe_timeout));
+            timers.arm(
+                now,
+                TimerOwner::Link(id),
+                &mut link.timer,
+                deadline.max(now + MIN_TIMER_DELAY),
+            );
+            return None;
+        };
+        let handle = link.queue.pop(class);
+        let fair_limit = if link.queue.next_class().is_some() {
+            SHARED_TURN_SEGMENTS
+        } else {
+            usize::MAX
+        };
+        let segment_count = (link.congestion.burst_allowance(now)
+            / usize::from(link.mtu.current()))
+        .clamp(1, max_segments.min(fair_limit));
+        shared.links.mark_ready(id);
+        let transmit =
+            connections
+                .modify(handle?)?
+                .write_data(shared, id, class, buffer, segment_count)?;
+        shared
+            .links
+            .get_mut(id)?
+            .queue
+            .on_sent(class, transmit.length);
+        Some(transmit)
+    }
+}

@@ -1,0 +1,71 @@
+//! What an endpoint tells its application.
+
+use crate::{ConnectionError, ConnectionHandle, DialId, PathId, Route, StreamEvent};
+
+/// An event of an endpoint.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A client completed its handshake.
+    Accepted(ConnectionHandle),
+    /// A dial succeeded.
+    Connected {
+        /// What `connect` returned.
+        dial: DialId,
+        /// The new connection.
+        connection: ConnectionHandle,
+    },
+    /// A dial failed on every gateway.
+    ConnectFailed {
+        /// What `connect` returned.
+        dial: DialId,
+        /// The last gateway's error.
+        error: ConnectionError,
+    },
+    /// Something happened on a connection.
+    Connection(ConnectionHandle, ConnectionEvent),
+}
+
+/// An event of one connection.
+#[derive(Clone, Debug)]
+pub enum ConnectionEvent {
+    /// A stream changed.
+    Stream(StreamEvent),
+    /// The datagram queue is no longer empty.
+    DatagramReceived,
+    /// A path changed.
+    Path(PathEvent),
+    /// No link works. The connection waits for one until its idle timeout.
+    Stalled,
+    /// A link works again.
+    Resumed,
+    /// The gateway is about to stop. New connections go to the next one.
+    Draining,
+    /// The connection ended. No event follows.
+    Closed(ConnectionError),
+}
+
+/// A change of a connection's paths.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum PathEvent {
+    /// A path's address was validated, and it can carry data.
+    Opened {
+        /// The path.
+        path: PathId,
+        /// Its address.
+        route: Route,
+    },
+    /// A path moved to another validated address.
+    Migrated {
+        /// The path.
+        path: PathId,
+        /// Its new address.
+        route: Route,
+    },
+    /// An opened path was abandoned.
+    Closed {
+        /// The path.
+        path: PathId,
+        /// Its last address.
+        route: Route,
+    },
+}

@@ -1,0 +1,224 @@
+//! Whether a link delivers, and when to ask.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// A NAT rebinding on a silent link is found by the next probe, and the promise leaves one second
+/// for that probe and for repeating the packets that follow it.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// Below the 30 s after which NATs may drop a mapping (RFC 9000 section 10.1.2).
+const STANDBY_PROBE_INTERVAL: Duration = Duration::from_secs(25);
+/// Longest interval between the probes of a link that does not answer.
+const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// After this silence a server leaves the probing to the client, whose address has probably changed.
+const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(2);
+const SERVER_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// This many packets since the last probe mean that the peer has been sending a flow.
+const FLOW_PACKET_COUNT: u32 = 16;
+
+/// Whether the packets that this endpoint sends on a link are acknowledged.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum LinkHealth {
+    /// Nothing has been acknowledged yet.
+    Unproven,
+    /// No packet is overdue.
+    Healthy,
+    /// A packet is overdue and no later one was acknowledged. Other links are preferred.
+    Suspect,
+    /// Repeated probes went unanswered. The link carries only probes.
+    Failed,
+}
+
+/// Who is responsible for finding out whether a link works.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum ProbeRole {
+    Client,
+    /// A client's backup link while a regular one works: only its NAT mapping is kept.
+    Standby,
+    /// A server whose client probes its links.
+    Server,
+    /// A server whose client is not known to probe.
+    ServerAlone,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Health {
+    state: LinkHealth,
+    /// When the link last stopped being healthy.
+    unhealthy_since: Instant,
+    /// Packets sent before this time were lost to an outage, not to congestion.
+    outage_end: Instant,
+    /// Send time of the latest packet that was acknowledged on any link.
+    latest_delivered: Instant,
+    /// Send time of the latest packet that was acknowledged on this link.
+    latest_round_trip: Instant,
+    last_probe: Instant,
+    last_received: Instant,
+    /// Packets received since the last probe or round trip.
+    received_count: u32,
+    probe_requested: bool,
+    failure_count: u64,
+}
+
+impl Health {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self {
+            state: LinkHealth::Unproven,
+            unhealthy_since: now,
+            outage_end: now,
+            latest_delivered: Instant::ZERO,
+            latest_round_trip: Instant::ZERO,
+            last_probe: now,
+            last_received: Instant::ZERO,
+            received_count: 0,
+            probe_requested: false,
+            failure_count: 0,
+        }
+    }
+
+    pub(crate) fn state(&self) -> LinkHealth {
+        self.state
+    }
+
+    /// Whether data may be sent.
+    pub(crate) fn is_working(&self) -> bool {
+        matches!(self.state, LinkHealth::Healthy | LinkHealth::Suspect)
+    }
+
+    pub(crate) fn unhealthy_since(&self) -> Instant {
+        self.unhealthy_since
+    }
+
+    pub(crate) fn outage_end(&self) -> Instant {
+        self.outage_end
+    }
+
+    pub(crate) fn latest_round_trip(&self) -> Instant {
+        self.latest_round_trip
+    }
+
+    pub(crate) fn last_received(&self) -> Instant {
+        self.last_received
+    }
+
+    pub(crate) fn failure_count(&self) -> u64 {
+        self.failure_count
+    }
+
+    /// Whether a packet sent at `time` or later has arrived.
+    pub(crate) fn has_delivered_since(&self, time: Instant) -> bool {
+        self.latest_delivered >= time
+    }
+
+    pub(crate) fn on_delivered(&mut self, sent_time: Instant) {
+        self.latest_delivered = self.latest_delivered.max(sent_time);
+    }
+
+    /// A packet sent at `sent_time` was answered on this link.
+    pub(crate) fn on_round_trip(&mut self, now: Instant, sent_time: Instant) {
+        self.on_delivered(sent_time);
+        self.latest_round_trip = self.latest_round_trip.max(sent_time);
+        self.received_count = 0;
+        if !self.is_working() {
+            // Later packets may still be on their way.
+            self.outage_end = sent_time.min(now);
+        }
+        self.state = LinkHealth::Healthy;
+    }
+
+    pub(crate) fn on_overdue(&mut self, now: Instant, sent_time: Instant) {
+        if self.state == LinkHealth::Healthy && !self.has_delivered_since(sent_time) {
+            self.state = LinkHealth::Suspect;
+            self.unhealthy_since = now;
+            self.probe_requested = true;
+        }
+    }
+
+    pub(crate) fn mark_failed(&mut self, now: Instant) {
+        if self.state == LinkHealth::Healthy {
+            self.unhealthy_since = now;
+        }
+        self.state = LinkHealth::Failed;
+    }
+
+    /// Returns true if the time of the next probe may have moved earlier.
+    pub(crate) fn on_received(
+        &mut self,
+        now: Instant,
+        probe_timeout: impl FnOnce() -> Duration,
+    ) -> bool {
+        self.last_received = now;
+        self.received_count = self.received_count.saturating_add(1);
+        if !self.is_working()
+            && now - self.last_probe >= probe_timeout().min(RECOVERY_PROBE_INTERVAL) / 2
+        {
+            self.probe_requested = true;
+        }
+        self.probe_requested || self.received_count == FLOW_PACKET_COUNT
+    }
+
+    /// Asks for a probe unless one was sent, or a packet delivered, since `time`.
+    pub(crate) fn request_probe(&mut self, time: Instant) {
+        self.probe_requested |= self.last_probe < time && !self.has_delivered_since(time);
+    }
+
+    pub(crate) fn on_probe_sent(&mut self, now: Instant) {
+        self.last_probe = now;
+        self.received_count = 0;
+        self.probe_requested = false;
+    }
+
+    /// Whether a server that only acknowledges should elicit an acknowledgment, to measure the link.
+    pub(crate) fn needs_sample(&self, now: Instant) -> bool {
+        self.received_count >= FLOW_PACKET_COUNT / 2
+            && now - self.last_probe.max(self.latest_round_trip) >= SERVER_SAMPLE_INTERVAL
+    }
+
+    /// When a suspect link counts as failed: three or more probes are overdue by then.
+    pub(crate) fn failure_deadline(&self, probe_timeout: Duration) -> Instant {
+        match self.state {
+            LinkHealth::Suspect => {
+                self.unhealthy_since
+                    + probe_timeout
+                    + probe_timeout.min(2 * RECOVERY_PROBE_INTERVAL)
+            }
+            _ => Instant::NEVER,
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Instant, probe_timeout: Duration) {
+        if self.failure_deadline(probe_timeout) <= now {
+            self.failure_count += 1;
+            self.mark_failed(now);
+        }
+    }
+
+    pub(crate) fn next_probe_time(&self, role: ProbeRole, probe_timeout: Duration) -> Instant {
+        use {LinkHealth::*, ProbeRole::*};
+        if self.probe_requested {
+            return Instant::ZERO;
+        }
+        let last_evidence = self.last_probe.max(self.latest_round_trip);
+        let silence = self.last_probe - self.unhealthy_since;
+        match (self.state, role) {
+            (Healthy, Server | ServerAlone) => Instant::NEVER,
+            (Healthy | Failed | Unproven, Standby) => last_evidence + STANDBY_PROBE_INTERVAL,
+            // A flow that stops may have lost its NAT mapping together with our last acknowledgments.
+            (Healthy, Client) if self.received_count >= FLOW_PACKET_COUNT => {
+                (last_evidence + IDLE_PROBE_INTERVAL).min(self.last_received + probe_timeout)
+            }
+            (Healthy, Client) => last_evidence + IDLE_PROBE_INTERVAL,
+            (Failed, Server) if silence > SERVER_PROBE_PERIOD => Instant::NEVER,
+            (Failed, ServerAlone) if silence > SERVER_PROBE_PERIOD => {
+                self.last_probe + SERVER_SAMPLE_INTERVAL
+            }
+            _ => {
+                self.last_probe
+                    + (silence / 4)
+                        .max(probe_timeout / 2)
+                        .min(RECOVERY_PROBE_INTERVAL)
+            }
+        }
+    }
+}

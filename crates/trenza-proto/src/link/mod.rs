@@ -1,0 +1,177 @@
+//! Links: the state of one 4-tuple, shared by the paths of all connections to one peer.
+//!
+//! A vehicle's connections pass through the same modem queues. They therefore share one RTT estimate,
+//! congestion controller, pacer, MTU and health state for each network path, and each of their QUIC
+//! paths keeps only its connection IDs, packet numbers and loss recovery.
+
+mod health;
+mod mtu;
+mod peer;
+mod queue;
+mod table;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use slab::Slab;
+
+pub use health::LinkHealth;
+pub(crate) use health::{Health, ProbeRole};
+pub(crate) use mtu::{BASE_MTU, MtuSearch};
+pub(crate) use peer::{Peer, PeerId};
+pub(crate) use queue::SendQueue;
+pub(crate) use table::{LinkId, Links, Membership};
+
+use crate::congestion::{Congestion, RttEstimator};
+use crate::timer::Armed;
+use crate::{CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
+
+/// Assumed before the first sample. RFC 9002 section 6.2.2 suggests 333 ms, which would make one
+/// lost Initial packet cost a second; this costs a satellite link one repeated packet instead.
+pub(crate) const INITIAL_RTT: Duration = Duration::from_millis(150);
+/// Covers late timers and scheduling delay at both ends on a path without jitter.
+const MIN_RTT_MARGIN: Duration = Duration::from_millis(6);
+
+/// Time after which an immediately acknowledged packet is overdue (RFC 9002 section 6.2.1).
+pub(crate) fn compute_probe_timeout(rtt: &RttEstimator) -> Duration {
+    let margin = (4 * rtt.variation())
+        .max(MIN_RTT_MARGIN)
+        .max(rtt.smoothed() / 16);
+    rtt.smoothed().max(rtt.latest()) + margin
+}
+
+/// Identifies the links that one client socket has had, in the order of its NAT's rebindings.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Lineage {
+    origin: u64,
+    generation: u32,
+}
+
+impl Lineage {
+    pub(crate) fn is_successor_of(self, other: Self) -> bool {
+        self.origin == other.origin && self.generation > other.generation
+    }
+
+    pub(crate) fn succeed(&mut self, other: Self) {
+        if !self.is_successor_of(other) {
+            *self = Self {
+                generation: other.generation.saturating_add(1),
+                ..other
+            };
+        }
+    }
+}
+
+pub(crate) struct Link {
+    pub(crate) route: Route,
+    pub(crate) peer: PeerId,
+    pub(crate) rtt: RttEstimator,
+    pub(crate) congestion: Congestion,
+    pub(crate) health: Health,
+    pub(crate) mtu: MtuSearch,
+    pub(crate) queue: SendQueue,
+    /// The connections that have a path on this link.
+    pub(crate) members: Slab<ConnectionHandle>,
+    /// Probes rotate through the members, so that one broken connection cannot fail the link.
+    pub(crate) probe_cursor: usize,
+    pub(crate) probe_role: ProbeRole,
+    /// A client's configuration, or what a server was last told about it.
+    pub(crate) policy: InterfaceConfig,
+    /// A further path on a validated 4-tuple needs no challenge (multipath section 3.1).
+    pub(crate) is_validated: bool,
+    /// Client: the connection that is validating the link for all of them.
+    pub(crate) validator: Option<ConnectionHandle>,
+    /// Client: the interface is gone, and the members have yet to leave.
+    pub(crate) is_down: bool,
+    /// Client: our address as the server last reported it.
+    pub(crate) observed_address: Option<SocketAddr>,
+    /// Client: changes with `observed_address`. Each path then announces itself.
+    pub(crate) address_epoch: u8,
+    pub(crate) lineage: Lineage,
+    /// Server: when a path last challenged this address because of an apparent migration.
+    pub(crate) last_recheck: Option<Instant>,
+    /// Bytes sent since a packet last asked for an immediate acknowledgment.
+    pub(crate) bytes_since_immediate_ack: u64,
+    pub(crate) sent_bytes: u64,
+    pub(crate) received_bytes: u64,
+    pub(crate) timer: Armed,
+    is_ready: bool,
+    is_changed: bool,
+}
+
+impl Link {
+    pub(crate) fn new(
+        now: Instant,
+        peer: PeerId,
+        route: Route,
+        algorithm: CongestionAlgorithm,
+        probe_role: ProbeRole,
+    ) -> Self {
+        Self {
+            route,
+            peer,
+            rtt: RttEstimator::new(INITIAL_RTT),
+            congestion: Congestion::new(algorithm, now),
+            health: Health::new(now),
+            mtu: MtuSearch::default(),
+            queue: SendQueue::default(),
+            members: Slab::new(),
+            probe_cursor: 0,
+            probe_role,
+            policy: InterfaceConfig::default(),
+            is_validated: false,
+            validator: None,
+            is_down: false,
+            observed_address: None,
+            address_epoch: 0,
+            lineage: Lineage::default(),
+            last_recheck: None,
+            bytes_since_immediate_ack: 0,
+            sent_bytes: 0,
+            received_bytes: 0,
+            timer: Armed::default(),
+            is_ready: false,
+            is_changed: false,
+        }
+    }
+
+    /// The link at the address to which this one's client was rebound (RFC 9000 section 9.4).
+    pub(crate) fn create_successor(
+        &self,
+        now: Instant,
+        route: Route,
+        algorithm: CongestionAlgorithm,
+    ) -> Self {
+        let is_port_change =
+            route.remote.ip() == self.route.remote.ip() && route.local_ip == self.route.local_ip;
+        let mut link = Self::new(now, self.peer, route, algorithm, self.probe_role);
+        link.congestion = self.congestion.inherit(now, is_port_change);
+        link.policy = self.policy;
+        if is_port_change {
+            link.rtt = self.rtt;
+            link.mtu = self.mtu.inherit();
+        }
+        link
+    }
+
+    pub(crate) fn probe_timeout(&self) -> Duration {
+        compute_probe_timeout(&self.rtt)
+    }
+
+    /// Predicted time until a packet sent now arrives. Queueing is attributed to our direction.
+    pub(crate) fn one_way_delay(&self) -> Duration {
+        self.rtt.smoothed().saturating_sub(self.rtt.min() / 2)
+    }
+
+    pub(crate) fn is_working(&self) -> bool {
+        self.health.is_working() && !self.is_down
+    }
+
+    /// The member that sends the next probe.
+    pub(crate) fn select_prober(&mut self) -> Option<ConnectionHandle> {
+        let capacity = self.members.capacity();
+        let mut keys = (1..=capacity).map(|step| (self.probe_cursor + step) % capacity);
+        self.probe_cursor = keys.find(|key| self.members.contains(*key))?;
+        Some(self.members[self.probe_cursor])
+    }
+}

@@ -1,0 +1,91 @@
+//! Peers: a client's gateways, or the client identities that a server worker has connections from.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::LinkId;
+use crate::{ConnectionHandle, Instant, PeerIdentity};
+
+/// With more live processes than this under one identity, a new one is not taken for a restart.
+const MAX_TRACKED_INSTANCES: usize = 8;
+/// Challenges that one address may get within one interval. Two survive most random loss.
+const CHALLENGE_BURST: u8 = 2;
+
+/// Index of a peer. On a client it equals the gateway's index.
+pub(crate) type PeerId = usize;
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    pub(crate) identity: Option<Arc<PeerIdentity>>,
+    pub(crate) members: Slab<ConnectionHandle>,
+    /// Client: one link for each interface that is up, while the gateway has members.
+    pub(crate) links: SmallVec<[LinkId; 4]>,
+    /// Server: the client processes, each with its number of connections.
+    instances: SmallVec<[(u64, u32); 1]>,
+    /// Server: recently challenged addresses, with the start of the interval and the count.
+    challenged: SmallVec<[(SocketAddr, Instant, u8); 1]>,
+}
+
+impl Peer {
+    pub(crate) fn with_identity(identity: Arc<PeerIdentity>) -> Self {
+        Self {
+            identity: Some(identity),
+            ..Self::default()
+        }
+    }
+
+    /// Counts a connection of the process `instance`. Returns true if that process is new beside others.
+    pub(crate) fn add_instance(&mut self, instance: u64) -> bool {
+        if let Some((_, count)) = self
+            .instances
+            .iter_mut()
+            .find(|(known, _)| *known == instance)
+        {
+            *count += 1;
+            return false;
+        }
+        let known_count = self.instances.len();
+        if known_count < MAX_TRACKED_INSTANCES {
+            self.instances.push((instance, 1));
+        }
+        (1..MAX_TRACKED_INSTANCES).contains(&known_count)
+    }
+
+    pub(crate) fn remove_instance(&mut self, instance: u64) {
+        self.instances.retain(|(known, count)| {
+            *count -= u32::from(*known == instance);
+            *count > 0
+        });
+    }
+
+    /// Takes a permit to challenge `address`, or returns when to ask again.
+    ///
+    /// One validation serves all of the peer's connections, and each challenge costs the link a
+    /// response of 1,200 bytes: 75 of them would fill a satellite link for three seconds.
+    pub(crate) fn permit_challenge(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        interval: Duration,
+    ) -> Result<(), Instant> {
+        self.challenged
+            .retain(|(_, start, _)| now - *start < interval);
+        match self
+            .challenged
+            .iter_mut()
+            .find(|(known, ..)| *known == address)
+        {
+            Some((_, start, CHALLENGE_BURST)) => return Err(*start + interval),
+            Some((.., count)) => *count += 1,
+            None => {
+                self.challenged.truncate(3);
+                self.challenged.insert(0, (address, now, 1));
+            }
+        }
+        Ok(())
+    }
+}

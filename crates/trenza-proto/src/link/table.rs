@@ -1,0 +1,194 @@
+//! All links and peers of an endpoint, and the work that they have pending.
+
+use std::collections::{HashMap, VecDeque};
+use std::ops::{Index, IndexMut};
+
+use slab::Slab;
+use tracing::debug;
+
+use super::{Health, Link, LinkHealth, Peer, PeerId};
+use crate::{ConnectionHandle, Instant, LinkStats, Route};
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) struct LinkId(u32);
+
+/// A path's entry in a link's member list. The link exists as long as it has one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Membership {
+    pub(crate) link: LinkId,
+    key: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    links: Slab<Link>,
+    /// The standard hasher is secretly keyed, so clients cannot choose colliding addresses.
+    by_route: HashMap<(PeerId, Route), LinkId>,
+    pub(crate) peers: Slab<Peer>,
+    /// Links that may be able to send, or whose timer may have to move.
+    ready: VecDeque<LinkId>,
+    /// Links whose members have to reconsider their paths.
+    changed: VecDeque<LinkId>,
+    created_count: u64,
+}
+
+impl Links {
+    pub(crate) fn insert(&mut self, mut link: Link) -> LinkId {
+        self.created_count += 1;
+        link.lineage.origin = self.created_count;
+        let key = (link.peer, link.route);
+        let id = LinkId(self.links.insert(link) as u32);
+        self.by_route.insert(key, id);
+        id
+    }
+
+    pub(crate) fn find(&self, peer: PeerId, route: Route) -> Option<LinkId> {
+        self.by_route.get(&(peer, route)).copied()
+    }
+
+    /// For IDs from timers and work queues, which may outlive their link.
+    pub(crate) fn get_mut(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.links.get_mut(id.0 as usize)
+    }
+
+    pub(crate) fn join(&mut self, link: LinkId, connection: ConnectionHandle) -> Membership {
+        let key = self[link].members.insert(connection) as u32;
+        self.mark_ready(link);
+        Membership { link, key }
+    }
+
+    pub(crate) fn leave(&mut self, membership: Membership) {
+        let link = &mut self[membership.link];
+        let connection = link.members.remove(membership.key as usize);
+        if link
+            .validator
+            .take_if(|validator| *validator == connection)
+            .is_some()
+        {
+            self.mark_changed(membership.link);
+        }
+        self.mark_ready(membership.link);
+        self.remove_if_unused(membership.link);
+    }
+
+    /// Client: takes a link out of use. It is removed when its last member has left.
+    pub(crate) fn shut_down(&mut self, id: LinkId) {
+        self[id].is_down = true;
+        let (peer, route) = (self[id].peer, self[id].route);
+        self.by_route.remove(&(peer, route));
+        self.peers[peer].links.retain(|other| *other != id);
+        self.mark_changed(id);
+        self.remove_if_unused(id);
+    }
+
+    fn remove_if_unused(&mut self, id: LinkId) {
+        let link = &self[id];
+        let is_listed = self
+            .peers
+            .get(link.peer)
+            .is_some_and(|peer| peer.links.contains(&id));
+        if link.members.is_empty() && !is_listed {
+            let link = self.links.remove(id.0 as usize);
+            if !link.is_down {
+                self.by_route.remove(&(link.peer, link.route));
+            }
+        }
+    }
+
+    /// Applies `update` to a link's health, and wakes its members if the state changes.
+    pub(crate) fn update_health(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        update: impl FnOnce(&mut Health),
+    ) {
+        let link = &mut self[id];
+        let previous = link.health.state();
+        update(&mut link.health);
+        let state = link.health.state();
+        if state != previous {
+            debug!(interface = link.route.interface.0, remote = %link.route.remote, ?previous, ?state, "link health changed");
+            if previous == LinkHealth::Failed {
+                link.congestion.on_outage_end(now);
+            }
+            self.mark_changed(id);
+            self.mark_ready(id);
+        }
+    }
+
+    pub(crate) fn mark_ready(&mut self, id: LinkId) {
+        if !std::mem::replace(&mut self[id].is_ready, true) {
+            self.ready.push_back(id);
+        }
+    }
+
+    pub(crate) fn mark_changed(&mut self, id: LinkId) {
+        if !std::mem::replace(&mut self[id].is_changed, true) {
+            self.changed.push_back(id);
+        }
+    }
+
+    pub(crate) fn pop_ready(&mut self) -> Option<LinkId> {
+        pop_flagged(&mut self.ready, &mut self.links, |link| &mut link.is_ready)
+    }
+
+    pub(crate) fn pop_changed(&mut self) -> Option<LinkId> {
+        pop_flagged(&mut self.changed, &mut self.links, |link| {
+            &mut link.is_changed
+        })
+    }
+
+    pub(crate) fn get_stats(&self, id: LinkId) -> LinkStats {
+        let link = &self[id];
+        LinkStats {
+            route: link.route,
+            identity: self
+                .peers
+                .get(link.peer)
+                .and_then(|peer| peer.identity.clone()),
+            health: link.health.state(),
+            backup: link.policy.backup,
+            rtt: link.rtt.smoothed(),
+            min_rtt: link.rtt.min(),
+            loss_rate: link.congestion.loss_rate(),
+            rate_estimate: link.congestion.rate(),
+            mtu: link.mtu.current(),
+            path_count: link.members.len(),
+            sent_bytes: link.sent_bytes,
+            received_bytes: link.received_bytes,
+            failure_count: link.health.failure_count(),
+            last_received: link.health.last_received(),
+        }
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = LinkId> {
+        self.links.iter().map(|(key, _)| LinkId(key as u32))
+    }
+}
+
+/// Pops the first link of `queue` that still exists and has its flag set, and clears the flag.
+fn pop_flagged(
+    queue: &mut VecDeque<LinkId>,
+    links: &mut Slab<Link>,
+    get_flag: impl Fn(&mut Link) -> &mut bool,
+) -> Option<LinkId> {
+    std::iter::from_fn(|| queue.pop_front()).find(|id| {
+        links
+            .get_mut(id.0 as usize)
+            .is_some_and(|link| std::mem::take(get_flag(link)))
+    })
+}
+
+impl Index<LinkId> for Links {
+    type Output = Link;
+
+    fn index(&self, id: LinkId) -> &Link {
+        &self.links[id.0 as usize]
+    }
+}
+
+impl IndexMut<LinkId> for Links {
+    fn index_mut(&mut self, id: LinkId) -> &mut Link {
+        &mut self.links[id.0 as usize]
+    }
+}

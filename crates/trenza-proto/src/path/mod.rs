@@ -1,0 +1,158 @@
+//! One path of a connection: its packet number space, its address and its link.
+
+mod ids;
+mod validation;
+
+use std::time::Duration;
+
+pub(crate) use ids::{IdState, IdTable, PATH_ID_COUNT, RemoteId};
+pub(crate) use validation::{
+    AMPLIFICATION_FACTOR, AddressChecks, Candidate, SentChallenge, Validation,
+};
+
+use crate::link::{Link, LinkId, Links, Membership};
+use crate::recovery::{ReceivedPackets, SentPackets};
+use crate::{ClassSet, Instant, InterfaceConfig, PathId, Route};
+
+/// Consecutive timeouts on a working link that random loss explains.
+const TOLERATED_TIMEOUTS: u8 = 3;
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum PathState {
+    /// No address is validated yet.
+    Opening,
+    Open,
+    /// Only late packets are still received (multipath section 3.4).
+    Abandoned,
+}
+
+/// A client's duty to tell the server about a path: when it opens, and when its NAT has rebound it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Announcement {
+    /// The link's address epoch that this is about.
+    pub(crate) epoch: u8,
+    /// While set, every packet on the path is an announcement.
+    pub(crate) is_unacknowledged: bool,
+    /// Packets to send even if there is nothing else to say.
+    pub(crate) unsent_count: u8,
+    /// Path Status Sequence Number; 0 while the status is the default and was never sent.
+    pub(crate) status_sequence: u32,
+}
+
+impl Announcement {
+    pub(crate) fn on_acknowledged(&mut self, epoch: u8) {
+        if epoch == self.epoch {
+            self.is_unacknowledged = false;
+            self.unsent_count = 0;
+        }
+    }
+
+    pub(crate) fn on_lost(&mut self) {
+        self.unsent_count = self.unsent_count.max(self.is_unacknowledged.into());
+    }
+}
+
+pub(crate) struct Path {
+    pub(crate) id: PathId,
+    pub(crate) state: PathState,
+    pub(crate) route: Route,
+    /// `None` before a server has validated the address, and after a client's interface went down.
+    pub(crate) membership: Option<Membership>,
+    /// `None` while the peer has issued no usable connection ID.
+    pub(crate) remote_id: Option<RemoteId>,
+    /// Sequence number of our connection ID in the latest packet from `route`.
+    pub(crate) local_sequence: u32,
+    /// The stricter of our policy and the peer's.
+    pub(crate) policy: InterfaceConfig,
+    /// The classes for which the connection waits in the link's queue.
+    pub(crate) queued: ClassSet,
+    pub(crate) received: ReceivedPackets,
+    /// One more than the largest number of a non-probing packet.
+    pub(crate) next_non_probing: u64,
+    /// An IMMEDIATE_ACK is answered on its own path, so that it measures a round trip of the link.
+    pub(crate) is_ack_pinned: bool,
+    pub(crate) sent: SentPackets,
+    /// Rounds of packets that went unanswered on this path while its link worked.
+    pub(crate) timeout_count: u8,
+    pub(crate) last_timeout: Instant,
+    pub(crate) announcement: Announcement,
+    pub(crate) checks: Option<Box<AddressChecks>>,
+}
+
+impl Path {
+    pub(crate) fn new(id: PathId, route: Route) -> Self {
+        Self {
+            id,
+            state: PathState::Opening,
+            route,
+            membership: None,
+            remote_id: None,
+            local_sequence: 0,
+            policy: InterfaceConfig::default(),
+            queued: ClassSet::EMPTY,
+            received: ReceivedPackets::default(),
+            next_non_probing: 0,
+            is_ack_pinned: false,
+            sent: SentPackets::default(),
+            timeout_count: 0,
+            last_timeout: Instant::ZERO,
+            announcement: Announcement::default(),
+            checks: None,
+        }
+    }
+
+    pub(crate) fn link_id(&self) -> Option<LinkId> {
+        self.membership.map(|membership| membership.link)
+    }
+
+    /// Whether `route` is the address that the path sends to.
+    pub(crate) fn is_at(&self, route: Route) -> bool {
+        self.membership.is_some() && self.route == route
+    }
+
+    pub(crate) fn find_candidate_mut(&mut self, route: Route) -> Option<&mut Candidate> {
+        self.checks
+            .as_mut()?
+            .candidates
+            .iter_mut()
+            .find(|candidate| candidate.route == route)
+    }
+
+    /// The link, if packets can be addressed on it.
+    pub(crate) fn sending_link_id(&self) -> Option<LinkId> {
+        self.link_id().filter(|_| self.remote_id.is_some())
+    }
+
+    /// The link, if the path can carry data now.
+    pub(crate) fn get_working_link<'a>(&self, links: &'a Links) -> Option<&'a Link> {
+        let link = &links[self
+            .sending_link_id()
+            .filter(|_| self.state == PathState::Open)?];
+        link.is_working().then_some(link)
+    }
+
+    /// Whether the peer ignores this path although it answers other connections on the link.
+    pub(crate) fn is_unresponsive(&self) -> bool {
+        self.timeout_count > TOLERATED_TIMEOUTS
+    }
+
+    /// Added to the time after which a packet is overdue (RFC 9002 section 6.2.1), with a cap.
+    pub(crate) fn get_backoff(&self, probe_timeout: Duration) -> Duration {
+        let exponent = self
+            .timeout_count
+            .saturating_sub(TOLERATED_TIMEOUTS)
+            .min(16);
+        (probe_timeout * ((1 << exponent) - 1)).min(MAX_BACKOFF)
+    }
+
+    pub(crate) fn get_checks_mut(&mut self) -> &mut AddressChecks {
+        self.checks.get_or_insert_default()
+    }
+
+    /// Starts telling the server about the path with `count` packets.
+    pub(crate) fn announce(&mut self, count: u8) {
+        self.announcement.is_unacknowledged = true;
+        self.announcement.unsent_count = count;
+    }
+}

@@ -1,0 +1,193 @@
+//! Address validation (RFC 9000 section 8.2), and the addresses that a path may move to (section 9.3).
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::RemoteId;
+use crate::{Instant, Route};
+
+/// RFC 9000 section 8.
+pub(crate) const AMPLIFICATION_FACTOR: u64 = 3;
+/// Challenges whose responses are still accepted: more than one round trip's worth.
+const MAX_OUTSTANDING_CHALLENGES: usize = 12;
+const MAX_QUEUED_RESPONSES: usize = 4;
+const MAX_CANDIDATES: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SentChallenge {
+    pub(crate) data: u64,
+    pub(crate) time: Instant,
+    /// Only a challenge of 1,200 bytes validates the MTU too.
+    pub(crate) is_padded: bool,
+}
+
+/// One attempt to validate an address. Each PATH_CHALLENGE carries new data.
+#[derive(Debug)]
+pub(crate) struct Validation {
+    outstanding: SmallVec<[SentChallenge; 2]>,
+    /// Challenges that go out at once, before the timer takes over.
+    burst_count: u8,
+    interval: Duration,
+    max_interval: Duration,
+    pub(crate) next_send_time: Instant,
+    timeout: Duration,
+    /// Runs from the first challenge, which may have to wait for a connection ID or for credit.
+    deadline: Instant,
+}
+
+impl Validation {
+    pub(crate) fn new(
+        burst_count: u8,
+        probe_timeout: Duration,
+        max_interval: Duration,
+        timeout: Duration,
+    ) -> Self {
+        Self {
+            outstanding: SmallVec::new(),
+            burst_count,
+            interval: probe_timeout,
+            max_interval: max_interval.max(probe_timeout),
+            next_send_time: Instant::ZERO,
+            timeout,
+            deadline: Instant::NEVER,
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    pub(crate) fn extend_deadline(&mut self, now: Instant) {
+        self.deadline = now + self.timeout;
+    }
+
+    pub(crate) fn on_challenge_sent(&mut self, challenge: SentChallenge) {
+        if self.outstanding.len() == MAX_OUTSTANDING_CHALLENGES {
+            self.outstanding.remove(0);
+        }
+        self.outstanding.push(challenge);
+        self.deadline = self.deadline.min(challenge.time + self.timeout);
+        self.burst_count = self.burst_count.saturating_sub(1);
+        if self.burst_count == 0 {
+            self.next_send_time = challenge.time + self.interval;
+            self.interval = (2 * self.interval).min(self.max_interval);
+        }
+    }
+
+    /// A packet from the address shows that a challenge could succeed now, if the last is `min_age` old.
+    pub(crate) fn on_packet_received(&mut self, now: Instant, min_age: Duration) {
+        if self
+            .outstanding
+            .last()
+            .is_none_or(|last| now - last.time >= min_age)
+        {
+            self.next_send_time = self.next_send_time.min(now);
+        }
+    }
+
+    pub(crate) fn find_challenge(&self, response: u64) -> Option<SentChallenge> {
+        self.outstanding
+            .iter()
+            .find(|challenge| challenge.data == response)
+            .copied()
+    }
+}
+
+/// The challenges that wait for their one response each.
+#[derive(Debug, Default)]
+pub(crate) struct Responses(SmallVec<[u64; 2]>);
+
+impl Responses {
+    pub(crate) fn push(&mut self, data: u64) {
+        if self.0.len() == MAX_QUEUED_RESPONSES {
+            self.0.remove(0);
+        }
+        self.0.push(data);
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<u64> {
+        self.0.pop()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+/// An address other than the path's own. It gets challenges, responses and acknowledgments, never data.
+#[derive(Debug)]
+pub(crate) struct Candidate {
+    pub(crate) route: Route,
+    /// `None` once it has succeeded or timed out.
+    pub(crate) validation: Option<Validation>,
+    /// The RTT of the challenge that validated the address, and whether it was padded.
+    pub(crate) proof: Option<(Duration, bool)>,
+    pub(crate) responses: Responses,
+    /// Bytes that the amplification limit still allows.
+    pub(crate) credit: u64,
+    /// The path moves here once the address is validated.
+    pub(crate) is_target: bool,
+    /// An endpoint that changes its address on purpose changes connection IDs, and so must the other
+    /// (RFC 9000 section 9.5). After a NAT rebinding the path's own ID stays in use.
+    pub(crate) needs_own_id: bool,
+    pub(crate) own_id: Option<RemoteId>,
+    pub(crate) is_ack_due: bool,
+    pub(crate) last_received: Instant,
+    pub(crate) packet_count: u32,
+}
+
+impl Candidate {
+    pub(crate) fn new(now: Instant, route: Route, needs_own_id: bool) -> Self {
+        Self {
+            route,
+            validation: None,
+            proof: None,
+            responses: Responses::default(),
+            credit: 0,
+            is_target: false,
+            needs_own_id,
+            own_id: None,
+            is_ack_due: false,
+            last_received: now,
+            packet_count: 0,
+        }
+    }
+}
+
+/// The validations of one path. A path at a stable address has none, and does not allocate this.
+#[derive(Debug, Default)]
+pub(crate) struct AddressChecks {
+    /// Of the path's own address.
+    pub(crate) validation: Option<Validation>,
+    /// To challenges that came from the path's own address.
+    pub(crate) responses: Responses,
+    pub(crate) candidates: Vec<Candidate>,
+    /// Whether anything, a duplicate included, came from the path's own address after the last
+    /// packet that made a candidate the target.
+    pub(crate) is_own_address_alive: bool,
+    pub(crate) next_review: Instant,
+}
+
+impl AddressChecks {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.validation.is_none() && self.responses.is_empty() && self.candidates.is_empty()
+    }
+
+    pub(crate) fn find_candidate(&self, route: Route) -> Option<usize> {
+        self.candidates
+            .iter()
+            .position(|candidate| candidate.route == route)
+    }
+
+    /// The candidate to give up before another is added. Forged sources that change with each
+    /// packet displace one another, not the address that keeps sending.
+    pub(crate) fn select_eviction(&self) -> Option<usize> {
+        let candidates = self.candidates.iter().enumerate();
+        let weakest = candidates
+            .min_by_key(|(_, candidate)| (candidate.validation.is_some(), candidate.packet_count));
+        weakest
+            .map(|(index, _)| index)
+            .filter(|_| self.candidates.len() >= MAX_CANDIDATES)
+    }
+}

@@ -1,0 +1,196 @@
+//! Received packet numbers, and when to acknowledge them (RFC 9000 section 13.2, ACK frequency section 6).
+
+use std::time::Duration;
+
+use crate::range_set::RangeSet;
+use crate::wire::Writer;
+use crate::{Instant, PathId};
+
+/// Our `max_ack_delay`, which is also what we ask of the peer.
+pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
+/// The default `ack_delay_exponent`.
+const ACK_DELAY_EXPONENT: u32 = 3;
+/// Each range is reported in this many ACK frames. A pure receiver gets no acknowledgment of its
+/// acknowledgments, so a count is what bounds their size.
+const REPORT_COUNT: usize = 4;
+const MAX_RANGES: usize = 256;
+/// A path with at most this many packets for each acknowledgment carries no flow whose rate is measured.
+const SPARSE_PACKET_COUNT: u32 = 4;
+
+/// When the peer wants acknowledgments.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct AckPolicy {
+    /// Ack-eliciting packets that may stay unacknowledged.
+    pub(crate) threshold: u32,
+    pub(crate) reordering: u32,
+    pub(crate) max_delay: Duration,
+}
+
+impl AckPolicy {
+    /// RFC 9000 section 13.2.2.
+    pub(crate) const DEFAULT: Self = Self {
+        threshold: 1,
+        reordering: 1,
+        max_delay: MAX_ACK_DELAY,
+    };
+    /// For Initial and Handshake packets.
+    pub(crate) const IMMEDIATE: Self = Self {
+        threshold: 0,
+        ..Self::DEFAULT
+    };
+    /// What we ask for. Sending an acknowledgment costs as much CPU as receiving three packets.
+    pub(crate) const REQUESTED: Self = Self {
+        threshold: 9,
+        reordering: 3,
+        ..Self::DEFAULT
+    };
+}
+
+#[derive(Debug)]
+pub(crate) struct ReceivedPackets {
+    ranges: RangeSet,
+    /// Lower numbers were forgotten, and count as duplicates (RFC 9000 section 13.2.3).
+    floor: u64,
+    /// One more than the largest number received.
+    next_expected: u64,
+    largest_time: Instant,
+    /// `next_expected` at each of the previous ACK frames, oldest first.
+    reported: [u64; REPORT_COUNT - 1],
+    /// The first missing number that the peer cannot yet have declared lost.
+    first_unreported_gap: Option<u64>,
+    unacknowledged_count: u32,
+    previous_count: u32,
+    deadline: Instant,
+}
+
+impl Default for ReceivedPackets {
+    fn default() -> Self {
+        Self {
+            ranges: RangeSet::default(),
+            floor: 0,
+            next_expected: 0,
+            largest_time: Instant::ZERO,
+            reported: [0; REPORT_COUNT - 1],
+            first_unreported_gap: None,
+            unacknowledged_count: 0,
+            previous_count: 0,
+            deadline: Instant::NEVER,
+        }
+    }
+}
+
+impl ReceivedPackets {
+    pub(crate) fn next_expected(&self) -> u64 {
+        self.next_expected
+    }
+
+    pub(crate) fn is_duplicate(&self, number: u64) -> bool {
+        number < self.next_expected && (number < self.floor || self.ranges.contains(number))
+    }
+
+    pub(crate) fn insert(
+        &mut self,
+        now: Instant,
+        number: u64,
+        is_ack_eliciting: bool,
+        policy: AckPolicy,
+    ) {
+        self.ranges.insert(number..number + 1);
+        if self.ranges.len() > MAX_RANGES {
+            self.forget_first_range();
+        }
+        let reordering = u64::from(policy.reordering);
+        let is_late = number + reordering < self.reported[REPORT_COUNT - 2];
+        if number >= self.next_expected {
+            if number > self.next_expected {
+                self.first_unreported_gap.get_or_insert(self.next_expected);
+            }
+            self.next_expected = number + 1;
+            self.largest_time = now;
+        } else {
+            self.reported
+                .iter_mut()
+                .for_each(|reported| *reported = number.min(*reported));
+            self.first_unreported_gap.take_if(|gap| *gap == number);
+        }
+        if !is_ack_eliciting {
+            return;
+        }
+        self.unacknowledged_count += 1;
+        let shows_loss = self
+            .first_unreported_gap
+            .is_some_and(|gap| number >= gap + reordering);
+        let is_due = self.unacknowledged_count > policy.threshold
+            || (reordering > 0 && (shows_loss || is_late));
+        if shows_loss {
+            self.first_unreported_gap = None;
+        }
+        self.deadline = self
+            .deadline
+            .min(if is_due { now } else { now + policy.max_delay });
+    }
+
+    pub(crate) fn request_ack(&mut self, now: Instant) {
+        self.deadline = self.deadline.min(now);
+    }
+
+    /// When an ACK frame has to be sent.
+    pub(crate) fn deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    /// Whether an ack-eliciting packet is unacknowledged.
+    pub(crate) fn is_pending(&self) -> bool {
+        self.deadline != Instant::NEVER
+    }
+
+    pub(crate) fn is_sparse(&self) -> bool {
+        self.unacknowledged_count.max(self.previous_count) <= SPARSE_PACKET_COUNT
+    }
+
+    /// Writes the ACK frame, or PATH_ACK for `path`, without changing what is pending.
+    pub(crate) fn write_copy(
+        &self,
+        now: Instant,
+        path: Option<PathId>,
+        writer: &mut Writer<'_>,
+    ) -> bool {
+        let delay = (now - self.largest_time).as_micros() as u64 >> ACK_DELAY_EXPONENT;
+        !self.ranges.is_empty() && writer.put_ack(path, delay, self.ranges.iter().rev())
+    }
+
+    pub(crate) fn write_ack(
+        &mut self,
+        now: Instant,
+        path: Option<PathId>,
+        writer: &mut Writer<'_>,
+    ) -> bool {
+        let is_written = self.write_copy(now, path, writer);
+        if is_written {
+            while self.ranges.len() > 1
+                && self
+                    .ranges
+                    .first()
+                    .is_some_and(|range| range.end <= self.reported[0])
+            {
+                self.forget_first_range();
+            }
+            self.reported.rotate_left(1);
+            self.reported[REPORT_COUNT - 2] = self.next_expected;
+            self.cancel_ack();
+        }
+        is_written
+    }
+
+    /// Drops the obligation to acknowledge; the next ACK frame still covers the packets.
+    pub(crate) fn cancel_ack(&mut self) {
+        self.previous_count = std::mem::take(&mut self.unacknowledged_count);
+        self.deadline = Instant::NEVER;
+    }
+
+    fn forget_first_range(&mut self) {
+        if let Some(range) = self.ranges.pop_first() {
+            self.floor = range.end;
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Packets that wait for an acknowledgment.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rand::{Rng, RngExt};
+use smallvec::SmallVec;
+
+use crate::congestion::SentInfo;
+use crate::connection::Control;
+use crate::stream::SentStreamFrame;
+use crate::wire::{Ack, packet_number_length};
+use crate::{ErrorCode, TransportError};
+
+/// Distance between skipped packet numbers.
+const SKIP_DISTANCE: Range<u64> = 64..2048;
+
+/// What has to be done when a frame is acknowledged or lost.
+#[derive(Clone, Copy)]
+pub(crate) enum SentFrame {
+    Stream(SentStreamFrame),
+    Control(Control),
+    Crypto {
+        offset: u64,
+        length: u16,
+    },
+    /// The packet told the server about the path, in this address epoch.
+    Announcement(u8),
+}
+
+pub(crate) type SentFrames = SmallVec<[SentFrame; 1]>;
+
+pub(crate) struct SentPacket {
+    pub(crate) number: u64,
+    pub(crate) info: SentInfo,
+    pub(crate) frames: SentFrames,
+    pub(crate) key_generation: u8,
+    pub(crate) requests_immediate_ack: bool,
+    pub(crate) is_mtu_probe: bool,
+}
+
+/// The ack-eliciting packets of one path, in the order of sending.
+#[derive(Default)]
+pub(crate) struct SentPackets {
+    packets: VecDeque<SentPacket>,
+    next_number: u64,
+    largest_acknowledged: Option<u64>,
+    /// The frames of packets with lower numbers have been queued again, without a loss verdict.
+    overdue_below: u64,
+    /// A peer that acknowledges a skipped number is guessing (RFC 9000 section 21.4). 0 is never skipped.
+    last_skipped: u64,
+    next_skipped: u64,
+}
+
+impl SentPackets {
+    /// The next packet's number, and the bytes in which to encode it.
+    pub(crate) fn peek_number(&self) -> (u64, usize) {
+        (
+            self.next_number,
+            packet_number_length(self.next_number, self.largest_acknowledged),
+        )
+    }
+
+    pub(crate) fn advance_number(&mut self, rng: &mut impl Rng) {
+        self.next_number += 1;
+        if self.next_number >= self.next_skipped {
+            if self.next_skipped > 0 {
+                self.last_skipped = self.next_number;
+                self.next_number += 1;
+            }
+            self.next_skipped = self.next_number + rng.random_range(SKIP_DISTANCE);
+        }
+    }
+
+    pub(crate) fn push(&mut self, packet: SentPacket) {
+        if self.packets.capacity() == 0 {
+            // Most connections have one packet in flight at a time.
+            self.packets.reserve_exact(1);
+        }
+        self.packets.push_back(packet);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.packets.is_empty()
+    }
+
+    pub(crate) fn largest_acknowledged(&self) -> Option<u64> {
+        self.largest_acknowledged
+    }
+
+    /// Checks that `ack` names only packets that were sent (RFC 9000 section 13.1).
+    pub(crate) fn validate_ack(&mut self, ack: &Ack<'_>) -> Result<(), TransportError> {
+        let is_skipped =
+            |range: Range<u64>| self.last_skipped > 0 && range.contains(&self.last_skipped);
+        if ack.largest >= self.next_number || ack.ranges().any(is_skipped) {
+            let reason = format!(
+                "ACK with largest {} covers a packet number that was never sent",
+                ack.largest
+            );
+            return Err(ErrorCode::PROTOCOL_VIOLATION.with_reason(reason));
+        }
+        self.largest_acknowledged = self.largest_acknowledged.max(Some(ack.largest));
+        Ok(())
+    }
+
+    /// Moves the packets that `ack` covers to `acknowledged`, in ascending order.
+    pub(crate) fn take_acknowledged(&mut self, ack: &Ack<'_>, acknowledged: &mut Vec<SentPacket>) {
+        for range in ack.ranges() {
+            let end = self.find_index(range.end);
+            if end == 0 {
+                break;
+            }
+            let start = self.find_index(range.start);
+            acknowledged.extend(self.packets.drain(start..end).rev());
+        }
+        acknowledged.reverse();
+        self.release_memory();
+    }
+
+    pub(crate) fn oldest(&self) -> Option<&SentPacket> {
+        self.packets.front()
+    }
+
+    pub(crate) fn pop_oldest(&mut self) -> Option<SentPacket> {
+        let packet = self.packets.pop_front();
+        self.release_memory();
+        packet
+    }
+
+    pub(crate) fn is_overdue(&self, packet: &SentPacket) -> bool {
+        packet.number < self.overdue_below
+    }
+
+    /// The oldest packet that has not been marked overdue.
+    pub(crate) fn oldest_pending(&self) -> Option<&SentPacket> {
+        self.packets.get(self.find_index(self.overdue_below))
+    }
+
+    /// Marks the packet that `oldest_pending` returns as overdue. It stays in flight.
+    pub(crate) fn mark_overdue(&mut self) -> Option<&SentPacket> {
+        let packet = self.packets.get(self.find_index(self.overdue_below))?;
+        self.overdue_below = packet.number + 1;
+        Some(packet)
+    }
+
+    /// Index of the first packet whose number is at least `number`.
+    fn find_index(&self, number: u64) -> usize {
+        match self.packets.front() {
+            Some(first) if first.number < number => self
+                .packets
+                .partition_point(|packet| packet.number < number),
+            _ => 0,
+        }
+    }
+
+    fn release_memory(&mut self) {
+        if self.packets.is_empty() {
+            self.packets = VecDeque::new();
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Which paths carry a class, by predicted arrival time.
+//!
+//! The fastest path takes the first pending bytes. A slower path leaves to the faster ones all the
+//! bytes that they would deliver sooner, and takes those after them. If the application has written
+//! no such bytes, or the peer's window does not reach them, the slower path stays idle, so it can
+//! neither delay delivery nor block the window.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use crate::link::{Link, LinkHealth, LinkId, Links};
+use crate::path::Path;
+use crate::{Class, Instant};
+
+/// For each class, the packets whose loss delays a reader, as a multiple of one packet's loss rate.
+const LOSS_WEIGHTS: [f32; 4] = [1.0, 2.0, 6.0, 12.0];
+/// Added, with two round trips, to the predicted arrival on a link with an overdue packet.
+const SUSPECT_PENALTY: Duration = Duration::from_millis(50);
+/// On a slower link the failure verdict takes too long to wait for it before using a faster backup.
+const SLOW_VERDICT_RTT: Duration = Duration::from_millis(120);
+const SLOW_VERDICT_PERIOD: Duration = Duration::from_secs(2);
+
+/// A path that may carry a class.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Choice {
+    pub(crate) path_index: usize,
+    pub(crate) link: LinkId,
+    /// Predicted time until bytes sent now are delivered.
+    pub(crate) arrival: Duration,
+}
+
+/// The paths that may carry one class, earliest arrival first.
+pub(crate) struct Ranking {
+    class: Class,
+    choices: SmallVec<[Choice; 4]>,
+}
+
+impl Ranking {
+    pub(crate) fn for_data(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
+        Self::new(now, paths, links, class, |path| {
+            path.policy.classes.contains(class)
+        })
+    }
+
+    /// Control frames keep the connection alive, so they use a restricted link if no other works.
+    pub(crate) fn for_control(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
+        let ranking = Self::for_data(now, paths, links, class);
+        if ranking.choices.is_empty() {
+            Self::new(now, paths, links, class, |_| true)
+        } else {
+            ranking
+        }
+    }
+
+    fn new(
+        now: Instant,
+        paths: &[Path],
+        links: &Links,
+        class: Class,
+        is_allowed: impl Fn(&Path) -> bool,
+    ) -> Self {
+        let mut choices = SmallVec::<[Choice; 4]>::new();
+        let mut has_regular = false;
+        let mut backup_rtt_limit = Duration::ZERO;
+        for (path_index, path) in paths
+            .iter()
+            .enumerate()
+            .filter(|(_, path)| is_allowed(path))
+        {
+            let Some(link_id) = path.link_id() else {
+                continue;
+            };
+            let link = &links[link_id];
+            if !path.policy.backup && is_slow_and_silent(now, link) {
+                backup_rtt_limit = backup_rtt_limit.max(link.rtt.min());
+            }
+            // An unresponsive path gets one packet for each timeout.
+            let is_backing_off = path.is_unresponsive() && path.sent.oldest_pending().is_some();
+            if path.get_working_link(links).is_some() && !is_backing_off {
+                has_regular |= !path.policy.backup && !path.is_unresponsive();
+                choices.push(Choice {
+                    path_index,
+                    link: link_id,
+                    arrival: predict_arrival(path, link, class),
+                });
+            }
+        }
+        if has_regular {
+            choices.retain(|choice| {
+                !paths[choice.path_index].policy.backup
+                    || links[choice.link].rtt.min() < backup_rtt_limit
+            });
+        }
+        choices.sort_unstable_by_key(|choice| (choice.arrival, choice.path_index));
+        Self { class, choices }
+    }
+
+    pub(crate) fn choices(&self) -> &[Choice] {
+        &self.choices
+    }
+
+    pub(crate) fn best(&self) -> Option<Choice> {
+        self.choices.first().copied()
+    }
+
+    pub(crate) fn find_rank(&self, path_index: usize) -> Option<usize> {
+        self.choices
+            .iter()
+            .position(|choice| choice.path_index == path_index)
+    }
+
+    /// The best path that shares no link with `link`.
+    pub(crate) fn find_alternative(&self, link: LinkId) -> Option<Choice> {
+        self.choices
+            .iter()
+            .find(|choice| choice.link != link)
+            .copied()
+    }
+
+    /// The bytes of one connection that the paths before `rank` deliver before that path delivers one.
+    pub(crate) fn compute_skip(&self, links: &Links, rank: usize) -> u64 {
+        // Twice the difference lets a bulk packet that the slower path loses be repaired in time.
+        let factor = if self.class == Class::Bulk { 2.0 } else { 1.0 };
+        let arrival = self.choices[rank].arrival;
+        let count_bytes = |faster: &Choice| {
+            let link = &links[faster.link];
+            let capacity =
+                (arrival - faster.arrival).as_secs_f32() * factor * link.congestion.rate() as f32;
+            let sharer_count = link.queue.waiter_count(self.class).max(1) as u64;
+            (capacity as u64).saturating_sub(link.queue.backlog_above(self.class)) / sharer_count
+        };
+        self.choices[..rank].iter().map(count_bytes).sum()
+    }
+}
+
+fn predict_arrival(path: &Path, link: &Link, class: Class) -> Duration {
+    let rtt = link.rtt.smoothed();
+    let repair_share = (link.congestion.loss_rate() * LOSS_WEIGHTS[class.index()]).min(1.0);
+    let mut arrival =
+        link.one_way_delay() + Duration::from_nanos((rtt.as_nanos() as f32 * repair_share) as u64);
+    if link.health.state() == LinkHealth::Suspect || path.timeout_count > 1 {
+        arrival += 2 * rtt + SUSPECT_PENALTY;
+    }
+    arrival + path.get_backoff(rtt)
+}
+
+fn is_slow_and_silent(now: Instant, link: &Link) -> bool {
+    matches!(
+        link.health.state(),
+        LinkHealth::Suspect | LinkHealth::Failed
+    ) && link.rtt.min() > SLOW_VERDICT_RTT
+        && now - link.health.unhealthy_since() < SLOW_VERDICT_PERIOD
+}

@@ -1,0 +1,116 @@
+//! Counters and estimates for applications and operators.
+
+use std::ops::AddAssign;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{Instant, LinkHealth, PathId, PeerIdentity, Route};
+
+/// Totals since an endpoint was created. Byte counts are UDP payload, or stream payload where named so.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EndpointStats {
+    /// Datagrams received.
+    pub received_datagrams: u64,
+    /// Bytes received.
+    pub received_bytes: u64,
+    /// Datagrams sent.
+    pub sent_datagrams: u64,
+    /// Bytes sent.
+    pub sent_bytes: u64,
+    /// Packets that were malformed, unauthenticated, repeated, or over a limit.
+    pub dropped_packets: u64,
+    /// Handshakes completed.
+    pub handshakes: u64,
+    /// Retry packets sent.
+    pub retries: u64,
+    /// Connections refused because of a limit or draining.
+    pub refusals: u64,
+    /// Stateless resets sent.
+    pub stateless_resets: u64,
+    /// Paths that moved to another address.
+    pub migrations: u64,
+    /// Payload sent, over all connections.
+    pub payload: ConnectionStats,
+    /// Connections that exist now, handshaking and closing ones included.
+    pub connection_count: usize,
+}
+
+impl AddAssign for EndpointStats {
+    fn add_assign(&mut self, other: Self) {
+        self.received_datagrams += other.received_datagrams;
+        self.received_bytes += other.received_bytes;
+        self.sent_datagrams += other.sent_datagrams;
+        self.sent_bytes += other.sent_bytes;
+        self.dropped_packets += other.dropped_packets;
+        self.handshakes += other.handshakes;
+        self.retries += other.retries;
+        self.refusals += other.refusals;
+        self.stateless_resets += other.stateless_resets;
+        self.migrations += other.migrations;
+        self.payload.add(other.payload);
+        self.connection_count += other.connection_count;
+    }
+}
+
+/// Stream payload that a connection has sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ConnectionStats {
+    /// Bytes sent for the first time.
+    pub stream_bytes: u64,
+    /// Bytes sent again because they were lost or overdue.
+    pub retransmitted_bytes: u64,
+    /// Bytes sent again in advance, as a copy or a repetition.
+    pub redundant_bytes: u64,
+}
+
+impl ConnectionStats {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.stream_bytes += other.stream_bytes;
+        self.retransmitted_bytes += other.retransmitted_bytes;
+        self.redundant_bytes += other.redundant_bytes;
+    }
+}
+
+/// The state of one link: a 4-tuple that all connections to one peer share.
+#[derive(Clone, Debug)]
+pub struct LinkStats {
+    /// The 4-tuple.
+    pub route: Route,
+    /// The peer, once a handshake has authenticated it.
+    pub identity: Option<Arc<PeerIdentity>>,
+    /// Whether packets sent on it are acknowledged.
+    pub health: LinkHealth,
+    /// Whether it is used only when no other link works.
+    pub backup: bool,
+    /// Smoothed round-trip time.
+    pub rtt: Duration,
+    /// Round-trip time with empty queues.
+    pub min_rtt: Duration,
+    /// Recent share of sent packets that were lost, from 0 to 1.
+    pub loss_rate: f32,
+    /// Estimated capacity in the sending direction, in bytes per second.
+    pub rate_estimate: u64,
+    /// Largest UDP payload known to pass.
+    pub mtu: u16,
+    /// Paths on it, over all connections.
+    pub path_count: usize,
+    /// UDP payload bytes sent after handshakes.
+    pub sent_bytes: u64,
+    /// UDP payload bytes received after handshakes.
+    pub received_bytes: u64,
+    /// How often it has failed.
+    pub failure_count: u64,
+    /// When the last authenticated packet arrived.
+    pub last_received: Instant,
+}
+
+/// One path of a connection.
+#[derive(Clone, Debug)]
+pub struct PathStats {
+    /// The path's number.
+    pub id: PathId,
+    /// Whether its address is validated.
+    pub validated: bool,
+    /// The link that carries it.
+    pub link: LinkStats,
+}

@@ -1,0 +1,208 @@
+//! Handshakes: racing, Retry, refusal and placement on workers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trenza_proto::pki::{Authority, Role};
+use trenza_proto::tls::build_client_tls;
+use trenza_proto::{Class, ConnectionError, ConnectionEvent, ErrorCode, Event};
+
+use crate::feed::{Feed, run_feeds};
+use crate::network::{AUTHORITY, Setup, build_link, milliseconds};
+
+#[test]
+fn opens_a_path_on_every_link() {
+    let mut network = Setup::new(
+        [30, 60, 40, 650].map(|rtt| build_link(10_000, rtt, 0.0)),
+        1,
+        1,
+    )
+    .start();
+    let pair = network.connect(Class::Standard);
+    network.run_for(Duration::from_secs(3));
+    assert_eq!(
+        network
+            .borrow_client(pair.client)
+            .paths()
+            .filter(|path| path.validated)
+            .count(),
+        4
+    );
+    assert_eq!(
+        network
+            .borrow_server(pair.server)
+            .paths()
+            .filter(|path| path.validated)
+            .count(),
+        4
+    );
+    assert_eq!(
+        network
+            .borrow_server(pair.server)
+            .peer_identity()
+            .unwrap()
+            .name(),
+        "ambulance-001"
+    );
+}
+
+#[test]
+fn a_dead_first_link_does_not_delay_a_connect() {
+    let mut network = Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 0.0)), 1, 1).start();
+    network.set_black_hole(0, true);
+    network.connect(Class::Standard);
+    assert!(network.now < milliseconds(3 * 60), "{:?}", network.now);
+}
+
+#[test]
+fn a_dead_first_gateway_is_skipped() {
+    let mut network = Setup::new([build_link(10_000, 30, 0.0)], 3, 1).start();
+    network.nodes[0].workers.clear();
+    assert_eq!(network.connect(Class::Standard).server.node, 1);
+    let start = network.now;
+    assert_eq!(network.connect(Class::Standard).server.node, 1);
+    assert!(network.now - start < milliseconds(3 * 30));
+}
+
+#[test]
+fn all_connections_of_a_vehicle_reach_one_worker_and_share_its_links() {
+    let mut network = Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 2.0)), 1, 8).start();
+    let pairs: Vec<_> = (0..20).map(|_| network.connect(Class::Realtime)).collect();
+    let mut feeds: Vec<_> = pairs
+        .iter()
+        .map(|pair| Feed::start_monitor(&mut network, *pair, true))
+        .collect();
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(3)) < milliseconds(100));
+    assert!(
+        pairs
+            .iter()
+            .all(|pair| pair.server.worker == pairs[0].server.worker)
+    );
+    let links: Vec<_> = network.nodes[0].workers[pairs[0].server.worker]
+        .link_stats()
+        .collect();
+    assert_eq!(
+        links.iter().map(|link| link.path_count).collect::<Vec<_>>(),
+        [20, 20]
+    );
+}
+
+#[test]
+fn a_loaded_server_sends_retry_and_accepts_its_token() {
+    let mut setup = Setup::new([build_link(10_000, 30, 0.0)], 1, 4);
+    setup.servers[0].limits.retry_threshold = 0;
+    let mut network = setup.start();
+    let count_retries = |network: &crate::network::Network| {
+        network.nodes[0]
+            .workers
+            .iter()
+            .map(|worker| worker.stats().retries)
+            .sum::<u64>()
+    };
+    network.connect(Class::Standard);
+    assert_eq!(count_retries(&network), 1);
+    // The first connection's NEW_TOKEN validates the second's address.
+    network.connect(Class::Standard);
+    assert_eq!(count_retries(&network), 1);
+}
+
+#[test]
+fn connects_at_heavy_loss_on_every_seed() {
+    for seed in 0..40 {
+        let mut network = Setup {
+            seed,
+            ..Setup::new([build_link(2000, 30 + u64::from(seed) * 15, 20.0)], 1, 2)
+        }
+        .start();
+        assert!(network.try_connect(Class::Standard).is_ok(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_certificate_of_another_authority_fails_the_dial_with_an_alert() {
+    let mut setup = Setup::new([build_link(10_000, 30, 0.0)], 2, 1);
+    let mut credentials = Authority::generate()
+        .unwrap()
+        .issue_credentials(Role::Vehicle, "stranger")
+        .unwrap();
+    credentials.authorities = vec![AUTHORITY.certificate().clone()];
+    setup.client.tls = Arc::new(build_client_tls(&credentials).unwrap());
+    let mut network = setup.start();
+    let error = network.try_connect(Class::Standard).unwrap_err();
+    assert!(
+        matches!(&error, ConnectionError::PeerTransport(error) if error.code.is_alert()),
+        "{error}"
+    );
+    assert!(network.now < Duration::from_secs(1) && network.server_events.is_empty());
+}
+
+#[test]
+fn an_identity_over_its_limit_is_refused() {
+    let mut setup = Setup::new([build_link(10_000, 30, 0.0)], 1, 2);
+    setup.servers[0].limits.max_connections_per_identity = 1;
+    let mut network = setup.start();
+    let pair = network.connect(Class::Standard);
+    let error = network.try_connect(Class::Standard).unwrap_err();
+    assert!(
+        matches!(&error, ConnectionError::PeerTransport(error) if error.code == ErrorCode::CONNECTION_REFUSED),
+        "{error}"
+    );
+    assert_eq!(network.borrow_server(pair.server).close_reason(), None);
+}
+
+#[test]
+fn a_draining_gateway_keeps_its_connections_and_passes_on_new_ones() {
+    let mut network = Setup::new([build_link(10_000, 30, 0.0)], 2, 1).start();
+    let old = network.connect(Class::Standard);
+    let now = network.instant();
+    network.nodes[0].workers[0].start_draining(now);
+    network.run_for(milliseconds(100));
+    assert!(
+        network
+            .client_events
+            .iter()
+            .any(|event| matches!(event, Event::Connection(_, ConnectionEvent::Draining)))
+    );
+    assert_eq!(network.connect(Class::Standard).server.node, 1);
+    let mut feeds = [Feed::start_monitor(&mut network, old, true)];
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(1)) < milliseconds(30));
+}
+
+#[test]
+fn closed_and_released_connections_leave_nothing() {
+    let mut network = Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 0.0)), 1, 3).start();
+    let pair = network.connect(Class::Standard);
+    network.borrow_client(pair.client).close(7, "done");
+    network.run_for(milliseconds(20));
+    assert_eq!(
+        network.borrow_server(pair.server).close_reason(),
+        Some(&ConnectionError::PeerApplication {
+            code: 7,
+            reason: "done".into()
+        })
+    );
+    network.run_for(Duration::from_secs(20));
+    let now = network.instant();
+    for endpoint in network.nodes[0]
+        .workers
+        .iter_mut()
+        .chain([&mut network.client])
+    {
+        endpoint
+            .connection_handles()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|handle| endpoint.release_connection(now, handle));
+    }
+    network.run_for(Duration::from_secs(40));
+    for endpoint in network.nodes[0].workers.iter().chain([&network.client]) {
+        assert_eq!(
+            (
+                endpoint.stats().connection_count,
+                endpoint.link_stats().count(),
+                endpoint.next_timeout()
+            ),
+            (0, 0, None)
+        );
+    }
+}

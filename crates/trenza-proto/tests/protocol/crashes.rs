@@ -1,0 +1,109 @@
+//! A crashed peer is reported, and a paused one is not.
+
+use std::time::Duration;
+
+use trenza_emulator::RebindMode;
+use trenza_proto::{Class, ConnectionError, InterfaceConfig};
+
+use crate::feed::{Feed, run_feeds};
+use crate::network::{Network, Pair, Setup, build_link, milliseconds};
+
+fn connect_to_cluster(node_count: u8) -> (Network, Pair) {
+    let mut setup = Setup::new(
+        [30, 60, 650].map(|rtt| build_link(10_000, rtt, 0.0)),
+        node_count,
+        2,
+    );
+    setup.client.interfaces[2] = InterfaceConfig {
+        backup: true,
+        ..InterfaceConfig::default()
+    };
+    let mut network = setup.start();
+    let pair = network.connect(Class::Realtime);
+    network.run_for(Duration::from_secs(5));
+    (network, pair)
+}
+
+fn wait_for_client_error(
+    network: &mut Network,
+    pair: Pair,
+    timeout: Duration,
+) -> Option<ConnectionError> {
+    network.run_until(timeout, |network| {
+        network.borrow_client(pair.client).close_reason().is_some()
+    });
+    network.borrow_client(pair.client).close_reason().cloned()
+}
+
+#[test]
+fn a_restarted_node_resets_its_old_connections() {
+    let (mut network, pair) = connect_to_cluster(1);
+    network.restart_node(0);
+    assert_eq!(
+        wait_for_client_error(&mut network, pair, milliseconds(500)),
+        Some(ConnectionError::StatelessReset)
+    );
+}
+
+#[test]
+fn a_dead_node_is_left_for_the_next() {
+    let (mut network, pair) = connect_to_cluster(3);
+    network.nodes[0].workers.clear();
+    assert_eq!(
+        wait_for_client_error(&mut network, pair, Duration::from_secs(3)),
+        Some(ConnectionError::GatewayFailed)
+    );
+    let start = network.now;
+    assert_eq!(network.connect(Class::Realtime).server.node, 1);
+    assert!(network.now - start < milliseconds(100));
+}
+
+#[test]
+fn a_dead_last_node_ends_in_the_idle_timeout() {
+    let (mut network, pair) = connect_to_cluster(1);
+    network.nodes[0].workers.clear();
+    assert_eq!(
+        wait_for_client_error(&mut network, pair, Duration::from_secs(295)),
+        None
+    );
+    assert_eq!(
+        wait_for_client_error(&mut network, pair, Duration::from_secs(110)),
+        Some(ConnectionError::IdleTimeout)
+    );
+}
+
+#[test]
+fn a_paused_node_keeps_its_connections() {
+    let (mut network, pair) = connect_to_cluster(3);
+    let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+    for is_paused in [true, false].repeat(3) {
+        network.nodes[0].is_paused = is_paused;
+        run_feeds(&mut network, &mut feeds, milliseconds(1500));
+    }
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(5)) < milliseconds(20));
+}
+
+#[test]
+fn an_idle_connection_outlives_its_idle_timeout() {
+    let (mut network, pair) = connect_to_cluster(1);
+    assert_eq!(
+        wait_for_client_error(&mut network, pair, Duration::from_secs(1000)),
+        None
+    );
+    assert_eq!(network.borrow_server(pair.server).close_reason(), None);
+}
+
+#[test]
+fn a_restarted_vehicle_fails_its_old_connections_without_its_secret_or_address() {
+    let (mut network, old) = connect_to_cluster(1);
+    network.client_config.secret = [1; 32];
+    network.restart_client();
+    (0..3).for_each(|link| network.links[link].rebind(network.now, RebindMode::AddressAndPort));
+    let new = network.connect(Class::Realtime);
+    network.run_for(Duration::from_secs(6));
+    assert_eq!(
+        network.borrow_server(old.server).close_reason(),
+        Some(&ConnectionError::ClientRestarted)
+    );
+    assert_eq!(network.borrow_server(new.server).close_reason(), None);
+}

@@ -1,0 +1,181 @@
+//! Delivery while links fail, rebind and restart.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trenza_emulator::{Direction, RebindMode};
+use trenza_proto::{Class, ClassSet, InterfaceConfig, TransportConfig};
+
+use crate::feed::{Feed, get_recovery_bound, run_feeds};
+use crate::network::{Network, Setup, build_link, milliseconds};
+
+fn start_two_way_feed(network: &mut Network, class: Class) -> [Feed; 2] {
+    let pair = network.connect(class);
+    let mut feeds = [true, false].map(|is_uplink| Feed::start_monitor(network, pair, is_uplink));
+    run_feeds(network, &mut feeds, Duration::from_secs(3));
+    feeds
+}
+
+#[test]
+fn a_realtime_feed_does_not_notice_a_silent_failure() {
+    let mut network = Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 0.0)), 1, 1).start();
+    let mut feeds = start_two_way_feed(&mut network, Class::Realtime);
+    network.set_black_hole(0, true);
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(3)) < milliseconds(33));
+    network.set_black_hole(0, false);
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(1));
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(1)) < milliseconds(18));
+}
+
+#[test]
+fn other_classes_leave_a_link_that_fails_in_either_direction() {
+    for direction in Direction::BOTH {
+        let mut network =
+            Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 0.0)), 1, 1).start();
+        let mut feeds = start_two_way_feed(&mut network, Class::Standard);
+        network.links[0].set_black_hole(network.now, direction, true);
+        let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(1));
+        assert!(age < milliseconds(150), "{direction:?}: {age:?}");
+        let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+        assert!(age < milliseconds(35), "{direction:?}: {age:?}");
+    }
+}
+
+#[test]
+fn a_metered_link_carries_only_realtime_and_only_when_it_is_the_last() {
+    let mut setup = Setup::new(
+        [build_link(10_000, 30, 1.0), build_link(256, 650, 1.0)],
+        1,
+        1,
+    );
+    setup.client.interfaces[1] = InterfaceConfig {
+        backup: true,
+        classes: ClassSet::from_iter([Class::Realtime]),
+    };
+    let mut network = setup.start();
+    let [monitor, command] = start_two_way_feed(&mut network, Class::Realtime);
+    let [upload, download] = start_two_way_feed(&mut network, Class::Bulk);
+    let mut feeds = [monitor, command, upload, download];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+    let count_metered = |network: &Network| {
+        Direction::BOTH
+            .map(|direction| network.links[1].stats(direction).sent_bytes)
+            .iter()
+            .sum::<u64>()
+    };
+    let before = count_metered(&network);
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(20));
+    assert!(
+        count_metered(&network) - before < 300,
+        "{}",
+        count_metered(&network) - before
+    );
+    network.set_black_hole(0, true);
+    run_feeds(&mut network, &mut feeds, milliseconds(100));
+    let bulk_read = [feeds[2].read, feeds[3].read];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(10));
+    assert!(
+        feeds[..2]
+            .iter()
+            .all(|feed| feed.worst_age < get_recovery_bound(650))
+    );
+    assert_eq!([feeds[2].read, feeds[3].read], bulk_read);
+}
+
+#[test]
+fn idle_connections_receive_within_the_bound_after_a_rebinding() {
+    for (seed, rtt) in (0..12).zip([30, 200, 650].into_iter().cycle()) {
+        let mut network = Setup {
+            seed,
+            ..Setup::new([build_link(2000, rtt, 5.0)], 1, 2)
+        }
+        .start();
+        let pairs: Vec<_> = (0..10).map(|_| network.connect(Class::Standard)).collect();
+        network.run_for(Duration::from_secs(5));
+        network.links[0].rebind(network.now, RebindMode::AddressAndPort);
+        let mut feeds: Vec<_> = pairs
+            .iter()
+            .map(|pair| Feed::start(&mut network, *pair, false, 200, Duration::from_secs(60)))
+            .collect();
+        let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+        assert!(
+            age < get_recovery_bound(rtt),
+            "seed {seed}, RTT {rtt} ms: {age:?}"
+        );
+    }
+}
+
+#[test]
+fn two_minutes_without_coverage_close_nothing() {
+    let mut network = Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 3.0)), 3, 1).start();
+    let mut feeds = start_two_way_feed(&mut network, Class::Standard);
+    (0..2).for_each(|link| network.set_black_hole(link, true));
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(125));
+    let read = feeds.each_ref().map(|feed| feed.read);
+    network.set_black_hole(1, false);
+    run_feeds(&mut network, &mut feeds, get_recovery_bound(60));
+    assert!(feeds.iter().zip(read).all(|(feed, read)| feed.read > read));
+}
+
+#[test]
+fn a_hundred_interface_restarts_do_not_exhaust_path_ids() {
+    let mut network = Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 3.0)), 1, 1).start();
+    let mut feeds = start_two_way_feed(&mut network, Class::Standard);
+    for round in 0..200 {
+        for is_up in [false, true] {
+            network.set_link_up(round % 2, is_up);
+            let age = run_feeds(&mut network, &mut feeds, milliseconds(500));
+            assert!(age < get_recovery_bound(60), "round {round}: {age:?}");
+        }
+    }
+}
+
+#[test]
+fn the_only_interface_may_restart_many_times_during_an_outage() {
+    let mut network = Setup::new([build_link(10_000, 30, 0.0)], 1, 1).start();
+    let mut feeds = start_two_way_feed(&mut network, Class::Standard);
+    network.set_black_hole(0, true);
+    for is_up in [false, true].repeat(25) {
+        network.set_link_up(0, is_up);
+        run_feeds(&mut network, &mut feeds, Duration::from_secs(1));
+    }
+    network.set_black_hole(0, false);
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(3)) < milliseconds(20));
+}
+
+#[test]
+fn a_connection_without_multipath_migrates_between_links() {
+    let mut setup = Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 1.0)), 1, 1);
+    setup.servers[0].transport = Arc::new(TransportConfig {
+        multipath: false,
+        ..TransportConfig::default()
+    });
+    let mut network = setup.start();
+    let mut feeds = start_two_way_feed(&mut network, Class::Standard);
+    for round in 0..10 {
+        network.set_black_hole(round % 2, true);
+        network.set_black_hole(1 - round % 2, false);
+        let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+        assert!(age < get_recovery_bound(30), "round {round}: {age:?}");
+    }
+}
+
+#[test]
+fn one_stream_uses_two_lossy_links() {
+    let mut network = Setup::new([30, 60].map(|rtt| build_link(20_000, rtt, 3.0)), 1, 1).start();
+    let pair = network.connect(Class::Bulk);
+    let mut feeds = [Feed::start(
+        &mut network,
+        pair,
+        true,
+        1 << 30,
+        Duration::from_secs(60),
+    )];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+    let before = feeds[0].read;
+    network.borrow_client(pair.client).update_keys();
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+    let kbit_s = (feeds[0].read - before) * 8 / 5000;
+    assert!(kbit_s > 34_000, "{kbit_s} kbit/s");
+}
