@@ -1,0 +1,32 @@
+# Telling a crash from a tunnel
+
+## Problem
+
+Two minutes without coverage must close nothing, and a crashed peer must be reported. Both are silence.
+
+## Gateway crash
+
+A restarted node has its reset key, so a stateless reset ends the question in one round trip. For a node that stays dead,
+the client connects to another gateway as a witness. Two details were decided by the 3 s goal for monitors:
+
+- The witness is dialled when the regular links have failed, without waiting for the satellite link's verdict, which
+  alone takes 1.8 s. The watch ends as soon as any link hears the gateway.
+- The witness connection stays for 3 s after the verdict. The 75 new dials then find a measured link and run in
+  parallel, instead of waiting for a first one.
+
+## Vehicle crash
+
+Options:
+
+1. **Stateless resets from the restarted client.** They work only if it has the same secret, source port and NAT
+   mapping. Kept because RFC 9000 asks for it, but an agent binds new ports.
+2. **ICMP port unreachable.** It would report a killed agent at once on loopback. Rejected: a carrier NAT sends the same
+   message for an expired mapping, which is exactly the tunnel case.
+3. **Ping every older connection whenever an identity connects.** No wire change, but 75 connections starting up cause
+   2,775 pings.
+4. **A process number in a transport parameter.** The ClientHello is readable, so it would link a vehicle's links.
+5. **A process number in a 1-RTT frame.** Chosen. Older connections are pinged once for each new process, and fail only
+   if they stay silent, so two live processes with one certificate still work.
+
+A vehicle that dies and never returns is reported by the idle timeout. Nothing can do better without breaking the tunnel
+case.
