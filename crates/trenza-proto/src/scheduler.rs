@@ -139,6 +139,12 @@ fn predict_arrival(path: &Path, link: &Link, class: Class) -> Duration {
     let repair_share = (link.congestion.loss_rate() * LOSS_WEIGHTS[class.index()]).min(1.0);
     let mut arrival =
         link.one_way_delay() + Duration::from_nanos((rtt.as_nanos() as f32 * repair_share) as u64);
+    if class != Class::Realtime {
+        // The RTT of an idle link comes from small probes.
+        arrival += Duration::from_nanos(
+            u64::from(link.mtu.current()) * 1_000_000_000 / link.congestion.rate(),
+        );
+    }
     if link.health.state() == LinkHealth::Suspect || path.timeout_count > 1 {
         arrival += 2 * rtt + SUSPECT_PENALTY;
     }

@@ -108,24 +108,15 @@ impl Core {
             shared.links.mark_ready(id);
             return connections.modify(prober?)?.write_probe(shared, id, buffer);
         }
-        let get_send_time = |class| {
-            link.congestion
-                .next_send_time(now, class == Class::Realtime)
-        };
-        // A lower class whose turn it is must not hold back realtime data, which may pass the pacer.
-        let classes = link
-            .queue
-            .next_class()
-            .into_iter()
-            .chain((link.queue.waiter_count(Class::Realtime) > 0).then_some(Class::Realtime));
-        let next = classes
-            .map(|class| (get_send_time(class).max(now), class))
-            .min_by_key(|(time, _)| *time);
-        let Some((_, class)) = next.filter(|(time, _)| *time <= now && may_send) else {
-            if next.is_none() && get_send_time(Class::Standard) != Instant::NEVER {
+        // Realtime data may pass the pacer, and so may a lower class whose minimum share comes first.
+        let is_urgent = link.queue.waiter_count(Class::Realtime) > 0;
+        let send_time = link.congestion.next_send_time(now, is_urgent);
+        let next_class = link.queue.next_class();
+        let Some(class) = next_class.filter(|_| send_time <= now && may_send) else {
+            if next_class.is_none() && send_time != Instant::NEVER {
                 link.congestion.on_app_limited();
             }
-            let send_time = next.map_or(Instant::NEVER, |(time, _)| time);
+            let send_time = next_class.map_or(Instant::NEVER, |_| send_time);
             let deadline = send_time
                 .min(probe_time)
                 .min(link.health.failure_deadline(probe_timeout));
