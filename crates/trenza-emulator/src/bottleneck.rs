@@ -14,6 +14,8 @@ pub(crate) struct Bottleneck<P> {
     queued_bytes: u64,
     /// When the first packet leaves; `None` while the queue does not drain.
     departure_time: Option<Duration>,
+    /// When the previous packet left, before which the next cannot start.
+    previous_departure_time: Duration,
     /// The bytes of the repeating trace that are used or have passed.
     trace_position: u64,
     grant: Option<Grant>,
@@ -26,6 +28,7 @@ impl<P: Payload> Bottleneck<P> {
             queue: VecDeque::new(),
             queued_bytes: 0,
             departure_time: None,
+            previous_departure_time: Duration::ZERO,
             trace_position: 0,
             grant: None,
             is_stalled: false,
@@ -49,7 +52,7 @@ impl<P: Payload> Bottleneck<P> {
         self.queued_bytes += packet.wire_size();
         push_back_compact(&mut self.queue, packet);
         if was_empty {
-            self.start_transmission(now, config);
+            self.start_transmission(now.max(self.previous_departure_time), config);
         }
         true
     }
@@ -68,6 +71,7 @@ impl<P: Payload> Bottleneck<P> {
             }
             let packet = self.queue.pop_front()?;
             self.queued_bytes -= packet.wire_size();
+            self.previous_departure_time = time;
             self.start_transmission(time, config);
             return Some((time, packet));
         }

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! A [`Link`] has no I/O and no clock: time is the [`Duration`](std::time::Duration) since the start
-//! of the run, and must not decrease between calls on one link. A [`Relay`] drives links on real UDP
+//! of the run, and must not decrease between polls of one link. A [`Relay`] drives links on real UDP
 //! sockets.
 //!
 //! ```

@@ -37,7 +37,8 @@ impl<P: Payload> Link<P> {
     }
 
     /// Offers a packet. An uplink packet has the client's own address as its source; a downlink
-    /// packet has an external address of the NAT as its destination.
+    /// packet has an external address of the NAT as its destination. `now` may lie in the past, if
+    /// the caller learns of the packet late.
     pub fn send(&mut self, now: Duration, direction: Direction, mut packet: Packet<P>) {
         let channel = &mut self.channels[direction as usize];
         channel.stats.sent_packets += 1;

@@ -1,7 +1,8 @@
 //! Links on real UDP sockets, between unmodified clients and servers.
 
 mod forwarder;
-mod sockets;
+mod registry;
+mod socket;
 
 use std::{
     collections::HashSet,
@@ -12,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use self::{forwarder::Forwarder, sockets::Poller};
+use self::{forwarder::Forwarder, registry::Poller};
 use crate::{Link, LinkConfig};
 
 /// An address at which the relay stands in for a server.
@@ -47,7 +48,7 @@ pub struct RelayStats {
     pub max_lag: Duration,
     /// Packets from a source address that no link matches.
     pub unmatched_packets: u64,
-    /// Packets dropped because a socket could not be opened or written.
+    /// Packets dropped because a socket's buffer was full, or it could not be opened or written.
     pub failed_packets: u64,
 }
 

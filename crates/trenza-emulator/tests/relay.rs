@@ -124,6 +124,31 @@ fn ending_a_stall_wakes_the_relay() {
 }
 
 #[test]
+fn an_overloaded_relay_reports_its_lag_and_drops() {
+    let (client, server) = (bind_socket("127.0.0.1"), bind_socket("127.0.0.1"));
+    let (relay, listen) = start_relay(&server, vec![create_link(&[])]);
+    // The kernel starts to timestamp packets shortly after the first socket asks for it.
+    exchange_datagrams(&client, listen, &server);
+    // Holding the links blocks the relay's thread while more than its 16 MiB of buffer arrives.
+    relay.update_links(|_, _| {
+        for _ in 0..20_000 {
+            client.send_to(&[0; 1200], listen).unwrap();
+        }
+        std::thread::sleep(5 * RTT);
+    });
+    while relay.stats().failed_packets == 0 || relay.stats().late_packets == 0 {
+        assert!(
+            relay.elapsed() < Duration::from_secs(10),
+            "{:?}",
+            relay.stats()
+        );
+        // The kernel reports drops with the next packet that it queues.
+        client.send_to(b"next", listen).unwrap();
+        std::thread::sleep(RTT);
+    }
+}
+
+#[test]
 fn ambiguous_configurations_are_refused() {
     let create_route = |listen: &str, target: &str| RelayRoute {
         listen: listen.parse().unwrap(),

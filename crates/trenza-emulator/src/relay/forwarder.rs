@@ -10,7 +10,8 @@ use std::{
 
 use super::{
     Relay, RelayError, RelayLink, RelayRoute, RelayStats,
-    sockets::{Poller, Role, Sockets},
+    registry::{Poller, Sockets},
+    socket::Role,
 };
 use crate::{AddressPool, Delivery, Direction, Link, Packet};
 
@@ -67,14 +68,16 @@ impl Forwarder {
     }
 
     pub fn receive_packets(&mut self, start: Instant, key: usize, buffer: &mut [u8]) {
-        let Some((socket, role)) = self.sockets.get(key) else {
+        let Some(socket) = self.sockets.get_mut(key) else {
             return;
         };
         for _ in 0..RECEIVE_BATCH_SIZE {
-            let Ok((length, source)) = socket.recv_from(buffer) else {
+            let Some(received) = socket.receive(buffer) else {
                 return;
             };
-            let (direction, destination, index) = match *role {
+            self.stats.failed_packets += u64::from(received.overflow_count);
+            let source = received.source;
+            let (direction, destination, index) = match socket.role {
                 Role::Listener { target } => {
                     let mut candidates = [Some(source.ip()), None].into_iter();
                     let index = candidates.find_map(|ip| self.link_indexes.get(&ip).copied());
@@ -94,13 +97,15 @@ impl Forwarder {
                 }
             };
             if let Some(index) = index {
-                let payload = buffer[..length].to_vec();
+                let payload = buffer[..received.length].to_vec();
                 let packet = Packet {
                     source,
                     destination,
                     payload,
                 };
-                self.links[index].send(start.elapsed(), direction, packet);
+                // The relay's own lag then uses up the link's delay instead of adding to it.
+                let arrival = start.elapsed().saturating_sub(received.wait);
+                self.links[index].send(arrival, direction, packet);
             }
         }
     }
@@ -140,8 +145,8 @@ impl Forwarder {
                 let key = self.routes.iter().position(|route| {
                     route.target == source && route.listen.is_ipv4() == destination.is_ipv4()
                 });
-                let entry = key.and_then(|key| self.sockets.get(key));
-                &entry.ok_or(io::ErrorKind::AddrNotAvailable)?.0
+                let entry = key.and_then(|key| self.sockets.get_mut(key));
+                &entry.ok_or(io::ErrorKind::AddrNotAvailable)?.udp
             }
         };
         socket.send_to(payload, destination)

@@ -13,14 +13,13 @@ use rustix::{
     buffer::spare_capacity,
     event::epoll::{self, Event, EventData, EventFlags},
     io::Errno,
-    net::sockopt,
     time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec},
 };
 use slab::Slab;
 
+use super::socket::{Role, Socket};
+
 const TIMER_KEY: u64 = u64::MAX;
-/// The kernel caps this at `net.core.rmem_max`.
-const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
 
 /// Waits for readable sockets, or for a timer with nanosecond resolution.
 #[derive(Debug)]
@@ -65,21 +64,10 @@ impl Poller {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Role {
-    /// Receives from clients for the server at `target`.
-    Listener { target: SocketAddr },
-    /// Represents an external address of the model.
-    External {
-        address: SocketAddr,
-        last_send_time: Duration,
-    },
-}
-
 #[derive(Debug)]
 pub(super) struct Sockets {
     poller: Arc<Poller>,
-    entries: Slab<(UdpSocket, Role)>,
+    entries: Slab<Socket>,
     external_keys: HashMap<SocketAddr, usize>,
 }
 
@@ -92,19 +80,17 @@ impl Sockets {
         }
     }
 
-    pub fn get(&self, key: usize) -> Option<&(UdpSocket, Role)> {
-        self.entries.get(key)
+    pub fn get_mut(&mut self, key: usize) -> Option<&mut Socket> {
+        self.entries.get_mut(key)
     }
 
     /// Returns the socket's key and address. Keys count from 0 until a socket is closed.
     pub fn bind(&mut self, address: SocketAddr, role: Role) -> io::Result<(usize, SocketAddr)> {
-        let socket = UdpSocket::bind(address)?;
-        socket.set_nonblocking(true)?;
-        sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
+        let socket = Socket::bind(address, role)?;
         let data = EventData::new_u64(self.entries.vacant_key() as u64);
-        epoll::add(&self.poller.epoll, &socket, data, EventFlags::IN)?;
-        let address = socket.local_addr()?;
-        Ok((self.entries.insert((socket, role)), address))
+        epoll::add(&self.poller.epoll, &socket.udp, data, EventFlags::IN)?;
+        let address = socket.udp.local_addr()?;
+        Ok((self.entries.insert(socket), address))
     }
 
     /// The socket that sends from the model's external `address`, opened on first use.
@@ -135,13 +121,13 @@ impl Sockets {
             }
         };
         let entry = &mut self.entries[key];
-        entry.1 = role;
-        Ok(&entry.0)
+        entry.role = role;
+        Ok(&entry.udp)
     }
 
     /// Closes the external sockets for whose address and last send time `is_needed` is false.
     pub fn retain_external(&mut self, is_needed: impl Fn(SocketAddr, Duration) -> bool) {
-        self.entries.retain(|_, (_, role)| match *role {
+        self.entries.retain(|_, socket| match socket.role {
             Role::Listener { .. } => true,
             Role::External {
                 address,
