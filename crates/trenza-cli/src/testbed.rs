@@ -136,6 +136,14 @@ impl Testbed {
             .find_peer(self.dial(vehicle_index, service)?, service)
     }
 
+    /// Waits for the next connection to `service`, from any gateway.
+    pub fn accept(&self, service: Service) -> Result<TcpStream> {
+        Ok(wait_for("a connection to the service", || {
+            self.services.accept(service)
+        })?
+        .0)
+    }
+
     fn run_cert_command(&self, arguments: &[&str]) -> Result<()> {
         let mut command = Command::new(&self.program);
         command

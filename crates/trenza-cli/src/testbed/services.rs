@@ -93,7 +93,7 @@ impl Listeners {
         })
     }
 
-    fn accept(&self, service: Service) -> Result<Option<(TcpStream, usize)>> {
+    pub fn accept(&self, service: Service) -> Result<Option<(TcpStream, usize)>> {
         for (gateway_index, listeners) in self.0.iter().enumerate() {
             match listeners[service as usize].accept() {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}

@@ -1,0 +1,39 @@
+# Sourced by the other scripts: moves to the repository root and installs the build tools.
+# shellcheck shell=bash
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+export PATH="$PWD/.venv/bin:$PATH:$HOME/.cargo/bin"
+
+# Takes COMMAND:PACKAGE pairs, and installs the Debian package of each command that is absent.
+install_packages() {
+    local pair packages=() sudo=()
+    for pair in "$@"; do
+        PATH="$PATH:/usr/sbin" command -v "${pair%:*}" >/dev/null || packages+=("${pair#*:}")
+    done
+    ((${#packages[@]})) || return 0
+    if ! command -v apt-get >/dev/null; then
+        echo "error: install the equivalents of these Debian packages: ${packages[*]}" >&2
+        return 1
+    fi
+    echo "Installing ${packages[*]}"
+    ((EUID == 0)) || sudo=(sudo)
+    "${sudo[@]}" apt-get update -qq
+    "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
+        apt-get install -qq --yes --no-install-recommends "${packages[@]}" >/dev/null
+}
+
+# Installs requirements-dev.txt into .venv, unless it is unchanged since the last call.
+install_python_packages() {
+    cmp -s requirements-dev.txt .venv/requirements-dev.txt && return
+    python3 -c 'import ensurepip' 2>/dev/null || install_packages :python3-venv
+    python3 -m venv .venv
+    .venv/bin/pip install --quiet --disable-pip-version-check -r requirements-dev.txt
+    cp requirements-dev.txt .venv/
+}
+
+install_packages cc:build-essential
+if ! command -v cargo >/dev/null; then
+    install_packages curl:curl update-ca-certificates:ca-certificates
+    echo "Installing Rust in ~/.cargo and ~/.rustup"
+    curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path
+fi
