@@ -86,6 +86,21 @@ impl ConnectionRef<'_> {
         }
     }
 
+    /// Whether all of the stream has arrived, or the error that reads end in. Changes nothing.
+    pub fn check_receive(&self, id: StreamId) -> Result<bool, ReadError> {
+        let is_complete = self.connection.streams.check_receive(id)?;
+        if !is_complete {
+            self.check_open()?;
+        }
+        Ok(is_complete)
+    }
+
+    /// The error with which a write would fail, other than `Blocked`. Changes nothing.
+    pub fn check_send(&self, id: StreamId) -> Result<(), WriteError> {
+        self.check_open()?;
+        self.connection.streams.check_send(id)
+    }
+
     /// Abandons the receiving half, and asks the peer to stop sending.
     pub fn stop(&mut self, id: StreamId, code: u64) {
         self.connection.streams.stop(id, code);

@@ -54,6 +54,22 @@ impl Streams {
         Ok(Some(length))
     }
 
+    /// Whether all of the stream has arrived, or the error that reads end in. Changes nothing.
+    pub fn check_receive(&self, id: StreamId) -> Result<bool, ReadError> {
+        let Some(stream) = self.table.streams.get(&id) else {
+            return self
+                .table
+                .is_unused(id)
+                .then_some(false)
+                .ok_or(ReadError::ClosedStream);
+        };
+        match stream.receive.state {
+            ReceiveState::Open => Ok(stream.receive.is_complete()),
+            ReceiveState::Reset { code } => Err(ReadError::Reset(code)),
+            ReceiveState::Stopping { .. } | ReceiveState::Closed => Err(ReadError::ClosedStream),
+        }
+    }
+
     /// Discards the stream's data and asks the peer, with `code`, to send no more.
     pub fn stop(&mut self, id: StreamId, code: u64) {
         let Some(stream) = self.table.get_mut(id) else {
@@ -88,7 +104,9 @@ impl Streams {
         use_credit(half, &mut self.receive_credit, new_bytes, fin);
         match half.state {
             ReceiveState::Open if half.buffer.readable_bytes() > 0 || half.is_complete() => {
-                self.events.extend(resume_reader(id, half));
+                let was_waiting = std::mem::take(&mut half.is_reader_waiting);
+                self.events
+                    .extend(was_waiting.then_some(StreamEvent::Readable(id)));
             }
             ReceiveState::Stopping { .. } if fin => self.discard_received(id, ReceiveState::Closed),
             state @ ReceiveState::Stopping { .. } => self.discard_received(id, state),
@@ -115,7 +133,7 @@ impl Streams {
         use_credit(half, &mut self.receive_credit, new_bytes, true);
         match half.state {
             ReceiveState::Open if !was_complete => {
-                self.events.extend(resume_reader(id, half));
+                self.events.push_back(StreamEvent::Readable(id));
                 self.discard_received(id, ReceiveState::Reset { code });
             }
             ReceiveState::Stopping { .. } => self.discard_received(id, ReceiveState::Closed),
@@ -163,8 +181,4 @@ fn use_credit(half: &mut ReceiveHalf, connection: &mut ReceiveCredit, bytes: u64
     half.credit.used += bytes;
     half.is_size_known |= is_final;
     connection.used += bytes;
-}
-
-fn resume_reader(id: StreamId, half: &mut ReceiveHalf) -> Option<StreamEvent> {
-    std::mem::take(&mut half.is_reader_waiting).then_some(StreamEvent::Readable(id))
 }

@@ -14,7 +14,8 @@ pub enum StreamEvent {
     Opened(Direction),
     /// The peer raised its stream limit; `open_stream` may succeed now.
     Available(Direction),
-    /// Data, the end or a reset can be read, for the first time or after [`ReadError::Blocked`].
+    /// Data or the end can be read, for the first time or after [`ReadError::Blocked`]; or the
+    /// stream was reset.
     Readable(StreamId),
     /// A write may succeed after [`WriteError::Blocked`].
     Writable(StreamId),

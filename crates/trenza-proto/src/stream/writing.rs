@@ -40,6 +40,15 @@ impl Streams {
         Ok(length as usize)
     }
 
+    /// The error with which a write would fail, other than `Blocked`. Changes nothing.
+    pub fn check_send(&self, id: StreamId) -> Result<(), WriteError> {
+        match self.table.streams.get(&id) {
+            Some(stream) => stream.send.check_writable(),
+            None if self.acknowledged_offset(id).is_some() => Ok(()),
+            None => Err(WriteError::ClosedStream),
+        }
+    }
+
     /// Ends the stream after the data written so far.
     pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
         let half = &mut self.table.get_mut(id).ok_or(WriteError::ClosedStream)?.send;

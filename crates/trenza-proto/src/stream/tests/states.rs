@@ -200,3 +200,27 @@ fn acknowledged_offset_waits_for_gaps_and_is_reported_once() {
     assert_eq!(client.streams.acknowledged_offset(id), Some(3000));
     assert_eq!(client.take_events(), [StreamEvent::Acknowledged(id)]);
 }
+
+#[test]
+fn reset_and_stop_are_visible_without_reading_or_writing() {
+    let [_, mut server] = create_peers(&TransportConfig::default());
+    let (unused, id) = (CLIENT_BIDI, StreamId(4));
+    server
+        .streams
+        .handle_frame(build_data(id, 1, false))
+        .unwrap();
+    assert_eq!(server.streams.check_receive(unused), Ok(false));
+    assert_eq!(server.streams.check_send(unused), Ok(()));
+    server.take_events();
+    server.streams.handle_frame(build_reset(id, 1)).unwrap();
+    server
+        .streams
+        .handle_frame(StreamFrame::StopSending { id, code: 8 })
+        .unwrap();
+    assert_eq!(
+        server.take_events(),
+        [StreamEvent::Readable(id), StreamEvent::Stopped(id, 8)]
+    );
+    assert_eq!(server.streams.check_receive(id), Err(ReadError::Reset(7)));
+    assert_eq!(server.streams.check_send(id), Err(WriteError::Stopped(8)));
+}
