@@ -1,6 +1,53 @@
-//! Multipath QUIC for tokio.
+//! Multipath QUIC for tokio: connections that survive the failure of any link.
+//!
+//! A client names its links, and the library opens, probes, abandons and reopens a path on each. A
+//! server runs a worker on each core. Both ends authenticate with certificates. Linux only.
+//!
+//! # A server
+//!
+//! ```no_run
+#![doc = include_str!("../examples/server.rs")]
+//! ```
+//!
+//! # A client
+//!
+//! ```no_run
+#![doc = include_str!("../examples/client.rs")]
+//! ```
 
 #![deny(unsafe_code)]
 
+mod config;
+mod connection;
+mod credentials;
+mod endpoint;
+mod error;
+mod events;
 pub mod io;
+mod network;
 pub mod receipt;
+mod secret;
+mod stream;
+mod worker;
+
+pub use config::{ClientConfig, LinkConfig, LinkSource, ServerConfig};
+pub use connection::Connection;
+pub use credentials::{CLOSE_CODE_UNAUTHORIZED, CredentialFiles, CredentialSource};
+pub use endpoint::Endpoint;
+pub use error::EndpointError;
+pub use events::{ConnectionEvent, Events};
+pub use network::InterfaceStatus;
+pub use receipt::ReceiptError;
+pub use stream::{
+    ReadExactError, ReadToEndError, ReceiptReader, ReceiptSender, RecvStream, SendStream,
+};
+pub use trenza_proto as proto;
+#[cfg(feature = "pki")]
+pub use trenza_proto::pki;
+pub use trenza_proto::tls::Credentials;
+pub use trenza_proto::{
+    Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
+    ErrorCode, InterfaceId, LinkHealth, LinkStats, PathEvent, PathId, PathStats, PeerIdentity,
+    ReadError, Route, SendDatagramError, ServerLimits, StreamId, TransportConfig, TransportError,
+    WriteError,
+};

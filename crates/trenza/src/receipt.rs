@@ -16,6 +16,9 @@ pub fn encode_receipt(saved_offset: u64) -> [u8; RECEIPT_LENGTH] {
 /// Why no further receipt can be read.
 #[derive(Clone, Debug, Eq, Error, PartialEq)]
 pub enum ReceiptError {
+    /// The stream or its connection failed.
+    #[error(transparent)]
+    Read(#[from] crate::ReadError),
     /// The peer withdrew an earlier receipt.
     #[error("receipt for offset {offset} follows one for offset {saved_offset}")]
     Decreasing {

@@ -14,6 +14,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 
 pub use batch::{MAX_SEGMENTS, ReceiveBatch, SendBatch};
+pub(crate) use system::register_reader;
 pub use udp::{SocketOptions, UdpIo};
 
 /// Both ends of a datagram, in canonical form: no IPv4-mapped IPv6 and no flow label.

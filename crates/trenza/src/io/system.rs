@@ -2,13 +2,15 @@
 //! for a whole `sendmmsg` call, while each of our messages has its own source and segment size.
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV6};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::{io, mem, ptr};
 
 use libc::{c_int, iovec, mmsghdr, msghdr, sock_filter, sockaddr_in, sockaddr_in6};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
-use super::Addresses;
 use super::batch::{Message, RECEIVE_SLOT_LENGTH, ReceiveBatch, SendBatch};
+use super::{Addresses, UdpIo};
 
 fn check_result(result: c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
@@ -278,4 +280,20 @@ impl Headers {
         // SAFETY: each header points into its slot and into `batch`, which both outlive the call.
         check_result(unsafe { libc::sendmmsg(socket.as_raw_fd(), pointer, count, 0) })
     }
+}
+
+/// A type that keeps one descriptor open for its whole life.
+///
+/// # Safety
+/// `as_raw_fd` must always return that descriptor.
+pub unsafe trait DescriptorOwner: AsRawFd {}
+// SAFETY: this is the type's contract.
+unsafe impl DescriptorOwner for OwnedFd {}
+// SAFETY: it owns its socket and never replaces it.
+unsafe impl DescriptorOwner for UdpIo {}
+
+/// Registers `owner` with the current runtime, for reading.
+pub fn register_reader<T: DescriptorOwner>(owner: T) -> io::Result<AsyncFd<T>> {
+    // SAFETY: `DescriptorOwner` keeps the descriptor open, and no caller swaps the inner value.
+    Ok(unsafe { AsyncFd::register_with_interest(owner, Interest::READABLE) }?)
 }

@@ -1,0 +1,139 @@
+//! How to start an endpoint.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::{ClassSet, CredentialSource, ServerLimits, TransportConfig};
+
+/// What a link sends from.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum LinkSource {
+    /// Whichever interface the routing table chooses.
+    Any,
+    /// A local address. The link is down while no interface has it.
+    Address(IpAddr),
+    /// A network interface, such as `wwan0`. The link is down while the interface is absent, has no
+    /// carrier or has no address.
+    Interface(String),
+}
+
+/// One of a client's ways to reach the gateways.
+#[derive(Clone, Debug)]
+pub struct LinkConfig {
+    /// Names the link in logs and in [`InterfaceStatus`](crate::InterfaceStatus).
+    pub name: String,
+    /// What it sends from.
+    pub source: LinkSource,
+    /// Whether to use it only while no other link works.
+    pub backup: bool,
+    /// The classes that it may carry.
+    pub classes: ClassSet,
+}
+
+impl LinkConfig {
+    /// A link for every class that is not a backup.
+    pub fn new(name: impl Into<String>, source: LinkSource) -> Self {
+        Self {
+            name: name.into(),
+            source,
+            backup: false,
+            classes: ClassSet::ALL,
+        }
+    }
+}
+
+/// Settings of [`Endpoint::client`](crate::Endpoint::client).
+pub struct ClientConfig {
+    /// Each gateway as `host:port` or `address:port`. Host names are resolved again every minute.
+    pub gateways: Vec<String>,
+    /// The name that every gateway's certificate must have.
+    pub server_name: String,
+    /// This client's certificate and the authority that it trusts.
+    pub credentials: CredentialSource,
+    /// The links, whose indexes are the [`InterfaceId`](crate::InterfaceId)s. By default one, of
+    /// [`LinkSource::Any`].
+    pub links: Vec<LinkConfig>,
+    /// Holds the secret with which a restarted client resets its old connections at once.
+    pub state_directory: Option<PathBuf>,
+    /// Limits and timeouts of each connection.
+    pub transport: TransportConfig,
+    /// How long [`Endpoint::connect`](crate::Endpoint::connect) tries.
+    pub connect_timeout: Duration,
+    /// Whether to order the gateways by rendezvous hashing of this client's name, which spreads a
+    /// fleet over them. If false, they are tried as listed.
+    pub rank_gateways: bool,
+    /// Whether to write TLS secrets to the file that `SSLKEYLOGFILE` names. Off by default, because
+    /// they decrypt the traffic.
+    pub key_log: bool,
+}
+
+impl ClientConfig {
+    /// The default settings.
+    pub fn new(
+        gateways: impl IntoIterator<Item = impl ToString>,
+        server_name: impl Into<String>,
+        credentials: impl Into<CredentialSource>,
+    ) -> Self {
+        Self {
+            gateways: gateways
+                .into_iter()
+                .map(|gateway| gateway.to_string())
+                .collect(),
+            server_name: server_name.into(),
+            credentials: credentials.into(),
+            links: vec![LinkConfig::new("default", LinkSource::Any)],
+            state_directory: None,
+            transport: TransportConfig::default(),
+            connect_timeout: Duration::from_secs(30),
+            rank_gateways: true,
+            key_log: false,
+        }
+    }
+}
+
+/// Settings of [`Endpoint::server`](crate::Endpoint::server).
+pub struct ServerConfig {
+    /// The UDP address. `[::]` serves IPv4 too.
+    pub listen: SocketAddr,
+    /// This server's certificate and the authority whose clients it accepts.
+    pub credentials: CredentialSource,
+    /// Names this node in connection IDs; each node of a cluster has its own.
+    pub node_id: u16,
+    /// Holds the secret with which a restarted server resets its old connections at once.
+    pub state_directory: Option<PathBuf>,
+    /// Number of threads, from 1 to 256. By default one for each core.
+    pub worker_count: usize,
+    /// Limits and timeouts of each connection.
+    pub transport: TransportConfig,
+    /// Limits of each worker.
+    pub limits: ServerLimits,
+    /// The QUIC-LB key, if a load balancer has to read `node_id` from connection IDs.
+    pub load_balancer_key: Option<[u8; 16]>,
+    /// Shared by a cluster, it lets a client resume its TLS session on any node.
+    pub ticket_secret: Option<[u8; 32]>,
+    /// See [`ClientConfig::key_log`].
+    pub key_log: bool,
+}
+
+/// Connection IDs steer by one byte.
+pub(crate) const MAX_WORKER_COUNT: usize = 256;
+
+impl ServerConfig {
+    /// The default settings.
+    pub fn new(listen: SocketAddr, credentials: impl Into<CredentialSource>) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            listen,
+            credentials: credentials.into(),
+            node_id: 0,
+            state_directory: None,
+            worker_count: core_count.min(MAX_WORKER_COUNT),
+            transport: TransportConfig::default(),
+            limits: ServerLimits::default(),
+            load_balancer_key: None,
+            ticket_secret: None,
+            key_log: false,
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! The application's handle of a connection.
+
+use std::fmt;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Poll;
+use std::time::Instant;
+
+use bytes::Bytes;
+use trenza_proto::{ConnectionHandle, ConnectionRef, Direction, StreamId};
+
+use crate::worker::{Entry, SendEnd, Topic, Worker};
+use crate::{
+    Class, ConnectionError, ConnectionStats, Events, PathStats, PeerIdentity, RecvStream,
+    SendDatagramError, SendStream, WriteError,
+};
+
+/// An authenticated connection over every link that works.
+///
+/// Clones share it. It closes with code 0 when the last clone and the last of its streams are
+/// dropped, which discards unacknowledged data: wait for [`SendStream::finished`] first.
+///
+/// Every `async` method is cancel-safe.
+#[derive(Clone)]
+pub struct Connection(pub(crate) Arc<Owner>);
+
+/// Releases the protocol's handle when dropped.
+pub(crate) struct Owner {
+    pub worker: Arc<Worker>,
+    handle: ConnectionHandle,
+    id: u64,
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.worker
+            .update(|state, now| state.release_connection(now, self.handle));
+    }
+}
+
+impl Connection {
+    /// Opens a stream in both directions, waiting while the peer's stream limit is reached. The
+    /// peer learns of it with the first write.
+    pub async fn open_bi(&self) -> Result<(SendStream, RecvStream), ConnectionError> {
+        self.open_stream(Direction::Bidirectional)
+            .await
+            .map(|id| self.build_halves(id))
+    }
+
+    /// Like [`Connection::open_bi`], for a stream on which only this end sends.
+    pub async fn open_uni(&self) -> Result<SendStream, ConnectionError> {
+        self.open_stream(Direction::Unidirectional)
+            .await
+            .map(|id| SendStream::new(self.clone(), id))
+    }
+
+    /// The next bidirectional stream that the peer opens.
+    pub async fn accept_bi(&self) -> Result<(SendStream, RecvStream), ConnectionError> {
+        self.accept_stream(Direction::Bidirectional)
+            .await
+            .map(|id| self.build_halves(id))
+    }
+
+    /// The next unidirectional stream that the peer opens.
+    pub async fn accept_uni(&self) -> Result<RecvStream, ConnectionError> {
+        self.accept_stream(Direction::Unidirectional)
+            .await
+            .map(|id| RecvStream::new(self.clone(), id))
+    }
+
+    /// Queues an unreliable datagram in the default class. A full queue drops its oldest.
+    pub fn send_datagram(&self, data: Bytes) -> Result<(), SendDatagramError> {
+        self.update(|connection, _| {
+            connection.send_datagram(data, connection.default_class(), None)
+        })
+    }
+
+    /// Queues an unreliable datagram in `class`, to be dropped if still unsent at `deadline`.
+    pub fn send_datagram_with(
+        &self,
+        data: Bytes,
+        class: Class,
+        deadline: Option<Instant>,
+    ) -> Result<(), SendDatagramError> {
+        let deadline = deadline.map(|deadline| self.0.worker.convert_instant(deadline));
+        self.update(|connection, _| connection.send_datagram(data, class, deadline))
+    }
+
+    /// The next datagram from the peer.
+    pub async fn read_datagram(&self) -> Result<Bytes, ConnectionError> {
+        self.wait_unless_closed(Topic::Datagram, |connection, _| {
+            connection.receive_datagram()
+        })
+        .await
+    }
+
+    /// The largest datagram that can be sent now, or `None` if the peer accepts none.
+    pub fn max_datagram_size(&self) -> Option<usize> {
+        self.inspect(|connection, _| connection.max_datagram_size())
+    }
+
+    /// Sets the class of later streams and of control frames.
+    pub fn set_default_class(&self, class: Class) {
+        self.update(|connection, _| connection.set_default_class(class));
+    }
+
+    /// The class with which new streams start.
+    pub fn default_class(&self) -> Class {
+        self.inspect(|connection, _| connection.default_class())
+    }
+
+    /// Closes at once; unacknowledged data is discarded. The peer sees `code` and `reason`.
+    pub fn close(&self, code: u64, reason: &str) {
+        self.update(|connection, entry| {
+            connection.close(code, reason);
+            entry.notify_closed();
+        });
+    }
+
+    /// Waits for the connection to end, and returns why it did.
+    pub async fn closed(&self) -> ConnectionError {
+        self.wait_for(Topic::Closed, |connection, _| {
+            connection.close_reason().cloned()
+        })
+        .await
+    }
+
+    /// Why the connection ended, or `None` while it is open.
+    pub fn close_reason(&self) -> Option<ConnectionError> {
+        self.inspect(|connection, _| connection.close_reason().cloned())
+    }
+
+    /// The peer's verified certificates.
+    pub fn peer_identity(&self) -> Option<Arc<PeerIdentity>> {
+        self.inspect(|connection, _| connection.peer_identity().cloned())
+    }
+
+    /// Whether no link works at the moment.
+    pub fn is_stalled(&self) -> bool {
+        self.inspect(|_, entry| entry.is_stalled)
+    }
+
+    /// Whether the gateway has announced that it will stop.
+    pub fn is_draining(&self) -> bool {
+        self.inspect(|_, entry| entry.is_draining)
+    }
+
+    /// Waits until the gateway announces that it will stop, or the connection ends.
+    pub async fn draining(&self) {
+        let _ = self
+            .wait_unless_closed(Topic::Draining, |_, entry| entry.is_draining.then_some(()))
+            .await;
+    }
+
+    /// The events from now on.
+    pub fn events(&self) -> Events {
+        self.inspect(|connection, entry| {
+            Events(
+                connection
+                    .close_reason()
+                    .is_none()
+                    .then(|| entry.subscribe()),
+            )
+        })
+    }
+
+    /// Payload bytes per second that `class` could send now, for example to set an encoder's rate.
+    pub fn rate_estimate(&self, class: Class) -> u64 {
+        self.inspect(|connection, _| connection.rate_estimate(class))
+    }
+
+    /// The open paths and their links.
+    pub fn paths(&self) -> Vec<PathStats> {
+        self.inspect(|connection, _| connection.paths().collect())
+    }
+
+    /// Totals of the payload sent.
+    pub fn stats(&self) -> ConnectionStats {
+        self.inspect(|connection, _| connection.stats())
+    }
+
+    /// On a client, the peer's index in [`ClientConfig::gateways`](crate::ClientConfig::gateways).
+    pub fn gateway_index(&self) -> Option<usize> {
+        let rank = self.inspect(|connection, _| connection.gateway_index())?;
+        self.0.worker.gateway_order.get(rank).copied()
+    }
+
+    /// Starts a key update. Keys are also updated without it, before they reach their usage limit.
+    pub fn update_keys(&self) {
+        self.update(|connection, _| connection.update_keys());
+    }
+
+    /// A number that no other connection of this process has or had.
+    pub fn id(&self) -> u64 {
+        self.0.id
+    }
+}
+
+impl Connection {
+    pub(crate) fn new(worker: Arc<Worker>, handle: ConnectionHandle) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self(Arc::new(Owner {
+            worker,
+            handle,
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+        }))
+    }
+
+    /// For calls that give the driver nothing to do.
+    pub(crate) fn inspect<T>(&self, query: impl FnOnce(&mut ConnectionRef, &mut Entry) -> T) -> T {
+        let (mut state, now) = self.0.worker.lock();
+        let (mut connection, entry) = state.get_connection(now, self.0.handle);
+        query(&mut connection, entry)
+    }
+
+    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut ConnectionRef, &mut Entry) -> T) -> T {
+        self.0.worker.update(|state, now| {
+            let (mut connection, entry) = state.get_connection(now, self.0.handle);
+            change(&mut connection, entry)
+        })
+    }
+
+    /// Calls `attempt` now, after each event of `topic` and at the close, until it returns a value.
+    pub(crate) async fn wait_for<T>(
+        &self,
+        topic: Topic,
+        mut attempt: impl FnMut(&mut ConnectionRef, &mut Entry) -> Option<T>,
+    ) -> T {
+        let mut key = scopeguard::guard(None, |key| {
+            if let Some(key) = key {
+                self.inspect(|_, entry| entry.waiters.remove(key));
+            }
+        });
+        poll_fn(|context| {
+            self.update(|connection, entry| {
+                if let Some(key) = key.take() {
+                    entry.waiters.remove(key);
+                }
+                if let Some(value) = attempt(connection, entry) {
+                    return Poll::Ready(value);
+                }
+                *key = Some(entry.waiters.insert((topic, Some(context.waker().clone()))));
+                Poll::Pending
+            })
+        })
+        .await
+    }
+
+    fn wait_unless_closed<T>(
+        &self,
+        topic: Topic,
+        mut attempt: impl FnMut(&mut ConnectionRef, &mut Entry) -> Option<T>,
+    ) -> impl Future<Output = Result<T, ConnectionError>> {
+        self.wait_for(topic, move |connection, entry| {
+            attempt(connection, entry)
+                .map(Ok)
+                .or_else(|| connection.close_reason().cloned().map(Err))
+        })
+    }
+
+    fn open_stream(
+        &self,
+        direction: Direction,
+    ) -> impl Future<Output = Result<StreamId, ConnectionError>> {
+        self.wait_unless_closed(Topic::Available(direction), move |connection, entry| {
+            if connection.close_reason().is_some() {
+                return None;
+            }
+            connection
+                .open_stream(direction)
+                .inspect(|id| entry.add_stream(*id))
+        })
+    }
+
+    fn accept_stream(
+        &self,
+        direction: Direction,
+    ) -> impl Future<Output = Result<StreamId, ConnectionError>> {
+        self.wait_unless_closed(Topic::Opened(direction), move |connection, entry| {
+            let id = connection.accept_stream(direction)?;
+            entry.add_stream(id);
+            // The peer may have stopped the stream before there was an entry to record it.
+            if let Err(WriteError::Stopped(code)) = connection.check_send(id) {
+                entry.get_held_stream(id).send_end = Some(SendEnd::Stopped(code));
+            }
+            Some(id)
+        })
+    }
+
+    fn build_halves(&self, id: StreamId) -> (SendStream, RecvStream) {
+        (
+            SendStream::new(self.clone(), id),
+            RecvStream::new(self.clone(), id),
+        )
+    }
+}
+
+impl fmt::Debug for Connection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_tuple("Connection")
+            .field(&self.0.id)
+            .finish()
+    }
+}

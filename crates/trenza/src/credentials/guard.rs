@@ -1,0 +1,220 @@
+//! Applies changed credentials to running workers, and disconnects peers that no longer qualify.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustls::KeyLogFile;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use trenza_proto::tls::{PeerVerifier, build_client_tls, build_server_tls};
+
+use crate::worker::Worker;
+use crate::{CredentialFiles, CredentialSource, Credentials, EndpointError, PeerIdentity};
+
+/// The application error code that closes the connections of a revoked or expired peer.
+pub const CLOSE_CODE_UNAUTHORIZED: u64 = 0x7472_0001;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a TLS configuration needs beside credentials.
+pub(crate) struct TlsSettings {
+    /// The gateways' name on a client, `None` on a server.
+    pub server_name: Option<ServerName<'static>>,
+    pub ticket_secret: Option<[u8; 32]>,
+    pub key_log: bool,
+}
+
+impl TlsSettings {
+    pub fn build_client(
+        &self,
+        credentials: &Credentials,
+    ) -> Result<Arc<rustls::ClientConfig>, EndpointError> {
+        let mut tls = build_client_tls(credentials).map_err(EndpointError::Credentials)?;
+        if self.key_log {
+            tls.key_log = Arc::new(KeyLogFile::new());
+        }
+        Ok(Arc::new(tls))
+    }
+
+    pub fn build_server(
+        &self,
+        credentials: &Credentials,
+    ) -> Result<Arc<rustls::ServerConfig>, EndpointError> {
+        let mut tls = build_server_tls(credentials, self.ticket_secret)
+            .map_err(EndpointError::Credentials)?;
+        if self.key_log {
+            tls.key_log = Arc::new(KeyLogFile::new());
+        }
+        Ok(Arc::new(tls))
+    }
+}
+
+pub(crate) struct Guard {
+    settings: TlsSettings,
+    workers: Vec<Weak<Worker>>,
+    /// Held during a whole reload, so that an older read cannot overwrite a newer one.
+    state: Mutex<GuardState>,
+}
+
+struct GuardState {
+    /// The files, and what they held when they were last applied.
+    files: Option<(CredentialFiles, Credentials)>,
+    verifier: PeerVerifier,
+    /// The chains of current peers that `verifier` has accepted.
+    verified: HashSet<Vec<CertificateDer<'static>>>,
+}
+
+fn are_equal(left: &Credentials, right: &Credentials) -> bool {
+    left.authorities == right.authorities
+        && left.certificates == right.certificates
+        && left.private_key == right.private_key
+        && left.revocation_lists == right.revocation_lists
+}
+
+impl Guard {
+    /// `credentials` are those from `source` with which `workers` were created.
+    pub fn new(
+        settings: TlsSettings,
+        source: CredentialSource,
+        credentials: Credentials,
+        workers: &[Arc<Worker>],
+    ) -> Result<Arc<Self>, EndpointError> {
+        let verifier = PeerVerifier::new(&credentials).map_err(EndpointError::Credentials)?;
+        let files = match source {
+            CredentialSource::Files(files) => Some((files, credentials)),
+            CredentialSource::Memory(_) => None,
+        };
+        let state = Mutex::new(GuardState {
+            files,
+            verifier,
+            verified: HashSet::new(),
+        });
+        Ok(Arc::new(Self {
+            settings,
+            workers: workers.iter().map(Arc::downgrade).collect(),
+            state,
+        }))
+    }
+
+    /// Reloads for ever, on a thread where files and signatures delay no packet.
+    pub async fn run(self: Arc<Self>) {
+        let mut last_error = None;
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            let guard = self.clone();
+            let result = tokio::task::spawn_blocking(move || guard.reload_files()).await;
+            let error = result
+                .ok()
+                .and_then(Result::err)
+                .map(|error| error.to_string());
+            if error.is_some() && error != last_error {
+                tracing::warn!(
+                    error,
+                    "cannot reload the credentials; the previous ones stay in use"
+                );
+            }
+            last_error = error;
+        }
+    }
+
+    /// Applies the files if they have changed, and checks the peers in any case.
+    pub fn reload_files(&self) -> Result<(), EndpointError> {
+        let mut state = self.state.lock();
+        let result = self.apply_changed_files(&mut state);
+        self.close_unauthorized_peers(&mut state);
+        result
+    }
+
+    pub fn set_credentials(&self, credentials: &Credentials) -> Result<(), EndpointError> {
+        let mut state = self.state.lock();
+        self.apply_credentials(&mut state, credentials)?;
+        self.close_unauthorized_peers(&mut state);
+        Ok(())
+    }
+
+    fn workers(&self) -> impl Iterator<Item = Arc<Worker>> {
+        self.workers.iter().filter_map(Weak::upgrade)
+    }
+
+    fn apply_changed_files(&self, state: &mut GuardState) -> Result<(), EndpointError> {
+        let Some((files, previous)) = &state.files else {
+            return Ok(());
+        };
+        let (files, credentials) = (files.clone(), files.load()?);
+        if !are_equal(&credentials, previous) {
+            self.apply_credentials(state, &credentials)?;
+            state.files = Some((files, credentials));
+            tracing::info!("reloaded the credentials");
+        }
+        Ok(())
+    }
+
+    fn apply_credentials(
+        &self,
+        state: &mut GuardState,
+        credentials: &Credentials,
+    ) -> Result<(), EndpointError> {
+        let verifier = PeerVerifier::new(credentials).map_err(EndpointError::Credentials)?;
+        if self.settings.server_name.is_some() {
+            let tls = self.settings.build_client(credentials)?;
+            self.workers()
+                .for_each(|worker| worker.lock().0.endpoint.set_client_tls(tls.clone()));
+        } else {
+            let tls = self.settings.build_server(credentials)?;
+            self.workers()
+                .for_each(|worker| worker.lock().0.endpoint.set_server_tls(tls.clone()));
+        }
+        state.verifier = verifier;
+        state.verified.clear();
+        Ok(())
+    }
+
+    /// A peer is verified once for each set of credentials. That includes a new peer, whose
+    /// handshake may have started under the previous set.
+    fn close_unauthorized_peers(&self, state: &mut GuardState) {
+        let now = UnixTime::now();
+        let mut previous = std::mem::take(&mut state.verified);
+        for worker in self.workers() {
+            let mut rejected = HashMap::new();
+            for peer in worker.list_peers() {
+                let chain = previous
+                    .take(&peer.certificates)
+                    .filter(|_| now <= peer.not_after);
+                match chain.map_or_else(|| self.verify_peer(state, &peer, now), Ok) {
+                    Ok(chain) => drop(state.verified.insert(chain)),
+                    Err(error) => {
+                        tracing::warn!(peer = ?peer.name(), %error, "closing a peer's connections");
+                        rejected.insert(peer.certificates.clone(), error.to_string());
+                    }
+                }
+            }
+            if rejected.is_empty() {
+                continue;
+            }
+            for connection in worker.list_connections() {
+                if let Some(reason) = connection
+                    .peer_identity()
+                    .and_then(|peer| rejected.get(&peer.certificates))
+                {
+                    connection.close(CLOSE_CODE_UNAUTHORIZED, reason);
+                }
+            }
+        }
+    }
+
+    fn verify_peer(
+        &self,
+        state: &GuardState,
+        peer: &PeerIdentity,
+        now: UnixTime,
+    ) -> Result<Vec<CertificateDer<'static>>, rustls::Error> {
+        match &self.settings.server_name {
+            Some(name) => state
+                .verifier
+                .verify_gateway(&peer.certificates, name, now)?,
+            None => state.verifier.verify_vehicle(&peer.certificates, now)?,
+        }
+        Ok(peer.certificates.clone())
+    }
+}

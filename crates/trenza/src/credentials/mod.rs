@@ -1,0 +1,95 @@
+//! Where an endpoint's certificates and keys come from.
+
+mod guard;
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rustls::pki_types::pem::PemObject;
+
+use crate::{Credentials, EndpointError};
+
+pub use guard::CLOSE_CODE_UNAUTHORIZED;
+pub(crate) use guard::{Guard, TlsSettings};
+
+/// PEM files with an endpoint's credentials.
+#[derive(Clone, Debug)]
+pub struct CredentialFiles {
+    /// The authorities that issue the peers' certificates.
+    pub ca: PathBuf,
+    /// This endpoint's certificate, then any intermediate ones.
+    pub certificate: PathBuf,
+    /// The certificate's private key.
+    pub private_key: PathBuf,
+    /// Certificate revocation lists, at most one for each authority.
+    pub revocation_list: Option<PathBuf>,
+}
+
+/// Where an endpoint gets its credentials.
+#[derive(Clone, Debug)]
+pub enum CredentialSource {
+    /// Files, which are read again every second. While they are unusable, the last credentials stay.
+    Files(CredentialFiles),
+    /// Fixed values, until [`Endpoint::set_credentials`](crate::Endpoint::set_credentials).
+    Memory(Credentials),
+}
+
+impl From<CredentialFiles> for CredentialSource {
+    fn from(files: CredentialFiles) -> Self {
+        Self::Files(files)
+    }
+}
+
+impl From<Credentials> for CredentialSource {
+    fn from(credentials: Credentials) -> Self {
+        Self::Memory(credentials)
+    }
+}
+
+impl CredentialSource {
+    pub(crate) fn load(&self) -> Result<Credentials, EndpointError> {
+        match self {
+            Self::Files(files) => files.load(),
+            Self::Memory(credentials) => Ok(credentials.clone()),
+        }
+    }
+}
+
+impl CredentialFiles {
+    /// Reads the files. Each must hold at least one PEM section of its kind.
+    pub fn load(&self) -> Result<Credentials, EndpointError> {
+        let read_lists = |path| read_sections(path, "X509 CRL");
+        Ok(Credentials {
+            authorities: read_sections(&self.ca, "CERTIFICATE")?,
+            certificates: read_sections(&self.certificate, "CERTIFICATE")?,
+            private_key: read_sections(&self.private_key, "PRIVATE KEY")?.remove(0),
+            revocation_lists: self
+                .revocation_list
+                .as_deref()
+                .map(read_lists)
+                .transpose()?
+                .unwrap_or_default(),
+        })
+    }
+}
+
+fn read_sections<T: PemObject>(path: &Path, label: &str) -> Result<Vec<T>, EndpointError> {
+    let parse = |contents: Vec<u8>| {
+        let text = contents
+            .strip_prefix("\u{feff}".as_bytes())
+            .unwrap_or(&contents);
+        match T::pem_slice_iter(text).collect::<Result<Vec<_>, _>>() {
+            Ok(sections) if !sections.is_empty() => Ok(sections),
+            Ok(_) => Err(io::Error::other(format!(
+                "no {label} section in PEM format"
+            ))),
+            // The parser's message may quote a line of the file, which may be key material.
+            Err(_) => Err(io::Error::other(format!(
+                "malformed PEM where a {label} is expected"
+            ))),
+        }
+    };
+    std::fs::read(path)
+        .and_then(parse)
+        .map_err(|error| EndpointError::from_file(path, error))
+}

@@ -1,0 +1,165 @@
+//! The application's handle of a client or a server.
+
+mod client;
+mod server;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use tokio::sync::{Mutex, mpsc, watch};
+
+use crate::credentials::Guard;
+use crate::worker::Worker;
+use crate::{
+    Class, Connection, ConnectionError, Credentials, EndpointError, EndpointStats, ErrorCode,
+    InterfaceStatus, LinkStats,
+};
+
+/// A client, whose connections share its links, or a server with a thread for each core.
+///
+/// Clones share it. It stops once the last clone and all its connections are dropped; use
+/// [`shutdown`](Self::shutdown) before the process exits, so that the peers learn of it at once.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Shared>);
+
+struct Shared {
+    workers: Vec<Arc<Worker>>,
+    guard: Arc<Guard>,
+    /// Each worker holds a sender until it has stopped and closed its sockets.
+    running: watch::Receiver<()>,
+    role: Role,
+}
+
+enum Role {
+    Client {
+        statuses: watch::Receiver<Vec<InterfaceStatus>>,
+    },
+    Server {
+        local_address: SocketAddr,
+        accepted: Mutex<mpsc::UnboundedReceiver<Connection>>,
+    },
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.workers.iter().for_each(|worker| worker.detach());
+    }
+}
+
+impl Endpoint {
+    /// The next connection of a server without a handler, or `None` once the endpoint has stopped.
+    /// Cancel-safe.
+    pub async fn accept(&self) -> Option<Connection> {
+        if let Role::Server { accepted, .. } = &self.0.role
+            && let Some(connection) = accepted.lock().await.recv().await
+        {
+            return Some(connection);
+        }
+        self.wait_until_stopped().await;
+        None
+    }
+
+    /// Connects a client to the best gateway that answers, racing handshakes over its links.
+    /// `class` becomes the connection's default. Cancel-safe.
+    pub async fn connect(&self, class: Class) -> Result<Connection, ConnectionError> {
+        match self.0.role {
+            Role::Client { .. } => self.0.workers[0].connect(class).await,
+            Role::Server { .. } => Err(ErrorCode::INTERNAL_ERROR
+                .with_reason("a server endpoint cannot connect")
+                .into()),
+        }
+    }
+
+    /// A server's address, with the port that the kernel chose if the configured one was 0.
+    pub fn local_address(&self) -> Option<SocketAddr> {
+        match self.0.role {
+            Role::Client { .. } => None,
+            Role::Server { local_address, .. } => Some(local_address),
+        }
+    }
+
+    /// Counters, summed over the workers.
+    pub fn stats(&self) -> EndpointStats {
+        let mut total = EndpointStats::default();
+        self.0
+            .workers
+            .iter()
+            .for_each(|worker| total += worker.lock().0.endpoint.stats());
+        total
+    }
+
+    /// Every link to every peer.
+    pub fn link_stats(&self) -> Vec<LinkStats> {
+        let mut links = Vec::new();
+        self.0
+            .workers
+            .iter()
+            .for_each(|worker| links.extend(worker.lock().0.endpoint.link_stats()));
+        links
+    }
+
+    /// The local state of a client's links, in the configured order.
+    pub fn interfaces(&self) -> Vec<InterfaceStatus> {
+        match &self.0.role {
+            Role::Client { statuses } => statuses.borrow().clone(),
+            Role::Server { .. } => Vec::new(),
+        }
+    }
+
+    /// The open connections that the application holds.
+    pub fn connections(&self) -> Vec<Connection> {
+        let connections = self
+            .0
+            .workers
+            .iter()
+            .flat_map(|worker| worker.list_connections());
+        connections
+            .filter(|connection| connection.close_reason().is_none())
+            .collect()
+    }
+
+    /// Makes a server refuse new connections, and tells its clients to use the next gateway.
+    /// Existing connections continue.
+    pub fn start_draining(&self) {
+        for worker in &self.0.workers {
+            worker.update(|state, now| state.endpoint.start_draining(now));
+        }
+    }
+
+    /// Reads the [credential files](crate::CredentialSource::Files) now, instead of within a second,
+    /// and then acts like [`set_credentials`](Self::set_credentials).
+    pub fn reload_credentials(&self) -> Result<(), EndpointError> {
+        self.0.guard.reload_files()
+    }
+
+    /// Uses `credentials` for later handshakes, and closes the connections of peers that they do not
+    /// accept with [`CLOSE_CODE_UNAUTHORIZED`](crate::CLOSE_CODE_UNAUTHORIZED). An error changes
+    /// nothing. It blocks for about 0.1 ms for each peer.
+    pub fn set_credentials(&self, credentials: Credentials) -> Result<(), EndpointError> {
+        self.0.guard.set_credentials(&credentials)
+    }
+
+    /// Closes every connection, waits up to 2 s until the closes are sent, and closes the sockets.
+    /// Tasks that still run on a server's workers are dropped.
+    pub async fn shutdown(&self, code: u64, reason: &str) {
+        self.0
+            .workers
+            .iter()
+            .for_each(|worker| worker.stop(code, reason));
+        self.wait_until_stopped().await;
+    }
+
+    async fn wait_until_stopped(&self) {
+        // No value is ever sent, so this ends when the last sender is dropped.
+        let _ = self.0.running.clone().changed().await;
+    }
+}
+
+impl std::fmt::Debug for Endpoint {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("Endpoint")
+            .field("local_address", &self.local_address())
+            .finish_non_exhaustive()
+    }
+}

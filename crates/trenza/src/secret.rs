@@ -1,0 +1,97 @@
+//! The secret behind connection IDs, tokens and stateless resets, which must outlive a restart.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use crate::EndpointError;
+
+const FILE_NAME: &str = "endpoint-secret";
+/// Precedes the secret's 32 bytes, and names the format's version.
+const HEADER: &[u8] = b"trenza secret 1\n";
+
+/// Reads the secret in `state_directory`, creating both if needed. Without a directory it is random.
+pub(crate) fn load_secret(state_directory: Option<&Path>) -> Result<[u8; 32], EndpointError> {
+    let Some(directory) = state_directory else {
+        return Ok(rand::random());
+    };
+    let path = directory.join(FILE_NAME);
+    match read_secret(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            create_secret(directory, &path).and_then(|()| read_secret(&path))
+        }
+        result => result,
+    }
+    .map_err(|error| EndpointError::from_file(&path, error))
+}
+
+fn read_secret(path: &Path) -> io::Result<[u8; 32]> {
+    let contents = fs::read(path)?;
+    let secret = contents
+        .strip_prefix(HEADER)
+        .and_then(|secret| secret.try_into().ok());
+    let message = "not a secret of format version 1; delete the file to create a new secret";
+    secret.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, message))
+}
+
+/// The file appears complete or not at all, and only its owner can read it.
+fn create_secret(directory: &Path, path: &Path) -> io::Result<()> {
+    let new_directory_count = directory
+        .ancestors()
+        .take_while(|path| !path.exists())
+        .count();
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(&[HEADER, &rand::random::<[u8; 32]>()].concat())?;
+    file.as_file().sync_all()?;
+    match file.persist_noclobber(path) {
+        Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => {
+            return Err(failure.error);
+        }
+        // If another process was faster, its secret stays.
+        _ => {}
+    }
+    let directory = directory.canonicalize()?;
+    let mut changed = directory.ancestors().take(new_directory_count + 1);
+    changed.try_for_each(|directory| File::open(directory)?.sync_all())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn secret_is_private_and_stable() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("nested/state");
+        let secret = load_secret(Some(&directory)).unwrap();
+        assert_eq!(load_secret(Some(&directory)).unwrap(), secret);
+        assert_ne!(load_secret(Some(root.path())).unwrap(), secret);
+        let mode = directory
+            .join(FILE_NAME)
+            .metadata()
+            .unwrap()
+            .permissions()
+            .mode();
+        assert_eq!(mode & 0o777, 0o600);
+    }
+
+    #[test]
+    fn unknown_format_is_reported_and_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(FILE_NAME);
+        fs::write(&path, "trenza secret 2\n").unwrap();
+        let message = load_secret(Some(directory.path())).unwrap_err().to_string();
+        assert!(
+            message.contains(FILE_NAME) && message.contains("version 1"),
+            "{message}"
+        );
+        assert_eq!(fs::read(&path).unwrap(), b"trenza secret 2\n");
+    }
+}

@@ -1,0 +1,218 @@
+//! The one task that connects a worker to its sockets, its timer and the other workers.
+
+use std::future::poll_fn;
+use std::ops::ControlFlow;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::io::unix::AsyncFd;
+use tokio::sync::mpsc;
+use tokio::time::Sleep;
+use trenza_proto::{Families, Handover, Instant, InterfaceId, Route};
+
+use super::sockets::Sockets;
+use super::{Delivery, Phase, State, Worker};
+use crate::Connection;
+use crate::io::{ReceiveBatch, UdpIo};
+
+/// Messages read from one socket before timers, sends and other tasks get their turn.
+const RECEIVE_BATCH_SIZE: usize = 64;
+/// Commands that may wait for a worker. A handover beyond it is dropped, like a datagram.
+const INBOX_CAPACITY: usize = 16_384;
+
+/// Takes each accepted connection, on its worker's thread.
+pub(crate) type Handler = Arc<dyn Fn(Connection) + Send + Sync>;
+pub(crate) type Inbox = mpsc::Sender<Command>;
+
+pub(crate) fn create_inbox() -> (Inbox, mpsc::Receiver<Command>) {
+    mpsc::channel(INBOX_CAPACITY)
+}
+
+/// Input from outside the worker.
+pub(crate) enum Command {
+    Handover(Handover),
+    /// A client's interface has a new socket, or none.
+    SetInterface(InterfaceId, Option<Box<(AsyncFd<UdpIo>, Families)>>),
+}
+
+pub(crate) struct Driver {
+    worker: Arc<Worker>,
+    sockets: Sockets,
+    received: ReceiveBatch,
+    inbox: mpsc::Receiver<Command>,
+    commands: Vec<Command>,
+    deliveries: Vec<Delivery>,
+    timer: Pin<Box<Sleep>>,
+    server: Option<Server>,
+}
+
+struct Server {
+    /// Indexed by worker.
+    inboxes: Arc<[Inbox]>,
+    handler: Handler,
+}
+
+impl Driver {
+    /// A driver whose sockets arrive through `inbox`.
+    pub fn new(
+        worker: Arc<Worker>,
+        interface_count: usize,
+        inbox: mpsc::Receiver<Command>,
+    ) -> Self {
+        Self {
+            worker,
+            sockets: Sockets::new(interface_count),
+            received: ReceiveBatch::new(RECEIVE_BATCH_SIZE),
+            inbox,
+            commands: Vec::new(),
+            deliveries: Vec::new(),
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            server: None,
+        }
+    }
+
+    /// Makes it one of a server's workers.
+    pub fn serve(&mut self, socket: AsyncFd<UdpIo>, inboxes: Arc<[Inbox]>, handler: Handler) {
+        self.sockets.replace_socket(InterfaceId(0), Some(socket));
+        self.server = Some(Server { inboxes, handler });
+    }
+
+    /// Runs until the worker has stopped.
+    pub async fn run(mut self) {
+        while poll_fn(|context| self.poll_step(context))
+            .await
+            .is_continue()
+        {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Does a bounded amount of each kind of work. `Continue` means that some is left.
+    fn poll_step(&mut self, context: &mut Context) -> Poll<ControlFlow<()>> {
+        let worker = self.worker.clone();
+        let mut is_busy = false;
+        for interface in self.sockets.interface_ids() {
+            let Poll::Ready(has_more) =
+                self.sockets
+                    .poll_receive(context, interface, &mut self.received)
+            else {
+                continue;
+            };
+            is_busy |= has_more;
+            let (mut state, now) = worker.lock();
+            // A connection that was handed over must arrive before the datagrams that follow it.
+            is_busy |= self.handle_commands(context, &mut state, now);
+            for (addresses, datagram) in self.received.datagrams() {
+                let local_ip = addresses.local_ip.filter(|_| self.server.is_some());
+                let route = Route {
+                    interface,
+                    local_ip,
+                    remote: addresses.remote,
+                };
+                state.endpoint.handle_datagram(now, route, datagram);
+            }
+        }
+
+        let (mut state, now) = worker.lock();
+        is_busy |= self.handle_commands(context, &mut state, now);
+        if state.phase == Phase::Detached && state.entry_count == 0 {
+            state.stop(now, 0, "");
+        }
+        if state
+            .endpoint
+            .next_timeout()
+            .is_some_and(|deadline| deadline <= now)
+        {
+            state.endpoint.handle_timeout(now);
+        }
+        is_busy |= self.sockets.fill_batches(now, &mut state.endpoint);
+        state.dispatch_events(&worker, &mut self.deliveries);
+        self.forward_handovers(&mut state);
+        let mut deadline = state.endpoint.next_timeout().unwrap_or(Instant::NEVER);
+        let mut has_stopped = false;
+        if let Phase::Stopping {
+            deadline: stop_deadline,
+        } = state.phase
+        {
+            has_stopped = stop_deadline <= now || (!is_busy && state.endpoint.is_idle());
+            deadline = deadline.min(stop_deadline);
+        }
+        is_busy |= deadline <= now;
+        state.driver = (!is_busy).then(|| context.waker().clone());
+        drop(state);
+
+        self.sockets.send_batches();
+        self.deliver_connections();
+        if has_stopped {
+            Poll::Ready(ControlFlow::Break(()))
+        } else if is_busy || self.poll_timer(context, now, deadline).is_ready() {
+            Poll::Ready(ControlFlow::Continue(()))
+        } else {
+            Poll::Pending
+        }
+    }
+
+    /// Returns whether there were any, in which case the inbox must be polled again.
+    fn handle_commands(&mut self, context: &mut Context, state: &mut State, now: Instant) -> bool {
+        let count = self
+            .inbox
+            .poll_recv_many(context, &mut self.commands, INBOX_CAPACITY);
+        for command in self.commands.drain(..) {
+            match command {
+                Command::Handover(handover) => state.endpoint.accept_handover(now, handover),
+                Command::SetInterface(id, update) => {
+                    let (socket, families) = update.map(|update| *update).unzip();
+                    self.sockets.replace_socket(id, socket);
+                    state.endpoint.set_interface(now, id, families);
+                }
+            }
+        }
+        matches!(count, Poll::Ready(1..))
+    }
+
+    fn forward_handovers(&self, state: &mut State) {
+        let Some(server) = &self.server else { return };
+        while let Some((index, handover)) = state.endpoint.poll_handover() {
+            if let Err(error) =
+                server.inboxes[usize::from(index)].try_send(Command::Handover(handover))
+            {
+                tracing::debug!(worker_index = index, %error, "dropped a handover");
+            }
+        }
+    }
+
+    fn deliver_connections(&mut self) {
+        for delivery in self.deliveries.drain(..) {
+            match (delivery, &self.server) {
+                (Delivery::Accepted(connection), Some(server)) => (server.handler)(connection),
+                (Delivery::Accepted(connection) | Delivery::Discarded(connection), _) => {
+                    drop(connection)
+                }
+                (Delivery::Dialed(sender, result), _) => drop(sender.send(result)),
+            }
+        }
+    }
+
+    fn poll_timer(&mut self, context: &mut Context, now: Instant, deadline: Instant) -> Poll<()> {
+        let deadline = deadline.min(now + Duration::from_secs(3600));
+        let deadline = (self.worker.epoch + (deadline - Instant::ZERO)).into();
+        if self.timer.deadline() != deadline {
+            self.timer.as_mut().reset(deadline);
+        }
+        self.timer.as_mut().poll(context)
+    }
+}
+
+/// If the runtime ends first, the handles fail, and the peers are told as far as one batch goes.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let (mut state, now) = self.worker.lock();
+        state.stop(now, 0, "the endpoint has stopped");
+        if !std::thread::panicking() {
+            self.sockets.fill_batches(now, &mut state.endpoint);
+            self.sockets.send_batches();
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! One protocol endpoint, shared between the task that drives it and the application's handles.
+
+mod driver;
+mod sockets;
+mod table;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
+use trenza_proto::{self as proto, Class, ConnectionHandle, ConnectionRef, DialId, Event, Instant};
+
+use crate::{Connection, ConnectionError, PeerIdentity};
+
+pub(crate) use driver::{Command, Driver, Handler, Inbox, create_inbox};
+pub(crate) use table::{Entry, SendEnd, Topic};
+
+/// How long a stopping worker keeps trying to send its closes.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
+type DialResult = Result<Connection, ConnectionError>;
+
+/// A worker's state behind its lock, which is uncontended while tasks run on the worker's thread.
+///
+/// Dropping a [`Connection`] takes the lock, so none may be dropped while it is held.
+pub(crate) struct Worker {
+    state: Mutex<State>,
+    epoch: std::time::Instant,
+    /// On a client, the configured index of each gateway, best first.
+    pub gateway_order: Vec<usize>,
+}
+
+pub(crate) struct State {
+    pub endpoint: proto::Endpoint,
+    /// Indexed by [`ConnectionHandle::index`]; an entry exists while a [`Connection`] does.
+    entries: Vec<Option<Entry>>,
+    entry_count: usize,
+    dials: HashMap<DialId, oneshot::Sender<DialResult>>,
+    /// Present while the driver waits.
+    driver: Option<Waker>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Phase {
+    Running,
+    /// No `Endpoint` is left; the worker stops with its last connection.
+    Detached,
+    Stopping {
+        deadline: Instant,
+    },
+}
+
+/// An event's effect that must wait until the lock is released.
+enum Delivery {
+    Accepted(Connection),
+    Dialed(oneshot::Sender<DialResult>, DialResult),
+    Discarded(Connection),
+}
+
+impl Worker {
+    /// `epoch` is the time of the protocol's `Instant::ZERO`.
+    pub fn new(
+        endpoint: proto::Endpoint,
+        epoch: std::time::Instant,
+        gateway_order: Vec<usize>,
+    ) -> Arc<Self> {
+        let state = Mutex::new(State {
+            endpoint,
+            entries: Vec::new(),
+            entry_count: 0,
+            dials: HashMap::new(),
+            driver: None,
+            phase: Phase::Running,
+        });
+        Arc::new(Self {
+            state,
+            epoch,
+            gateway_order,
+        })
+    }
+
+    pub fn convert_instant(&self, instant: std::time::Instant) -> Instant {
+        Instant::ZERO + instant.saturating_duration_since(self.epoch)
+    }
+
+    /// Reads the clock after locking, so that the protocol's time never goes backwards.
+    pub fn lock(&self) -> (MutexGuard<'_, State>, Instant) {
+        (
+            self.state.lock(),
+            self.convert_instant(std::time::Instant::now()),
+        )
+    }
+
+    /// Runs `change`, then wakes the driver to send whatever it queued.
+    pub fn update<T>(&self, change: impl FnOnce(&mut State, Instant) -> T) -> T {
+        let (mut state, now) = self.lock();
+        let result = change(&mut state, now);
+        let driver = state.driver.take();
+        drop(state);
+        if let Some(driver) = driver {
+            driver.wake();
+        }
+        result
+    }
+
+    pub async fn connect(&self, class: Class) -> DialResult {
+        let (sender, receiver) = oneshot::channel();
+        let dial = self.update(|state, now| {
+            (state.phase == Phase::Running).then(|| {
+                let dial = state.endpoint.connect(now, class);
+                state.dials.insert(dial, sender);
+                dial
+            })
+        });
+        let _cancel = scopeguard::guard(dial.ok_or(ConnectionError::LocallyClosed)?, |dial| {
+            self.update(|state, now| {
+                if state.dials.remove(&dial).is_some() {
+                    state.endpoint.cancel_connect(now, dial);
+                }
+            });
+        });
+        receiver
+            .await
+            .unwrap_or(Err(ConnectionError::LocallyClosed))
+    }
+
+    /// Every connection that the application holds, closed ones included.
+    pub fn list_connections(&self) -> Vec<Connection> {
+        let state = self.state.lock();
+        state
+            .entries
+            .iter()
+            .flatten()
+            .filter_map(Entry::upgrade)
+            .collect()
+    }
+
+    /// Each authenticated peer that has a link, once.
+    pub fn list_peers(&self) -> Vec<Arc<PeerIdentity>> {
+        let mut peers: Vec<_> = self
+            .state
+            .lock()
+            .endpoint
+            .link_stats()
+            .filter_map(|link| link.identity)
+            .collect();
+        peers.sort_unstable_by_key(Arc::as_ptr);
+        peers.dedup_by_key(|peer| Arc::as_ptr(peer));
+        peers
+    }
+
+    pub fn detach(&self) {
+        self.update(|state, _| {
+            if state.phase == Phase::Running {
+                state.phase = Phase::Detached;
+            }
+        });
+    }
+
+    /// Closes every connection and tells the driver to end.
+    pub fn stop(&self, code: u64, reason: &str) {
+        self.update(|state, now| state.stop(now, code, reason));
+    }
+}
+
+impl State {
+    /// Both halves of a connection that the application holds.
+    pub fn get_connection(
+        &mut self,
+        now: Instant,
+        handle: ConnectionHandle,
+    ) -> (ConnectionRef<'_>, &mut Entry) {
+        let connection = self.endpoint.connection(now, handle);
+        connection
+            .zip(self.entries[handle.index()].as_mut())
+            .expect("a connection is released only when its last handle is dropped")
+    }
+
+    pub fn release_connection(&mut self, now: Instant, handle: ConnectionHandle) {
+        self.entries[handle.index()] = None;
+        self.entry_count -= 1;
+        self.endpoint.release_connection(now, handle);
+    }
+
+    fn stop(&mut self, now: Instant, code: u64, reason: &str) {
+        if !matches!(self.phase, Phase::Stopping { .. }) {
+            self.phase = Phase::Stopping {
+                deadline: now + STOP_TIMEOUT,
+            };
+        }
+        for (dial, _) in self.dials.drain() {
+            self.endpoint.cancel_connect(now, dial);
+        }
+        for handle in self.endpoint.connection_handles().collect::<Vec<_>>() {
+            if let Some(mut connection) = self.endpoint.connection(now, handle) {
+                connection.close(code, reason);
+            }
+        }
+        self.entries
+            .iter_mut()
+            .flatten()
+            .for_each(Entry::notify_closed);
+    }
+
+    fn adopt_connection(&mut self, worker: &Arc<Worker>, handle: ConnectionHandle) -> Connection {
+        let connection = Connection::new(worker.clone(), handle);
+        if self.entries.len() <= handle.index() {
+            self.entries.resize_with(handle.index() + 1, || None);
+        }
+        self.entries[handle.index()] = Some(Entry::new(&connection));
+        self.entry_count += 1;
+        connection
+    }
+
+    /// Wakes the tasks that the endpoint's events concern.
+    fn dispatch_events(&mut self, worker: &Arc<Worker>, deliveries: &mut Vec<Delivery>) {
+        while let Some(event) = self.endpoint.poll_event() {
+            match event {
+                Event::Connection(handle, event) => {
+                    if let Some(Some(entry)) = self.entries.get_mut(handle.index()) {
+                        entry.handle_event(event);
+                    }
+                }
+                Event::Accepted(handle) => {
+                    let connection = self.adopt_connection(worker, handle);
+                    deliveries.push(match self.phase {
+                        Phase::Running => Delivery::Accepted(connection),
+                        _ => Delivery::Discarded(connection),
+                    });
+                }
+                Event::Connected { dial, connection } => {
+                    let connection = self.adopt_connection(worker, connection);
+                    deliveries.push(match self.dials.remove(&dial) {
+                        Some(sender) => Delivery::Dialed(sender, Ok(connection)),
+                        None => Delivery::Discarded(connection),
+                    });
+                }
+                Event::ConnectFailed { dial, error } => {
+                    let sender = self.dials.remove(&dial);
+                    deliveries.extend(sender.map(|sender| Delivery::Dialed(sender, Err(error))));
+                }
+            }
+        }
+    }
+}

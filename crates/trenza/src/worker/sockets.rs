@@ -1,0 +1,105 @@
+//! A worker's sockets, indexed by interface, with the datagrams that wait for each.
+
+use std::io;
+use std::task::{Context, Poll};
+
+use tokio::io::unix::AsyncFd;
+use trenza_proto::{Endpoint, Instant, InterfaceId};
+
+use crate::io::{Addresses, DatagramIo, MAX_SEGMENTS, ReceiveBatch, SendBatch, UdpIo};
+
+#[derive(Default)]
+struct Interface {
+    socket: Option<AsyncFd<UdpIo>>,
+    batch: SendBatch,
+}
+
+pub(super) struct Sockets {
+    interfaces: Vec<Interface>,
+    /// The interface of the last transmit. The next is written into its batch, and usually stays.
+    likely_index: usize,
+}
+
+impl Sockets {
+    pub fn new(interface_count: usize) -> Self {
+        let interfaces = (0..interface_count).map(|_| Interface::default()).collect();
+        Self {
+            interfaces,
+            likely_index: 0,
+        }
+    }
+
+    pub fn interface_ids(&self) -> impl Iterator<Item = InterfaceId> + use<> {
+        (0..self.interfaces.len() as u16).map(InterfaceId)
+    }
+
+    pub fn replace_socket(&mut self, id: InterfaceId, socket: Option<AsyncFd<UdpIo>>) {
+        self.interfaces[usize::from(id.0)].socket = socket;
+    }
+
+    /// Reads one batch. `Ready(true)` means that the socket must be polled again without waiting.
+    pub fn poll_receive(
+        &mut self,
+        context: &mut Context,
+        id: InterfaceId,
+        batch: &mut ReceiveBatch,
+    ) -> Poll<bool> {
+        let Some(socket) = &mut self.interfaces[usize::from(id.0)].socket else {
+            return Poll::Pending;
+        };
+        let Poll::Ready(Ok(mut guard)) = socket.poll_read_ready_mut(context) else {
+            return Poll::Pending;
+        };
+        match guard.get_inner_mut().receive(batch) {
+            Ok(_) if batch.is_full() => return Poll::Ready(true),
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
+                tracing::debug!(%error, "cannot receive datagrams");
+            }
+            _ => {}
+        }
+        // A short batch drained the queue, which saves the call that would return `WouldBlock`.
+        guard.clear_ready();
+        Poll::Ready(socket.poll_read_ready(context).is_ready())
+    }
+
+    /// Collects the endpoint's datagrams. Returns true if it stopped because a batch is full.
+    pub fn fill_batches(&mut self, now: Instant, endpoint: &mut Endpoint) -> bool {
+        loop {
+            let batch = &mut self.interfaces[self.likely_index].batch;
+            if batch.is_full() {
+                return true;
+            }
+            let Some(transmit) = endpoint.poll_transmit(now, batch.spare_buffer(), MAX_SEGMENTS)
+            else {
+                return false;
+            };
+            let (route, length) = (transmit.route, transmit.length);
+            let index = usize::from(route.interface.0);
+            if let Ok([from, to]) = self.interfaces.get_disjoint_mut([self.likely_index, index]) {
+                to.batch.spare_buffer()[..length]
+                    .copy_from_slice(&from.batch.spare_buffer()[..length]);
+                self.likely_index = index;
+            }
+            let addresses = Addresses {
+                local_ip: route.local_ip,
+                remote: route.remote,
+            };
+            self.interfaces[index]
+                .batch
+                .commit(addresses, length, transmit.segment_size);
+        }
+    }
+
+    /// Sends every batch. What a full socket buffer refuses is dropped, like at any other full
+    /// queue: waiting for it would hold up the other interfaces and destinations.
+    pub fn send_batches(&mut self) {
+        for Interface { socket, batch } in &mut self.interfaces {
+            if let Some(socket) = socket
+                && let Err(error) = socket.get_mut().send(batch)
+            {
+                tracing::debug!(%error, "the socket's send buffer is full");
+            }
+            batch.clear();
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Which tasks wait for what on a connection. An idle connection costs no task, timer or channel.
+
+use std::sync::{Arc, Weak};
+use std::task::Waker;
+
+use slab::Slab;
+use smallvec::SmallVec;
+use tokio::sync::broadcast;
+use trenza_proto::{self as proto, Direction, StreamEvent, StreamId};
+
+use crate::connection::Owner;
+use crate::events::EVENT_CAPACITY;
+use crate::{Connection, ConnectionEvent, WriteError};
+
+/// What a future waits for, beside the end of the connection.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Topic {
+    Closed,
+    Draining,
+    Datagram,
+    Opened(Direction),
+    Available(Direction),
+    /// The stream's bytes were acknowledged, or its send half ended.
+    Acknowledged(StreamId),
+    /// The stream's receive half may have been reset.
+    Reset(StreamId),
+}
+
+/// How a send half ended.
+#[derive(Clone, Copy)]
+pub(crate) enum SendEnd {
+    Finished,
+    Stopped(u64),
+    Expired,
+}
+
+impl SendEnd {
+    pub fn into_result(self) -> Result<(), WriteError> {
+        match self {
+            Self::Finished => Ok(()),
+            Self::Stopped(code) => Err(WriteError::Stopped(code)),
+            Self::Expired => Err(WriteError::Expired),
+        }
+    }
+}
+
+/// A stream of which the application holds at least one half.
+pub(crate) struct StreamEntry {
+    id: StreamId,
+    handle_count: u8,
+    pub reader: Option<Waker>,
+    pub writer: Option<Waker>,
+    pub send_end: Option<SendEnd>,
+    /// Whether anyone has waited for [`Topic::Reset`]; spares other streams a scan of the waiters.
+    pub is_watched: bool,
+}
+
+fn wake_task(waker: &mut Option<Waker>) {
+    if let Some(waker) = waker.take() {
+        waker.wake();
+    }
+}
+
+pub(crate) struct Entry {
+    /// Sorted by ID.
+    streams: SmallVec<[StreamEntry; 1]>,
+    /// A future removes its own element when it ends or is cancelled.
+    pub waiters: Slab<(Topic, Option<Waker>)>,
+    owner: Weak<Owner>,
+    events: Option<broadcast::Sender<ConnectionEvent>>,
+    pub is_stalled: bool,
+    pub is_draining: bool,
+    /// Set after every earlier event of the connection has been handled.
+    pub is_closed: bool,
+}
+
+impl Entry {
+    pub fn new(connection: &Connection) -> Self {
+        Self {
+            streams: SmallVec::new(),
+            waiters: Slab::new(),
+            owner: Arc::downgrade(&connection.0),
+            events: None,
+            is_stalled: false,
+            is_draining: false,
+            is_closed: false,
+        }
+    }
+
+    pub fn upgrade(&self) -> Option<Connection> {
+        self.owner.upgrade().map(Connection)
+    }
+
+    pub fn subscribe(&mut self) -> broadcast::Receiver<ConnectionEvent> {
+        self.events
+            .get_or_insert_with(|| broadcast::Sender::new(EVENT_CAPACITY))
+            .subscribe()
+    }
+
+    fn find_stream(&self, id: StreamId) -> Result<usize, usize> {
+        self.streams.binary_search_by_key(&id, |stream| stream.id)
+    }
+
+    pub fn get_held_stream(&mut self, id: StreamId) -> &mut StreamEntry {
+        self.get_stream(id)
+            .expect("a stream's entry exists while one of its halves does")
+    }
+
+    fn get_stream(&mut self, id: StreamId) -> Option<&mut StreamEntry> {
+        self.find_stream(id)
+            .ok()
+            .map(|index| &mut self.streams[index])
+    }
+
+    pub fn add_stream(&mut self, id: StreamId) {
+        let (Ok(index) | Err(index)) = self.find_stream(id);
+        let handle_count = match id.direction() {
+            Direction::Bidirectional => 2,
+            Direction::Unidirectional => 1,
+        };
+        let stream = StreamEntry {
+            id,
+            handle_count,
+            reader: None,
+            writer: None,
+            send_end: None,
+            is_watched: false,
+        };
+        self.streams.insert(index, stream);
+    }
+
+    /// Records that the application dropped one half of a stream.
+    pub fn release_stream(&mut self, id: StreamId) {
+        if let Ok(index) = self.find_stream(id) {
+            self.streams[index].handle_count -= 1;
+            if self.streams[index].handle_count == 0 {
+                self.streams.remove(index);
+            }
+        }
+    }
+
+    pub fn handle_event(&mut self, event: proto::ConnectionEvent) {
+        match event {
+            proto::ConnectionEvent::Stream(event) => self.handle_stream_event(event),
+            proto::ConnectionEvent::DatagramReceived => self.notify_topic(Topic::Datagram),
+            proto::ConnectionEvent::Path(event) => self.publish_event(ConnectionEvent::Path(event)),
+            proto::ConnectionEvent::Stalled => {
+                self.is_stalled = true;
+                self.publish_event(ConnectionEvent::Stalled);
+            }
+            proto::ConnectionEvent::Resumed => {
+                self.is_stalled = false;
+                self.publish_event(ConnectionEvent::Resumed);
+            }
+            proto::ConnectionEvent::Draining => {
+                self.is_draining = true;
+                self.notify_topic(Topic::Draining);
+                self.publish_event(ConnectionEvent::Draining);
+            }
+            proto::ConnectionEvent::Closed(_) => self.notify_closed(),
+        }
+    }
+
+    fn handle_stream_event(&mut self, event: StreamEvent) {
+        match event {
+            StreamEvent::Opened(direction) => self.notify_topic(Topic::Opened(direction)),
+            StreamEvent::Available(direction) => self.notify_topic(Topic::Available(direction)),
+            StreamEvent::Readable(id) => {
+                let Some(stream) = self.get_stream(id) else {
+                    return;
+                };
+                wake_task(&mut stream.reader);
+                if stream.is_watched {
+                    self.notify_topic(Topic::Reset(id));
+                }
+            }
+            StreamEvent::Writable(id) => {
+                if let Some(stream) = self.get_stream(id) {
+                    wake_task(&mut stream.writer);
+                }
+            }
+            StreamEvent::Acknowledged(id) => self.notify_topic(Topic::Acknowledged(id)),
+            StreamEvent::Finished(id) => self.end_send_half(id, SendEnd::Finished),
+            StreamEvent::Stopped(id, code) => self.end_send_half(id, SendEnd::Stopped(code)),
+            StreamEvent::Expired(id) => self.end_send_half(id, SendEnd::Expired),
+        }
+    }
+
+    fn end_send_half(&mut self, id: StreamId, end: SendEnd) {
+        if let Some(stream) = self.get_stream(id) {
+            stream.send_end.get_or_insert(end);
+            wake_task(&mut stream.writer);
+            self.notify_topic(Topic::Acknowledged(id));
+        }
+    }
+
+    fn publish_event(&self, event: ConnectionEvent) {
+        if let Some(events) = &self.events {
+            // Fails only while nobody listens.
+            let _ = events.send(event);
+        }
+    }
+
+    fn notify_topic(&mut self, topic: Topic) {
+        for (_, (_, waker)) in self
+            .waiters
+            .iter_mut()
+            .filter(|(_, waiter)| waiter.0 == topic)
+        {
+            wake_task(waker);
+        }
+    }
+
+    pub fn notify_closed(&mut self) {
+        self.is_closed = true;
+        self.events = None;
+        self.waiters
+            .iter_mut()
+            .for_each(|(_, (_, waker))| wake_task(waker));
+        for stream in &mut self.streams {
+            wake_task(&mut stream.reader);
+            wake_task(&mut stream.writer);
+        }
+    }
+}
