@@ -13,12 +13,21 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use trenza::CredentialFiles;
 
 pub use agent::*;
 pub use gateway::*;
 
 /// Longest name of a service or a link, in bytes.
 const MAX_NAME_LENGTH: usize = 64;
+
+/// The option that names a configuration file.
+#[derive(clap::Args)]
+pub struct ConfigArgument {
+    /// The configuration file.
+    #[arg(long, short, value_name = "FILE")]
+    pub config: PathBuf,
+}
 
 /// A configuration file's contents.
 pub trait Config: DeserializeOwned {
@@ -44,6 +53,13 @@ pub enum AnyConfig {
 }
 
 impl AnyConfig {
+    pub fn get_state_directory(&self) -> &Path {
+        match self {
+            Self::Agent(config) => &config.state_directory,
+            Self::Gateway(config) => &config.state_directory,
+        }
+    }
+
     /// Reads the file at `path` as the role that its keys indicate.
     pub fn load(path: &Path) -> Result<Self> {
         let table: toml::Table = read_toml(path)?;
@@ -76,14 +92,27 @@ pub struct TlsFiles {
     pub ca: PathBuf,
     pub certificate: PathBuf,
     pub private_key: PathBuf,
+    /// Defaults to the list that `trenza cert` keeps beside `ca`, if it is there.
     pub revocation_list: Option<PathBuf>,
 }
 
 impl TlsFiles {
+    pub fn to_credential_files(&self) -> CredentialFiles {
+        CredentialFiles {
+            ca: self.ca.clone(),
+            certificate: self.certificate.clone(),
+            private_key: self.private_key.clone(),
+            revocation_list: self.revocation_list.clone(),
+        }
+    }
+
     fn resolve(&mut self, directory: &Path) {
         let required = [&mut self.ca, &mut self.certificate, &mut self.private_key];
         for path in required.into_iter().chain(&mut self.revocation_list) {
             *path = directory.join(&path);
+        }
+        if self.revocation_list.is_none() {
+            self.revocation_list = Some(self.ca.with_extension("crl")).filter(|path| path.exists());
         }
     }
 }

@@ -1,14 +1,28 @@
 //! The `trenza` command.
 
+mod agent;
+mod backoff;
+mod cert;
+mod check;
 mod config;
+mod control;
+mod daemon;
 mod demo;
 mod emulate;
+mod gateway;
+mod protocol;
+mod relay;
+mod status;
+mod upload;
 
-use std::path::PathBuf;
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Args, CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// Threads for file reads and DNS in a process that otherwise runs on its main thread.
+const BLOCKING_THREAD_COUNT: usize = 4;
 
 /// Carries a vehicle's TCP, UDP and uploads to a backend over all of its links at once.
 #[derive(Parser)]
@@ -20,24 +34,27 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a backend node.
+    Gateway(daemon::DaemonArguments),
+    /// Run a vehicle's agent.
+    Agent(daemon::DaemonArguments),
+    /// Upload files through the running agent; succeeds only when every file is saved.
+    Send(upload::send_command::SendArguments),
+    /// Show the state of the running agent or gateway.
+    Status(status::StatusArguments),
+    /// Create, issue and revoke certificates.
+    Cert(cert::CertArguments),
+    /// Validate an agent or gateway configuration and its credentials without starting anything.
+    Check(config::ConfigArgument),
     /// Run a cluster and three vehicles on failing emulated links, and verify every byte.
     Demo(demo::Arguments),
     /// Relay UDP through emulated links with loss, delay, outages and a NAT.
     Emulate(emulate::Arguments),
-    /// Validate an agent or gateway configuration without starting anything.
-    Check(ConfigArgument),
     /// Print a shell completion script.
     Completions {
         /// The shell.
         shell: clap_complete::Shell,
     },
-}
-
-#[derive(Args)]
-struct ConfigArgument {
-    /// The configuration file.
-    #[arg(long, short, value_name = "FILE")]
-    config: PathBuf,
 }
 
 fn main() -> ExitCode {
@@ -52,25 +69,29 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> Result<()> {
     match command {
+        Command::Gateway(arguments) => gateway::run(&arguments),
+        Command::Agent(arguments) => run_on_main_thread(agent::run(&arguments)),
+        Command::Send(arguments) => run_on_main_thread(upload::send_command::run(&arguments)),
+        Command::Status(arguments) => run_on_main_thread(status::run(&arguments)),
+        Command::Cert(arguments) => cert::run(&arguments),
+        Command::Check(argument) => check::run(&argument.config),
         Command::Demo(arguments) => demo::run(arguments),
         Command::Emulate(arguments) => emulate::run(arguments),
-        Command::Check(ConfigArgument { config }) => {
-            match config::AnyConfig::load(&config)? {
-                config::AnyConfig::Agent(agent) => {
-                    let gateways: Vec<_> = agent.gateways.iter().map(|g| g.as_str()).collect();
-                    println!("valid agent configuration for {gateways:?}");
-                }
-                config::AnyConfig::Gateway(gateway) => {
-                    let names: Vec<_> = gateway.services.iter().map(|s| s.name.as_str()).collect();
-                    println!("valid gateway configuration for {names:?}");
-                }
-            }
-            Ok(())
-        }
         Command::Completions { shell } => {
-            let mut output = std::io::stdout();
-            clap_complete::generate(shell, &mut Arguments::command(), "trenza", &mut output);
-            Ok(())
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "trenza", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
         }
     }
+}
+
+fn run_on_main_thread(task: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(BLOCKING_THREAD_COUNT)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(task);
+    // A blocked DNS lookup must not delay the exit.
+    runtime.shutdown_background();
+    result
 }

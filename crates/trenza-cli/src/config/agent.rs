@@ -3,12 +3,11 @@
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
-use trenza_proto::Class;
+use trenza::Class;
 
 use super::{Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, select_protocol};
 
@@ -16,7 +15,7 @@ const MAX_LINK_COUNT: usize = 8;
 /// `IFNAMSIZ` without the terminator.
 const MAX_INTERFACE_NAME_LENGTH: usize = 15;
 /// Covers the promised recovery time of 1 s + 3 RTT on a 650 ms satellite link.
-const DEFAULT_DEADLINE: Duration = Duration::from_secs(3);
+const DEFAULT_DEADLINE_MS: u32 = 3000;
 
 /// The vehicle agent's configuration.
 #[derive(Debug, Deserialize, PartialEq)]
@@ -135,7 +134,7 @@ pub struct ForwardConfig {
     pub listen: SocketAddr,
     pub class: ClassName,
     /// For how long a UDP datagram is retransmitted.
-    pub deadline: Duration,
+    pub deadline_ms: u32,
 }
 
 #[derive(Deserialize)]
@@ -155,9 +154,9 @@ impl TryFrom<ForwardTable> for ForwardConfig {
     fn try_from(table: ForwardTable) -> Result<Self> {
         let keys = "tcp_listen and udp_listen";
         let (protocol, listen) = select_protocol(table.tcp_listen, table.udp_listen, keys)?;
-        let deadline = match (table.deadline_ms, protocol) {
-            (None, _) => DEFAULT_DEADLINE,
-            (Some(value), Protocol::Udp) => Duration::from_millis(value.get().into()),
+        let deadline_ms = match (table.deadline_ms, protocol) {
+            (None, _) => DEFAULT_DEADLINE_MS,
+            (Some(value), Protocol::Udp) => value.get(),
             (Some(value), Protocol::Tcp) => bail!("deadline_ms = {value} requires udp_listen"),
         };
         Ok(Self {
@@ -165,7 +164,7 @@ impl TryFrom<ForwardTable> for ForwardConfig {
             protocol,
             listen,
             class: table.class,
-            deadline,
+            deadline_ms,
         })
     }
 }

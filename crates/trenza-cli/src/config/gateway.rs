@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
 
 use super::{Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, select_protocol};
@@ -21,9 +21,29 @@ pub struct GatewayConfig {
     pub upload_store: Option<StoreLocation>,
     #[serde(default = "get_default_drain_timeout")]
     pub drain_timeout_s: u32,
+    pub ticket_secret_file: Option<PathBuf>,
+    pub load_balancer_key: Option<LoadBalancerKey>,
     pub tls: TlsFiles,
     #[serde(default)]
     pub services: Vec<ServiceConfig>,
+}
+
+/// The QUIC-LB key, as 32 hexadecimal digits.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq)]
+pub struct LoadBalancerKey(#[serde(with = "hex")] pub [u8; 16]);
+
+impl GatewayConfig {
+    /// Reads the secret with which the nodes of a cluster resume each other's TLS sessions.
+    pub fn load_ticket_secret(&self) -> Result<Option<[u8; 32]>> {
+        let load = |path: &PathBuf| {
+            let secret = fs_err::read(path)?.try_into();
+            secret.map_err(|bytes: Vec<u8>| {
+                anyhow!("{} has {} bytes, expected 32", path.display(), bytes.len())
+            })
+        };
+        let secret = self.ticket_secret_file.as_ref().map(load).transpose();
+        secret.context("key ticket_secret_file")
+    }
 }
 
 fn get_default_drain_timeout() -> u32 {
@@ -38,6 +58,10 @@ impl Config for GatewayConfig {
         if let Some(StoreLocation::Directory(path)) = &mut self.upload_store {
             *path = directory.join(&path);
         }
+        self.ticket_secret_file = self
+            .ticket_secret_file
+            .take()
+            .map(|path| directory.join(path));
         self.tls.resolve(directory);
         Ok(())
     }

@@ -1,0 +1,145 @@
+//! `trenza agent`: the vehicle's end of the tunnel.
+
+mod dialer;
+mod forward;
+mod upload;
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tokio::net::UnixStream;
+use tracing::info;
+use trenza::{Class, ClientConfig, Endpoint, InterfaceStatus, LinkSource, LinkStats};
+
+use self::dialer::Dialer;
+use self::forward::Forward;
+use self::upload::UploadRelay;
+use crate::check::{Role, warn_about_credentials};
+use crate::config::{AgentConfig, ClassName, Config, LinkConfig};
+use crate::control::{ControlHandler, ControlListener};
+use crate::daemon::{DaemonArguments, Signals};
+use crate::status::{
+    AgentLinkStatus, AgentStatus, LinkState, LinkStatus, Status, StatusSource, http,
+};
+use crate::upload::{Manifest, Spool};
+
+struct Agent {
+    config: AgentConfig,
+    endpoint: Endpoint,
+    forwards: Vec<Arc<Forward>>,
+    uploads: UploadRelay,
+    spool: Option<Arc<Spool>>,
+}
+
+/// Runs the agent until SIGTERM or SIGINT.
+pub async fn run(arguments: &DaemonArguments) -> Result<()> {
+    let mut config = AgentConfig::load(&arguments.file.config)?;
+    arguments.prepare_process()?;
+    let mut signals = Signals::register()?;
+    let control = ControlListener::bind(&config.state_directory)?;
+    let http_listener = http::bind(&mut config.metrics_listen).await?;
+    let endpoint = Endpoint::client(build_client_config(&config, arguments.key_log))?;
+    warn_about_credentials(&config.tls, Role::Vehicle);
+    let dial = |purpose, class| Dialer::spawn(&endpoint, &config.gateways, purpose, class);
+
+    // One connection for each forward: a service that stops reading can exhaust only its own
+    // connection's flow control window.
+    let mut forwards = Vec::new();
+    for forward in &config.forwards {
+        let dialer = dial(forward.service.as_str(), forward.class.into());
+        forwards.push(Forward::spawn(forward, dialer).await?);
+    }
+    let carries_bulk = config.carries_class(ClassName::Bulk);
+    let uploads = UploadRelay::new(carries_bulk.then(|| dial("uploads", Class::Bulk)));
+    let spool = (config.spool_directory.as_deref())
+        .map(|directory| Spool::spawn(directory, &config.state_directory))
+        .transpose()?;
+
+    let agent = Arc::new(Agent {
+        config,
+        endpoint: endpoint.clone(),
+        forwards,
+        uploads,
+        spool,
+    });
+    http::spawn(http_listener, agent.clone());
+    tokio::spawn(control.serve(agent));
+    info!("agent started");
+
+    let reload = || Ok(endpoint.reload_credentials()?);
+    signals.wait_for_termination(reload).await;
+    info!("agent stopping");
+    endpoint.shutdown(0, "the agent is stopping").await;
+    Ok(())
+}
+
+fn build_client_config(config: &AgentConfig, key_log: bool) -> ClientConfig {
+    let credentials = config.tls.to_credential_files();
+    ClientConfig {
+        links: config.links.iter().map(build_link_config).collect(),
+        state_directory: Some(config.state_directory.clone()),
+        key_log,
+        ..ClientConfig::new(&config.gateways, &config.server_name, credentials)
+    }
+}
+
+fn build_link_config(link: &LinkConfig) -> trenza::LinkConfig {
+    let source = (link.address.map(LinkSource::Address))
+        .or(link.interface.clone().map(LinkSource::Interface))
+        .unwrap_or(LinkSource::Any);
+    trenza::LinkConfig {
+        backup: link.backup,
+        classes: link.classes.iter().copied().map(Class::from).collect(),
+        ..trenza::LinkConfig::new(link.name.as_str(), source)
+    }
+}
+
+impl StatusSource for Agent {
+    fn get_status(&self) -> Status {
+        let link_stats = self.endpoint.link_stats();
+        let interfaces = self.endpoint.interfaces().into_iter();
+        let links = interfaces.zip(&self.config.links).enumerate();
+        Status::Agent(AgentStatus {
+            metrics_listen: self.config.metrics_listen,
+            links: links
+                .map(|(index, (interface, config))| {
+                    let stats = link_stats.iter();
+                    let stats = stats.filter(|stats| usize::from(stats.route.interface.0) == index);
+                    describe_link(config, interface, stats)
+                })
+                .collect(),
+            forwards: self.forwards.iter().map(|f| f.get_status()).collect(),
+            upload_connection: self.uploads.get_dialer().map(Dialer::get_status),
+            uploads: self.uploads.get_status(),
+            spool: self.spool.as_deref().map(Spool::get_status),
+            transport: self.endpoint.stats().into(),
+        })
+    }
+}
+
+/// An interface has `stats` for each gateway that it has reached; the best in use describes it.
+fn describe_link<'a>(
+    config: &LinkConfig,
+    interface: InterfaceStatus,
+    stats: impl Iterator<Item = &'a LinkStats>,
+) -> AgentLinkStatus {
+    let mut link = stats
+        .max_by_key(|stats| (stats.path_count > 0, LinkState::from(stats.health)))
+        .map_or_else(LinkStatus::default, LinkStatus::from);
+    link.backup = config.backup;
+    if interface.local_addresses.is_empty() {
+        link.state = LinkState::Down;
+    }
+    AgentLinkStatus {
+        name: config.name.clone(),
+        local_addresses: interface.local_addresses,
+        error: interface.error,
+        link,
+    }
+}
+
+impl ControlHandler for Agent {
+    async fn handle_upload(&self, manifest: Manifest, client: UnixStream) -> Result<()> {
+        self.uploads.relay(manifest, client).await
+    }
+}

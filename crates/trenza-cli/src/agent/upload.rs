@@ -1,0 +1,97 @@
+//! Relays uploads from the control socket to a gateway.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use tokio::net::UnixStream;
+use tokio::sync::Semaphore;
+
+use super::dialer::{Dialer, Lease};
+use crate::protocol::{MAX_MESSAGE_LENGTH, Request, Stream, read_message, write_message};
+use crate::status::UploadStatus;
+use crate::upload::{FailureKind, Manifest, Reply, UploadCounters, VEHICLE_BUFFER_BUDGET};
+
+pub struct UploadRelay {
+    /// `None` if no link carries the bulk class.
+    dialer: Option<Arc<Dialer>>,
+    /// Half of the gateway's budget, which may still count streams that were aborted here.
+    budget: Semaphore,
+    counters: UploadCounters,
+}
+
+impl UploadRelay {
+    pub fn new(dialer: Option<Arc<Dialer>>) -> Self {
+        Self {
+            dialer,
+            budget: Semaphore::new(VEHICLE_BUFFER_BUDGET / 2),
+            counters: UploadCounters::default(),
+        }
+    }
+
+    pub fn get_dialer(&self) -> Option<&Dialer> {
+        self.dialer.as_deref()
+    }
+
+    pub fn get_status(&self) -> UploadStatus {
+        self.counters.take_snapshot()
+    }
+
+    /// Relays one attempt, and ends it with a final [`Reply`] to `client`.
+    pub async fn relay(&self, manifest: Manifest, mut client: UnixStream) -> Result<()> {
+        let size = manifest.size;
+        self.counters.record_start();
+        let reply = match &self.dialer {
+            None => FailureKind::Rejected.with_reason("no link carries the class \"bulk\""),
+            Some(dialer) => self
+                .run_attempt(dialer, manifest, &mut client)
+                .await
+                .unwrap_or_else(|error| FailureKind::Interrupted.with_reason(error)),
+        };
+        self.counters.record_end(size, &reply);
+        write_message(&mut client, &reply).await
+    }
+
+    async fn run_attempt(
+        &self,
+        dialer: &Dialer,
+        manifest: Manifest,
+        client: &mut UnixStream,
+    ) -> Result<Reply> {
+        let _budget = self.budget.acquire_many(manifest.get_buffer_cost()).await?;
+        let lease = dialer.acquire().await?;
+        tokio::select! {
+            result = relay_on(&lease, manifest, client) => result,
+            // Resuming on the next node lets the draining one exit.
+            () = dialer.wait_for_replacement(&lease) => bail!("moving to another gateway"),
+        }
+    }
+}
+
+async fn relay_on(lease: &Lease, manifest: Manifest, client: &mut UnixStream) -> Result<Reply> {
+    let request = Request::Upload(manifest);
+    let Stream {
+        mut send,
+        mut receive,
+    } = Stream::open(&lease.connection, &request).await?;
+    let (mut client_reader, mut client_writer) = client.split();
+    let relay_content = async {
+        match tokio::io::copy(&mut client_reader, &mut send).await {
+            Ok(_) => bail!("the sender closed its connection"),
+            // The gateway stopped reading, and its reply or the connection's error says why.
+            Err(_) => std::future::pending().await,
+        }
+    };
+    let relay_replies = async {
+        loop {
+            let reply = read_message(&mut receive, MAX_MESSAGE_LENGTH).await;
+            match reply.context("the stream to the gateway failed")? {
+                reply @ Reply::Progress { .. } => write_message(&mut client_writer, &reply).await?,
+                reply => return Ok(reply),
+            }
+        }
+    };
+    tokio::select! {
+        result = relay_replies => result,
+        result = relay_content => result,
+    }
+}

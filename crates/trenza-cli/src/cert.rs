@@ -1,0 +1,188 @@
+//! `trenza cert`: a certificate authority in a directory.
+
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand, ValueEnum};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use trenza::pki::{Authority, Role};
+
+const AUTHORITY_NAME: &str = "ca";
+/// Holds `<name>/<random>.pem` for every certificate, so that replaced ones can be revoked too.
+const ISSUED_DIRECTORY: &str = "issued";
+const PRIVATE_MODE: u32 = 0o600;
+const PUBLIC_MODE: u32 = 0o644;
+
+/// The command line of `cert`.
+#[derive(Args)]
+pub struct CertArguments {
+    /// The authority's directory.
+    #[arg(long, global = true, default_value = "pki")]
+    directory: PathBuf,
+    #[command(subcommand)]
+    command: CertCommand,
+}
+
+#[derive(Subcommand)]
+enum CertCommand {
+    /// Create an authority: ca.pem, ca.key and the revocation list ca.crl.
+    Init,
+    /// Create NAME.pem and NAME.key.
+    Issue(IssueArguments),
+    /// Add certificates to ca.crl.
+    Revoke(RevokeArguments),
+}
+
+#[derive(Args)]
+struct IssueArguments {
+    /// What the certificate may be used for.
+    #[arg(long)]
+    role: RoleName,
+    /// The agents' server_name for a gateway, or the vehicle's name.
+    #[arg(long)]
+    name: String,
+    /// Days until the certificate expires.
+    #[arg(long, default_value_t = 825, value_parser = clap::value_parser!(u16).range(1..))]
+    validity_days: u16,
+    /// Replace existing files. The replaced certificate stays valid until it is revoked.
+    #[arg(long)]
+    renew: bool,
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+struct RevokeArguments {
+    /// Revoke every certificate that was issued for this name.
+    #[arg(long)]
+    name: Option<String>,
+    /// Revoke only the certificate in this file.
+    #[arg(long, value_name = "FILE")]
+    certificate: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum RoleName {
+    Gateway,
+    Vehicle,
+}
+
+pub fn run(arguments: &CertArguments) -> Result<()> {
+    let directory = AuthorityDirectory(&arguments.directory);
+    if let CertCommand::Init = arguments.command {
+        fs_err::create_dir_all(directory.0)?;
+    }
+    // Concurrent commands would otherwise lose one of two revocations.
+    let lock = fs_err::File::open(directory.0).context("run `trenza cert init` first")?;
+    lock.lock()?;
+    match &arguments.command {
+        CertCommand::Init => directory.init(),
+        CertCommand::Issue(arguments) => directory.issue(arguments),
+        CertCommand::Revoke(arguments) => directory.revoke(arguments),
+    }
+}
+
+struct AuthorityDirectory<'a>(&'a Path);
+
+impl AuthorityDirectory<'_> {
+    fn init(&self) -> Result<()> {
+        self.ensure_absent(AUTHORITY_NAME, "an authority is never replaced")?;
+        let authority = Authority::generate()?;
+        let list = authority.sign_revocation_list(None, &[])?;
+        write_file(&self.build_path(AUTHORITY_NAME, "crl"), &list, PUBLIC_MODE)?;
+        let key = authority.private_key_pem();
+        self.write_pair(AUTHORITY_NAME, authority.certificate_pem(), &key)
+    }
+
+    fn issue(&self, arguments: &IssueArguments) -> Result<()> {
+        let name = &arguments.name;
+        ensure!(
+            !name.eq_ignore_ascii_case(AUTHORITY_NAME),
+            "--name {name:?} is reserved for the authority"
+        );
+        let role = match arguments.role {
+            RoleName::Gateway => Role::Gateway,
+            RoleName::Vehicle => Role::Vehicle,
+        };
+        let validity = Duration::from_hours(24 * u64::from(arguments.validity_days));
+        let issued = self.load_authority()?.issue(role, name, validity)?;
+        if !arguments.renew {
+            self.ensure_absent(name, "pass --renew to replace it")?;
+        }
+        let records = self.0.join(ISSUED_DIRECTORY).join(name);
+        fs_err::create_dir_all(&records)?;
+        let record = records.join(format!("{:016x}.pem", rand::random::<u64>()));
+        write_file(&record, &issued.certificate_pem, PUBLIC_MODE)?;
+        self.write_pair(name, &issued.certificate_pem, &issued.private_key_pem)
+    }
+
+    fn revoke(&self, arguments: &RevokeArguments) -> Result<()> {
+        let authority = self.load_authority()?;
+        let mut paths = Vec::from_iter(arguments.certificate.clone());
+        if let Some(name) = &arguments.name {
+            let records = fs_err::read_dir(self.0.join(ISSUED_DIRECTORY).join(name))
+                .with_context(|| format!("no certificate was issued for --name {name:?}"))?;
+            for record in records {
+                paths.push(record?.path());
+            }
+        }
+        let certificates = paths.iter().map(|path| read_pem::<CertificateDer>(path));
+        let certificates = certificates.collect::<Result<Vec<_>>>()?;
+        let path = self.build_path(AUTHORITY_NAME, "crl");
+        let previous = read_pem::<CertificateRevocationListDer>(&path)?;
+        let list = authority.sign_revocation_list(Some(&previous), &certificates)?;
+        write_file(&path, &list, PUBLIC_MODE)?;
+        let (count, path) = (certificates.len(), path.display());
+        println!("revoked {count} certificate(s); copy {path} to every gateway and vehicle");
+        Ok(())
+    }
+
+    fn load_authority(&self) -> Result<Authority> {
+        let read = |extension| fs_err::read_to_string(self.build_path(AUTHORITY_NAME, extension));
+        Authority::from_pem(&read("pem")?, &read("key")?)
+            .with_context(|| format!("invalid authority in {}", self.0.display()))
+    }
+
+    fn ensure_absent(&self, name: &str, advice: &str) -> Result<()> {
+        for path in ["pem", "key"].map(|extension| self.build_path(name, extension)) {
+            ensure!(!path.exists(), "{} exists; {advice}", path.display());
+        }
+        Ok(())
+    }
+
+    fn write_pair(&self, name: &str, certificate_pem: &str, private_key_pem: &str) -> Result<()> {
+        let (certificate, key) = (self.build_path(name, "pem"), self.build_path(name, "key"));
+        write_file(&key, private_key_pem, PRIVATE_MODE)?;
+        write_file(&certificate, certificate_pem, PUBLIC_MODE)?;
+        println!("wrote {} and {}", certificate.display(), key.display());
+        Ok(())
+    }
+
+    fn build_path(&self, name: &str, extension: &str) -> PathBuf {
+        self.0.join(format!("{name}.{extension}"))
+    }
+}
+
+fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
+    let text = fs_err::read_to_string(path)?;
+    T::from_pem_slice(text.trim_start_matches('\u{feff}').as_bytes())
+        .with_context(|| format!("invalid PEM file {}", path.display()))
+}
+
+/// Replaces `path` atomically and durably, so that a running process never reads half of it.
+fn write_file(path: &Path, content: &str, mode: u32) -> Result<()> {
+    let write = || {
+        let directory = path.parent().unwrap_or(Path::new("."));
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(content.as_bytes())?;
+        file.as_file()
+            .set_permissions(PermissionsExt::from_mode(mode))?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        std::fs::File::open(directory)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,125 @@
+//! The Unix socket in the state directory through which commands reach a running daemon.
+
+use std::fs::{File, Permissions, TryLockError};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use tokio::net::{UnixListener, UnixStream};
+use tracing::debug;
+
+use crate::daemon::accept_with_retry;
+use crate::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
+use crate::status::{Status, StatusSource};
+use crate::upload::Manifest;
+
+const MAX_STATUS_LENGTH: u32 = 256 << 20;
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The first message on a control connection.
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "snake_case", tag = "type")]
+pub enum ControlRequest {
+    /// Answered with a [`Status`].
+    Status,
+    /// The agent relays the rest of the connection to and from a gateway.
+    Upload(Manifest),
+}
+
+/// What a daemon does for the control socket.
+pub trait ControlHandler: StatusSource {
+    fn handle_upload(
+        &self,
+        manifest: Manifest,
+        client: UnixStream,
+    ) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// The listening socket. It holds an exclusive lock on the state directory.
+pub struct ControlListener {
+    listener: UnixListener,
+    _locked_directory: File,
+}
+
+impl ControlListener {
+    /// Creates and locks `state_directory`, and replaces the socket of an earlier process.
+    pub fn bind(state_directory: &Path) -> Result<Self> {
+        Self::bind_in(state_directory)
+            .with_context(|| format!("state_directory {}", state_directory.display()))
+    }
+
+    fn bind_in(state_directory: &Path) -> Result<Self> {
+        let mut builder = std::fs::DirBuilder::new();
+        builder
+            .recursive(true)
+            .mode(0o750)
+            .create(state_directory)?;
+        let directory = File::open(state_directory)?;
+        match directory.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("in use by another trenza process"),
+            result => result?,
+        }
+        let path = get_socket_path(&directory);
+        match std::fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result?,
+        }
+        let listener = UnixListener::bind(&path)?;
+        std::fs::set_permissions(&path, Permissions::from_mode(0o660))?;
+        Ok(Self {
+            listener,
+            _locked_directory: directory,
+        })
+    }
+
+    pub async fn serve(self, handler: Arc<impl ControlHandler>) {
+        loop {
+            let (client, _) = accept_with_retry(|| self.listener.accept()).await;
+            let handler = Arc::clone(&handler);
+            tokio::spawn(async move {
+                if let Err(error) = serve_client(&*handler, client).await {
+                    debug!(error = format!("{error:#}"), "control request failed");
+                }
+            });
+        }
+    }
+}
+
+async fn serve_client(handler: &impl ControlHandler, mut client: UnixStream) -> Result<()> {
+    match read_message(&mut client, MAX_MESSAGE_LENGTH).await? {
+        ControlRequest::Status => write_message(&mut client, &handler.get_status()).await,
+        ControlRequest::Upload(manifest) => handler.handle_upload(manifest, client).await,
+    }
+}
+
+/// A path through the open directory, because `sun_path` holds only 108 bytes (unix(7)).
+fn get_socket_path(directory: &File) -> String {
+    format!("/proc/self/fd/{}/control.sock", directory.as_raw_fd())
+}
+
+/// Connects to the daemon that uses `state_directory` and sends it `request`.
+pub async fn send_request(state_directory: &Path, request: &ControlRequest) -> Result<UnixStream> {
+    let connect = async {
+        let directory = File::open(state_directory)?;
+        UnixStream::connect(get_socket_path(&directory)).await
+    };
+    let mut socket = connect.await.with_context(|| {
+        let path = state_directory.display();
+        format!("cannot reach a running trenza process with state_directory {path}")
+    })?;
+    write_message(&mut socket, request).await?;
+    Ok(socket)
+}
+
+/// Returns the status of the daemon that uses `state_directory`.
+pub async fn fetch_status(state_directory: &Path) -> Result<Status> {
+    let mut socket = send_request(state_directory, &ControlRequest::Status).await?;
+    tokio::time::timeout(STATUS_TIMEOUT, read_message(&mut socket, MAX_STATUS_LENGTH))
+        .await
+        .with_context(|| format!("the process did not answer within {STATUS_TIMEOUT:?}"))?
+}

@@ -1,0 +1,170 @@
+//! `trenza gateway`: one backend node.
+
+mod connection;
+mod fleet;
+mod proxy_header;
+mod service;
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tokio::net::UnixStream;
+use tokio::runtime::Handle;
+use tokio_util::task::TaskTracker;
+use tracing::info;
+use trenza::{Endpoint, ServerConfig};
+
+use self::fleet::Fleet;
+use self::service::Services;
+use crate::check::{Role, warn_about_credentials};
+use crate::config::{Config, GatewayConfig};
+use crate::control::{ControlHandler, ControlListener};
+use crate::daemon::{DaemonArguments, Signals};
+use crate::status::{GatewayStatus, Status, StatusSource, http};
+use crate::upload::{Manifest, UploadReceiver};
+
+/// Threads for uploads, status and metrics, which must not delay the endpoint's workers.
+const BACKGROUND_THREAD_COUNT: usize = 4;
+
+/// What all connections of a node share.
+struct Node {
+    services: Services,
+    fleet: Fleet,
+    uploads: UploadReceiver,
+    background: Handle,
+    /// Holds a token for each open connection.
+    connections: TaskTracker,
+}
+
+struct Gateway {
+    config: GatewayConfig,
+    listen: SocketAddr,
+    endpoint: Endpoint,
+    node: Arc<Node>,
+    is_draining: AtomicBool,
+}
+
+/// Runs the gateway until SIGTERM or SIGINT, and then drains it.
+pub fn run(arguments: &DaemonArguments) -> Result<()> {
+    let path = &arguments.file.config;
+    let config = GatewayConfig::load(path)?;
+    arguments.prepare_process()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(BACKGROUND_THREAD_COUNT)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve(path, config, arguments.key_log));
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<()> {
+    let mut signals = Signals::register()?;
+    let control = ControlListener::bind(&config.state_directory)?;
+    let http_listener = http::bind(&mut config.metrics_listen).await?;
+    let node = Arc::new(Node {
+        services: Services::new(&config.services),
+        fleet: Fleet::default(),
+        uploads: UploadReceiver::open(config.upload_store.as_ref())?,
+        background: Handle::current(),
+        connections: TaskTracker::new(),
+    });
+    let handler_node = Arc::clone(&node);
+    let endpoint = Endpoint::server_with_handler(build_server_config(&config, key_log)?, {
+        move |connection| connection::serve(Arc::clone(&handler_node), connection)
+    })?;
+    warn_about_credentials(&config.tls, Role::Gateway);
+    let gateway = Arc::new(Gateway {
+        listen: endpoint.local_address().unwrap_or(config.listen),
+        config,
+        endpoint,
+        node,
+        is_draining: AtomicBool::new(false),
+    });
+    tokio::spawn(Arc::clone(&gateway).sample_fleet());
+    http::spawn(http_listener, gateway.clone());
+    tokio::spawn(control.serve(Arc::clone(&gateway)));
+    info!(listen = %gateway.listen, node_id = gateway.config.node_id, "gateway started");
+
+    tokio::select! {
+        () = signals.wait_for_termination(|| gateway.reload(path)) => {}
+        // The handler takes every connection, so this returns only if a worker has failed.
+        _ = gateway.endpoint.accept() => bail!("a worker thread has stopped"),
+    }
+    tokio::select! {
+        () = gateway.drain() => {}
+        () = signals.wait_for_termination(|| gateway.reload(path)) => {}
+    }
+    let connection_count = gateway.node.connections.len();
+    info!(connection_count, "gateway stopping");
+    let endpoint = &gateway.endpoint;
+    endpoint.shutdown(0, "the gateway is stopping").await;
+    Ok(())
+}
+
+fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerConfig> {
+    let defaults = ServerConfig::new(config.listen, config.tls.to_credential_files());
+    Ok(ServerConfig {
+        node_id: config.node_id,
+        state_directory: Some(config.state_directory.clone()),
+        worker_count: (config.workers).map_or(defaults.worker_count, |count| count.get().into()),
+        key_log,
+        ticket_secret: config.load_ticket_secret()?,
+        load_balancer_key: config.load_balancer_key.map(|key| key.0),
+        ..defaults
+    })
+}
+
+impl Gateway {
+    async fn sample_fleet(self: Arc<Self>) {
+        loop {
+            self.node.fleet.sample(&self.endpoint.link_stats());
+            tokio::time::sleep(fleet::SAMPLE_INTERVAL).await;
+        }
+    }
+
+    /// Applies the credentials and `[[services]]` again; other keys need a restart.
+    fn reload(&self, path: &Path) -> Result<()> {
+        self.endpoint.reload_credentials()?;
+        let config = GatewayConfig::load(path)?;
+        self.node.services.replace(&config.services);
+        Ok(())
+    }
+
+    /// Returns once the agents have left or `drain_timeout_s` has passed.
+    async fn drain(&self) {
+        let timeout_s = self.config.drain_timeout_s;
+        info!(timeout_s, "gateway draining");
+        self.is_draining.store(true, Relaxed);
+        self.endpoint.start_draining();
+        self.node.connections.close();
+        let timeout = Duration::from_secs(timeout_s.into());
+        let _ = tokio::time::timeout(timeout, self.node.connections.wait()).await;
+    }
+}
+
+impl StatusSource for Gateway {
+    fn get_status(&self) -> Status {
+        Status::Gateway(GatewayStatus {
+            node_id: self.config.node_id,
+            listen: self.listen,
+            metrics_listen: self.config.metrics_listen,
+            draining: self.is_draining.load(Relaxed),
+            vehicles: self.node.fleet.get_vehicles(),
+            stall_count: self.node.fleet.get_stall_count(),
+            services: self.node.services.get_status(),
+            uploads: self.node.uploads.get_status(),
+            transport: self.endpoint.stats().into(),
+        })
+    }
+}
+
+impl ControlHandler for Gateway {
+    async fn handle_upload(&self, _: Manifest, _: UnixStream) -> Result<()> {
+        bail!("uploads go through an agent, and this process is a gateway")
+    }
+}

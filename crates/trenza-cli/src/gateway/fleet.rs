@@ -1,0 +1,178 @@
+//! The vehicles that are or were connected to this node.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tracing::{info, warn};
+use trenza::{LinkStats, PeerIdentity};
+
+use crate::config::Name;
+use crate::protocol::Refusal;
+use crate::relay::udp::QueueBudget;
+use crate::status::{LinkState, LinkStatus, VehicleState, VehicleStatus, sort_worst_first};
+use crate::upload::VEHICLE_BUFFER_BUDGET;
+
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a vehicle without connections stays listed.
+const OFFLINE_RETENTION: Duration = Duration::from_secs(3600);
+/// TCP connections and UDP flows of one vehicle.
+const MAX_SOCKET_COUNT: usize = 8192;
+
+/// Returns the certificate's name if it is safe as a path segment and in a terminal.
+pub fn get_vehicle_name(identity: &PeerIdentity) -> Option<Name> {
+    let name = Name::try_from(identity.name().to_owned()).ok();
+    name.filter(|name| !name.as_str().starts_with('.'))
+}
+
+/// The limits that all connections of one vehicle share.
+pub struct Vehicle {
+    pub name: String,
+    pub upload_budget: Semaphore,
+    pub datagram_budget: QueueBudget,
+    sockets: Arc<Semaphore>,
+}
+
+impl Vehicle {
+    pub fn reserve_socket(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        let permit = Arc::clone(&self.sockets).try_acquire_owned();
+        permit.map_err(|_| Refusal::SocketLimit)
+    }
+}
+
+struct Entry {
+    vehicle: Arc<Vehicle>,
+    connection_count: usize,
+    state: VehicleState,
+    state_since: Instant,
+    stall_count: u64,
+    /// Time and the links' total received and sent bytes at the previous sample.
+    previous_sample: (Instant, u64, u64),
+}
+
+#[derive(Default)]
+pub struct Fleet {
+    entries: Mutex<HashMap<String, Entry>>,
+    /// The latest sample, worst first.
+    vehicles: Mutex<Arc<[VehicleStatus]>>,
+    stall_count: AtomicU64,
+}
+
+impl Fleet {
+    pub fn register_connection(&self, name: &str) -> Arc<Vehicle> {
+        let mut entries = self.entries.lock().unwrap();
+        let entry = (entries.entry(name.to_owned())).or_insert_with(|| Entry::new(name));
+        entry.connection_count += 1;
+        Arc::clone(&entry.vehicle)
+    }
+
+    pub fn unregister_connection(&self, name: &str) {
+        if let Some(entry) = self.entries.lock().unwrap().get_mut(name) {
+            entry.connection_count -= 1;
+        }
+    }
+
+    pub fn get_vehicles(&self) -> Arc<[VehicleStatus]> {
+        Arc::clone(&self.vehicles.lock().unwrap())
+    }
+
+    pub fn get_stall_count(&self) -> u64 {
+        self.stall_count.load(Relaxed)
+    }
+
+    /// Updates every vehicle's state from the endpoint's `link_stats`.
+    pub fn sample(&self, link_stats: &[LinkStats]) {
+        let mut links = HashMap::<&str, Vec<LinkStatus>>::new();
+        for stats in link_stats.iter().filter(|stats| stats.path_count > 0) {
+            if let Some(name) = stats.identity.as_deref().map(PeerIdentity::name) {
+                links.entry(name).or_default().push(stats.into());
+            }
+        }
+        let now = Instant::now();
+        let mut vehicles = Vec::new();
+        self.entries.lock().unwrap().retain(|name, entry| {
+            let previous_stall_count = entry.stall_count;
+            let links = links.remove(name.as_str()).unwrap_or_default();
+            vehicles.push(entry.update(now, links));
+            if entry.stall_count > previous_stall_count {
+                self.stall_count.fetch_add(1, Relaxed);
+            }
+            entry.state != VehicleState::Offline || now - entry.state_since < OFFLINE_RETENTION
+        });
+        sort_worst_first(&mut vehicles);
+        *self.vehicles.lock().unwrap() = vehicles.into();
+    }
+}
+
+impl Entry {
+    fn new(name: &str) -> Self {
+        let now = Instant::now();
+        Self {
+            vehicle: Arc::new(Vehicle {
+                name: name.to_owned(),
+                upload_budget: Semaphore::new(VEHICLE_BUFFER_BUDGET),
+                datagram_budget: QueueBudget::default(),
+                sockets: Arc::new(Semaphore::new(MAX_SOCKET_COUNT)),
+            }),
+            connection_count: 0,
+            state: VehicleState::Offline,
+            state_since: now,
+            stall_count: 0,
+            previous_sample: (now, 0, 0),
+        }
+    }
+
+    fn update(&mut self, now: Instant, mut links: Vec<LinkStatus>) -> VehicleStatus {
+        links.sort_by_key(|link| (link.backup, link.remote));
+        self.set_state(now, self.classify(&links));
+        let received_bytes = links.iter().map(|link| link.received_bytes).sum();
+        let sent_bytes = links.iter().map(|link| link.sent_bytes).sum();
+        let (time, previous_received, previous_sent) =
+            std::mem::replace(&mut self.previous_sample, (now, received_bytes, sent_bytes));
+        let seconds = (now - time).max(SAMPLE_INTERVAL).as_secs_f64();
+        let to_rate = |bytes: u64| (bytes as f64 * 8.0 / seconds) as u64;
+        VehicleStatus {
+            name: self.vehicle.name.clone(),
+            state: self.state,
+            state_duration_s: (now - self.state_since).as_secs(),
+            connection_count: self.connection_count,
+            stall_count: self.stall_count,
+            receive_bits_per_s: to_rate(received_bytes.saturating_sub(previous_received)),
+            send_bits_per_s: to_rate(sent_bytes.saturating_sub(previous_sent)),
+            links,
+        }
+    }
+
+    fn classify(&self, links: &[LinkStatus]) -> VehicleState {
+        let count = |state| links.iter().filter(|link| link.state == state).count();
+        let failed_count = count(LinkState::Failed);
+        if self.connection_count == 0 {
+            VehicleState::Offline
+        } else if failed_count > 0 && count(LinkState::Healthy) + count(LinkState::Suspect) == 0 {
+            VehicleState::Stalled
+        } else if failed_count + count(LinkState::Suspect) > 0 {
+            VehicleState::Degraded
+        } else {
+            VehicleState::Healthy
+        }
+    }
+
+    fn set_state(&mut self, now: Instant, state: VehicleState) {
+        let vehicle = &self.vehicle.name;
+        match (self.state, state) {
+            (previous, _) if previous == state => return,
+            (_, VehicleState::Stalled) => {
+                self.stall_count += 1;
+                warn!(vehicle, "vehicle stalled");
+            }
+            (_, VehicleState::Offline) => info!(vehicle, "vehicle disconnected"),
+            (VehicleState::Offline, _) => info!(vehicle, "vehicle connected"),
+            (VehicleState::Stalled, _) => info!(vehicle, "vehicle resumed"),
+            _ => {}
+        }
+        self.state = state;
+        self.state_since = now;
+    }
+}

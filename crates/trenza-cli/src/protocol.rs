@@ -1,0 +1,109 @@
+//! What the agent and the gateway say on a stream before its payload (docs/tunnel-protocol.md).
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use trenza::{ReadError, RecvStream, SendStream, WriteError};
+
+use crate::config::{ClassName, Name};
+use crate::upload::Manifest;
+
+/// Longest message that is accepted from a peer, in bytes.
+pub const MAX_MESSAGE_LENGTH: u32 = 4096;
+
+/// The first message of a bidirectional stream, which the agent opens.
+#[derive(Debug, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case", tag = "type")]
+pub enum Request {
+    /// The stream carries one TCP connection.
+    Tcp { service: Name, class: ClassName },
+    /// The stream carries the datagrams of one UDP source.
+    Udp(UdpRequest),
+    /// The stream carries one file.
+    Upload(Manifest),
+    /// The agent has finished with the connection. The gateway closes it once it has also passed
+    /// on everything that it received, which an earlier close by the agent would discard.
+    Retire,
+}
+
+/// The parameters of [`Request::Udp`].
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct UdpRequest {
+    pub service: Name,
+    pub class: ClassName,
+    /// Streams of one connection with the same ID use the same source port at the gateway.
+    pub flow_id: u64,
+    pub deadline_ms: u32,
+}
+
+/// Why the gateway refuses a stream. The discriminant is the QUIC application error code.
+#[derive(Clone, Copy, Debug, strum::FromRepr, thiserror::Error)]
+#[repr(u64)]
+pub enum Refusal {
+    #[error("the gateway does not understand the request")]
+    InvalidRequest = 1,
+    #[error("the gateway has no service with this name and protocol")]
+    UnknownService = 2,
+    #[error("the gateway cannot connect to the service")]
+    ServiceUnreachable = 3,
+    #[error("the vehicle has reached its limit of sockets on the gateway")]
+    SocketLimit = 4,
+}
+
+impl Refusal {
+    /// Replaces a stream error that carries a refusal's code with that refusal.
+    pub fn decode(error: anyhow::Error) -> anyhow::Error {
+        let code = match (error.downcast_ref(), error.downcast_ref()) {
+            (Some(ReadError::Reset(code)), _) | (_, Some(WriteError::Stopped(code))) => *code,
+            _ => return error,
+        };
+        Self::from_repr(code).map_or(error, anyhow::Error::new)
+    }
+}
+
+/// Both halves of a bidirectional stream. Dropping it aborts the unfinished halves.
+pub struct Stream {
+    pub send: SendStream,
+    pub receive: RecvStream,
+}
+
+impl Stream {
+    /// Opens a stream and writes `request`. The payload follows without waiting for an answer.
+    pub async fn open(connection: &trenza::Connection, request: &Request) -> Result<Self> {
+        let (mut send, receive) = connection.open_bi().await?;
+        write_message(&mut send, request).await?;
+        Ok(Self { send, receive })
+    }
+
+    /// Aborts both halves with the code of `refusal`.
+    pub fn refuse(&mut self, refusal: Refusal) {
+        self.send.reset(refusal as u64);
+        self.receive.stop(refusal as u64);
+    }
+}
+
+/// Writes `message` as JSON after its length, a 32-bit big-endian integer.
+pub async fn write_message(
+    writer: &mut (impl AsyncWrite + Unpin),
+    message: &impl Serialize,
+) -> Result<()> {
+    let json = serde_json::to_vec(message)?;
+    let length = u32::try_from(json.len())?.to_be_bytes();
+    Ok(writer.write_all(&[&length, &json[..]].concat()).await?)
+}
+
+/// Reads a message of at most `max_length` bytes, and nothing after it.
+pub async fn read_message<T: DeserializeOwned>(
+    reader: &mut (impl AsyncRead + Unpin),
+    max_length: u32,
+) -> Result<T> {
+    let length = reader.read_u32().await?;
+    ensure!(
+        length <= max_length,
+        "message length {length} exceeds the limit of {max_length} bytes"
+    );
+    let mut json = vec![0; length as usize];
+    reader.read_exact(&mut json).await?;
+    serde_json::from_slice(&json).context("invalid message")
+}

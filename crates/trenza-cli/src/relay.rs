@@ -1,0 +1,52 @@
+//! Copies data between local sockets and QUIC streams, in the same way at both ends.
+
+pub mod tcp;
+pub mod udp;
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anyhow::Result;
+
+use crate::status::Traffic;
+
+/// The counters behind [`Traffic`], for one forward or service.
+#[derive(Default)]
+pub struct TrafficCounters {
+    opened_count: AtomicU64,
+    closed_count: AtomicU64,
+    failed_count: AtomicU64,
+    sent_bytes: AtomicU64,
+    received_bytes: AtomicU64,
+    dropped_datagram_count: AtomicU64,
+}
+
+impl TrafficCounters {
+    pub fn record_open(&self) {
+        add(&self.opened_count, 1);
+    }
+
+    pub fn record_close(&self, result: &Result<()>) {
+        add(&self.closed_count, 1);
+        add(&self.failed_count, result.is_err().into());
+    }
+
+    pub fn record_dropped_datagrams(&self, count: usize) {
+        add(&self.dropped_datagram_count, count);
+    }
+
+    pub fn take_snapshot(&self) -> Traffic {
+        let opened_count = self.opened_count.load(Relaxed);
+        Traffic {
+            active_count: opened_count.saturating_sub(self.closed_count.load(Relaxed)),
+            opened_count,
+            failed_count: self.failed_count.load(Relaxed),
+            sent_bytes: self.sent_bytes.load(Relaxed),
+            received_bytes: self.received_bytes.load(Relaxed),
+            dropped_datagram_count: self.dropped_datagram_count.load(Relaxed),
+        }
+    }
+}
+
+fn add(counter: &AtomicU64, amount: usize) {
+    counter.fetch_add(amount as u64, Relaxed);
+}

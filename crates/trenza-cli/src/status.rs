@@ -1,0 +1,319 @@
+//! What a running agent or gateway reports. `trenza status --json` prints these types, and the
+//! text report, the metrics and the fleet page are all derived from them.
+
+pub mod http;
+mod metrics;
+mod text;
+
+use std::cmp::Reverse;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use trenza::{EndpointStats, LinkHealth, LinkStats};
+
+use crate::config::{AnyConfig, ClassName, ConfigArgument, Name, Protocol};
+
+/// The command line of `status`.
+#[derive(clap::Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    file: ConfigArgument,
+    /// Print JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(arguments: &StatusArguments) -> Result<()> {
+    let config = AnyConfig::load(&arguments.file.config)?;
+    let status = crate::control::fetch_status(config.get_state_directory()).await?;
+    let report = match arguments.json {
+        true => serde_json::to_string_pretty(&status)?,
+        false => text::format_status(&status),
+    };
+    Ok(writeln!(std::io::stdout(), "{report}")?)
+}
+
+/// A process that can report its status.
+pub trait StatusSource: Send + Sync + 'static {
+    fn get_status(&self) -> Status;
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase", tag = "role")]
+pub enum Status {
+    Agent(AgentStatus),
+    Gateway(GatewayStatus),
+}
+
+impl Status {
+    /// Whether a gateway accepts connections, or every connection of an agent has a working link.
+    pub fn is_ready(&self) -> bool {
+        match self {
+            Self::Gateway(gateway) => !gateway.draining,
+            Self::Agent(agent) => (agent.forwards.iter().map(|forward| &forward.connection))
+                .chain(&agent.upload_connection)
+                .all(|connection| connection.state == ConnectionState::Connected),
+        }
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct AgentStatus {
+    pub metrics_listen: Option<SocketAddr>,
+    pub links: Vec<AgentLinkStatus>,
+    pub forwards: Vec<ForwardStatus>,
+    pub upload_connection: Option<ConnectionStatus>,
+    pub uploads: UploadStatus,
+    pub spool: Option<SpoolStatus>,
+    pub transport: TransportStatus,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct GatewayStatus {
+    pub node_id: u16,
+    pub listen: SocketAddr,
+    pub metrics_listen: Option<SocketAddr>,
+    pub draining: bool,
+    /// Worst first.
+    pub vehicles: Arc<[VehicleStatus]>,
+    /// Stalls of all vehicles since the node started.
+    pub stall_count: u64,
+    pub services: Vec<ServiceStatus>,
+    pub uploads: UploadStatus,
+    pub transport: TransportStatus,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct AgentLinkStatus {
+    pub name: Name,
+    pub local_addresses: Vec<SocketAddr>,
+    /// Why the link is down.
+    pub error: Option<String>,
+    #[serde(flatten)]
+    pub link: LinkStatus,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct LinkStatus {
+    pub state: LinkState,
+    pub backup: bool,
+    pub remote: Option<SocketAddr>,
+    pub rtt_ms: f64,
+    pub loss_rate: f32,
+    /// The estimate for the direction in which the reporting process sends.
+    pub capacity_bits_per_s: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub failure_count: u64,
+}
+
+impl From<&LinkStats> for LinkStatus {
+    fn from(stats: &LinkStats) -> Self {
+        Self {
+            state: stats.health.into(),
+            backup: stats.backup,
+            remote: Some(stats.route.remote),
+            rtt_ms: stats.rtt.as_micros() as f64 / 1000.0,
+            loss_rate: stats.loss_rate,
+            capacity_bits_per_s: stats.rate_estimate.saturating_mul(8),
+            sent_bytes: stats.sent_bytes,
+            received_bytes: stats.received_bytes,
+            failure_count: stats.failure_count,
+        }
+    }
+}
+
+/// Worst first.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    Deserialize,
+    Eq,
+    Ord,
+    PartialEq,
+    PartialOrd,
+    Serialize,
+    strum::Display,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum LinkState {
+    /// The interface or its address is absent.
+    Down,
+    /// Nothing has been sent on it.
+    #[default]
+    Idle,
+    Failed,
+    /// Nothing has answered on it yet.
+    Unproven,
+    /// An answer is overdue.
+    Suspect,
+    Healthy,
+}
+
+impl From<LinkHealth> for LinkState {
+    fn from(health: LinkHealth) -> Self {
+        match health {
+            LinkHealth::Unproven => Self::Unproven,
+            LinkHealth::Healthy => Self::Healthy,
+            LinkHealth::Suspect => Self::Suspect,
+            LinkHealth::Failed => Self::Failed,
+        }
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct ForwardStatus {
+    pub service: Name,
+    pub protocol: Protocol,
+    pub listen: SocketAddr,
+    pub class: ClassName,
+    #[serde(flatten)]
+    pub connection: ConnectionStatus,
+    #[serde(flatten)]
+    pub traffic: Traffic,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct ConnectionStatus {
+    pub state: ConnectionState,
+    pub gateway: Option<String>,
+    /// Why the latest connection or handshake failed, even if another has succeeded since.
+    pub last_error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum ConnectionState {
+    Connecting,
+    Connected,
+    /// Established, but no link works.
+    Stalled,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct ServiceStatus {
+    pub name: Name,
+    pub protocol: Protocol,
+    pub address: String,
+    #[serde(flatten)]
+    pub traffic: Traffic,
+}
+
+/// Counts of TCP connections or UDP streams, and of payload sent into and received from the tunnel.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct Traffic {
+    pub active_count: u64,
+    pub opened_count: u64,
+    pub failed_count: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub dropped_datagram_count: u64,
+}
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct UploadStatus {
+    pub active_count: u64,
+    pub saved_count: u64,
+    pub saved_bytes: u64,
+    pub failed_attempt_count: u64,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct SpoolStatus {
+    pub pending_count: usize,
+    pub pending_bytes: u64,
+    /// Pending files whose latest upload failed.
+    pub failed_count: usize,
+}
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct TransportStatus {
+    pub connection_count: usize,
+    pub handshake_count: u64,
+    pub refusal_count: u64,
+    pub migration_count: u64,
+    pub dropped_packet_count: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+impl From<EndpointStats> for TransportStatus {
+    fn from(stats: EndpointStats) -> Self {
+        Self {
+            connection_count: stats.connection_count,
+            handshake_count: stats.handshakes,
+            refusal_count: stats.refusals,
+            migration_count: stats.migrations,
+            dropped_packet_count: stats.dropped_packets,
+            sent_bytes: stats.sent_bytes,
+            received_bytes: stats.received_bytes,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct VehicleStatus {
+    pub name: String,
+    pub state: VehicleState,
+    pub state_duration_s: u64,
+    pub connection_count: usize,
+    pub stall_count: u64,
+    pub receive_bits_per_s: u64,
+    pub send_bits_per_s: u64,
+    pub links: Vec<LinkStatus>,
+}
+
+/// Worst first. An offline vehicle is last because it is usually on another node, or parked.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Deserialize,
+    Eq,
+    Ord,
+    PartialEq,
+    PartialOrd,
+    Serialize,
+    strum::Display,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum VehicleState {
+    /// No link works.
+    Stalled,
+    /// Some link does not work.
+    Degraded,
+    Healthy,
+    Offline,
+}
+
+/// Orders by state, then by fewest healthy links and most stalls. RTT and loss are left out,
+/// because they would reorder the rows at every sample.
+pub fn sort_worst_first(vehicles: &mut [VehicleStatus]) {
+    vehicles.sort_by_cached_key(|vehicle| {
+        let links = vehicle.links.iter();
+        let healthy = links.filter(|link| link.state == LinkState::Healthy && !link.backup);
+        let stall_count = Reverse(vehicle.stall_count);
+        (
+            vehicle.state,
+            healthy.count(),
+            stall_count,
+            vehicle.name.clone(),
+        )
+    });
+}
+
+/// The number of `vehicles` in each state, worst first.
+fn count_vehicles(vehicles: &[VehicleStatus]) -> impl Iterator<Item = (VehicleState, usize)> {
+    let states = <VehicleState as strum::VariantArray>::VARIANTS.iter();
+    states.map(|&state| (state, vehicles.iter().filter(|v| v.state == state).count()))
+}

@@ -1,0 +1,145 @@
+use std::process::Command;
+
+use super::*;
+use crate::status::{
+    GatewayStatus, LinkState, LinkStatus, VehicleState, VehicleStatus, sort_worst_first,
+};
+
+const VEHICLE_COUNT: usize = 2400;
+const MARKUP_NAME: &str = "<img src=x>";
+
+struct FixedFleet(Arc<[VehicleStatus]>);
+
+impl StatusSource for FixedFleet {
+    fn get_status(&self) -> Status {
+        Status::Gateway(GatewayStatus {
+            node_id: 7,
+            listen: ([127, 0, 0, 1], 4433).into(),
+            metrics_listen: None,
+            draining: false,
+            vehicles: Arc::clone(&self.0),
+            stall_count: 0,
+            services: Vec::new(),
+            uploads: Default::default(),
+            transport: Default::default(),
+        })
+    }
+}
+
+/// Vehicle 1234 is stalled, every 500th has a failed link, and the last is named `MARKUP_NAME`.
+fn create_vehicle(index: usize) -> VehicleStatus {
+    let (state, failed_count) = match index {
+        1234 => (VehicleState::Stalled, 4),
+        _ if index.is_multiple_of(500) => (VehicleState::Degraded, 1),
+        _ => (VehicleState::Healthy, 0),
+    };
+    let create_link = |link_index: u8| LinkStatus {
+        state: match link_index < failed_count {
+            true => LinkState::Failed,
+            false => LinkState::Healthy,
+        },
+        backup: link_index == 3,
+        remote: Some(([198, 51, link_index, index as u8], 4000).into()),
+        rtt_ms: [48.0, 71.0, 30.0, 650.0][usize::from(link_index)],
+        loss_rate: 0.012,
+        ..LinkStatus::default()
+    };
+    VehicleStatus {
+        name: match index {
+            VEHICLE_COUNT => MARKUP_NAME.to_owned(),
+            _ => format!("ambulance-{index:04}"),
+        },
+        state,
+        state_duration_s: index as u64,
+        connection_count: 4,
+        stall_count: (state == VehicleState::Stalled).into(),
+        receive_bits_per_s: 2_500_000,
+        send_bits_per_s: 40_000,
+        links: (0..4).map(create_link).collect(),
+    }
+}
+
+fn create_fleet(vehicle_count: usize) -> FixedFleet {
+    let mut vehicles: Vec<_> = (1..=vehicle_count).map(create_vehicle).collect();
+    sort_worst_first(&mut vehicles);
+    FixedFleet(vehicles.into())
+}
+
+/// Returns the document after Chromium has run its script. With `TRENZA_SCREENSHOT` set to a file
+/// name, it also saves a picture there.
+fn render_page(address: SocketAddr, query: &str) -> String {
+    let profile = tempfile::tempdir().unwrap();
+    let mut command = Command::new("chromium");
+    command.args([
+        "--headless",
+        "--disable-gpu",
+        "--no-first-run",
+        "--dump-dom",
+    ]);
+    command.args([
+        "--disable-background-networking",
+        "--disable-component-update",
+    ]);
+    command.args(["--disable-quic", "--disable-sync", "--no-proxy-server"]);
+    command.args(["--virtual-time-budget=2500", "--window-size=1500,700"]);
+    command.arg(format!("--user-data-dir={}", profile.path().display()));
+    if rustix::process::geteuid().is_root() {
+        command.arg("--no-sandbox");
+    }
+    if let (Ok(path), "") = (std::env::var("TRENZA_SCREENSHOT"), query) {
+        command.arg(format!("--screenshot={path}"));
+    }
+    let output = command.arg(format!("http://{address}/{query}")).output();
+    String::from_utf8(output.expect("chromium must be on PATH").stdout).unwrap()
+}
+
+fn list_row_names(document: &str) -> Vec<&str> {
+    let cells = document.split("<td class=\"name\">").skip(1);
+    cells
+        .map(|cell| cell.split_once("</td>").unwrap().0)
+        .collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fleet_page_shows_2400_vehicles_worst_first() {
+    let mut address = Some(([127, 0, 0, 1], 0).into());
+    let listener = bind(&mut address).await.unwrap();
+    spawn(listener, Arc::new(create_fleet(VEHICLE_COUNT)));
+    let address = address.unwrap();
+
+    let document = render_page(address, "");
+    let names = list_row_names(&document);
+    assert_eq!(names.len(), PAGE_LENGTH, "{document}");
+    assert_eq!(
+        names[..3],
+        ["ambulance-1234", "ambulance-0500", "ambulance-1000"]
+    );
+    assert_eq!(names[5], "&lt;img src=x&gt;");
+    for expected in [
+        "1 stalled",
+        "4 degraded",
+        "2395 healthy",
+        "Page 1 of 24",
+        "650 ms, 1.2%",
+    ] {
+        assert!(document.contains(expected), "no {expected:?} in {document}");
+    }
+
+    let document = render_page(address, "?page=99");
+    assert_eq!(list_row_names(&document).last(), Some(&"ambulance-2399"));
+    let document = render_page(address, "?filter=CE-1777");
+    assert_eq!(list_row_names(&document), ["ambulance-1777"]);
+}
+
+#[test]
+fn series_count_does_not_grow_with_the_fleet() {
+    let [small, large] = [1, VEHICLE_COUNT]
+        .map(|count| metrics::encode_metrics(create_fleet(count).get_status()).unwrap());
+    assert_eq!(small.lines().count(), large.lines().count());
+    for expected in [
+        "trenza_vehicles{state=\"degraded\"} 4",
+        "trenza_links{state=\"failed\"} 8",
+    ] {
+        assert!(large.contains(expected), "no {expected:?} in {large}");
+    }
+}

@@ -1,0 +1,176 @@
+//! The status as OpenMetrics text. Labels come only from the configuration or from fixed lists,
+//! never from a peer, so the number of series does not grow with the fleet.
+
+use std::borrow::Borrow;
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::registry::Registry;
+use strum::VariantArray;
+
+use super::{
+    AgentStatus, ConnectionState, GatewayStatus, LinkState, Status, Traffic, TransportStatus,
+    UploadStatus, count_vehicles,
+};
+
+type Labels = Vec<(&'static str, String)>;
+
+/// Name, type, help text, and how to read the value from a `T`.
+type Definition<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
+
+#[rustfmt::skip]
+const TRANSPORT: &[Definition<TransportStatus>] = &[
+    ("connections", Gauge, "QUIC connections", |t| t.connection_count as f64),
+    ("handshakes", Counter, "Completed handshakes", |t| t.handshake_count as f64),
+    ("refusals", Counter, "Connections refused at a limit or when draining", |t| t.refusal_count as f64),
+    ("migrations", Counter, "Paths that moved to another address", |t| t.migration_count as f64),
+    ("dropped_packets", Counter, "Invalid or repeated packets", |t| t.dropped_packet_count as f64),
+    ("sent_bytes", Counter, "UDP payload sent", |t| t.sent_bytes as f64),
+    ("received_bytes", Counter, "UDP payload received", |t| t.received_bytes as f64),
+];
+
+#[rustfmt::skip]
+const UPLOADS: &[Definition<UploadStatus>] = &[
+    ("uploads_active", Gauge, "Uploads in progress", |u| u.active_count as f64),
+    ("uploads_saved", Counter, "Receipts", |u| u.saved_count as f64),
+    ("uploads_saved_bytes", Counter, "Size of the files with a receipt", |u| u.saved_bytes as f64),
+    ("uploads_failed_attempts", Counter, "Attempts without a receipt", |u| u.failed_attempt_count as f64),
+];
+
+#[rustfmt::skip]
+const TRAFFIC: &[Definition<Traffic>] = &[
+    ("service_active", Gauge, "Open TCP connections or UDP streams", |t| t.active_count as f64),
+    ("service_opened", Counter, "TCP connections or UDP streams", |t| t.opened_count as f64),
+    ("service_failed", Counter, "Those that ended with an error", |t| t.failed_count as f64),
+    ("service_sent_bytes", Counter, "Payload sent into the tunnel", |t| t.sent_bytes as f64),
+    ("service_received_bytes", Counter, "Payload received from the tunnel", |t| t.received_bytes as f64),
+    ("service_dropped_datagrams", Counter, "Datagrams given up", |t| t.dropped_datagram_count as f64),
+];
+
+#[rustfmt::skip]
+const LINK: &[Definition<super::LinkStatus>] = &[
+    ("link_healthy", Gauge, "1 if the link works", |l| (l.state == LinkState::Healthy).into()),
+    ("link_rtt_seconds", Gauge, "Smoothed round-trip time", |l| l.rtt_ms / 1000.0),
+    ("link_loss_ratio", Gauge, "Share of sent packets that are lost", |l| l.loss_rate.into()),
+    ("link_capacity_bytes_per_second", Gauge, "Estimated uplink rate", |l| l.capacity_bits_per_s as f64 / 8.0),
+    ("link_sent_bytes", Counter, "UDP payload sent", |l| l.sent_bytes as f64),
+    ("link_received_bytes", Counter, "UDP payload received", |l| l.received_bytes as f64),
+    ("link_failures", Counter, "Times that the link failed", |l| l.failure_count as f64),
+];
+
+#[rustfmt::skip]
+const FORWARD: &[Definition<ConnectionState>] = &[
+    ("forward_connected", Gauge, "1 if the forward has a connection with a working link", |s| (*s == ConnectionState::Connected).into()),
+];
+
+#[rustfmt::skip]
+const SPOOL: &[Definition<super::SpoolStatus>] = &[
+    ("spool_pending_files", Gauge, "Files without a receipt", |s| s.pending_count as f64),
+    ("spool_pending_bytes", Gauge, "Their size", |s| s.pending_bytes as f64),
+    ("spool_failed_files", Gauge, "Those whose latest upload failed", |s| s.failed_count as f64),
+];
+
+#[rustfmt::skip]
+const READY: &[Definition<Status>] = &[("ready", Gauge, "1 if /readyz succeeds", |s| s.is_ready().into())];
+const VEHICLES: &[Definition<usize>] = &[("vehicles", Gauge, "Vehicles", |n| *n as f64)];
+const LINKS: &[Definition<usize>] = &[("links", Gauge, "Links of all vehicles", |n| *n as f64)];
+#[rustfmt::skip]
+const STALLS: &[Definition<u64>] = &[("vehicle_stalls", Counter, "Times that a vehicle lost every link", |n| *n as f64)];
+
+pub fn encode_metrics(status: Status) -> Result<String, fmt::Error> {
+    let mut registry = Registry::with_prefix("trenza");
+    registry.register_collector(Box::new(status));
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)?;
+    Ok(text)
+}
+
+impl Collector for Status {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut writer = MetricWriter(encoder);
+        writer.write_unlabelled(READY, self)?;
+        let (transport, uploads) = match self {
+            Self::Agent(agent) => {
+                writer.write_agent(agent)?;
+                (&agent.transport, &agent.uploads)
+            }
+            Self::Gateway(gateway) => {
+                writer.write_gateway(gateway)?;
+                (&gateway.transport, &gateway.uploads)
+            }
+        };
+        writer.write_unlabelled(TRANSPORT, transport)?;
+        writer.write_unlabelled(UPLOADS, uploads)
+    }
+}
+
+struct MetricWriter<'a>(DescriptorEncoder<'a>);
+
+impl MetricWriter<'_> {
+    fn write_agent(&mut self, agent: &AgentStatus) -> fmt::Result {
+        let links = agent.links.iter();
+        self.write(LINK, links.map(|l| (build_label("link", &l.name), &l.link)))?;
+        let forwards = agent.forwards.iter().map(|forward| {
+            let service = build_label("service", &forward.service);
+            let listen = build_label("listen", forward.listen);
+            ([service, listen].concat(), forward)
+        });
+        let states = forwards.clone();
+        self.write(
+            FORWARD,
+            states.map(|(labels, f)| (labels, &f.connection.state)),
+        )?;
+        self.write(TRAFFIC, forwards.map(|(labels, f)| (labels, &f.traffic)))?;
+        self.write(SPOOL, agent.spool.iter().map(|spool| (Vec::new(), spool)))
+    }
+
+    fn write_gateway(&mut self, gateway: &GatewayStatus) -> fmt::Result {
+        let counts = count_vehicles(&gateway.vehicles);
+        self.write(
+            VEHICLES,
+            counts.map(|(state, count)| (build_label("state", state), count)),
+        )?;
+        let counts = LinkState::VARIANTS.iter().map(|state| {
+            let links = gateway.vehicles.iter().flat_map(|vehicle| &vehicle.links);
+            let count = links.filter(|link| link.state == *state).count();
+            (build_label("state", state), count)
+        });
+        self.write(LINKS, counts)?;
+        self.write_unlabelled(STALLS, &gateway.stall_count)?;
+        let services = gateway.services.iter();
+        self.write(
+            TRAFFIC,
+            services.map(|s| (build_label("service", &s.name), &s.traffic)),
+        )
+    }
+
+    fn write_unlabelled<T>(&mut self, definitions: &[Definition<T>], source: &T) -> fmt::Result {
+        self.write(definitions, [(Vec::new(), source)].into_iter())
+    }
+
+    fn write<T>(
+        &mut self,
+        definitions: &[Definition<T>],
+        sources: impl Iterator<Item = (Labels, impl Borrow<T>)>,
+    ) -> fmt::Result {
+        let sources: Vec<_> = sources.collect();
+        for &(name, metric_type, help, get_value) in definitions {
+            let mut family = self.0.encode_descriptor(name, help, None, metric_type)?;
+            for (labels, source) in &sources {
+                let value = get_value(source.borrow());
+                let mut metric = family.encode_family(labels)?;
+                match metric_type {
+                    Counter => metric.encode_counter::<NoLabelSet, f64, f64>(&value, None)?,
+                    _ => metric.encode_gauge(&value)?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn build_label(key: &'static str, value: impl ToString) -> Labels {
+    vec![(key, value.to_string())]
+}

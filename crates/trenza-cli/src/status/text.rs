@@ -1,0 +1,174 @@
+//! The report that `trenza status` prints for people.
+
+use comfy_table::{Table, presets};
+use indicatif::DecimalBytes;
+
+use super::{
+    AgentStatus, ConnectionState, ConnectionStatus, GatewayStatus, LinkState, LinkStatus, Status,
+    Traffic, UploadStatus, count_vehicles,
+};
+
+const TRAFFIC_COLUMNS: &str = "ACTIVE,FAILED,SENT,RECEIVED";
+/// The text report lists only the worst vehicles.
+const MAX_VEHICLE_ROWS: usize = 50;
+
+pub fn format_status(status: &Status) -> String {
+    let mut sections = match status {
+        Status::Agent(agent) => format_agent(agent),
+        Status::Gateway(gateway) => format_gateway(gateway),
+    };
+    sections.retain(|section| !section.is_empty());
+    sections.join("\n\n")
+}
+
+fn format_agent(agent: &AgentStatus) -> Vec<String> {
+    let links = agent.links.iter().map(|status| {
+        let link = &status.link;
+        let has_samples = matches!(link.state, LinkState::Healthy | LinkState::Suspect);
+        let measure = |text: String| if has_samples { text } else { "-".into() };
+        vec![
+            format!(
+                "{}{}",
+                status.name,
+                if link.backup { " (backup)" } else { "" }
+            ),
+            (status.error.as_ref()).map_or(link.state.to_string(), |e| format!("down: {e}")),
+            measure(format!("{:.0} ms", link.rtt_ms)),
+            measure(format!("{:.1}%", link.loss_rate * 100.0)),
+            measure(format_rate(link.capacity_bits_per_s)),
+            DecimalBytes(link.sent_bytes).to_string(),
+            DecimalBytes(link.received_bytes).to_string(),
+            link.failure_count.to_string(),
+        ]
+    });
+    let forwards = agent.forwards.iter().map(|forward| {
+        let cells = [
+            forward.service.to_string(),
+            format!("{} {}", forward.protocol, forward.listen),
+            forward.class.to_string(),
+            format_connection(&forward.connection),
+        ];
+        [cells, format_traffic(&forward.traffic)].concat()
+    });
+    let mut uploads = format_uploads(&agent.uploads);
+    if let Some(connection) = &agent.upload_connection {
+        uploads += &format!("; {}", format_connection(connection));
+    }
+    if let Some(spool) = &agent.spool {
+        let (count, bytes) = (spool.pending_count, DecimalBytes(spool.pending_bytes));
+        uploads += &format!(
+            "\nSpool: {count} pending ({bytes}), {} failed",
+            spool.failed_count
+        );
+    }
+    vec![
+        format_table("LINK,STATE,RTT,LOSS,CAPACITY,SENT,RECEIVED,FAILURES", links),
+        format_table(
+            &format!("FORWARD,LISTEN,CLASS,STATE,{TRAFFIC_COLUMNS}"),
+            forwards,
+        ),
+        uploads,
+    ]
+}
+
+fn format_gateway(gateway: &GatewayStatus) -> Vec<String> {
+    let counts = count_vehicles(&gateway.vehicles).map(|(state, count)| format!("{count} {state}"));
+    let mut summary = format!(
+        "Node {} {} on {}\nVehicles: {}",
+        gateway.node_id,
+        if gateway.draining {
+            "draining"
+        } else {
+            "listening"
+        },
+        gateway.listen,
+        counts.collect::<Vec<_>>().join(", ")
+    );
+    if gateway.vehicles.len() > MAX_VEHICLE_ROWS {
+        summary += &format!(" (the worst {MAX_VEHICLE_ROWS} follow; --json lists all)");
+    }
+    let vehicles = gateway
+        .vehicles
+        .iter()
+        .take(MAX_VEHICLE_ROWS)
+        .map(|vehicle| {
+            let links: Vec<_> = vehicle.links.iter().map(summarize_link).collect();
+            vec![
+                vehicle.name.clone(),
+                vehicle.state.to_string(),
+                vehicle.stall_count.to_string(),
+                format_rate(vehicle.receive_bits_per_s),
+                links.join(", "),
+            ]
+        });
+    let services = gateway.services.iter().map(|service| {
+        let address = format!("{} {}", service.protocol, service.address);
+        [
+            &[service.name.to_string(), address][..],
+            &format_traffic(&service.traffic),
+        ]
+        .concat()
+    });
+    vec![
+        summary,
+        format_table("VEHICLE,STATE,STALLS,RECEIVING,LINKS", vehicles),
+        format_table(&format!("SERVICE,ADDRESS,{TRAFFIC_COLUMNS}"), services),
+        format_uploads(&gateway.uploads),
+    ]
+}
+
+fn summarize_link(link: &LinkStatus) -> String {
+    match link.state {
+        LinkState::Healthy => format!("{:.0} ms {:.1}%", link.rtt_ms, link.loss_rate * 100.0),
+        state => state.to_string(),
+    }
+}
+
+fn format_connection(connection: &ConnectionStatus) -> String {
+    let state = connection.state;
+    match (state, &connection.gateway, &connection.last_error) {
+        (ConnectionState::Connecting, _, Some(error)) => format!("{state} after: {error}"),
+        (_, Some(gateway), _) => format!("{state} ({gateway})"),
+        _ => state.to_string(),
+    }
+}
+
+fn format_traffic(traffic: &Traffic) -> [String; 4] {
+    [
+        traffic.active_count.to_string(),
+        traffic.failed_count.to_string(),
+        DecimalBytes(traffic.sent_bytes).to_string(),
+        DecimalBytes(traffic.received_bytes).to_string(),
+    ]
+}
+
+fn format_uploads(uploads: &UploadStatus) -> String {
+    format!(
+        "Uploads: {} active, {} saved ({}), {} failed attempts",
+        uploads.active_count,
+        uploads.saved_count,
+        DecimalBytes(uploads.saved_bytes),
+        uploads.failed_attempt_count
+    )
+}
+
+fn format_rate(bits_per_s: u64) -> String {
+    format!("{:.2} Mbit/s", bits_per_s as f64 / 1e6)
+}
+
+/// `columns` is comma-separated. A table without rows is the empty string.
+fn format_table(columns: &str, rows: impl Iterator<Item = Vec<String>>) -> String {
+    let mut table = Table::new();
+    table
+        .load_style(presets::NOTHING)
+        .set_header(columns.split(','))
+        .add_rows(rows);
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 1));
+    }
+    if table.is_empty() {
+        String::new()
+    } else {
+        table.trim_fmt()
+    }
+}

@@ -1,0 +1,126 @@
+//! `trenza send`.
+
+use std::cell::{Cell, RefCell};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures_util::StreamExt;
+use indicatif::{ProgressBar, ProgressStyle};
+use tokio::time::{Instant, sleep_until};
+
+use super::CONCURRENT_FILE_COUNT;
+use super::sender::{Sender, UploadEvent};
+use super::source::SourceFile;
+use crate::config::{AgentConfig, Config, ConfigArgument};
+use crate::control::fetch_status;
+use crate::status::Status;
+
+const MAX_STORE_FAILURE_COUNT: u32 = 4;
+const PROGRESS_TEMPLATE: &str = "{wide_bar} {bytes}/{total_bytes} saved, {bytes_per_sec}, {eta}";
+
+/// The command line of `send`.
+#[derive(clap::Args)]
+pub struct SendArguments {
+    #[command(flatten)]
+    file: ConfigArgument,
+    /// Give up after this many seconds without progress.
+    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
+    timeout_s: u32,
+    /// The files to upload. They are not modified or removed.
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+}
+
+/// The state that the concurrent uploads share.
+struct Progress {
+    bar: ProgressBar,
+    saved_count: Cell<usize>,
+    last_progress: Cell<Instant>,
+    last_retry_reason: RefCell<String>,
+}
+
+/// Uploads the files, and succeeds only if every one is saved.
+pub async fn run(arguments: &SendArguments) -> Result<()> {
+    let config = AgentConfig::load(&arguments.file.config)?;
+    let state_directory = &config.state_directory;
+    let Status::Agent(_) = fetch_status(state_directory).await? else {
+        bail!("a gateway is using {}", state_directory.display());
+    };
+    let sender = Sender {
+        state_directory,
+        max_store_failure_count: MAX_STORE_FAILURE_COUNT,
+    };
+    let files = &arguments.files;
+    let sizes = files.iter().filter_map(|path| path.metadata().ok());
+    let bar = ProgressBar::new(sizes.map(|metadata| metadata.len()).sum());
+    let progress = Progress {
+        bar: bar.with_style(ProgressStyle::with_template(PROGRESS_TEMPLATE)?),
+        saved_count: Cell::new(0),
+        last_progress: Cell::new(Instant::now()),
+        last_retry_reason: RefCell::default(),
+    };
+    let upload_all = futures_util::stream::iter(files)
+        .for_each_concurrent(CONCURRENT_FILE_COUNT, |path| progress.send(&sender, path));
+    let timeout_s = arguments.timeout_s;
+    tokio::select! {
+        () = upload_all => {}
+        () = progress.wait_for_timeout(Duration::from_secs(timeout_s.into())) => {
+            progress.print_error(&format!("no progress within --timeout-s {timeout_s}"));
+        }
+    }
+    progress.bar.finish_and_clear();
+    let unsaved_count = files.len() - progress.saved_count.get();
+    ensure!(
+        unsaved_count == 0,
+        "{unsaved_count} of {} files not saved",
+        files.len()
+    );
+    Ok(())
+}
+
+impl Progress {
+    async fn send(&self, sender: &Sender<'_>, path: &Path) {
+        match self.upload(sender, path).await {
+            Ok(name) => {
+                self.saved_count.update(|count| count + 1);
+                // A closed pipe must not abort the other uploads.
+                let print = || writeln!(std::io::stdout(), "saved {path:?} as {name:?}");
+                let _ = self.bar.suspend(print);
+            }
+            Err(error) => self.print_error(&format!("{path:?}: {error:#}")),
+        }
+    }
+
+    async fn upload(&self, sender: &Sender<'_>, path: &Path) -> Result<String> {
+        let source = SourceFile::open(path).await?;
+        let shown_bytes = Cell::new(0);
+        let on_event = |event: UploadEvent<'_>| match event {
+            UploadEvent::Hashing => self.last_progress.set(Instant::now()),
+            UploadEvent::Saved(saved_bytes) => {
+                self.last_progress.set(Instant::now());
+                let previous_bytes = shown_bytes.replace(saved_bytes);
+                (self.bar).set_position(self.bar.position() - previous_bytes + saved_bytes);
+            }
+            UploadEvent::Retrying(reason) => {
+                if self.last_retry_reason.replace(reason.to_owned()) != reason {
+                    self.bar.suspend(|| eprintln!("retrying: {reason}"));
+                }
+            }
+        };
+        let name = sender.upload(&source, on_event).await?;
+        on_event(UploadEvent::Saved(source.fingerprint.size));
+        Ok(name)
+    }
+
+    async fn wait_for_timeout(&self, timeout: Duration) {
+        while self.last_progress.get().elapsed() < timeout {
+            sleep_until(self.last_progress.get() + timeout).await;
+        }
+    }
+
+    fn print_error(&self, message: &str) {
+        self.bar.suspend(|| eprintln!("error: {message}"));
+    }
+}

@@ -1,0 +1,132 @@
+//! Uploads one file through the agent's control socket, resuming until there is a receipt.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tokio::io::AsyncWriteExt;
+use tokio::net::unix::{ReadHalf, WriteHalf};
+
+use super::source::SourceFile;
+use super::{FailureKind, Manifest, Reply};
+use crate::backoff::Backoff;
+use crate::control::{ControlRequest, send_request};
+use crate::protocol::{MAX_MESSAGE_LENGTH, read_message};
+
+const MAX_RESUME_DELAY: Duration = Duration::from_secs(2);
+/// Long, because each attempt against a full store wastes a part's worth of metered data.
+const MAX_STORE_RETRY_DELAY: Duration = Duration::from_secs(300);
+
+/// What happens during an upload.
+pub enum UploadEvent<'a> {
+    /// Another step of the file is hashed.
+    Hashing,
+    /// This many leading bytes are stored.
+    Saved(u64),
+    /// An attempt failed for this reason, and another follows.
+    Retrying(&'a str),
+}
+
+pub struct Sender<'a> {
+    pub state_directory: &'a Path,
+    /// Attempts that may end with [`FailureKind::NotStored`] before the upload fails.
+    pub max_store_failure_count: u32,
+}
+
+impl Sender<'_> {
+    /// Returns the name under which the gateway saved `source`.
+    pub async fn upload(
+        &self,
+        source: &SourceFile,
+        on_event: impl Fn(UploadEvent<'_>),
+    ) -> Result<String> {
+        let manifest = source.build_manifest(|| on_event(UploadEvent::Hashing));
+        let manifest = manifest.await?;
+        let mut resume_backoff = Backoff::new(MAX_RESUME_DELAY);
+        let mut store_backoff = Backoff::new(MAX_STORE_RETRY_DELAY);
+        let mut store_failure_count = 0;
+        loop {
+            let reply = self.run_attempt(source, &manifest, &on_event).await?;
+            source.ensure_unchanged()?;
+            let (kind, reason) = match reply {
+                Reply::Saved { name } => return Ok(name),
+                Reply::Failed { kind, reason } => (kind, reason.replace(char::is_control, " ")),
+                Reply::Progress { saved_bytes } => {
+                    bail!("the gateway reported saved_bytes = {saved_bytes}, past the file's end")
+                }
+            };
+            store_failure_count += u32::from(kind == FailureKind::NotStored);
+            if kind == FailureKind::Rejected || store_failure_count >= self.max_store_failure_count
+            {
+                bail!(reason);
+            }
+            on_event(UploadEvent::Retrying(&reason));
+            match kind {
+                FailureKind::NotStored => store_backoff.sleep().await,
+                _ => resume_backoff.sleep().await,
+            }
+        }
+    }
+
+    /// Returns the attempt's last reply. Only a failure to read `source` is an error.
+    async fn run_attempt(
+        &self,
+        source: &SourceFile,
+        manifest: &Manifest,
+        on_event: &impl Fn(UploadEvent<'_>),
+    ) -> Result<Reply> {
+        let request = ControlRequest::Upload(manifest.clone());
+        let mut socket = match send_request(self.state_directory, &request).await {
+            Ok(socket) => socket,
+            Err(error) => return Ok(FailureKind::Interrupted.with_reason(error)),
+        };
+        let (mut reader, writer) = socket.split();
+        let mut offset = 0;
+        if manifest.has_several_parts() {
+            match read_reply(&mut reader).await {
+                Reply::Progress { saved_bytes } if saved_bytes <= manifest.size => {
+                    offset = saved_bytes;
+                    on_event(UploadEvent::Saved(offset));
+                }
+                reply => return Ok(reply),
+            }
+        }
+        let read_last_reply = async {
+            loop {
+                match read_reply(&mut reader).await {
+                    Reply::Progress { saved_bytes } if saved_bytes <= manifest.size => {
+                        on_event(UploadEvent::Saved(saved_bytes));
+                    }
+                    reply => return reply,
+                }
+            }
+        };
+        tokio::select! {
+            reply = read_last_reply => Ok(reply),
+            Err(error) = write_content(source, offset, writer) => Err(error),
+        }
+    }
+}
+
+async fn read_reply(reader: &mut ReadHalf<'_>) -> Reply {
+    let result = read_message(reader, MAX_MESSAGE_LENGTH).await;
+    result.unwrap_or_else(|error| {
+        FailureKind::Interrupted.with_reason(error.context("the connection to the agent failed"))
+    })
+}
+
+/// Stops quietly if the agent stops reading, because its reply says why.
+async fn write_content(
+    source: &SourceFile,
+    mut offset: u64,
+    mut writer: WriteHalf<'_>,
+) -> Result<()> {
+    while offset < source.fingerprint.size {
+        let chunk = source.read_chunk(offset).await?;
+        if writer.write_all(&chunk).await.is_err() {
+            break;
+        }
+        offset += chunk.len() as u64;
+    }
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! A local file that is being uploaded, and ways to tell that its producer has not finished.
+
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest::{self, SHA256};
+use tokio::task::spawn_blocking;
+
+use super::{Manifest, validate_file};
+
+/// Bytes in one read.
+const CHUNK_LENGTH: u64 = 64 << 10;
+/// Bytes hashed in one turn on a blocking thread, so that large files do not hold up other reads.
+const HASH_TURN_LENGTH: u64 = 4 << 20;
+
+/// The file was modified after its upload began.
+#[derive(Debug, thiserror::Error)]
+#[error("the file changed during the upload")]
+pub struct FileChanged;
+
+/// Changes when a file is written or replaced, but not when it is renamed.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Fingerprint {
+    inode: u64,
+    pub size: u64,
+    pub modified: (i64, i64),
+}
+
+impl From<&Metadata> for Fingerprint {
+    fn from(metadata: &Metadata) -> Self {
+        Self {
+            inode: metadata.ino(),
+            size: metadata.size(),
+            modified: (metadata.mtime(), metadata.mtime_nsec()),
+        }
+    }
+}
+
+/// An open regular file with a valid name.
+#[derive(Clone)]
+pub struct SourceFile {
+    file: Arc<File>,
+    pub name: String,
+    pub fingerprint: Fingerprint,
+}
+
+impl SourceFile {
+    pub async fn open(path: &Path) -> Result<Self> {
+        let name = path.file_name().context("the path has no file name")?;
+        let name = name.to_str().context("the file name is not UTF-8")?;
+        // Without O_NONBLOCK, opening a FIFO would wait for a writer.
+        let mut options = File::options();
+        options.read(true).custom_flags(libc::O_NONBLOCK);
+        let path = path.to_owned();
+        let file = spawn_blocking(move || options.open(path)).await??;
+        let metadata = file.metadata()?;
+        ensure!(metadata.is_file(), "not a regular file");
+        validate_file(name, metadata.size())?;
+        Ok(Self {
+            file: Arc::new(file),
+            name: name.to_owned(),
+            fingerprint: Fingerprint::from(&metadata),
+        })
+    }
+
+    /// Hashes the content, and calls `on_progress` after each step.
+    pub async fn build_manifest(&self, on_progress: impl Fn()) -> Result<Manifest> {
+        let size = self.fingerprint.size;
+        let mut hash = digest::Context::new(&SHA256);
+        for start in (0..size).step_by(HASH_TURN_LENGTH as usize) {
+            let source = self.clone();
+            let hash_turn = move || {
+                let end = size.min(start + HASH_TURN_LENGTH);
+                for offset in (start..end).step_by(CHUNK_LENGTH as usize) {
+                    hash.update(&source.read_chunk_blocking(offset)?);
+                }
+                anyhow::Ok(hash)
+            };
+            hash = spawn_blocking(hash_turn).await??;
+            on_progress();
+        }
+        Ok(Manifest {
+            name: self.name.clone(),
+            size,
+            sha256: hash.finish().as_ref().try_into()?,
+        })
+    }
+
+    /// Reads the chunk at `offset`. It fails with [`FileChanged`] rather than return a chunk of a
+    /// file that has grown, so that the gateway never completes a truncated copy.
+    pub async fn read_chunk(&self, offset: u64) -> Result<Vec<u8>> {
+        let source = self.clone();
+        spawn_blocking(move || source.read_chunk_blocking(offset)).await?
+    }
+
+    fn read_chunk_blocking(&self, offset: u64) -> Result<Vec<u8>> {
+        let mut chunk = vec![0; CHUNK_LENGTH.min(self.fingerprint.size - offset) as usize];
+        let result = self.file.read_exact_at(&mut chunk, offset);
+        self.ensure_unchanged()?;
+        result?;
+        Ok(chunk)
+    }
+
+    pub fn ensure_unchanged(&self) -> Result<()> {
+        let fingerprint = Fingerprint::from(&self.file.metadata()?);
+        ensure!(fingerprint == self.fingerprint, FileChanged);
+        Ok(())
+    }
+
+    /// Whether any process has the file open for writing, in which case the kernel refuses a read
+    /// lease (fcntl(2)). Fails unless this process owns the file or has `CAP_LEASE`.
+    pub fn has_writer(&self) -> io::Result<bool> {
+        /// From `<asm-generic/fcntl.h>`; the libc crate lacks it.
+        const F_SETSIG: libc::c_int = 10;
+        let run_fcntl = |command, argument: libc::c_int| {
+            // SAFETY: the descriptor is open, and these commands take an integer argument.
+            match unsafe { libc::fcntl(self.file.as_raw_fd(), command, argument) } {
+                -1 => Err(io::Error::last_os_error()),
+                _ => Ok(()),
+            }
+        };
+        // A writer that arrives during the lease raises a signal. The default, SIGIO, would
+        // terminate the process, whereas SIGURG is ignored.
+        run_fcntl(F_SETSIG, libc::SIGURG)?;
+        match run_fcntl(libc::F_SETLEASE, libc::F_RDLCK) {
+            Ok(()) => run_fcntl(libc::F_SETLEASE, libc::F_UNLCK).map(|()| false),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! The spool directory: every finished file in it is uploaded, and removed after its receipt.
+
+use std::collections::HashMap;
+use std::ffi::{OsStr, OsString};
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep_until, timeout_at};
+use tracing::{debug, info, warn};
+
+use super::sender::{Sender, UploadEvent};
+use super::source::{FileChanged, Fingerprint, SourceFile};
+use super::{CONCURRENT_FILE_COUNT, insert_name_tag};
+use crate::status::SpoolStatus;
+
+/// A file is uploaded once two scans, at least this far apart, find it unchanged.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause is also this multiple of a scan's duration, which bounds the cost of a large backlog.
+const SCAN_PAUSE_FACTOR: u32 = 50;
+/// Delay before an unchanged file whose upload failed is tried again.
+const RETRY_DELAY: Duration = Duration::from_secs(300);
+/// With the sender's backoff, these attempts take about 5 minutes.
+const MAX_STORE_FAILURE_COUNT: u32 = 13;
+/// Endings by which a producer marks a file that it will rename.
+const TEMPORARY_SUFFIXES: [&str; 3] = [".tmp", ".part", ".partial"];
+/// Holds a saved file during its last check, where no producer can open or replace it.
+const REMOVAL_DIRECTORY: &str = ".trenza-removing";
+
+#[derive(Clone, Copy, PartialEq)]
+enum EntryState {
+    Waiting,
+    Uploading,
+    Failed { retry_time: Instant },
+}
+
+struct Entry {
+    fingerprint: Fingerprint,
+    state: EntryState,
+}
+
+pub struct Spool {
+    directory: PathBuf,
+    state_directory: PathBuf,
+    entries: Mutex<HashMap<OsString, Entry>>,
+}
+
+impl Spool {
+    /// Creates `directory` and starts watching it.
+    pub fn spawn(directory: &Path, state_directory: &Path) -> Result<Arc<Self>> {
+        let spool = Arc::new(Self {
+            directory: directory.to_owned(),
+            state_directory: state_directory.to_owned(),
+            entries: Mutex::default(),
+        });
+        spool.recover().context("spool_directory")?;
+        tokio::spawn(Arc::clone(&spool).scan_forever());
+        Ok(spool)
+    }
+
+    pub fn get_status(&self) -> SpoolStatus {
+        let entries = self.entries.lock().unwrap();
+        let is_failed = |entry: &&Entry| matches!(entry.state, EntryState::Failed { .. });
+        SpoolStatus {
+            pending_count: entries.len(),
+            pending_bytes: entries.values().map(|entry| entry.fingerprint.size).sum(),
+            failed_count: entries.values().filter(is_failed).count(),
+        }
+    }
+
+    /// Returns the files that a crash left in the removal directory to the spool.
+    fn recover(&self) -> Result<()> {
+        let removal_directory = self.directory.join(REMOVAL_DIRECTORY);
+        fs_err::create_dir_all(&removal_directory)?;
+        ensure!(
+            fs_err::canonicalize(&self.directory)? != fs_err::canonicalize(&self.state_directory)?,
+            "{} is also the state_directory",
+            self.directory.display()
+        );
+        fs_err::read_dir(removal_directory)?.try_for_each(|entry| self.restore(&entry?.path()))
+    }
+
+    async fn scan_forever(self: Arc<Self>) {
+        let slots = Arc::new(Semaphore::new(CONCURRENT_FILE_COUNT));
+        loop {
+            let start = Instant::now();
+            let spool = Arc::clone(&self);
+            let scan = spawn_blocking(move || spool.scan()).await;
+            let next_scan = Instant::now() + SCAN_INTERVAL.max(start.elapsed() * SCAN_PAUSE_FACTOR);
+            let ready_names = scan.map_err(Into::into).flatten().unwrap_or_else(|error| {
+                warn!(%error, "cannot scan spool_directory");
+                Vec::new()
+            });
+            for name in ready_names {
+                // Without coverage every slot stays taken, and scans must still update the status.
+                let Ok(slot) = timeout_at(next_scan, Arc::clone(&slots).acquire_owned()).await
+                else {
+                    break;
+                };
+                self.set_state(&name, EntryState::Uploading);
+                let spool = Arc::clone(&self);
+                tokio::spawn(async move {
+                    spool.process_file(&name).await;
+                    drop(slot);
+                });
+            }
+            sleep_until(next_scan).await;
+        }
+    }
+
+    /// Updates the entries, and returns the files that are ready, oldest first.
+    fn scan(&self) -> Result<Vec<OsString>> {
+        let mut files = HashMap::new();
+        for entry in fs_err::read_dir(&self.directory)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            if is_temporary(name.as_bytes()) {
+                continue;
+            }
+            match entry.metadata() {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                metadata => drop(files.insert(name, Fingerprint::from(&metadata?))),
+            }
+        }
+        let mut entries = self.entries.lock().unwrap();
+        entries.retain(|name, entry| {
+            entry.state == EntryState::Uploading || files.get(name) == Some(&entry.fingerprint)
+        });
+        let now = Instant::now();
+        let mut ready = Vec::new();
+        for (name, fingerprint) in files {
+            match entries.get(&name).map(|entry| entry.state) {
+                Some(EntryState::Uploading) => {}
+                Some(EntryState::Failed { retry_time }) if now < retry_time => {}
+                Some(_) => ready.push((fingerprint.modified, name)),
+                None => {
+                    let state = EntryState::Waiting;
+                    entries.insert(name, Entry { fingerprint, state });
+                }
+            }
+        }
+        ready.sort_unstable();
+        Ok(ready.into_iter().map(|(_, name)| name).collect())
+    }
+
+    fn set_state(&self, name: &OsStr, state: EntryState) {
+        if let Some(entry) = self.entries.lock().unwrap().get_mut(name) {
+            entry.state = state;
+        }
+    }
+
+    async fn process_file(self: &Arc<Self>, name: &OsStr) {
+        match self.upload_and_remove(name).await {
+            Err(error) if !error.is::<FileChanged>() => {
+                warn!(file = ?name, error = format!("{error:#}"), "file stays in the spool");
+                let retry_time = Instant::now() + RETRY_DELAY;
+                self.set_state(name, EntryState::Failed { retry_time });
+            }
+            Err(_) => self.set_state(name, EntryState::Waiting),
+            Ok(()) => drop(self.entries.lock().unwrap().remove(name)),
+        }
+    }
+
+    async fn upload_and_remove(self: &Arc<Self>, name: &OsStr) -> Result<()> {
+        let path = self.directory.join(name);
+        ensure!(!path.is_symlink(), "symbolic links are not followed");
+        let source = SourceFile::open(&path).await?;
+        let scanned = self
+            .entries
+            .lock()
+            .unwrap()
+            .get(name)
+            .map(|entry| entry.fingerprint);
+        ensure!(scanned == Some(source.fingerprint), FileChanged);
+        ensure_no_writer(&source)?;
+        let sender = Sender {
+            state_directory: &self.state_directory,
+            max_store_failure_count: MAX_STORE_FAILURE_COUNT,
+        };
+        let log_retry = |event: UploadEvent<'_>| {
+            if let UploadEvent::Retrying(reason) = event {
+                debug!(file = ?name, reason, "upload attempt failed");
+            }
+        };
+        let saved_name = sender.upload(&source, log_retry).await?;
+        info!(file = ?name, saved_name, size = source.fingerprint.size, "file saved");
+        let spool = Arc::clone(self);
+        spawn_blocking(move || spool.remove(&source)).await?
+    }
+
+    /// Removes the file only if it is still the one that was saved.
+    fn remove(&self, source: &SourceFile) -> Result<()> {
+        let removal_directory = self.directory.join(REMOVAL_DIRECTORY);
+        fs_err::create_dir_all(&removal_directory)?;
+        let path = removal_directory.join(&source.name);
+        renameat_with(
+            CWD,
+            self.directory.join(&source.name),
+            CWD,
+            &path,
+            RenameFlags::NOREPLACE,
+        )
+        .with_context(|| format!("cannot move the file to {}", path.display()))?;
+        let verify = || {
+            ensure_no_writer(source)?;
+            let fingerprint = Fingerprint::from(&fs_err::symlink_metadata(&path)?);
+            ensure!(fingerprint == source.fingerprint, FileChanged);
+            Ok(())
+        };
+        match verify() {
+            Ok(()) => Ok(fs_err::remove_file(&path)?),
+            Err(error) => self.restore(&path).and(Err(error)),
+        }
+    }
+
+    /// Moves `path` back into the spool, under a new name if a producer has reused its own.
+    fn restore(&self, path: &Path) -> Result<()> {
+        let rename_to = |name: &OsStr| {
+            renameat_with(
+                CWD,
+                path,
+                CWD,
+                self.directory.join(name),
+                RenameFlags::NOREPLACE,
+            )
+        };
+        let name = path.file_name().unwrap_or_default();
+        match rename_to(name) {
+            Err(Errno::EXIST) => {
+                let tag = format!("{:012x}", rand::random::<u64>() >> 16);
+                rename_to(insert_name_tag(&name.to_string_lossy(), &tag).as_ref())
+            }
+            result => result,
+        }
+        .with_context(|| format!("cannot move {} back into the spool", path.display()))
+    }
+}
+
+fn is_temporary(name: &[u8]) -> bool {
+    name.starts_with(b".") || (TEMPORARY_SUFFIXES.iter()).any(|end| name.ends_with(end.as_bytes()))
+}
+
+fn ensure_no_writer(source: &SourceFile) -> Result<()> {
+    let has_writer = source.has_writer().context(
+        "cannot tell whether the file is still being written: the agent must own it or have \
+         CAP_LEASE, on a local file system",
+    )?;
+    ensure!(!has_writer, FileChanged);
+    Ok(())
+}
