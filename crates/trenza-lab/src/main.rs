@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use trenza_lab::scenario::Scenario;
+use trenza_lab::{bench, compare};
 
 /// Runs fault scenarios against Trenza and checks its promises.
 #[derive(Parser)]
@@ -17,6 +18,14 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Compares Trenza with other multipath transports on the same emulated links.
+    Compare(compare::CompareArguments),
+    #[command(hide = true)]
+    CompareTrial { json: String },
+    /// Measures CPU time and memory on loopback.
+    Bench(bench::BenchArguments),
+    #[command(hide = true)]
+    BenchServer { json: String },
     /// Checks scenario files for errors without running them.
     Validate {
         /// Scenario files.
@@ -27,6 +36,10 @@ enum Command {
 
 fn main() -> Result<ExitCode> {
     match Arguments::parse().command {
+        Command::Compare(arguments) => compare::run_comparison(arguments),
+        Command::CompareTrial { json } => compare::run_trial(&json),
+        Command::Bench(arguments) => bench::run_benchmarks(arguments),
+        Command::BenchServer { json } => bench::run_server(&json),
         Command::Validate { scenarios } => {
             for path in scenarios {
                 Scenario::load(&path)?;

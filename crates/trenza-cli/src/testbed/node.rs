@@ -67,7 +67,8 @@ pub struct Node {
 }
 
 impl Node {
-    pub(super) fn new(
+    /// A stopped node for the subcommand `role`, with certificates from `directory`/pki.
+    pub fn new(
         program: &Path,
         directory: &Path,
         role: &'static str,
