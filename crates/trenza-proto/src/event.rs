@@ -5,7 +5,7 @@ use crate::{ConnectionError, ConnectionHandle, DialId, PathId, Route, StreamEven
 /// An event of an endpoint.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// A client completed its handshake.
+    /// A client completed its handshake. Of the handshakes that one dial races, only the winner counts.
     Accepted(ConnectionHandle),
     /// A dial succeeded.
     Connected {

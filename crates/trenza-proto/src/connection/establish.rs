@@ -9,12 +9,12 @@ use super::handshake::reassemble_crypto;
 use super::{Connection, Control, HandshakeIds, Notice, PeerSettings, Phase, Shared};
 use crate::crypto::{Level, OpenError, TlsOutput};
 use crate::link::{Link, ProbeRole};
-use crate::path::{PATH_ID_COUNT, Path, RemoteId};
+use crate::path::{PATH_ID_COUNT, Path, PathState, RemoteId};
 use crate::recovery::MAX_ACK_DELAY;
 use crate::stream::Streams;
 use crate::wire::{ConnectionId, Frame, Frames, TransportParameters};
 use crate::{
-    ConnectionError, ErrorCode, PathEvent, PathId, PeerIdentity, Route, Side, TransportError,
+    ConnectionError, ErrorCode, Event, PathEvent, PathId, PeerIdentity, Route, Side, TransportError,
 };
 
 /// How long a client keeps its TLS session for the server's tickets.
@@ -274,7 +274,7 @@ impl Connection {
         super::addresses::confirm_link(shared, link, sample);
         self.take_remote_id(shared, 0);
         self.attach_path(shared, 0, link);
-        self.paths[0].state = crate::path::PathState::Open;
+        self.paths[0].state = PathState::Open;
     }
 
     pub(super) fn create_server_link(&self, shared: &Shared, peer: usize, route: Route) -> Link {
@@ -316,13 +316,33 @@ impl Connection {
         self.needs_path_review = true;
         self.drop_finished_tls(shared);
         shared.stats.handshakes += 1;
-        self.emit_path_event(
-            shared,
-            PathEvent::Opened {
-                path: PathId(0),
-                route: self.paths[0].route,
-            },
-        );
+        // Our clients race handshakes, and send CLIENT_INSTANCE only on the winner.
+        self.registration.is_tentative = shared.side == Side::Server && self.peer.fleet_extension;
+        if !self.registration.is_tentative {
+            self.announce(shared);
+        }
+    }
+
+    /// Reports the established connection and its open paths to the application.
+    pub(super) fn announce(&mut self, shared: &mut Shared) {
+        if shared.side == Side::Server {
+            self.registration.is_tentative = false;
+            self.registration.is_held = true;
+            shared.events.push_back(Event::Accepted(self.handle));
+        }
+        for path in self
+            .paths
+            .iter()
+            .filter(|path| path.state == PathState::Open)
+        {
+            self.emit_path_event(
+                shared,
+                PathEvent::Opened {
+                    path: path.id,
+                    route: path.route,
+                },
+            );
+        }
     }
 
     /// CRYPTO frames in 1-RTT packets carry session tickets.

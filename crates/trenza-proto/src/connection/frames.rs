@@ -36,6 +36,14 @@ impl Connection {
         frame: Frame<'_>,
     ) -> Result<(), ConnectionError> {
         self.check_frame_allowed(shared.side, &frame)?;
+        if self.registration.is_tentative
+            && matches!(
+                frame,
+                Frame::ClientInstance(_) | Frame::Stream(_) | Frame::Datagram(_)
+            )
+        {
+            self.announce(shared);
+        }
         match frame {
             Frame::Padding | Frame::Ping => {}
             Frame::Stream(frame) => {

@@ -105,6 +105,8 @@ pub(crate) struct Registration {
     pub(crate) is_urgent: bool,
     /// The application knows the handle, so the slot is kept until it is released.
     pub(crate) is_held: bool,
+    /// Server: established, but the client may still close it as the loser of a handshake race.
+    pub(crate) is_tentative: bool,
     /// The peer, and the key in its member list.
     pub(crate) peer: Option<(PeerId, usize)>,
     /// Server: the client's process.

@@ -16,7 +16,7 @@ use crate::connection::{Connection, Control, Notice, Registration};
 use crate::connection_id::LocalId;
 use crate::link::{Peer, PeerId};
 use crate::wire::{ConnectionId, Header, ResetToken};
-use crate::{ConnectionHandle, ErrorCode, Event, Instant, PathId, PeerIdentity, Route, Steering};
+use crate::{ConnectionHandle, ErrorCode, Instant, PathId, PeerIdentity, Route, Steering};
 
 /// A stateless reset has a random connection ID, so every worker has to see it. This bounds the cost
 /// of undecryptable datagrams.
@@ -222,8 +222,7 @@ impl Server {
                 ErrorCode::CONNECTION_REFUSED.with_reason(reason).into(),
             );
         }
-        connection.registration.is_held = true;
-        shared.events.push_back(Event::Accepted(handle));
+
         connection.establish(shared, identity);
         if self.is_draining {
             connection.queue_control(Control::Drain);
@@ -344,7 +343,15 @@ impl Endpoint {
             return;
         };
         server.is_draining = true;
-        for handle in self.connection_handles().collect::<Vec<_>>() {
+        let established = self
+            .core
+            .connections
+            .iter()
+            .filter(|connection| connection.is_established());
+        for handle in established
+            .map(|connection| connection.handle)
+            .collect::<Vec<_>>()
+        {
             if let Some(connection) = self.core.connections.modify(handle) {
                 connection.queue_control(Control::Drain);
             }
