@@ -1,0 +1,158 @@
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use trenza::*;
+use trenza_proto::pki::{Authority, Role};
+
+use crate::support::*;
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// Writes a new certificate and key, with CRLF and a byte order mark, and an empty revocation list.
+fn write_files(directory: &Path, authority: &Authority, role: Role, name: &str) -> CredentialFiles {
+    let write = |name: &str, text: &str| {
+        fs::write(
+            directory.join(name),
+            format!("\u{feff}{}", text.replace('\n', "\r\n")),
+        )
+        .unwrap();
+        directory.join(name)
+    };
+    let issued = authority.issue(role, name, DAY).unwrap();
+    CredentialFiles {
+        ca: write("ca.pem", authority.certificate_pem()),
+        certificate: write("own.pem", &issued.certificate_pem),
+        private_key: write("own.key", &issued.private_key_pem),
+        revocation_list: Some(write(
+            "ca.crl",
+            &authority.sign_revocation_list(None, &[]).unwrap(),
+        )),
+    }
+}
+
+async fn expect_unauthorized(connection: &Connection) {
+    let error = connection.closed().await;
+    assert!(
+        matches!(
+            error,
+            ConnectionError::PeerApplication {
+                code: CLOSE_CODE_UNAUTHORIZED,
+                ..
+            }
+        ),
+        "{error}"
+    );
+}
+
+fn start_file_server(directory: &Path, authority: &Authority) -> (Endpoint, CredentialFiles) {
+    let files = write_files(directory, authority, Role::Gateway, SERVER_NAME);
+    let config = ServerConfig {
+        credentials: files.clone().into(),
+        ..build_server_config(authority)
+    };
+    (Endpoint::server(config).unwrap(), files)
+}
+
+#[test]
+fn revocation_closes_only_the_revoked_vehicle() {
+    run_test(async {
+        let (authority, directory) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let (server, files) = start_file_server(directory.path(), &authority);
+        let clients = ["revoked", "valid"]
+            .map(|name| Endpoint::client(build_client_config(&authority, name, &server)).unwrap());
+        let revoked = Pair::connect(&clients[0], &server).await;
+        let valid = Pair::connect(&clients[1], &server).await;
+        let certificates = &revoked.server.peer_identity().unwrap().certificates;
+        fs::write(
+            files.revocation_list.unwrap(),
+            authority.sign_revocation_list(None, certificates).unwrap(),
+        )
+        .unwrap();
+        expect_unauthorized(&revoked.client).await;
+        assert!(clients[0].connect(Class::Standard).await.is_err());
+        valid.open_stream().await;
+    });
+}
+
+#[test]
+fn expiry_closes_live_connections() {
+    run_test(async {
+        let authority = Authority::generate().unwrap();
+        let server = Endpoint::server(build_server_config(&authority)).unwrap();
+        let issued = authority
+            .issue(Role::Vehicle, "vehicle", Duration::from_secs(3))
+            .unwrap();
+        let credentials = authority.build_credentials(&issued).unwrap().into();
+        let client = Endpoint::client(ClientConfig {
+            credentials,
+            ..build_client_config(&authority, "vehicle", &server)
+        });
+        let pair = Pair::connect(&client.unwrap(), &server).await;
+        expect_unauthorized(&pair.client).await;
+    });
+}
+
+#[test]
+fn client_leaves_a_revoked_gateway() {
+    run_test(async {
+        let authority = Authority::generate().unwrap();
+        let server = Endpoint::server(build_server_config(&authority)).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let files = write_files(directory.path(), &authority, Role::Vehicle, "vehicle");
+        let config = ClientConfig {
+            credentials: files.clone().into(),
+            ..build_client_config(&authority, "vehicle", &server)
+        };
+        let client = Endpoint::client(config).unwrap();
+        let pair = Pair::connect(&client, &server).await;
+        let list = authority
+            .sign_revocation_list(None, &pair.client.peer_identity().unwrap().certificates);
+        fs::write(files.revocation_list.unwrap(), list.unwrap()).unwrap();
+        client.reload_credentials().unwrap();
+        expect_unauthorized(&pair.server).await;
+    });
+}
+
+#[test]
+fn rotation_keeps_connections_and_a_failed_reload_keeps_the_credentials() {
+    run_test(async {
+        let (authority, directory) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let (server, files) = start_file_server(directory.path(), &authority);
+        let connect = async |name| {
+            let client = Endpoint::client(build_client_config(&authority, name, &server)).unwrap();
+            Pair::connect(&client, &server).await
+        };
+        let old = connect("first").await;
+        fs::write(&files.private_key, "not a key").unwrap();
+        let message = server.reload_credentials().unwrap_err().to_string();
+        assert!(
+            message.contains("own.key") && message.contains("PRIVATE KEY"),
+            "{message}"
+        );
+        fs::write(&files.private_key, authority.private_key_pem()).unwrap();
+        assert!(matches!(
+            server.reload_credentials(),
+            Err(EndpointError::Credentials(_))
+        ));
+        assert_eq!(
+            connect("second").await.client.peer_identity(),
+            old.client.peer_identity()
+        );
+
+        let expected = write_files(directory.path(), &authority, Role::Gateway, SERVER_NAME)
+            .load()
+            .unwrap();
+        server.reload_credentials().unwrap();
+        assert_eq!(
+            connect("third")
+                .await
+                .client
+                .peer_identity()
+                .unwrap()
+                .certificates,
+            expected.certificates
+        );
+        old.open_stream().await;
+    });
+}
