@@ -8,7 +8,12 @@ pub enum CongestionAlgorithm {
     /// Tracks delivery rate and queueing delay, and ignores random loss.
     #[default]
     Model,
-    /// RFC 9438.
+    /// Paces at the highest recent delivery rate, like BBR. It gains throughput on links whose
+    /// rate swings, and is off because it queues several times as long as `Model`. Use it where no
+    /// realtime traffic shares the link (`journal/congestion-control.md`).
+    MaxFilter,
+    /// RFC 9438. It is off because it fills deep queues and collapses under random loss. Use it
+    /// where policy demands a standard controller (`journal/congestion-control.md`).
     Cubic,
 }
 

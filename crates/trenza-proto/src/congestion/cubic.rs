@@ -1,72 +1,46 @@
 //! CUBIC (RFC 9438), in bytes.
 
-use super::{Feedback, INITIAL_RTT, INITIAL_WINDOW, PACKET_SIZE};
+use super::{
+    Controller, Feedback, INITIAL_RTT, INITIAL_WINDOW, PACKET_SIZE, SentInfo, count_seconds,
+};
 use crate::Instant;
 
 /// Section 4.6.
-const BETA: f64 = 0.7;
+const BETA: f32 = 0.7;
 /// Section 5.1, in bytes per cubic second.
-const SCALE: f64 = 0.4 * PACKET_SIZE;
+const SCALE: f32 = 0.4 * PACKET_SIZE;
 /// Section 4.3.
-const ALPHA: f64 = 3.0 * (1.0 - BETA) / (1.0 + BETA);
+const ALPHA: f32 = 3.0 * (1.0 - BETA) / (1.0 + BETA);
 /// RFC 9002 section 7.2.
-const MIN_WINDOW: f64 = 2.0 * PACKET_SIZE;
+const MIN_WINDOW: f32 = 2.0 * PACKET_SIZE;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Cubic {
-    window: f64,
-    slow_start_threshold: f64,
+    window: f32,
+    slow_start_threshold: f32,
     /// `W_max`.
-    plateau_window: f64,
+    plateau_window: f32,
     /// `W_est`.
-    reno_window: f64,
+    reno_window: f32,
     /// `t - K` in seconds. It stands still while the sender is application-limited (section 5.8).
-    curve_position: f64,
+    curve_position: f32,
     update_time: Instant,
     recovery_start: Option<Instant>,
-    rtt: f64,
+    rtt: f32,
 }
 
 impl Cubic {
-    pub fn new(now: Instant) -> Self {
+    /// Starts in slow start, with at least the initial window.
+    pub fn new(now: Instant, window: f32) -> Self {
         Self {
-            window: INITIAL_WINDOW,
-            slow_start_threshold: f64::INFINITY,
+            window: window.max(INITIAL_WINDOW),
+            slow_start_threshold: f32::INFINITY,
             plateau_window: 0.0,
             reno_window: 0.0,
             curve_position: 0.0,
             update_time: now,
             recovery_start: None,
             rtt: INITIAL_RTT,
-        }
-    }
-
-    pub fn window(&self) -> f64 {
-        self.window
-    }
-
-    pub fn rate(&self) -> f64 {
-        self.window / self.rtt
-    }
-
-    /// RFC 9002 section 7.7. Slow start needs twice the rate to double the window.
-    pub fn pacing_rate(&self) -> f64 {
-        let is_slow_start = self.window < self.slow_start_threshold;
-        self.rate() * if is_slow_start { 2.0 } else { 1.25 }
-    }
-
-    pub fn on_feedback(&mut self, feedback: &Feedback) {
-        let elapsed = (feedback.now - self.update_time).as_secs_f64();
-        self.update_time = feedback.now;
-        self.rtt = feedback.smoothed_rtt;
-        let batch = feedback.batch;
-        if batch.lost_bytes > 0 && Some(batch.newest_loss_time) > self.recovery_start {
-            self.reduce_window(feedback.now);
-        }
-        let is_after_recovery =
-            batch.newest_acknowledged.map(|packet| packet.time) > self.recovery_start;
-        if is_after_recovery && feedback.sample.is_some_and(|sample| !sample.is_app_limited) {
-            self.grow_window(batch.acknowledged_bytes.into(), elapsed.min(self.rtt));
         }
     }
 
@@ -85,7 +59,7 @@ impl Cubic {
     }
 
     /// Sections 4.2 to 4.5.
-    fn grow_window(&mut self, acknowledged_bytes: f64, elapsed: f64) {
+    fn grow_window(&mut self, acknowledged_bytes: f32, elapsed: f32) {
         if self.window < self.slow_start_threshold {
             self.window += acknowledged_bytes;
             return;
@@ -97,5 +71,37 @@ impl Cubic {
         let target = SCALE * (self.curve_position + self.rtt).powi(3) + self.plateau_window;
         let increase = (target - self.window).clamp(0.0, self.window / 2.0) * share;
         self.window = (self.window + increase).max(self.reno_window);
+    }
+}
+
+impl Controller for Cubic {
+    fn window(&self) -> f32 {
+        self.window
+    }
+
+    fn rate(&self) -> f32 {
+        self.window / self.rtt
+    }
+
+    /// RFC 9002 section 7.7. Slow start needs twice the rate to double the window.
+    fn pacing_rate(&self) -> f32 {
+        let is_slow_start = self.window < self.slow_start_threshold;
+        self.rate() * if is_slow_start { 2.0 } else { 1.25 }
+    }
+
+    fn on_feedback(&mut self, feedback: &Feedback) {
+        let elapsed = count_seconds(self.update_time, feedback.now);
+        self.update_time = feedback.now;
+        self.rtt = feedback.smoothed_rtt;
+        let batch = feedback.batch;
+        if batch.lost_count > 0 && Some(batch.newest_loss_time) > self.recovery_start {
+            self.reduce_window(feedback.now);
+        }
+        let is_growing = |packet: SentInfo| {
+            Some(packet.time) > self.recovery_start && !packet.state.is_app_limited
+        };
+        if batch.newest_acknowledged.is_some_and(is_growing) {
+            self.grow_window(batch.acknowledged_bytes as f32, elapsed.min(self.rtt));
+        }
     }
 }

@@ -1,7 +1,6 @@
 //! Filters over noisy samples.
 
-use std::time::Duration;
-
+use super::count_seconds;
 use crate::Instant;
 
 /// The least sample of the current and the previous period. A period without samples is skipped.
@@ -23,8 +22,9 @@ impl Default for WindowedMinimum {
 }
 
 impl WindowedMinimum {
-    pub fn update(&mut self, now: Instant, sample: f32, period: Duration) {
-        if now - self.period_start >= period || self.current.is_infinite() {
+    /// `period` is in seconds.
+    pub fn update(&mut self, now: Instant, sample: f32, period: f32) {
+        if count_seconds(self.period_start, now) >= period || self.current.is_infinite() {
             self.previous = self.current;
             self.current = sample;
             self.period_start = now;

@@ -1,23 +1,37 @@
 //! A controller in the style of BBR: it paces at the highest recent delivery rate, and cycles
 //! between probing above it and draining below it.
 
-use std::time::Duration;
-
 use super::filter::WindowedMinimum;
-use super::{ACK_INTERVAL, Feedback, INITIAL_RTT, INITIAL_WINDOW, PACKET_SIZE};
+use super::{
+    ACK_INTERVAL, Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, MIN_RTT,
+    PACKET_SIZE, SentInfo, count_seconds,
+};
 use crate::Instant;
 
-const STARTUP_GAIN: f64 = 2.0;
-const DRAIN_GAIN: f64 = 0.5;
+const STARTUP_GAIN: f32 = 2.0;
+const DRAIN_GAIN: f32 = 0.5;
 /// The pacing gain of each round.
-const CYCLE_GAINS: [f64; 8] = [1.15, 0.85, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0];
+const CYCLE_GAINS: [f32; 8] = [1.15, 0.85, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0];
 /// Startup ends after this many rounds in which the rate grew by less than `STARTUP_GROWTH`.
 const STARTUP_PLATEAU_ROUNDS: u8 = 3;
-const STARTUP_GROWTH: f64 = 1.25;
+const STARTUP_GROWTH: f32 = 1.25;
+/// The most loss that counts as random, and so as use of the link.
+const MAX_RANDOM_LOSS: f32 = 0.05;
+
+/// What a sent packet stores for a delivery rate sample (draft-ietf-ccwg-bbr, "Delivery Rate
+/// Samples").
+#[derive(Clone, Copy, Debug)]
+pub(super) struct DeliveryState {
+    delivered_bytes: u32,
+    /// Seconds from the latest acknowledgment to this packet's transmission.
+    delivery_age: f32,
+    /// Seconds from the transmission of the latest acknowledged packet to this packet's.
+    send_interval: f32,
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Phase {
-    Startup { plateau_rate: f64, round_count: u8 },
+    Startup { plateau_rate: f32, round_count: u8 },
     Drain,
     Cycle { index: usize },
 }
@@ -27,8 +41,12 @@ pub(super) struct MaxFilter {
     phase: Phase,
     /// Seconds per byte, so its minimum is the highest rate.
     byte_duration: WindowedMinimum,
-    min_rtt: f64,
+    min_rtt: f32,
     round_start: Instant,
+    /// Wraps.
+    delivered_bytes: u32,
+    delivery_time: Instant,
+    acknowledged_send_time: Instant,
 }
 
 impl MaxFilter {
@@ -41,50 +59,22 @@ impl MaxFilter {
             byte_duration: WindowedMinimum::default(),
             min_rtt: INITIAL_RTT,
             round_start: now,
+            delivered_bytes: 0,
+            delivery_time: now,
+            acknowledged_send_time: now,
         }
     }
 
-    pub fn rate(&self) -> f64 {
-        let measured = self
-            .byte_duration
-            .get()
-            .map_or(0.0, |duration| f64::from(duration.recip()));
-        match self.phase {
-            Phase::Startup { .. } => measured.max(INITIAL_WINDOW / self.min_rtt),
-            _ => measured.max(PACKET_SIZE),
-        }
-    }
-
-    pub fn window(&self) -> f64 {
-        self.rate() * (2.0 * self.min_rtt + ACK_INTERVAL) + 4.0 * PACKET_SIZE
-    }
-
-    pub fn pacing_rate(&self) -> f64 {
-        self.rate()
-            * match self.phase {
-                Phase::Startup { .. } => STARTUP_GAIN,
-                Phase::Drain => DRAIN_GAIN,
-                Phase::Cycle { index } => CYCLE_GAINS[index],
-            }
-    }
-
-    pub fn on_feedback(&mut self, feedback: &Feedback) {
-        let (Some(packet), Some(sample)) = (feedback.batch.newest_acknowledged, feedback.sample)
-        else {
-            return;
-        };
-        self.min_rtt = feedback.min_rtt;
-        // Lost packets used the link too.
-        let rate = sample.rate / (1.0 - feedback.loss_rate.min(0.05));
-        if !sample.is_app_limited || rate > self.rate() {
-            let period = Duration::from_secs_f64(8.0 * (self.min_rtt + ACK_INTERVAL));
-            self.byte_duration
-                .update(feedback.now, rate.recip() as f32, period);
-        }
-        if packet.time >= self.round_start {
-            self.round_start = feedback.now;
-            self.phase = self.select_phase(feedback, sample.is_app_limited);
-        }
+    /// The delivery rate during the flight of `packet`, the newest that `feedback` acknowledges.
+    fn sample_rate(&mut self, feedback: &Feedback, packet: SentInfo, state: DeliveryState) -> f32 {
+        self.delivered_bytes = self
+            .delivered_bytes
+            .wrapping_add(feedback.batch.acknowledged_bytes);
+        self.delivery_time = feedback.now;
+        self.acknowledged_send_time = self.acknowledged_send_time.max(packet.time);
+        let ack_interval = count_seconds(packet.time, feedback.now) + state.delivery_age;
+        let bytes = self.delivered_bytes.wrapping_sub(state.delivered_bytes) as f32;
+        bytes / ack_interval.max(state.send_interval).max(MIN_RTT)
     }
 
     fn select_phase(&self, feedback: &Feedback, is_app_limited: bool) -> Phase {
@@ -110,5 +100,60 @@ impl MaxFilter {
                 index: (index + 1) % CYCLE_GAINS.len(),
             },
         }
+    }
+}
+
+impl Controller for MaxFilter {
+    fn rate(&self) -> f32 {
+        let measured = self.byte_duration.get().map_or(0.0, f32::recip);
+        match self.phase {
+            Phase::Startup { .. } => measured.max(INITIAL_WINDOW / self.min_rtt),
+            _ => measured.max(PACKET_SIZE),
+        }
+    }
+
+    fn window(&self) -> f32 {
+        self.rate() * (2.0 * self.min_rtt + ACK_INTERVAL) + 4.0 * PACKET_SIZE
+    }
+
+    fn pacing_rate(&self) -> f32 {
+        self.rate()
+            * match self.phase {
+                Phase::Startup { .. } => STARTUP_GAIN,
+                Phase::Drain => DRAIN_GAIN,
+                Phase::Cycle { index } => CYCLE_GAINS[index],
+            }
+    }
+
+    fn on_feedback(&mut self, feedback: &Feedback) {
+        let Some(packet) = feedback.batch.newest_acknowledged else {
+            return;
+        };
+        let ControllerState::MaxFilter(state) = packet.state.controller else {
+            return;
+        };
+        self.min_rtt = feedback.min_rtt;
+        let delivered_share = 1.0 - feedback.loss_rate.min(MAX_RANDOM_LOSS);
+        let rate = self.sample_rate(feedback, packet, state) / delivered_share;
+        if !packet.state.is_app_limited || rate > self.rate() {
+            let period = CYCLE_GAINS.len() as f32 * (self.min_rtt + ACK_INTERVAL);
+            self.byte_duration
+                .update(feedback.now, rate.recip(), period);
+        }
+        if packet.time >= self.round_start {
+            self.round_start = feedback.now;
+            self.phase = self.select_phase(feedback, packet.state.is_app_limited);
+        }
+    }
+
+    fn on_sent(&mut self, now: Instant, _size: u16, is_flight_empty: bool) -> ControllerState {
+        if is_flight_empty {
+            (self.delivery_time, self.acknowledged_send_time) = (now, now);
+        }
+        ControllerState::MaxFilter(DeliveryState {
+            delivered_bytes: self.delivered_bytes,
+            delivery_age: count_seconds(self.delivery_time, now),
+            send_interval: count_seconds(self.acknowledged_send_time, now),
+        })
     }
 }

@@ -4,64 +4,117 @@
 
 mod cubic;
 mod filter;
+mod flight;
 mod max_filter;
+mod model;
 mod pacer;
 mod rtt;
-mod sampler;
 
+pub use flight::{SendState, SentInfo};
 pub use rtt::RttEstimator;
-pub use sampler::{SendState, SentInfo};
 
 use crate::{CongestionAlgorithm, Instant};
 use cubic::Cubic;
+use flight::{Batch, ControllerState, Flight};
 use max_filter::MaxFilter;
+use model::Model;
 use pacer::Pacer;
-use sampler::{Batch, RateSample, Sampler};
 
 /// The size of a full packet.
-const PACKET_SIZE: f64 = 1472.0;
+const PACKET_SIZE: f32 = 1472.0;
 /// RFC 9002 section 7.2.
-const INITIAL_WINDOW: f64 = 10.0 * PACKET_SIZE;
+const INITIAL_WINDOW: f32 = 10.0 * PACKET_SIZE;
 /// The RTT that sets the pacing rate before the first sample.
-const INITIAL_RTT: f64 = 0.1;
+const INITIAL_RTT: f32 = 0.1;
+/// Shorter samples are raised to this, so that rates stay finite.
+const MIN_RTT: f32 = 1e-6;
 /// The longest time for which the peer delays an ACK.
-const ACK_INTERVAL: f64 = 0.025;
+const ACK_INTERVAL: f32 = 0.025;
 /// How far urgent packets may run ahead of the pacer and the window.
-const URGENT_OVERDRAFT: f64 = 4.0 * PACKET_SIZE;
+const URGENT_OVERDRAFT: f32 = 4.0 * PACKET_SIZE;
 
-/// What a controller learns from one ACK frame or loss timer.
+/// The seconds from `start` to `end`, negative if `end` is earlier.
+fn count_seconds(start: Instant, end: Instant) -> f32 {
+    end.as_nanos().wrapping_sub(start.as_nanos()).cast_signed() as f32 * 1e-9
+}
+
+/// `time` plus `seconds`, which may be negative.
+fn offset_instant(time: Instant, seconds: f32) -> Instant {
+    Instant::from_nanos(
+        time.as_nanos()
+            .saturating_add_signed((seconds * 1e9) as i64),
+    )
+}
+
+/// What a controller learns from one ACK frame, loss timer or path validation.
 struct Feedback {
     now: Instant,
     batch: Batch,
-    sample: Option<RateSample>,
-    smoothed_rtt: f64,
-    min_rtt: f64,
-    loss_rate: f64,
-    bytes_in_flight: f64,
+    /// A new RTT sample. It is that of the newest acknowledged packet, if there is one.
+    latest_rtt: Option<f32>,
+    smoothed_rtt: f32,
+    min_rtt: f32,
+    loss_rate: f32,
+    bytes_in_flight: f32,
 }
 
-#[derive(Clone, Copy, Debug)]
-enum Controller {
+trait Controller {
+    /// The limit of the bytes in flight.
+    fn window(&self) -> f32;
+
+    /// The estimated capacity.
+    fn rate(&self) -> f32;
+
+    /// The highest rate at which successive packets leave.
+    fn pacing_rate(&self) -> f32;
+
+    fn on_feedback(&mut self, feedback: &Feedback);
+
+    /// The seconds by which the bottleneck queue is predicted to exceed its target.
+    fn compute_excess_queue(&self, _now: Instant) -> f32 {
+        f32::NEG_INFINITY
+    }
+
+    fn on_sent(&mut self, _now: Instant, _size: u16, _is_flight_empty: bool) -> ControllerState {
+        ControllerState::None
+    }
+
+    fn on_app_limited(&mut self) {}
+
+    fn on_outage_end(&mut self, _now: Instant) {}
+}
+
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "the largest is the default")]
+enum AnyController {
+    Model(Model),
     MaxFilter(MaxFilter),
     Cubic(Cubic),
 }
 
-/// Evaluates `$body` with `$name` bound to the controller inside `$controller`.
-macro_rules! dispatch {
-    ($controller:expr, $name:ident => $body:expr) => {
-        match $controller {
-            Controller::MaxFilter($name) => $body,
-            Controller::Cubic($name) => $body,
+impl AnyController {
+    fn get(&self) -> &dyn Controller {
+        match self {
+            Self::Model(controller) => controller,
+            Self::MaxFilter(controller) => controller,
+            Self::Cubic(controller) => controller,
         }
-    };
+    }
+
+    fn get_mut(&mut self) -> &mut dyn Controller {
+        match self {
+            Self::Model(controller) => controller,
+            Self::MaxFilter(controller) => controller,
+            Self::Cubic(controller) => controller,
+        }
+    }
 }
 
 /// The controller, the pacer and the bytes in flight of one link.
 #[derive(Clone, Debug)]
 pub struct Congestion {
-    algorithm: CongestionAlgorithm,
-    controller: Controller,
-    sampler: Sampler,
+    controller: AnyController,
+    flight: Flight,
     pacer: Pacer,
 }
 
@@ -69,114 +122,142 @@ impl Congestion {
     /// The state of a link about which nothing is known.
     pub fn new(algorithm: CongestionAlgorithm, now: Instant) -> Self {
         let controller = match algorithm {
-            CongestionAlgorithm::Model => Controller::MaxFilter(MaxFilter::new(now)),
-            CongestionAlgorithm::Cubic => Controller::Cubic(Cubic::new(now)),
+            CongestionAlgorithm::Model => AnyController::Model(Model::new(now)),
+            CongestionAlgorithm::MaxFilter => AnyController::MaxFilter(MaxFilter::new(now)),
+            CongestionAlgorithm::Cubic => AnyController::Cubic(Cubic::new(now, INITIAL_WINDOW)),
         };
         Self {
-            algorithm,
+            pacer: Pacer::new(now, controller.get().pacing_rate()),
             controller,
-            sampler: Sampler::default(),
-            pacer: Pacer::new(now, dispatch!(&controller, inner => inner.pacing_rate())),
+            flight: Flight::default(),
         }
     }
 
     /// When a full packet may go: at most `now` if at once, `Instant::NEVER` if the window is full.
-    /// An `urgent` packet may run a few packets ahead of both the pacer and the window.
+    /// An `urgent` packet does not wait for the queue to shrink, and may run a few packets ahead of
+    /// both the pacer and the window.
     pub fn next_send_time(&self, now: Instant, urgent: bool) -> Instant {
         let overdraft = if urgent { URGENT_OVERDRAFT } else { 0.0 };
-        if self.bytes_in_flight() >= self.window() + overdraft as u64 {
+        if self.compute_window_room() + overdraft <= 0.0 {
             return Instant::NEVER;
         }
-        self.pacer.next_send_time(now, overdraft)
+        let pacer_time = self.pacer.next_send_time(now, overdraft);
+        if urgent {
+            return pacer_time;
+        }
+        let controller = self.controller.get();
+        let excess = controller.compute_excess_queue(now);
+        if excess <= 0.0 {
+            return pacer_time;
+        }
+        pacer_time.max(pacer::compute_batch_time(now, excess, controller.rate()))
     }
 
     /// The bytes that may go in one batch, if `next_send_time` allows any: at least one packet.
     pub fn burst_allowance(&self, now: Instant) -> usize {
-        let room = self.window().saturating_sub(self.bytes_in_flight()) as f64;
-        self.pacer.compute_allowance(now).min(room).max(PACKET_SIZE) as usize
+        let controller = self.controller.get();
+        let queue_room = -controller.compute_excess_queue(now) * controller.rate();
+        let room = self.pacer.compute_balance(now).min(queue_room);
+        (room + PACKET_SIZE)
+            .min(self.compute_window_room())
+            .max(PACKET_SIZE) as usize
     }
 
     /// Records an ack-eliciting packet with `size` bytes of UDP payload.
     pub fn on_sent(&mut self, now: Instant, size: u16) -> SendState {
         self.pacer.on_sent(now, size);
-        self.sampler.on_sent(now, size)
+        SendState {
+            controller: self
+                .controller
+                .get_mut()
+                .on_sent(now, size, self.flight.bytes == 0),
+            is_app_limited: self.flight.on_sent(now, size),
+        }
     }
 
     /// Records that the link could send and has no data.
     pub fn on_app_limited(&mut self) {
         self.pacer.set_idle();
-        self.sampler.on_app_limited();
+        self.flight.on_app_limited();
+        self.controller.get_mut().on_app_limited();
     }
 
     /// Records an acknowledged packet.
-    pub fn on_acknowledged(&mut self, now: Instant, packet: SentInfo) {
-        self.sampler.on_acknowledged(now, packet);
+    pub fn on_acknowledged(&mut self, _now: Instant, packet: SentInfo) {
+        self.flight.on_acknowledged(packet);
     }
 
     /// Records a lost packet.
     pub fn on_lost(&mut self, _now: Instant, packet: SentInfo) {
-        self.sampler.on_lost(packet);
+        self.flight.on_lost(packet);
     }
 
     /// Removes a packet from flight whose fate says nothing about congestion.
     pub fn on_discarded(&mut self, packet: SentInfo) {
-        self.sampler.remove_from_flight(packet);
+        self.flight.remove_packet(packet);
     }
 
-    /// Updates the controller after the packets of one ACK frame or loss timer.
-    pub fn on_ack_end(&mut self, now: Instant, rtt: &RttEstimator, _has_rtt_sample: bool) {
-        let batch = self.sampler.take_batch();
-        let feedback = Feedback {
+    /// Updates the controller after the packets of one ACK frame or loss timer, or after a path
+    /// validation that gave an RTT sample.
+    pub fn on_ack_end(&mut self, now: Instant, rtt: &RttEstimator, has_rtt_sample: bool) {
+        let [latest_rtt, smoothed_rtt, min_rtt] = [rtt.latest(), rtt.smoothed(), rtt.min()]
+            .map(|duration| duration.as_secs_f32().max(MIN_RTT));
+        let controller = self.controller.get_mut();
+        controller.on_feedback(&Feedback {
             now,
-            batch,
-            sample: batch
-                .newest_acknowledged
-                .map(|packet| self.sampler.sample_rate(now, packet)),
-            smoothed_rtt: rtt.smoothed().as_secs_f64().max(1e-6),
-            min_rtt: rtt.min().as_secs_f64().max(1e-6),
-            loss_rate: self.loss_rate().into(),
-            bytes_in_flight: self.bytes_in_flight() as f64,
-        };
-        dispatch!(&mut self.controller, inner => inner.on_feedback(&feedback));
-        let rate = dispatch!(&self.controller, inner => inner.pacing_rate());
-        self.pacer.set_rate(now, rate);
+            batch: self.flight.take_batch(),
+            latest_rtt: has_rtt_sample.then_some(latest_rtt),
+            smoothed_rtt,
+            min_rtt,
+            loss_rate: self.flight.loss_rate,
+            bytes_in_flight: self.flight.bytes as f32,
+        });
+        self.pacer.set_rate(now, controller.pacing_rate());
     }
 
     /// Records that the link answers again at the same address after a silence.
-    pub fn on_outage_end(&mut self, _now: Instant) {
-        // Delivery rate samples that span the silence understate the link.
+    pub fn on_outage_end(&mut self, now: Instant) {
+        // Rate samples that span the silence would understate the link.
         self.on_app_limited();
+        self.controller.get_mut().on_outage_end(now);
     }
 
     /// The state for this link at a new address, with nothing in flight. Only a change of the port
-    /// keeps the controller's state (RFC 9000 section 9.4).
+    /// keeps the window (RFC 9000 section 9.4).
     pub fn inherit(&self, now: Instant, port_only: bool) -> Self {
-        if !port_only {
-            return Self::new(self.algorithm, now);
-        }
         let mut inherited = self.clone();
-        inherited.sampler.bytes_in_flight = 0;
+        match &mut inherited.controller {
+            _ if port_only => {}
+            AnyController::Model(model) => model.start_careful_resume(),
+            AnyController::MaxFilter(_) => return Self::new(CongestionAlgorithm::MaxFilter, now),
+            AnyController::Cubic(_) => return Self::new(CongestionAlgorithm::Cubic, now),
+        }
+        inherited.flight.bytes = 0;
         inherited.on_outage_end(now);
         inherited
     }
 
     /// The bytes that are neither acknowledged, lost nor discarded.
     pub fn bytes_in_flight(&self) -> u64 {
-        self.sampler.bytes_in_flight
+        self.flight.bytes
     }
 
     /// The limit of `bytes_in_flight`.
     pub fn window(&self) -> u64 {
-        dispatch!(&self.controller, inner => inner.window()) as u64
+        self.controller.get().window() as u64
     }
 
     /// The estimated capacity in bytes per second, above zero.
     pub fn rate(&self) -> u64 {
-        (dispatch!(&self.controller, inner => inner.rate()) as u64).max(1)
+        (self.controller.get().rate() as u64).max(1)
     }
 
     /// The recent share of lost packets.
     pub fn loss_rate(&self) -> f32 {
-        self.sampler.loss_rate
+        self.flight.loss_rate
+    }
+
+    fn compute_window_room(&self) -> f32 {
+        self.controller.get().window() - self.flight.bytes as f32
     }
 }

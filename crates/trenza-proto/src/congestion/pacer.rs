@@ -1,29 +1,38 @@
 //! Spreads packets over time (RFC 9002 section 7.7).
 
-use std::time::Duration;
-
-use super::PACKET_SIZE;
+use super::{PACKET_SIZE, count_seconds, offset_instant};
 use crate::Instant;
 
 /// The transmission time of one batch, which is also the queue that a batch builds.
-const BATCH_DURATION: f64 = 0.001;
+const BATCH_DURATION: f32 = 0.001;
 /// A sender that was waiting for the pacer keeps the credit of a timer this late.
-const TIMER_TOLERANCE: f64 = 0.003;
+const TIMER_TOLERANCE: f32 = 0.003;
 /// The largest UDP segmentation batch.
-const MAX_BATCH_BYTES: f64 = 65_536.0;
+const MAX_BATCH_BYTES: f32 = 65_536.0;
+/// Keeps rounding from waking the sender just before it may send.
+const ROUNDING_MARGIN: f32 = 1e-6;
+
+/// When a sender that may send one packet in `delay` seconds may send a whole batch at `rate`.
+/// Waiting for that saves wake-ups and system calls.
+pub(super) fn compute_batch_time(now: Instant, delay: f32, rate: f32) -> Instant {
+    let batch_bytes = (rate * BATCH_DURATION).clamp(PACKET_SIZE, MAX_BATCH_BYTES);
+    offset_instant(
+        now,
+        delay + (batch_bytes - PACKET_SIZE) / rate + ROUNDING_MARGIN,
+    )
+}
 
 /// A token bucket whose balance may be negative: a packet may go whenever it is not.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Pacer {
-    /// Bytes per second.
-    rate: f64,
-    balance: f64,
+    rate: f32,
+    balance: f32,
     update_time: Instant,
     is_idle: bool,
 }
 
 impl Pacer {
-    pub fn new(now: Instant, rate: f64) -> Self {
+    pub fn new(now: Instant, rate: f32) -> Self {
         Self {
             rate,
             balance: 3.0 * PACKET_SIZE,
@@ -32,7 +41,7 @@ impl Pacer {
         }
     }
 
-    pub fn set_rate(&mut self, now: Instant, rate: f64) {
+    pub fn set_rate(&mut self, now: Instant, rate: f32) {
         self.advance(now);
         self.rate = rate;
     }
@@ -44,31 +53,24 @@ impl Pacer {
 
     pub fn on_sent(&mut self, now: Instant, size: u16) {
         self.advance(now);
-        self.balance -= f64::from(size);
+        self.balance -= f32::from(size);
         self.is_idle = false;
     }
 
     /// When a sender that may overdraw the balance by `overdraft` bytes may send.
-    pub fn next_send_time(&self, now: Instant, overdraft: f64) -> Instant {
+    pub fn next_send_time(&self, now: Instant, overdraft: f32) -> Instant {
         let balance = self.compute_balance(now) + overdraft;
         if balance >= 0.0 {
             return now;
         }
-        // Waiting for a whole batch saves wake-ups and system calls.
-        let batch = (self.rate * BATCH_DURATION).min(MAX_BATCH_BYTES);
-        let missing = (batch - PACKET_SIZE).max(0.0) - balance;
-        now + Duration::from_nanos((missing / self.rate * 1e9) as u64 + 1)
+        compute_batch_time(now, -balance / self.rate, self.rate)
     }
 
-    /// The bytes that may go at `now`.
-    pub fn compute_allowance(&self, now: Instant) -> f64 {
-        self.compute_balance(now).max(0.0) + PACKET_SIZE
-    }
-
-    fn compute_balance(&self, now: Instant) -> f64 {
+    pub fn compute_balance(&self, now: Instant) -> f32 {
         let tolerance = if self.is_idle { 0.0 } else { TIMER_TOLERANCE };
-        let limit = (self.rate * (BATCH_DURATION + tolerance)).max(self.balance);
-        (self.balance + (now - self.update_time).as_secs_f64() * self.rate).min(limit)
+        let limit = self.rate * (BATCH_DURATION + tolerance);
+        let refilled = self.balance + count_seconds(self.update_time, now) * self.rate;
+        refilled.min(limit).max(self.balance)
     }
 
     fn advance(&mut self, now: Instant) {

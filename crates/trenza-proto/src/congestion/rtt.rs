@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::filter::WindowedMinimum;
 use crate::Instant;
 
-/// The minimum RTT covers between one and two of these periods.
-const MINIMUM_PERIOD: Duration = Duration::from_secs(10);
+/// The minimum RTT covers between one and two periods of this many seconds.
+const MINIMUM_PERIOD: f32 = 10.0;
 
 /// The RTT statistics of one link.
 #[derive(Clone, Copy, Debug)]
@@ -33,15 +33,18 @@ impl RttEstimator {
         let is_first = !self.has_sample();
         self.minimum
             .update(now, sample.as_secs_f32(), MINIMUM_PERIOD);
+        // The minimum includes an ACK delay if the peer has delayed every ACK so far. Queue
+        // measurements need the delay removed even then.
+        self.latest = sample.checked_sub(ack_delay).unwrap_or(sample);
         // Section 5.3 ignores an `ack_delay` that would take the sample below the minimum, which
         // turns a rounding error into a sample 25 ms too long. Clamping keeps the same lower bound.
-        self.latest = sample.saturating_sub(ack_delay).max(self.min().min(sample));
+        let adjusted = self.latest.max(self.min());
         if is_first {
             self.smoothed = sample;
             self.variation = sample / 2;
         } else {
-            self.variation = (self.variation * 3 + self.smoothed.abs_diff(self.latest)) / 4;
-            self.smoothed = (self.smoothed * 7 + self.latest) / 8;
+            self.variation = (self.variation * 3 + self.smoothed.abs_diff(adjusted)) / 4;
+            self.smoothed = (self.smoothed * 7 + adjusted) / 8;
         }
     }
 

@@ -1,0 +1,241 @@
+//! The RTT of a packet that meets none of this sender's packets in the queue.
+//!
+//! The minimum RTT is not that value: jitter raises the usual RTT above it, and more so under load,
+//! because packets that keep their order wait for each other. So the baseline is the mean RTT of
+//! packets that were sent into an empty modelled queue.
+
+use crate::Instant;
+use crate::congestion::INITIAL_RTT;
+use crate::congestion::filter::WindowedMinimum;
+
+const MINIMUM_PERIOD: f32 = 10.0;
+/// The noise averages between this few and this many samples.
+const NOISE_SAMPLE_COUNTS: (u8, u8) = (4, 32);
+/// How far one sample can raise the noise: a stall or a step must not pass for noise.
+const NOISE_GROWTH: Margin = Margin(0.002, 3.0);
+/// How far jitter can raise the baseline above the minimum, and at most.
+const JITTER: Margin = Margin(0.002, 7.0);
+const MAX_JITTER: f32 = 0.028;
+/// A sample this far below the baseline moves it by `LOW_SAMPLE_GAIN`, even outside a measurement.
+const LOW_SAMPLE: Margin = Margin(0.0, 2.75);
+const LOW_SAMPLE_GAIN: f32 = 0.35;
+/// A measurement within this of the baseline agrees with it, and moves it by `MEASUREMENT_GAIN`.
+const TOLERANCE: Margin = Margin(0.0008, 0.65);
+const MEASUREMENT_GAIN: f32 = 0.3;
+/// A mean needs one more sample for each this much noise.
+const NOISE_PER_SAMPLE: f32 = 0.0007;
+const MAX_MEAN_SAMPLES: f32 = 5.0;
+/// Two samples are enough to measure an elevation of this size.
+const OBVIOUS_ELEVATION: Margin = Margin(0.0, 10.0);
+/// Measurements that differ by more than this share of their distance from the minimum are erratic.
+const MAX_SMOOTH_CHANGE: f32 = 0.25;
+
+/// A threshold: seconds, plus a multiple of the noise.
+#[derive(Clone, Copy, Debug)]
+pub struct Margin(pub f32, pub f32);
+
+impl Margin {
+    pub fn compute(self, noise: f32) -> f32 {
+        self.0 + self.1 * noise
+    }
+}
+
+/// An RTT with the size of its packet, whose transmission time it includes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Delay {
+    pub rtt: f32,
+    pub size: f32,
+}
+
+impl Delay {
+    /// How much longer this is than `other`, apart from transmission at `rate`.
+    pub fn subtract(self, other: Self, rate: f32) -> f32 {
+        self.rtt - other.rtt - (self.size - other.size) / rate
+    }
+
+    fn move_toward(&mut self, other: Self, gain: f32) {
+        self.rtt += (other.rtt - self.rtt) * gain;
+        self.size += (other.size - self.size) * gain;
+    }
+}
+
+/// How a measurement compares with the baseline.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Finding {
+    Unchanged,
+    /// The baseline included a queue, and may still do so.
+    Lowered,
+    /// Another measurement has to confirm it.
+    Higher,
+    /// What looked like this sender's queue was not.
+    Raised,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Baseline {
+    delay: Delay,
+    noise: f32,
+    minimum: WindowedMinimum,
+    sample_count: u8,
+    previous_sample: Delay,
+    previous_prediction: f32,
+    /// The mean of the measurement in progress.
+    pending: Delay,
+    pending_count: u8,
+    last_measurement: Delay,
+    /// Low samples have moved `delay` by this much since the last measurement.
+    recent_decrease: f32,
+}
+
+impl Baseline {
+    /// Starts from the `rtt` of a handshake or probe, whose packets are small.
+    pub fn new(now: Instant, rtt: f32) -> Self {
+        let delay = Delay { rtt, size: 0.0 };
+        let mut baseline = Self {
+            delay,
+            previous_sample: delay,
+            last_measurement: delay,
+            ..Self::default()
+        };
+        baseline.minimum.update(now, rtt, MINIMUM_PERIOD);
+        baseline
+    }
+
+    pub fn has_sample(&self) -> bool {
+        self.delay.rtt > 0.0
+    }
+
+    pub fn rtt(&self) -> f32 {
+        if self.has_sample() {
+            self.delay.rtt
+        } else {
+            INITIAL_RTT
+        }
+    }
+
+    pub fn delay(&self) -> Delay {
+        self.delay
+    }
+
+    pub fn last_measurement(&self) -> Delay {
+        self.last_measurement
+    }
+
+    /// The mean difference between successive RTT samples that the model does not explain.
+    pub fn noise(&self) -> f32 {
+        self.noise
+    }
+
+    /// Whether the mean of `count` samples is accurate enough to act on.
+    pub fn is_enough_samples(&self, count: u8) -> bool {
+        f32::from(count) >= (1.0 + self.noise / NOISE_PER_SAMPLE).min(MAX_MEAN_SAMPLES)
+    }
+
+    /// The part of `sample` that is queueing delay or noise.
+    pub fn compute_queue(&self, sample: Delay, rate: f32) -> f32 {
+        // `rate` may be far too low, which would exaggerate the baseline's transmission time.
+        sample
+            .subtract(self.delay, rate)
+            .min(sample.rtt - self.get_minimum())
+    }
+
+    /// How far `delay` is above the minimum RTT, beyond what jitter explains.
+    pub fn compute_elevation(&self, delay: Delay, rate: f32) -> f32 {
+        (delay.rtt - delay.size / rate - self.get_minimum() - self.compute_jitter()).max(0.0)
+    }
+
+    /// Adds a `sample` for which the model had predicted a queue of `prediction` seconds.
+    pub fn add_sample(
+        &mut self,
+        now: Instant,
+        sample: Delay,
+        prediction: f32,
+        rate: f32,
+        keeps_minimum: bool,
+    ) {
+        let period = if keeps_minimum {
+            f32::INFINITY
+        } else {
+            MINIMUM_PERIOD
+        };
+        self.minimum.update(now, sample.rtt, period);
+        let change = sample.subtract(self.previous_sample, rate);
+        let unexplained = change - (prediction - self.previous_prediction);
+        // Either correction may be wrong while the rate is, so the smallest difference counts.
+        let difference = [change, unexplained, sample.rtt - self.previous_sample.rtt]
+            .into_iter()
+            .fold(NOISE_GROWTH.compute(self.noise), |least, value| {
+                least.min(value.abs())
+            });
+        let (min_count, max_count) = NOISE_SAMPLE_COUNTS;
+        self.sample_count = (self.sample_count + 1).min(max_count);
+        self.noise += (difference - self.noise) / f32::from(self.sample_count.max(min_count));
+        (self.previous_sample, self.previous_prediction) = (sample, prediction);
+        if sample.subtract(self.delay, rate) < -LOW_SAMPLE.compute(self.noise) {
+            self.recent_decrease += LOW_SAMPLE_GAIN * self.delay.subtract(sample, rate);
+            self.delay.move_toward(sample, LOW_SAMPLE_GAIN);
+        }
+    }
+
+    /// Adds a `sample` that met an empty modelled queue. Enough of them complete a measurement.
+    pub fn add_empty_sample(&mut self, sample: Delay, rate: f32) -> Option<Finding> {
+        self.pending_count += 1;
+        self.pending
+            .move_toward(sample, f32::from(self.pending_count).recip());
+        let is_obvious = self.pending_count >= 2
+            && self.compute_elevation(self.pending, rate) > OBVIOUS_ELEVATION.compute(self.noise);
+        if !is_obvious && !self.is_enough_samples(self.pending_count) {
+            return None;
+        }
+        self.pending_count = 0;
+        let previous = std::mem::replace(&mut self.last_measurement, self.pending);
+        Some(self.apply_measurement(self.pending, previous, rate))
+    }
+
+    /// Forgets the part of the baseline that was another sender's queue.
+    pub fn reset_to_minimum(&mut self) {
+        self.delay.rtt = self
+            .delay
+            .rtt
+            .min(self.get_minimum() + self.compute_jitter() / 2.0);
+        self.last_measurement = self.delay;
+        self.pending_count = 0;
+    }
+
+    fn get_minimum(&self) -> f32 {
+        self.minimum.get().unwrap_or(0.0)
+    }
+
+    fn compute_jitter(&self) -> f32 {
+        JITTER.compute(self.noise).min(MAX_JITTER)
+    }
+
+    fn apply_measurement(&mut self, measured: Delay, previous: Delay, rate: f32) -> Finding {
+        let tolerance = TOLERANCE.compute(self.noise);
+        let change = self.compute_queue(measured, rate);
+        let decrease = std::mem::take(&mut self.recent_decrease) - change;
+        if change <= tolerance && decrease > tolerance {
+            self.delay = measured;
+            return Finding::Lowered;
+        }
+        if change <= tolerance {
+            self.delay.move_toward(measured, MEASUREMENT_GAIN);
+            return Finding::Unchanged;
+        }
+        // The delay of a radio link that stalls is erratic. That of a new route or of another
+        // sender's queue is smooth.
+        let smooth_limit = tolerance + MAX_SMOOTH_CHANGE * (measured.rtt - self.get_minimum());
+        let is_erratic = self.compute_elevation(measured, rate) > 0.0
+            && (measured.rtt - previous.rtt).abs() > smooth_limit;
+        if is_erratic || self.compute_queue(previous, rate) <= tolerance {
+            return Finding::Higher;
+        }
+        let is_previous_lower = previous.subtract(measured, rate) < 0.0;
+        self.delay = if is_previous_lower {
+            previous
+        } else {
+            measured
+        };
+        Finding::Raised
+    }
+}

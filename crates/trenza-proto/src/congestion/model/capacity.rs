@@ -1,0 +1,156 @@
+//! Estimates the bottleneck rate from the spacing of packets at the receiver.
+//!
+//! It counts bytes sent, not bytes acknowledged, so random loss does not lower it.
+
+use super::baseline::{Baseline, Margin};
+use super::target::compute_base_target;
+use super::{ModelState, Observation};
+use crate::congestion::{MIN_RTT, PACKET_SIZE, count_seconds};
+
+/// Enough for a realtime feed. On a slower link the measured queue still holds the sender back.
+pub const MIN_RATE: f32 = 8.0 * PACKET_SIZE;
+/// 400 Gbit/s. It keeps the estimate finite whatever the peer reports.
+const MAX_RATE: f32 = 5e10;
+/// A shorter burst is lost in the noise of its RTT.
+const MIN_BURST_BYTES: f32 = 2.5 * PACKET_SIZE;
+/// A queue of this share of the target proves that the link was busy.
+const BUSY_SHARE: f32 = 0.55;
+/// The margin by which a queue has to outlast a pause, for the link to count as busy throughout.
+const CARRY_OVER: Margin = Margin(0.0, 3.0);
+/// An interval normally lasts this long, and at least one RTT.
+const INTERVAL: Margin = Margin(0.03, 22.0);
+/// The estimate averages up to this many intervals.
+const MAX_WEIGHT: f32 = 5.0;
+/// An interval of at least `MIN_JUMP_INTERVAL` that is this much longer or shorter than predicted
+/// shows a change of the rate. The estimate then jumps, and forgets older intervals.
+const JUMP_ERROR: Margin = Margin(0.0028, 6.0);
+const MIN_JUMP_INTERVAL: Margin = Margin(0.015, 4.0);
+/// A jump stops short by this margin, since noise helped the interval over the threshold.
+const JUMP_CAUTION: Margin = Margin(0.0, 1.2);
+const MAX_JUMP_FACTOR: f32 = 2.0;
+/// A radio link that stalls often resumes at its old rate.
+const DOWNWARD_JUMP_GAIN: f32 = 0.7;
+const WEIGHT_AFTER_JUMP: f32 = 0.5;
+/// The estimate may pass a limit that loss has shown by this factor, and so keep the pacer busy.
+const CEILING_FACTOR: f32 = 1.1;
+
+/// The time that the link took for some bytes, without the time in which it had nothing to do.
+#[derive(Clone, Copy, Debug, Default)]
+struct Interval {
+    bytes: f32,
+    duration: f32,
+    queued_duration: f32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    rate: f32,
+    /// The seconds of measurement behind `rate`.
+    weight: f32,
+    previous: Option<Observation>,
+    interval: Interval,
+}
+
+impl Capacity {
+    pub fn new(rate: f32) -> Self {
+        Self {
+            rate: rate.max(MIN_RATE),
+            weight: 0.0,
+            previous: None,
+            interval: Interval::default(),
+        }
+    }
+
+    pub fn rate(&self) -> f32 {
+        self.rate
+    }
+
+    pub fn raise_rate(&mut self, rate: f32) {
+        self.rate = self.rate.max(rate);
+    }
+
+    pub fn restart_interval(&mut self) {
+        (self.previous, self.interval) = (None, Interval::default());
+    }
+
+    /// Whether the packet after `sent_bytes`, or a later one, was observed.
+    pub fn has_observed(&self, sent_bytes: u64) -> bool {
+        self.previous
+            .is_some_and(|previous| previous.sent_bytes >= sent_bytes)
+    }
+
+    pub fn add_observation(
+        &mut self,
+        current: Observation,
+        state: ModelState,
+        baseline: &Baseline,
+        ceiling: f32,
+    ) {
+        let Some(previous) = self.previous.replace(current) else {
+            return;
+        };
+        let busy_queue = BUSY_SHARE * compute_base_target(baseline);
+        let send_interval = count_seconds(previous.send_time, current.send_time);
+        let bytes = (current.sent_bytes - previous.sent_bytes) as f32;
+        let carried_queue = previous.queue - (send_interval - state.burst_age);
+        let is_continuous = state.burst_bytes >= bytes
+            || carried_queue > busy_queue + CARRY_OVER.compute(baseline.noise());
+        let (bytes, duration) = if is_continuous {
+            (
+                bytes,
+                send_interval + current.delay.subtract(previous.delay, self.rate),
+            )
+        } else if state.burst_bytes >= MIN_BURST_BYTES {
+            (state.burst_bytes, state.burst_age + current.queue.max(0.0))
+        } else {
+            return;
+        };
+        self.interval.bytes += bytes;
+        self.interval.duration += duration;
+        if current.filtered_queue > busy_queue {
+            self.interval.queued_duration += duration;
+        }
+        self.update_rate(baseline);
+        self.rate = self
+            .rate
+            .min(CEILING_FACTOR * ceiling)
+            .clamp(MIN_RATE, MAX_RATE);
+    }
+
+    /// Ends the interval when it is long enough, or as soon as it contradicts the estimate.
+    fn update_rate(&mut self, baseline: &Baseline) {
+        let (
+            Interval {
+                bytes,
+                duration,
+                queued_duration,
+            },
+            noise,
+        ) = (self.interval, baseline.noise());
+        let expected_duration = bytes / self.rate;
+        let is_jump = (duration - expected_duration).abs() > JUMP_ERROR.compute(noise)
+            && duration.max(expected_duration) > MIN_JUMP_INTERVAL.compute(noise);
+        let full_duration = INTERVAL.compute(noise).max(baseline.rtt());
+        if !is_jump && duration < full_duration {
+            return;
+        }
+        self.interval = Interval::default();
+        let is_faster = duration < expected_duration;
+        // Without a queue the interval shows the sender's rate, not the link's.
+        if !is_faster && queued_duration <= duration / 2.0 {
+            return;
+        }
+        let (caution, gain) = match (is_jump, is_faster) {
+            (true, true) => (JUMP_CAUTION.compute(noise), 1.0),
+            (true, false) => (-JUMP_CAUTION.compute(noise), DOWNWARD_JUMP_GAIN),
+            (false, _) => (0.0, duration / (duration + self.weight)),
+        };
+        let sample = bytes / (duration + caution).max(MIN_RTT);
+        self.rate += gain * (sample.min(MAX_JUMP_FACTOR * self.rate) - self.rate);
+        self.weight = if is_jump {
+            WEIGHT_AFTER_JUMP * full_duration
+        } else {
+            (self.weight + duration).min(MAX_WEIGHT * full_duration)
+        };
+    }
+}

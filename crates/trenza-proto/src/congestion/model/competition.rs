@@ -1,0 +1,74 @@
+//! Hands control to CUBIC while a loss-based flow fills the queue, since a delay-based sender would
+//! starve beside it.
+//!
+//! The sign of such a flow is a baseline that rises again and again. A new route raises it once.
+
+use super::baseline::{Finding, Margin};
+use crate::Instant;
+use crate::congestion::cubic::Cubic;
+use crate::congestion::{Controller, Feedback, offset_instant};
+
+/// Only measurements that are this far above the minimum RTT and its jitter are evidence.
+const MIN_ELEVATION: Margin = Margin(0.016, 4.0);
+/// CUBIC takes over at this score. A raised baseline adds 1, and one near the minimum takes 1 away.
+const SCORE_LIMIT: f32 = 4.5;
+/// What an inconclusive measurement adds, or a steady one takes away.
+const WEAK_EVIDENCE: f32 = 0.22;
+/// CUBIC's turn lasts at least this many seconds and this many RTTs. A drain then shows whether the
+/// other flow is still there.
+const TURN: f32 = 4.0;
+const TURN_RTTS: f32 = 20.0;
+
+#[derive(Clone, Debug, Default)]
+pub struct Competition {
+    score: f32,
+    /// Kept between turns, so that a check for the other flow does not cost the window.
+    cubic: Option<Box<Cubic>>,
+    /// The end of CUBIC's turn, while it has control.
+    turn_end: Option<Instant>,
+}
+
+impl Competition {
+    pub fn get_active_cubic(&self) -> Option<&Cubic> {
+        self.turn_end.and(self.cubic.as_deref())
+    }
+
+    pub fn is_suspected(&self) -> bool {
+        self.score > 0.0
+    }
+
+    /// A first turn starts at `rate`.
+    pub fn on_finding(
+        &mut self,
+        feedback: &Feedback,
+        finding: Finding,
+        elevation: f32,
+        noise: f32,
+        rate: f32,
+    ) {
+        self.score += match (finding, elevation > MIN_ELEVATION.compute(noise)) {
+            (Finding::Raised, true) => 1.0,
+            (Finding::Higher, true) => WEAK_EVIDENCE,
+            (Finding::Raised | Finding::Higher, false) => 0.0,
+            (Finding::Unchanged | Finding::Lowered, true) => -WEAK_EVIDENCE,
+            (Finding::Unchanged | Finding::Lowered, false) => -1.0,
+        };
+        self.score = self.score.min(SCORE_LIMIT);
+        if self.score <= 0.0 {
+            *self = Self::default();
+        } else if self.score == SCORE_LIMIT && finding == Finding::Raised {
+            let (now, rtt) = (feedback.now, feedback.smoothed_rtt);
+            self.cubic
+                .get_or_insert_with(|| Box::new(Cubic::new(now, rate * rtt)));
+            self.turn_end = Some(offset_instant(now, TURN.max(TURN_RTTS * rtt)));
+        }
+    }
+
+    /// Passes `feedback` to CUBIC during its turn. Returns whether the turn has ended.
+    pub fn advance_turn(&mut self, feedback: &Feedback) -> bool {
+        if let Some(cubic) = &mut self.cubic {
+            cubic.on_feedback(feedback);
+        }
+        self.turn_end.take_if(|end| feedback.now >= *end).is_some()
+    }
+}

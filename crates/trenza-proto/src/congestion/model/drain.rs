@@ -1,0 +1,100 @@
+//! Empties the queue now and then, so that the baseline can be measured under load.
+//!
+//! The sender pauses for the length of the queue plus a margin of about a millisecond, and then goes
+//! on at the full rate. The link idles only for the margin.
+
+use super::baseline::{Baseline, Finding, Margin};
+use crate::Instant;
+use crate::congestion::{PACKET_SIZE, count_seconds, offset_instant};
+
+/// The time between drains: at least this many seconds and this many RTTs.
+const PERIOD: f32 = 1.5;
+const PERIOD_RTTS: f32 = 4.5;
+/// The next drain comes after this share of the period if the last one lowered the baseline.
+const RETRY_SHARE: f32 = 0.3;
+/// How long the queue stays empty: enough for the samples of one measurement.
+const DURATION: Margin = Margin(0.025, 14.0);
+const MARGIN: Margin = Margin(0.0012, 0.45);
+/// The margin includes this share of the baseline's elevation, which may be a queue that two of
+/// these senders each take for the other's.
+const ELEVATION_SHARE: f32 = 0.3;
+/// Bounds the gap in delivery.
+const MAX_MARGIN: f32 = 0.025;
+/// After this many seconds plus two RTTs, no queue of this sender's can be left.
+const TIMEOUT: f32 = 0.2;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Drain {
+    start: Instant,
+    /// `Instant::NEVER` until the modelled queue is empty.
+    end: Instant,
+    margin: f32,
+}
+
+impl Default for Drain {
+    fn default() -> Self {
+        Self {
+            start: Instant::NEVER,
+            end: Instant::NEVER,
+            margin: MARGIN.0,
+        }
+    }
+}
+
+impl Drain {
+    /// The negative target queue, during a drain.
+    pub fn get_target(&self, now: Instant) -> Option<f32> {
+        (self.start..self.end)
+            .contains(&now)
+            .then_some(-self.margin)
+    }
+
+    /// Whether a packet sent at `time` belongs to a drain that the model will never complete,
+    /// because it takes another sender's queue for its own.
+    pub fn is_overdue(&self, time: Instant, rtt: f32) -> bool {
+        time > self.start && count_seconds(self.start, time) > TIMEOUT + 2.0 * rtt
+    }
+
+    pub fn restart(&mut self, start: Instant) {
+        (self.start, self.end) = (start, Instant::NEVER);
+    }
+
+    pub fn start_early(&mut self, now: Instant) {
+        self.start = self.start.min(now);
+    }
+
+    pub fn postpone(&mut self, now: Instant, baseline: &Baseline) {
+        self.restart(offset_instant(now, compute_period(baseline)));
+    }
+
+    pub fn on_empty_queue(&mut self, now: Instant, baseline: &Baseline, rate: f32) {
+        if now >= self.start && self.end == Instant::NEVER {
+            self.end = offset_instant(now, DURATION.compute(baseline.noise()) + PACKET_SIZE / rate);
+        }
+    }
+
+    /// Repeats a drain that gave too few samples for a finding.
+    pub fn on_acknowledged(&mut self, now: Instant, send_time: Instant) {
+        if send_time >= self.end {
+            self.restart(now);
+        }
+    }
+
+    pub fn on_finding(&mut self, now: Instant, finding: Finding, baseline: &Baseline, rate: f32) {
+        let elevation = baseline.compute_elevation(baseline.delay(), rate);
+        let mut margin = MARGIN.compute(baseline.noise()) + ELEVATION_SHARE * elevation;
+        match finding {
+            Finding::Unchanged | Finding::Raised => self.postpone(now, baseline),
+            Finding::Higher => self.restart(self.start.min(now)),
+            Finding::Lowered => {
+                margin = margin.max(2.0 * self.margin);
+                self.restart(offset_instant(now, RETRY_SHARE * compute_period(baseline)));
+            }
+        }
+        self.margin = margin.min(MAX_MARGIN);
+    }
+}
+
+fn compute_period(baseline: &Baseline) -> f32 {
+    PERIOD.max(PERIOD_RTTS * baseline.rtt())
+}

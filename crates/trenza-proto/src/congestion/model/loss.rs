@@ -1,0 +1,124 @@
+//! Finds a rate limit that drops packets without queueing them: a policer or a shallow buffer.
+
+use super::capacity::MIN_RATE;
+use crate::Instant;
+use crate::congestion::{Feedback, count_seconds};
+
+/// The most loss that counts as random.
+const MAX_RANDOM_LOSS: f32 = 0.055;
+/// The estimate of random loss averages about this many packets.
+const RANDOM_LOSS_PACKETS: f32 = 550.0;
+/// An interval lasts at least this many packets, this many seconds, and one RTT.
+const MIN_INTERVAL_PACKETS: u32 = 48;
+const MIN_INTERVAL: f32 = 0.035;
+/// An interval whose loss is high, but not yet excessive, goes on for up to this many packets.
+const MAX_INTERVAL_PACKETS: u32 = 400;
+/// Loss is excessive if it passes the random loss by this much plus this many standard deviations.
+const LOSS_TOLERANCE: f32 = 0.01;
+const DEVIATION_COUNT: f32 = 2.25;
+/// The ceiling starts at this share of the limit, where the remaining loss is random.
+const BACKOFF: f32 = 0.93;
+/// One decision lowers the limit to no less than this share of the rate.
+const MIN_LIMIT_SHARE: f32 = 0.6;
+/// The ceiling's relative growth rises by this much with each interval without excessive loss.
+const ACCELERATION: f32 = 0.001;
+/// The sender may probe if the ceiling is the first multiple of its rate. At the second it is void.
+const HEADROOM_FACTOR: f32 = 1.2;
+const VOID_FACTOR: f32 = 2.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct LossLimit {
+    /// The sending rate at which loss is expected to rise.
+    limit: f32,
+    ceiling: f32,
+    growth: f32,
+    random_loss: f32,
+    start: Instant,
+    acknowledged_bytes: f32,
+    packet_count: u32,
+    lost_count: u32,
+    /// The delivery rate of the previous interval, if its loss was excessive.
+    lossy_rate: Option<f32>,
+}
+
+impl LossLimit {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            limit: f32::INFINITY,
+            ceiling: f32::INFINITY,
+            growth: 0.0,
+            random_loss: MAX_RANDOM_LOSS,
+            start: now,
+            acknowledged_bytes: 0.0,
+            packet_count: 0,
+            lost_count: 0,
+            lossy_rate: None,
+        }
+    }
+
+    /// The highest sending rate; infinite unless loss has shown a limit.
+    pub fn ceiling(&self) -> f32 {
+        self.ceiling
+    }
+
+    pub fn has_headroom(&self, rate: f32) -> bool {
+        self.ceiling > HEADROOM_FACTOR * rate
+    }
+
+    pub fn restart_interval(&mut self, now: Instant) {
+        self.start = now;
+        (self.acknowledged_bytes, self.packet_count, self.lost_count) = (0.0, 0, 0);
+    }
+
+    pub fn on_feedback(&mut self, feedback: &Feedback, rate: f32) {
+        let batch = feedback.batch;
+        self.acknowledged_bytes += batch.acknowledged_bytes as f32;
+        self.packet_count += batch.acknowledged_count + batch.lost_count;
+        self.lost_count += batch.lost_count;
+        let duration = count_seconds(self.start, feedback.now);
+        if self.packet_count < MIN_INTERVAL_PACKETS
+            || duration < feedback.smoothed_rtt.max(MIN_INTERVAL)
+        {
+            return;
+        }
+        let packet_count = self.packet_count as f32;
+        let loss = self.lost_count as f32 / packet_count;
+        let tolerated = self.random_loss + LOSS_TOLERANCE;
+        let is_excessive = loss > tolerated + DEVIATION_COUNT * (tolerated / packet_count).sqrt();
+        if is_excessive || loss <= tolerated || self.packet_count >= MAX_INTERVAL_PACKETS {
+            self.update_random_loss(loss, packet_count);
+            self.update_ceiling(is_excessive, self.acknowledged_bytes / duration, rate);
+            self.restart_interval(feedback.now);
+        }
+    }
+
+    fn update_random_loss(&mut self, loss: f32, packet_count: f32) {
+        if self.ceiling <= self.limit {
+            let gain = packet_count / (packet_count + RANDOM_LOSS_PACKETS);
+            self.random_loss += (loss.min(3.0 * MAX_RANDOM_LOSS) - self.random_loss) * gain;
+            self.random_loss = self.random_loss.min(MAX_RANDOM_LOSS);
+        }
+    }
+
+    /// One lossy interval may be a fade of the radio link, so it takes two to set the ceiling.
+    fn update_ceiling(&mut self, is_excessive: bool, delivery_rate: f32, rate: f32) {
+        match (is_excessive, self.lossy_rate.take()) {
+            (false, _) => self.raise_ceiling(rate),
+            (true, None) => self.lossy_rate = Some(delivery_rate),
+            (true, Some(previous_rate)) => {
+                let limit = previous_rate.max(delivery_rate) / (1.0 - self.random_loss);
+                self.limit = limit.clamp(MIN_LIMIT_SHARE * rate, rate);
+                self.ceiling = (BACKOFF * self.limit).max(MIN_RATE);
+                self.growth = 0.0;
+            }
+        }
+    }
+
+    fn raise_ceiling(&mut self, rate: f32) {
+        self.growth += ACCELERATION;
+        self.ceiling *= 1.0 + self.growth;
+        if self.ceiling > VOID_FACTOR * rate {
+            (self.ceiling, self.limit) = (f32::INFINITY, f32::INFINITY);
+        }
+    }
+}

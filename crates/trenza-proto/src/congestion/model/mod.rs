@@ -1,0 +1,313 @@
+//! The default controller. It simulates the bottleneck queue, sends whenever the simulated queue is
+//! below a target of a few milliseconds, and corrects the simulation with every RTT sample.
+//!
+//! Lost packets and lost ACKs do not enter the simulation, so random loss costs no rate.
+//! `journal/congestion-control.md` says how the constants were chosen.
+
+mod baseline;
+mod capacity;
+mod competition;
+mod drain;
+mod loss;
+mod queue;
+mod target;
+
+use super::{
+    ACK_INTERVAL, Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, PACKET_SIZE,
+    SentInfo, count_seconds, offset_instant,
+};
+use crate::Instant;
+use baseline::{Baseline, Delay, Finding};
+use capacity::Capacity;
+use competition::Competition;
+use drain::Drain;
+use loss::LossLimit;
+use queue::QueueModel;
+use target::Target;
+
+/// Bounds the rate at which the queue is filled up to its target.
+const PACING_GAIN: f32 = 1.5;
+const PROBE_PACING_GAIN: f32 = 2.5;
+/// The window only bounds the queue while ACKs are missing. Beyond one RTT and the target it holds
+/// this many seconds, multiples of the noise, and packets.
+const WINDOW_MARGIN: f32 = 1.3 * ACK_INTERVAL;
+const WINDOW_NOISE_FACTOR: f32 = 2.0;
+const WINDOW_SPARE_PACKETS: f32 = 2.0;
+/// With a shorter RTT, the initial window says nothing about the rate.
+const MIN_INITIAL_RTT: f32 = 0.001;
+/// An RTT within this many seconds, plus half the old RTT, confirms that a path is the same.
+const RESUME_RTT_TOLERANCE: f32 = 0.005;
+
+/// What the model stores with a sent packet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ModelState {
+    /// The low bits of the count of bytes sent before this packet.
+    sent_bytes: u32,
+    /// The bytes and seconds since the sender last found the link idle.
+    burst_bytes: f32,
+    burst_age: f32,
+    /// The seconds that the packet was expected to wait in the queue.
+    predicted_queue: f32,
+}
+
+/// What the RTT sample of one packet says.
+#[derive(Clone, Copy, Debug)]
+struct Observation {
+    send_time: Instant,
+    /// The bytes sent before the packet.
+    sent_bytes: u64,
+    delay: Delay,
+    /// The RTT above the baseline.
+    queue: f32,
+    /// `queue` without most of the noise.
+    filtered_queue: f32,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Model {
+    baseline: Baseline,
+    capacity: Capacity,
+    queue: QueueModel,
+    target: Target,
+    drain: Drain,
+    loss: LossLimit,
+    competition: Competition,
+    sent_bytes: u64,
+    /// The initial window plus the acknowledged bytes: the window at most doubles in a round trip.
+    proven_window: f32,
+    /// The window that a confirmed RTT will grant at a new address.
+    resume_window: Option<f32>,
+    /// The rate when the queue was last near its target.
+    settled_rate: f32,
+    burst_start: Instant,
+    burst_bytes: f32,
+    is_app_limited: bool,
+}
+
+impl Model {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            baseline: Baseline::default(),
+            capacity: Capacity::new(INITIAL_WINDOW / INITIAL_RTT),
+            queue: QueueModel::new(now, 0),
+            target: Target::new(now),
+            drain: Drain::default(),
+            loss: LossLimit::new(now),
+            competition: Competition::default(),
+            sent_bytes: 0,
+            proven_window: INITIAL_WINDOW,
+            resume_window: None,
+            settled_rate: 0.0,
+            burst_start: now,
+            burst_bytes: 0.0,
+            is_app_limited: true,
+        }
+    }
+
+    /// Returns to the initial window until an RTT sample confirms the path, and then jumps to half
+    /// of the present window (Careful Resume). Delay and loss make it retreat as at any other time.
+    pub fn start_careful_resume(&mut self) {
+        self.resume_window = self.resume_window.or(Some(self.window() / 2.0));
+        self.proven_window = INITIAL_WINDOW;
+    }
+
+    /// Handles the first RTT sample of the link, or of its new address.
+    fn confirm_path(&mut self, now: Instant, rtt: f32) {
+        if let Some(window) = self.resume_window.take() {
+            let expected = self.baseline.rtt();
+            let tolerance = expected / 2.0 + 4.0 * self.baseline.noise() + RESUME_RTT_TOLERANCE;
+            if (rtt - expected).abs() < tolerance {
+                self.proven_window = self.proven_window.max(window);
+            } else {
+                *self = Self {
+                    sent_bytes: self.sent_bytes,
+                    ..Self::new(now)
+                };
+                self.queue = QueueModel::new(now, self.sent_bytes);
+            }
+        }
+        if !self.baseline.has_sample() {
+            self.baseline = Baseline::new(now, rtt);
+            self.capacity = Capacity::new(INITIAL_WINDOW / rtt.max(MIN_INITIAL_RTT));
+            self.drain.postpone(now, &self.baseline);
+        }
+    }
+
+    fn handle_sample(
+        &mut self,
+        feedback: &Feedback,
+        packet: SentInfo,
+        state: ModelState,
+        rtt: f32,
+    ) {
+        let (now, rate) = (feedback.now, self.rate());
+        let later_bytes = (self.sent_bytes as u32).wrapping_sub(state.sent_bytes);
+        let sent_bytes = self.sent_bytes.saturating_sub(later_bytes.into());
+        // Each connection delays its ACKs by itself, so samples come out of order.
+        if self.capacity.has_observed(sent_bytes) {
+            return;
+        }
+        let delay = Delay {
+            rtt,
+            size: packet.size.into(),
+        };
+        let is_competing = self.competition.get_active_cubic().is_some();
+        if !is_competing {
+            let keeps_minimum = self.competition.is_suspected();
+            self.baseline
+                .add_sample(now, delay, state.predicted_queue, rate, keeps_minimum);
+        }
+        let queue = self.baseline.compute_queue(delay, rate);
+        let noise = self.baseline.noise();
+        let observation = Observation {
+            send_time: packet.time,
+            sent_bytes,
+            delay,
+            queue,
+            filtered_queue: self
+                .queue
+                .correct(packet.time, sent_bytes, queue, noise, rate),
+        };
+        self.capacity
+            .add_observation(observation, state, &self.baseline, self.loss.ceiling());
+        if is_competing {
+            return;
+        }
+        if state.predicted_queue <= 0.0 || self.drain.is_overdue(packet.time, rtt) {
+            self.measure_baseline(feedback, delay);
+        }
+        self.drain.on_acknowledged(now, packet.time);
+        let has_headroom = self.loss.has_headroom(self.capacity.rate());
+        self.target
+            .add_observation(now, observation, state, &self.baseline, has_headroom);
+        if self.target.is_settled() {
+            self.settled_rate = self.rate();
+        } else if self.target.take_persistent_excess() {
+            self.drain.start_early(now);
+        }
+    }
+
+    /// Takes the `delay` of a packet that met none of this sender's packets in the queue.
+    fn measure_baseline(&mut self, feedback: &Feedback, delay: Delay) {
+        let rate = self.rate();
+        let Some(finding) = self.baseline.add_empty_sample(delay, rate) else {
+            return;
+        };
+        self.drain
+            .on_finding(feedback.now, finding, &self.baseline, rate);
+        let elevation = self
+            .baseline
+            .compute_elevation(self.baseline.last_measurement(), rate);
+        self.competition.on_finding(
+            feedback,
+            finding,
+            elevation,
+            self.baseline.noise(),
+            self.settled_rate,
+        );
+        if finding == Finding::Raised {
+            // The rate was lowered to drain a queue that did not exist.
+            self.capacity.raise_rate(self.settled_rate);
+        }
+    }
+}
+
+impl Controller for Model {
+    fn window(&self) -> f32 {
+        let duration = self.baseline.rtt()
+            + self.target.compute(&self.baseline)
+            + WINDOW_MARGIN
+            + WINDOW_NOISE_FACTOR * self.baseline.noise();
+        let window = self.rate() * duration + WINDOW_SPARE_PACKETS * PACKET_SIZE;
+        let cubic = self.competition.get_active_cubic();
+        cubic
+            .map_or(window, Controller::window)
+            .min(self.proven_window)
+    }
+
+    fn rate(&self) -> f32 {
+        self.capacity.rate().min(self.loss.ceiling())
+    }
+
+    fn pacing_rate(&self) -> f32 {
+        let gain = if self.target.is_probing() {
+            PROBE_PACING_GAIN
+        } else {
+            PACING_GAIN
+        };
+        let rate = (gain * self.rate()).min(self.loss.ceiling());
+        self.competition
+            .get_active_cubic()
+            .map_or(rate, Controller::pacing_rate)
+    }
+
+    fn on_feedback(&mut self, feedback: &Feedback) {
+        self.proven_window += feedback.batch.acknowledged_bytes as f32;
+        if self.competition.get_active_cubic().is_none() {
+            self.loss.on_feedback(feedback, self.rate());
+        } else if self.competition.advance_turn(feedback) {
+            self.baseline.reset_to_minimum();
+            self.drain.restart(feedback.now);
+        }
+        let Some(rtt) = feedback.latest_rtt else {
+            return;
+        };
+        self.confirm_path(feedback.now, rtt);
+        if let Some(packet) = feedback.batch.newest_acknowledged
+            && let ControllerState::Model(state) = packet.state.controller
+        {
+            self.handle_sample(feedback, packet, state, rtt);
+        }
+    }
+
+    fn compute_excess_queue(&self, now: Instant) -> f32 {
+        if self.competition.get_active_cubic().is_some() {
+            return f32::NEG_INFINITY;
+        }
+        let target = self
+            .drain
+            .get_target(now)
+            .unwrap_or_else(|| self.target.compute(&self.baseline));
+        self.queue.predict(now, self.sent_bytes, self.rate()) - target
+    }
+
+    fn on_sent(&mut self, now: Instant, size: u16, _is_flight_empty: bool) -> ControllerState {
+        let queue = self.queue.predict(now, self.sent_bytes, self.rate());
+        // Idle time gives no credit. A drain holds the queue below zero, so it needs a lower limit.
+        let floor = self
+            .drain
+            .get_target(now)
+            .map_or(0.0, |target| target - target::MIN_QUEUE);
+        if queue < floor {
+            self.queue
+                .set_empty(offset_instant(now, floor), self.sent_bytes);
+        }
+        if queue <= 0.0 {
+            self.drain.on_empty_queue(now, &self.baseline, self.rate());
+            if self.is_app_limited {
+                (self.burst_start, self.burst_bytes) = (now, 0.0);
+            }
+        }
+        let state = ModelState {
+            sent_bytes: self.sent_bytes as u32,
+            burst_bytes: self.burst_bytes,
+            burst_age: count_seconds(self.burst_start, now),
+            predicted_queue: queue.max(0.0),
+        };
+        self.is_app_limited = false;
+        self.sent_bytes += u64::from(size);
+        self.burst_bytes += f32::from(size);
+        ControllerState::Model(state)
+    }
+
+    fn on_app_limited(&mut self) {
+        self.is_app_limited = true;
+    }
+
+    fn on_outage_end(&mut self, now: Instant) {
+        self.queue = QueueModel::new(now, self.sent_bytes);
+        self.capacity.restart_interval();
+        self.loss.restart_interval(now);
+        self.drain.postpone(now, &self.baseline);
+    }
+}

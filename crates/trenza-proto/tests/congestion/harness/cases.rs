@@ -1,0 +1,169 @@
+//! The links on which the controllers are compared, by name.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use trenza_emulator::{Bursts, Capacity, LinkConfig, Policer};
+use trenza_proto::CongestionAlgorithm::{self, Cubic};
+
+use super::{Case, Change, Traffic};
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+impl Case {
+    /// An upload and the feed on a lossless link with 2 s of queue.
+    pub fn new(rate_kbit_s: u64, rtt_ms: u64) -> Self {
+        let rate = rate_kbit_s * 1000;
+        Self {
+            link: LinkConfig::new(rate, rate, millis(rtt_ms)),
+            traffic: create_upload(0..u32::MAX.into()),
+            competitor: None,
+            changes: Vec::new(),
+            warmup: millis(2000 + 20 * rtt_ms),
+            duration: millis(62_000 + 20 * rtt_ms),
+            timer_delay: millis(1),
+        }
+        .with_queue(2000)
+    }
+
+    pub fn with_queue(mut self, queue_ms: u64) -> Self {
+        self.link.uplink.queue_bytes = self.link.uplink.capacity.count_bytes(millis(queue_ms));
+        self
+    }
+
+    /// `jitter_ms` is the range of the RTT, half in each direction.
+    pub fn with_noise(mut self, loss_percent: u8, jitter_ms: u64) -> Self {
+        self.link = self.link.with_channels(|channel| {
+            channel.loss_probability = f64::from(loss_percent) / 100.0;
+            channel.jitter = millis(jitter_ms) / 2;
+        });
+        self
+    }
+
+    pub fn with_period(mut self, period_ms: Range<u64>) -> Self {
+        (self.warmup, self.duration) = (millis(period_ms.start), millis(period_ms.end));
+        self
+    }
+
+    pub fn with_video(mut self, rate_kbit_s: u64) -> Self {
+        self.traffic.video_rate = Some(rate_kbit_s * 1000);
+        self
+    }
+
+    fn with_start(mut self, seconds: u64) -> Self {
+        self.traffic.active_seconds.start = seconds;
+        self
+    }
+
+    fn with_policer(mut self, rate_kbit_s: u64, burst_bytes: u64) -> Self {
+        let rate = rate_kbit_s * 1000;
+        self.link.uplink.policer = Some(Policer { rate, burst_bytes });
+        self
+    }
+
+    fn with_bursts(mut self, interval_ms: u64, duration_ms: u64) -> Self {
+        self.link.bursts = Some(Bursts {
+            mean_interval: millis(interval_ms),
+            mean_duration: millis(duration_ms),
+        });
+        self
+    }
+
+    fn with_competitor(
+        mut self,
+        algorithm: Option<CongestionAlgorithm>,
+        seconds: Range<u64>,
+    ) -> Self {
+        self.competitor = Some((algorithm, create_upload(seconds)));
+        self.with_period(20_000..120_000)
+    }
+
+    /// The link has this rate and RTT from 10 s on.
+    fn with_step(mut self, rate_kbit_s: u64, rtt_ms: u64) -> Self {
+        let mut link = self.link.clone();
+        link.uplink.capacity = Capacity::Rate(rate_kbit_s * 1000);
+        let link = link.with_channels(|channel| channel.delay = millis(rtt_ms) / 2);
+        self.changes
+            .push((millis(10_000), Change::Link(link.into())));
+        self
+    }
+
+    /// A black hole ends at 10 s, at a new address if `port_only` is given. The measurement covers
+    /// the third to the sixth RTT after it.
+    fn with_outage(mut self, port_only: Option<bool>) -> Self {
+        self.changes.push((millis(9000), Change::BlackHole(true)));
+        self.changes
+            .push((millis(10_000), Change::BlackHole(false)));
+        let rebind = port_only.map(|port_only| (millis(10_000), Change::Rebind { port_only }));
+        self.changes.extend(rebind);
+        let rtt_ms = 2 * self.link.uplink.delay.as_millis() as u64;
+        // Without a new address the sender learns of the end from its next probe.
+        let start_ms = 10_000 + 2 * rtt_ms + port_only.map_or(4 * rtt_ms + 50, |_| 0);
+        self.with_period(start_ms..start_ms + 4 * rtt_ms)
+    }
+}
+
+fn create_upload(active_seconds: Range<u64>) -> Traffic {
+    Traffic {
+        active_seconds,
+        video_rate: None,
+    }
+}
+
+/// Every case. A name starts with its group, then gives Mbit/s, RTT, loss and jitter.
+#[rustfmt::skip]
+pub fn list_cases() -> Vec<(&'static str, Case)> {
+    let cell = || Case::new(10_000, 30);
+    let shared = || cell().with_queue(200);
+    vec![
+        ("steady 10M 30ms", cell()),
+        ("steady 10M 30ms 3%", cell().with_noise(3, 0)),
+        ("steady 10M 60ms 3%", Case::new(10_000, 60).with_noise(3, 0)),
+        ("steady 20M 30ms 5%", Case::new(20_000, 30).with_noise(5, 0)),
+        ("steady 50M 30ms 1%", Case::new(50_000, 30).with_noise(1, 0)),
+        ("steady 50M 650ms 1%", Case::new(50_000, 650).with_noise(1, 0)),
+        ("slow 2M 650ms", Case::new(2000, 650)),
+        ("slow 1M 60ms 3% j16", Case::new(1000, 60).with_noise(3, 16)),
+        ("slow 256k 650ms 3% j30", Case::new(256, 650).with_noise(3, 30)),
+        ("jitter 12M 30ms 1% j10", Case::new(12_000, 30).with_noise(1, 10)),
+        ("jitter 9M 60ms 2% j16", Case::new(9000, 60).with_noise(2, 16)),
+        ("jitter 50M 30ms j4", Case::new(50_000, 30).with_noise(0, 4)),
+        ("jitter 10M 30ms 3% j30", cell().with_noise(3, 30)),
+        ("jitter 50M 30ms j30", Case::new(50_000, 30).with_noise(0, 30)),
+        ("jitter 10M 650ms 1% j30", Case::new(10_000, 650).with_noise(1, 30)),
+        ("start 10M 30ms", cell().with_period(0..1000)),
+        ("start 50M 30ms 1% j10", Case::new(50_000, 30).with_noise(1, 10).with_period(0..1000)),
+        ("start 9M 60ms 2% j16", Case::new(9000, 60).with_noise(2, 16).with_period(0..2000)),
+        ("start 2M 650ms", Case::new(2000, 650).with_period(0..10_000)),
+        ("video 2.5M on 12M 30ms 1% j10", Case::new(12_000, 30).with_noise(1, 10).with_video(2500)),
+        ("video 6M on 9M 60ms 2% j16", Case::new(9000, 60).with_noise(2, 16).with_video(6000)),
+        ("video 2.5M on 10M 30ms 3%", cell().with_noise(3, 0).with_video(2500)),
+        ("feed 256k 650ms 3% j30", Case::new(256, 650).with_noise(3, 30).with_video(0).with_start(180).with_period(180_000..240_000)),
+        ("feed 10M 30ms 3% j30", cell().with_noise(3, 30).with_video(0)),
+        ("step 10M to 2M", cell().with_step(2000, 30).with_period(10_000..12_000)),
+        ("step 2M to 10M", Case::new(2000, 30).with_step(10_000, 30).with_period(10_000..12_000)),
+        ("step 30ms to 45ms", cell().with_step(10_000, 45).with_period(10_000..20_000)),
+        ("step 30ms to 130ms", cell().with_step(10_000, 130).with_period(10_000..20_000)),
+        ("step 130ms to 30ms", Case::new(10_000, 130).with_step(10_000, 30).with_period(10_000..20_000)),
+        ("bursts 10M 30ms 1%", cell().with_noise(1, 0).with_bursts(2000, 50)),
+        ("shallow 10M 30ms 10ms queue 1%", cell().with_queue(10).with_noise(1, 0)),
+        ("shallow 10M 30ms 3ms queue", cell().with_queue(3)),
+        ("shallow 50M 60ms 2ms queue 1%", Case::new(50_000, 60).with_queue(2).with_noise(1, 0)),
+        ("policer 5M of 50M 30ms", Case::new(50_000, 30).with_policer(5000, 30_000)),
+        ("policer 2M of 20M 60ms 3%", Case::new(20_000, 60).with_policer(2000, 200_000).with_noise(3, 0)),
+        ("cubic joins, 200ms queue", shared().with_competitor(Some(Cubic), 5..120)),
+        ("cubic first, 200ms queue", shared().with_competitor(Some(Cubic), 0..120).with_start(10)),
+        ("cubic joins, 30ms queue", cell().with_queue(30).with_competitor(Some(Cubic), 5..120)),
+        ("cubic joins, 1s queue", cell().with_queue(1000).with_competitor(Some(Cubic), 5..120)),
+        ("cubic joins, 60ms j16", Case::new(20_000, 60).with_queue(100).with_noise(0, 16).with_competitor(Some(Cubic), 5..120)),
+        ("left by cubic", shared().with_competitor(Some(Cubic), 5..30).with_period(45_000..60_000)),
+        ("twin joins", shared().with_competitor(None, 5..120)),
+        ("resume outage 40ms 1% j8", Case::new(20_000, 40).with_noise(1, 8).with_outage(None)),
+        ("resume port 40ms 1% j8", Case::new(20_000, 40).with_noise(1, 8).with_outage(Some(true))),
+        ("resume address 40ms 1% j8", Case::new(20_000, 40).with_noise(1, 8).with_outage(Some(false))),
+        ("moved to 2M 40ms", Case::new(20_000, 40).with_outage(Some(false)).with_step(2000, 40).with_period(10_000..13_000)),
+        ("loopback 20G", Case { link: LinkConfig::new(20_000_000_000, 20_000_000_000, Duration::from_micros(50)), timer_delay: millis(2), ..cell() }.with_queue(4).with_period(200..500)),
+    ]
+}

@@ -1,0 +1,136 @@
+//! The congestion controllers on emulated links, in virtual time.
+
+mod harness;
+mod robustness;
+
+use std::time::Duration;
+
+use harness::{Case, Outcome, cases::list_cases, run_case};
+use trenza_proto::CongestionAlgorithm::{Cubic, MaxFilter, Model};
+
+/// Asserts `is_expected` of the default controller on each case whose name starts with `group`.
+fn check_group(group: &str, is_expected: impl Fn(&Outcome) -> bool) {
+    let mut cases = list_cases();
+    cases.retain(|(name, _)| name.starts_with(group));
+    assert!(!cases.is_empty(), "no case name starts with {group:?}");
+    for (name, case) in cases {
+        for seed in 0..3 {
+            let outcome = run_case(&case, Model, seed);
+            let delays = [0.5, 0.95, 0.999].map(|quantile| outcome.get_delay_quantile(quantile));
+            let summary = Outcome {
+                feed_delays: delays.into(),
+                ..outcome
+            };
+            assert!(is_expected(&outcome), "{name}, seed {seed}: {summary:?}");
+        }
+    }
+}
+
+#[test]
+fn fills_a_lossy_link_with_a_short_queue_and_no_gap() {
+    check_group("steady", |outcome| {
+        outcome.utilization > 0.97
+            && outcome.get_delay_quantile(0.999) < 8.0
+            && outcome.longest_gap < Duration::from_millis(60)
+    });
+}
+
+#[test]
+fn fills_a_slow_link() {
+    check_group("slow", |outcome| {
+        outcome.utilization > 0.95 && outcome.get_delay_quantile(0.95) < 100.0
+    });
+}
+
+#[test]
+fn does_not_mistake_jitter_for_a_queue() {
+    check_group("jitter", |outcome| {
+        outcome.utilization > 0.97 && outcome.get_delay_quantile(0.95) < 20.0
+    });
+}
+
+#[test]
+fn starts_with_a_small_overshoot() {
+    // The longest delay is that of the first packet, which waits for the handshake.
+    check_group("start 10M", |outcome| {
+        outcome.utilization > 0.8 && outcome.get_delay_quantile(0.999) < 25.0
+    });
+}
+
+#[test]
+fn estimates_the_capacity_from_video_frames() {
+    check_group("video", |outcome| {
+        (0.75..1.25).contains(&outcome.rate_ratio) && outcome.get_delay_quantile(0.95) < 15.0
+    });
+}
+
+#[test]
+fn never_holds_back_a_feed() {
+    check_group("feed", |outcome| outcome.get_delay_quantile(1.0) < 2.0);
+}
+
+#[test]
+fn follows_changes_of_rate_and_route() {
+    check_group("step", |outcome| {
+        outcome.utilization > 0.8 && outcome.get_delay_quantile(0.5) < 10.0
+    });
+}
+
+#[test]
+fn keeps_its_rate_through_loss_bursts() {
+    check_group("bursts", |outcome| outcome.utilization > 0.9);
+}
+
+#[test]
+fn backs_off_for_shallow_buffers_and_policers() {
+    for group in ["shallow", "policer"] {
+        check_group(group, |outcome| {
+            outcome.utilization > 0.9 && outcome.congestion_loss < 0.08
+        });
+    }
+}
+
+#[test]
+fn shares_a_link_with_cubic_and_with_itself() {
+    for group in ["cubic", "twin"] {
+        check_group(group, |outcome| {
+            outcome.utilization.min(outcome.competitor_utilization) > 0.25
+        });
+    }
+}
+
+#[test]
+fn empties_the_queue_after_cubic_has_left() {
+    check_group("left", |outcome| {
+        outcome.utilization > 0.97 && outcome.get_delay_quantile(0.999) < 8.0
+    });
+}
+
+#[test]
+fn regains_its_rate_after_an_outage_or_a_rebinding() {
+    check_group("resume", |outcome| outcome.utilization > 0.8);
+}
+
+#[test]
+fn retreats_when_the_new_address_is_on_a_slower_link() {
+    check_group("moved", |outcome| {
+        outcome.congestion_loss == 0.0 && outcome.get_delay_quantile(0.5) < 10.0
+    });
+}
+
+#[test]
+fn reaches_the_rate_of_loopback_with_late_timers() {
+    check_group("loopback", |outcome| outcome.utilization > 0.95);
+}
+
+#[test]
+fn other_controllers_fill_a_lossless_link() {
+    for algorithm in [MaxFilter, Cubic] {
+        let outcome = run_case(&Case::new(10_000, 30).with_queue(200), algorithm, 0);
+        assert!(
+            outcome.utilization > 0.97,
+            "{algorithm:?}: {}",
+            outcome.utilization
+        );
+    }
+}

@@ -1,0 +1,53 @@
+//! The peer controls when ACKs come and what delay they report.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use trenza_proto::congestion::{Congestion, RttEstimator, SentInfo};
+use trenza_proto::{CongestionAlgorithm, Instant};
+
+/// From zero to about a minute, with every order of magnitude equally likely.
+fn generate_duration() -> impl Strategy<Value = Duration> {
+    (0..36_u32, any::<u64>()).prop_map(|(bits, value)| Duration::from_nanos(value % (1 << bits)))
+}
+
+proptest! {
+    #[test]
+    fn no_feedback_stops_the_sender_for_good(
+        algorithm in prop::sample::select(&[CongestionAlgorithm::Model, CongestionAlgorithm::MaxFilter, CongestionAlgorithm::Cubic]),
+        steps in prop::collection::vec((0..32_u8, generate_duration(), generate_duration(), any::<u16>()), 0..1000),
+    ) {
+        let mut now = Instant::ZERO;
+        let mut congestion = Congestion::new(algorithm, now);
+        let mut rtt = RttEstimator::new(Duration::from_millis(150));
+        let mut flight: Vec<SentInfo> = Vec::new();
+        for (action, elapsed, ack_delay, number) in steps {
+            now = now + elapsed;
+            let index = usize::from(number) % flight.len().max(1);
+            match action {
+                0 => congestion.on_outage_end(now),
+                1 => {
+                    flight.clear();
+                    congestion = congestion.inherit(now, number % 2 == 0);
+                }
+                2..5 => congestion.on_app_limited(),
+                5..10 if !flight.is_empty() => congestion.on_lost(now, flight.remove(index)),
+                10..20 if !flight.is_empty() => {
+                    let packet = flight.remove(index);
+                    rtt.update(now, now - packet.time, ack_delay);
+                    congestion.on_acknowledged(now, packet);
+                    congestion.on_ack_end(now, &rtt, true);
+                }
+                _ => {
+                    let size = 30 + number % 1443;
+                    flight.push(SentInfo { time: now, size, state: congestion.on_sent(now, size) });
+                }
+            }
+            prop_assert!(congestion.rate() > 0 && congestion.window() >= 2400);
+            prop_assert_eq!(congestion.bytes_in_flight(), flight.iter().map(|packet| u64::from(packet.size)).sum::<u64>());
+        }
+        let latest_allowed = now + (now - Instant::ZERO) + Duration::from_secs(600);
+        flight.into_iter().for_each(|packet| congestion.on_discarded(packet));
+        prop_assert!(congestion.next_send_time(now, false) < latest_allowed);
+    }
+}
