@@ -1,6 +1,20 @@
 //! Checks Trenza's promises from outside, in virtual time or with real processes and sockets.
+//!
+//! A [`scenario`] becomes a [`plan`]. The [`simulation`] runs the [`workload`] through the plan's
+//! faults and returns a [`recording`], from which the [`checker`] computes the [`report`].
 
 pub mod bench;
 pub mod compare;
+
+pub mod checker;
+pub mod explore;
+mod fleet;
+mod host;
+pub mod plan;
+pub mod recording;
+pub mod report;
 pub mod scenario;
+pub mod simulation;
 mod stack;
+pub mod time;
+pub mod workload;

@@ -1,11 +1,19 @@
 //! The `trenza-lab` command.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
-use clap::{Parser, Subcommand};
+use anyhow::{Context, Result};
+use clap::{Args, Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+use trenza_lab::explore::explore;
+use trenza_lab::plan::Plan;
+use trenza_lab::report::Report;
 use trenza_lab::scenario::Scenario;
+use trenza_lab::simulation::{get_virtual_time, simulate};
+use trenza_lab::time::to_seconds;
 use trenza_lab::{bench, compare};
 
 /// Runs fault scenarios against Trenza and checks its promises.
@@ -18,6 +26,10 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Runs a scenario. Exits with 0 only if the run is valid and every promise held.
+    Run(RunArguments),
+    /// Simulates random fault schedules on all cores. Exits with 0 only if every promise held.
+    Explore(ExploreArguments),
     /// Compares Trenza with other multipath transports on the same emulated links.
     Compare(compare::CompareArguments),
     #[command(hide = true)]
@@ -34,8 +46,52 @@ enum Command {
     },
 }
 
+#[derive(Args)]
+struct ExploreArguments {
+    /// The number of schedules.
+    #[arg(long, default_value_t = 1000)]
+    count: u64,
+    /// The seed of the first schedule; the others follow it.
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// Where each failure is written as a scenario file that replays with `run --simulate`.
+    #[arg(long, default_value = "target/explore")]
+    output_directory: PathBuf,
+    /// How many failures of each kind are reduced to the faults, flows and links that they need.
+    #[arg(long, default_value_t = 20)]
+    minimized_count: usize,
+}
+
+#[derive(Args)]
+struct RunArguments {
+    /// The scenario file.
+    scenario: PathBuf,
+    /// Writes the report to this file as JSON.
+    #[arg(long)]
+    report: Option<PathBuf>,
+    /// Multiplies every vehicle_count.
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
+    /// Runs in virtual time, reproducibly from the seed.
+    #[arg(long)]
+    simulate: bool,
+    /// The directory of the files that uplink_trace names.
+    #[arg(long)]
+    trace_directory: Option<PathBuf>,
+    /// Replaces the scenario's seed.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Traces a simulation to standard error: `debug` for events, `trace` for packets too, or a
+    /// filter such as `[vehicle{index=3}]=trace,[node]=debug`.
+    #[arg(long, value_name = "FILTER", requires = "simulate")]
+    log: Option<String>,
+}
+
 fn main() -> Result<ExitCode> {
+    let to_exit_code = |is_success: bool| ExitCode::from(u8::from(!is_success));
     match Arguments::parse().command {
+        Command::Run(arguments) => run_scenario(&arguments).map(to_exit_code),
+        Command::Explore(arguments) => explore_schedules(&arguments).map(to_exit_code),
         Command::Compare(arguments) => compare::run_comparison(arguments),
         Command::CompareTrial { json } => compare::run_trial(&json),
         Command::Bench(arguments) => bench::run_benchmarks(arguments),
@@ -47,4 +103,71 @@ fn main() -> Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
     }
+}
+
+fn run_scenario(arguments: &RunArguments) -> Result<bool> {
+    let mut scenario = Scenario::load(&arguments.scenario)?;
+    scenario.seed = arguments.seed.unwrap_or(scenario.seed);
+    let plan = Plan::new(
+        scenario,
+        arguments.scale,
+        arguments.trace_directory.as_deref(),
+    )?;
+    // A path that cannot be written fails before the run, and no earlier report outlives a failure.
+    let create_file = |path: &PathBuf| {
+        std::fs::File::create(path)
+            .with_context(|| format!("cannot create report {}", path.display()))
+    };
+    let report_file = arguments.report.as_ref().map(create_file).transpose()?;
+    if let Some(filter) = &arguments.log {
+        start_tracing(filter)?;
+    }
+    let report = Report::new(&plan, simulate(&plan)?, None);
+    if let Some(mut file) = report_file {
+        writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
+    }
+    write!(std::io::stdout(), "{report}")?;
+    Ok(report.is_success())
+}
+
+fn explore_schedules(arguments: &ExploreArguments) -> Result<bool> {
+    let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.count);
+    let progress = indicatif::ProgressBar::new(arguments.count);
+    let findings = explore(
+        seeds,
+        &arguments.output_directory,
+        arguments.minimized_count,
+        |failure| {
+            progress.inc(1);
+            if let Some((path, failure)) = failure {
+                progress.suspend(|| println!("{}\n{}", path.display(), failure.description));
+            }
+        },
+    )?;
+    progress.finish_and_clear();
+    let failure_count: usize = findings.seeds.values().map(Vec::len).sum();
+    println!("{failure_count} of {} schedules failed", arguments.count);
+    for (kind, seeds) in &findings.seeds {
+        println!("  {kind}: {}, first at seed {}", seeds.len(), seeds[0]);
+    }
+    Ok(failure_count == 0)
+}
+
+fn start_tracing(filter: &str) -> Result<()> {
+    // One thread keeps the lines of each shard together and in order.
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(1)
+        .build_global()?;
+    let write_time: fn(&mut Writer) -> std::fmt::Result =
+        |writer| write!(writer, "{:11.6}", to_seconds(get_virtual_time()));
+    tracing_subscriber::fmt()
+        .with_env_filter(
+            EnvFilter::try_new(filter).with_context(|| format!("invalid --log {filter:?}"))?,
+        )
+        .with_timer(write_time)
+        .with_ansi(false)
+        .with_target(false)
+        .with_writer(std::io::stderr)
+        .init();
+    Ok(())
 }

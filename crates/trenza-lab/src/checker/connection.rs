@@ -1,0 +1,195 @@
+//! The history of connections, and the metrics of closes and crashes.
+
+use std::collections::BTreeMap;
+
+use super::VehicleChecker;
+use crate::plan::{Flow, Plan};
+use crate::recording::{Event, EventKind};
+use crate::scenario::Metric;
+use crate::time::{NEVER, Period, SECOND, Time, find_current_or_next, to_milliseconds};
+
+/// A close this soon after an outage belongs to it.
+const OUTAGE_MARGIN: Time = 3 * SECOND;
+/// A path is healthy once its link has been usable for this long.
+const HEALTHY_AFTER: Time = 3 * SECOND;
+
+/// One connection, as its two applications saw it.
+#[derive(Default)]
+pub struct Connection<'a> {
+    pub node: usize,
+    pub opened: Time,
+    accepted: Option<Time>,
+    vehicle_close: Option<(Time, &'a str)>,
+    backend_close: Option<(Time, &'a str)>,
+    closed_paths: Vec<(Time, usize)>,
+    /// When its node crashed, if that was while the vehicle held it.
+    pub node_crash: Option<Time>,
+    /// When its vehicle crashed, if that was while the vehicle held it.
+    pub vehicle_crash: Option<Time>,
+}
+
+impl Connection<'_> {
+    /// The time for which the vehicle held it.
+    pub fn period(&self) -> Period {
+        self.opened..self.vehicle_close.map_or(NEVER, |(time, _)| time)
+    }
+
+    /// When either end first crashed.
+    pub fn crash(&self) -> Option<Time> {
+        self.node_crash.into_iter().chain(self.vehicle_crash).min()
+    }
+}
+
+/// The connections by attempt, from the events of their first flow.
+pub fn list_connections<'a>(
+    plan: &Plan,
+    events: &'a [Event],
+    vehicle_crash: Option<Time>,
+) -> BTreeMap<u32, Connection<'a>> {
+    let mut connections = BTreeMap::new();
+    for event in events {
+        if let EventKind::Connected(node) = event.kind {
+            connections.insert(
+                event.attempt,
+                Connection {
+                    node: node.into(),
+                    opened: event.time,
+                    ..Connection::default()
+                },
+            );
+        }
+    }
+    for event in events {
+        match (connections.get_mut(&event.attempt), &event.kind) {
+            (Some(connection), EventKind::Accepted) => connection.accepted = Some(event.time),
+            (Some(connection), EventKind::ClosedAtVehicle(reason)) => {
+                connection.vehicle_close = Some((event.time, reason))
+            }
+            (Some(connection), EventKind::ClosedAtBackend(reason)) => {
+                connection.backend_close = Some((event.time, reason))
+            }
+            (Some(connection), EventKind::PathClosed(link)) => connection
+                .closed_paths
+                .push((event.time, usize::from(*link))),
+            _ => {}
+        }
+    }
+    for connection in connections.values_mut() {
+        let end = connection.period().end;
+        let downtime = find_current_or_next(
+            &plan.nodes[connection.node].downtimes,
+            connection.accepted.unwrap_or(connection.opened),
+        );
+        connection.node_crash = downtime
+            .map(|downtime| downtime.start)
+            .filter(|crash| *crash <= end);
+        connection.vehicle_crash = vehicle_crash.filter(|crash| *crash <= end);
+    }
+    connections
+}
+
+impl VehicleChecker<'_, '_> {
+    /// `late_read` is when the connection first delivered data written after its crash.
+    pub(super) fn check_connection(
+        &mut self,
+        flows: &[Flow],
+        connection: &Connection,
+        late_read: Option<Time>,
+    ) {
+        let crash = connection.crash().unwrap_or(NEVER);
+        let closes = [
+            (connection.vehicle_close, "vehicle"),
+            (connection.backend_close, "backend"),
+        ];
+        let first_close = closes
+            .into_iter()
+            .filter_map(|(close, side)| Some((close?, side)))
+            .min();
+        if let Some(((time, reason), side)) = first_close.filter(|((time, _), _)| *time < crash) {
+            let metric = if self.follows_outage(time) {
+                Metric::OutageCloseCount
+            } else {
+                Metric::UnexpectedCloseCount
+            };
+            for mut selection in self.tallies.select_any(metric, self.vehicle, flows) {
+                selection.add(time, 1.0, || format!("the {side} saw: {reason}"));
+            }
+        } else if crash != NEVER {
+            self.check_crash_report(flows, connection, crash, late_read);
+        }
+        for (time, link) in connection
+            .closed_paths
+            .iter()
+            .copied()
+            .filter(|(time, _)| *time < crash)
+        {
+            let link = &self.links[link];
+            let usable_time = link.measure_usable_time(time);
+            let selections =
+                self.tallies
+                    .select_any(Metric::HealthyPathCloseCount, self.vehicle, flows);
+            for mut selection in selections.filter(|_| usable_time >= HEALTHY_AFTER) {
+                selection.add(time, 1.0, || {
+                    format!(
+                        "{} had been usable for {:.0} ms",
+                        link.link.interface,
+                        to_milliseconds(usable_time)
+                    )
+                });
+            }
+        }
+    }
+
+    fn follows_outage(&self, time: Time) -> bool {
+        let start = time.saturating_sub(OUTAGE_MARGIN);
+        find_current_or_next(&self.coverage, start)
+            .is_none_or(|period| period.start > start || period.end <= time)
+    }
+
+    fn check_crash_report(
+        &mut self,
+        flows: &[Flow],
+        connection: &Connection,
+        crash: Time,
+        late_read: Option<Time>,
+    ) {
+        // Only an application that has the connection, and outlives the crash, can report it.
+        let report = match connection.node_crash == Some(crash) {
+            true => connection
+                .vehicle_close
+                .map(|(time, _)| time)
+                .or(connection.vehicle_crash.is_none().then_some(NEVER)),
+            false => connection
+                .backend_close
+                .map(|(time, _)| time)
+                .or(
+                    (connection.accepted.is_some() && connection.node_crash.is_none())
+                        .then_some(NEVER),
+                ),
+        };
+        let selections = self
+            .tallies
+            .select_any(Metric::UnreportedCrashCount, self.vehicle, flows);
+        for mut selection in selections.filter(|_| late_read.is_some() || report == Some(NEVER)) {
+            let description = late_read.map_or(
+                "no error by the end of the run",
+                |_| "delivered data written after the crash",
+            );
+            selection.add(late_read.unwrap_or(crash), 1.0, || description.to_owned());
+        }
+        let Some(report) = report else { return };
+        for mut selection in self
+            .tallies
+            .select_any(Metric::CrashReportMs, self.vehicle, flows)
+        {
+            selection.add(crash, measure_delay(crash, report), || {
+                "from the crash to the error".to_owned()
+            });
+        }
+    }
+}
+
+/// Milliseconds from `start` to `end`, which may be [`NEVER`].
+pub fn measure_delay(start: Time, end: Time) -> f64 {
+    to_milliseconds(end) - to_milliseconds(start)
+}

@@ -1,0 +1,325 @@
+//! The metrics of one flow.
+
+use std::collections::BTreeMap;
+
+use rangemap::RangeSet;
+
+use super::VehicleChecker;
+use super::connection::{Connection, measure_delay};
+use super::history::History;
+use super::tally::Selection;
+use crate::recording::EventKind;
+use crate::scenario::{FlowClass, Metric};
+use crate::time::{
+    NEVER, Period, SECOND, Time, intersect, measure, merge_periods, subtract_periods,
+    to_milliseconds, to_seconds,
+};
+
+/// Payload counts for `goodput_percent` if it is read within this time after the window.
+const GOODPUT_MARGIN: Time = 2 * SECOND;
+
+/// A flow with the connections that carried it.
+pub struct FlowChecker<'a, 'b, 'c> {
+    pub vehicle: &'a mut VehicleChecker<'b, 'c>,
+    pub history: &'a History<'a>,
+    pub connections: &'a BTreeMap<u32, Connection<'a>>,
+    /// When the vehicle crashed, which ends the flow.
+    pub vehicle_crash: Option<Time>,
+}
+
+impl FlowChecker<'_, '_, '_> {
+    pub fn check(&mut self) {
+        let history = self.history;
+        for event in history.events {
+            if let EventKind::IntegrityError(description) = &event.kind {
+                self.select(Metric::IntegrityErrorCount)
+                    .for_each(|mut selection| {
+                        selection.add(event.time, 1.0, || description.to_string())
+                    });
+            }
+        }
+        let stalls = history.list_stalls(self.vehicle_crash.unwrap_or(self.vehicle.plan.duration));
+        self.check_recovery(&stalls);
+        let final_stall = stalls.last().filter(|stall| !stall.is_empty());
+        for mut selection in self.select(Metric::DeliveryGapMs) {
+            add_gaps(&mut selection, history.list_read_times(), final_stall);
+        }
+        if history.flow.class() == FlowClass::Monitor {
+            self.vehicle.monitor_reads.extend(history.list_read_times());
+            self.vehicle.final_monitor_stall = final_stall.cloned();
+        }
+        let saved_unread = self.check_receipts();
+        if history.flow.has_messages() {
+            self.check_messages(&saved_unread);
+        }
+        self.check_goodput();
+        self.check_reconnects();
+    }
+
+    fn select(&mut self, metric: Metric) -> impl Iterator<Item = Selection<'_>> {
+        self.vehicle.tallies.select_flow(metric, self.history.flow)
+    }
+
+    /// Warm-up, and the time with a paused reader, a paused node, or a crashed peer that no new
+    /// connection has replaced.
+    fn list_excluded_periods(&self) -> Vec<Period> {
+        let plan = self.vehicle.plan;
+        let mut excluded = self.history.flow.reader_pauses.to_vec();
+        excluded.push(0..plan.steady_period.start);
+        let first_opened = self
+            .connections
+            .values()
+            .next()
+            .map_or(NEVER, |first| first.opened);
+        excluded.extend(self.vehicle.previous_crash.map(|crash| crash..first_opened));
+        let successors = self
+            .connections
+            .values()
+            .skip(1)
+            .map(|next| next.opened)
+            .chain([NEVER]);
+        for (connection, replaced) in self.connections.values().zip(successors) {
+            let pauses = plan.nodes[connection.node].pauses.iter();
+            excluded.extend(pauses.map(|pause| intersect(pause, &connection.period())));
+            excluded.extend(connection.node_crash.map(|crash| crash..replaced));
+        }
+        // Without a connection, the flow may be dialing any node.
+        let connected = merge_periods(self.connections.values().map(Connection::period));
+        for outage in plan
+            .nodes
+            .iter()
+            .flat_map(|node| node.downtimes.iter().chain(&node.pauses))
+        {
+            excluded.extend(subtract_periods(outage.clone(), &connected));
+        }
+        merge_periods(excluded.into_iter().filter(|period| !period.is_empty()))
+    }
+
+    fn check_recovery(&mut self, stalls: &[Period]) {
+        let flow = self.history.flow;
+        let uses_metered = matches!(flow.class(), FlowClass::Monitor | FlowClass::Command);
+        for stall in stalls.iter().filter(|stall| measure(stall) >= SECOND) {
+            let parts = subtract_periods(stall.clone(), &self.list_excluded_periods());
+            let links = self
+                .vehicle
+                .links
+                .iter()
+                .filter(|link| uses_metered || !link.link.is_metered);
+            let violations = links.filter_map(|link| {
+                Some((
+                    parts
+                        .iter()
+                        .find_map(|part| link.find_recovery_period(part))?,
+                    link.link.interface,
+                ))
+            });
+            let Some((period, interface)) = violations.min_by_key(|(period, _)| period.end) else {
+                continue;
+            };
+            let [start, end, usable_start] = [stall.start, stall.end, period.start].map(to_seconds);
+            let bound = to_milliseconds(measure(&period));
+            for mut selection in self.select(Metric::RecoveryViolationCount) {
+                selection.add(period.end - 1, 1.0, || format!("no read from {start:.3} s to {end:.3} s, although {interface} was usable from {usable_start:.3} s (bound {bound:.0} ms)"));
+            }
+        }
+    }
+
+    /// Returns the bytes that count as `saved_unread_bytes`.
+    fn check_receipts(&mut self) -> RangeSet<u64> {
+        let history = self.history;
+        let (mut saved, mut saved_unread) = (RangeSet::new(), RangeSet::new());
+        for event in history.events {
+            let EventKind::Saved(range) = &event.kind else {
+                continue;
+            };
+            let connection = self.connections.get(&event.attempt);
+            let receiver_crash = if history.flow.is_uplink() {
+                connection.and_then(|connection| connection.node_crash)
+            } else {
+                self.vehicle_crash
+            };
+            let unread: Vec<_> = saved
+                .gaps(range)
+                .flat_map(|new| history.read.gaps(&new).collect::<Vec<_>>())
+                .collect();
+            for gap in unread {
+                let metric =
+                    receiver_crash.map_or(Metric::FalseSavedBytes, |_| Metric::SavedUnreadBytes);
+                for mut selection in self.select(metric) {
+                    selection.add(event.time, measure(&gap) as f64, || {
+                        format!("bytes {gap:?} have a receipt, but were not read")
+                    });
+                }
+                saved_unread.extend(receiver_crash.map(|_| gap));
+            }
+            saved.insert(range.clone());
+        }
+        // A flow that ended in the vehicle's crash has no sender or no receiver at the end.
+        let has_both_ends = self.vehicle_crash.is_none();
+        for mut selection in self.select(Metric::SavedPercent).filter(|_| has_both_ends) {
+            let window = selection.window.clone();
+            for (_, range) in history
+                .first_reads
+                .iter()
+                .filter(|(time, _)| window.contains(time))
+            {
+                let unsaved: u64 = saved.gaps(range).map(|gap| measure(&gap)).sum();
+                selection.add_share(measure(range) - unsaved, measure(range));
+            }
+        }
+        saved_unread
+    }
+
+    fn check_messages(&mut self, saved_unread: &RangeSet<u64>) {
+        let (history, flow) = (self.history, self.history.flow);
+        let last_node_crash = self
+            .connections
+            .values()
+            .next_back()
+            .and_then(|connection| connection.node_crash);
+        let has_ended =
+            self.vehicle_crash.is_some() || !flow.is_uplink() && last_node_crash.is_some();
+        let list_messages = |window: &Period| {
+            history.list_units(window).filter(|(message, _, read)| {
+                *read != NEVER || !(has_ended || saved_unread.overlaps(&flow.get_bytes(*message)))
+            })
+        };
+        for mut selection in self.select(Metric::UndeliveredMessageCount) {
+            for (message, generated, _) in
+                list_messages(&selection.window).filter(|(.., read)| *read == NEVER)
+            {
+                selection.add(generated, 1.0, || format!("message {message} was not read"));
+            }
+        }
+        for mut selection in self.select(Metric::MonitorAgeMs) {
+            for (message, generated, read) in list_messages(&selection.window) {
+                selection.add(generated, measure_delay(generated, read), || {
+                    format!("message {message}")
+                });
+            }
+        }
+        let links = &self.vehicle.links;
+        for mut selection in self
+            .vehicle
+            .tallies
+            .select_flow(Metric::MonitorExcessAgeMs, flow)
+        {
+            for (message, generated, read) in list_messages(&selection.window) {
+                let feasible = links
+                    .iter()
+                    .filter_map(|link| link.find_earliest_arrival(generated))
+                    .min();
+                let excess = feasible.map_or(
+                    if read == NEVER { f64::INFINITY } else { 0.0 },
+                    |feasible| measure_delay(feasible, read),
+                );
+                selection.add(generated, excess, || format!("message {message}"));
+            }
+        }
+    }
+
+    fn check_goodput(&mut self) {
+        let (history, flow) = (self.history, self.history.flow);
+        let count_read_bytes = |window: &Period, bytes: &std::ops::Range<u64>| -> u64 {
+            let reads = history
+                .first_reads
+                .iter()
+                .filter(|(time, _)| window.contains(time));
+            reads
+                .map(|(_, range)| measure(&intersect(range, bytes)))
+                .sum()
+        };
+        for mut selection in self
+            .select(Metric::GoodputKbitS)
+            .filter(|_| flow.is_uplink())
+        {
+            selection.add_share(count_read_bytes(&selection.window, &(0..u64::MAX)), 0);
+        }
+        for mut selection in self.select(Metric::WireOverheadRatio) {
+            selection.add_share(0, count_read_bytes(&selection.window, &(0..u64::MAX)));
+        }
+        for mut selection in self.select(Metric::GoodputPercent) {
+            let Period { start, end } = selection.window;
+            let scheduled =
+                history.count_generated_bytes(start)..history.count_generated_bytes(end);
+            selection.add_share(
+                count_read_bytes(&(0..end + GOODPUT_MARGIN + 1), &scheduled),
+                measure(&scheduled),
+            );
+        }
+        let Some(deadline) = flow.deadline() else {
+            return;
+        };
+        for mut selection in self.select(Metric::VideoOnTimePercent) {
+            for (_, generated, read) in history.list_units(&selection.window) {
+                selection.add_share(u64::from(read <= generated + deadline), 1);
+            }
+        }
+    }
+
+    /// After a node's crash, the first new byte on a later connection. After the vehicle's crash,
+    /// the first byte of the flow that replaces the one that ended.
+    fn check_reconnects(&mut self) {
+        let history = self.history;
+        let find_delivery = |time: Time| {
+            let index = history
+                .first_reads
+                .partition_point(|(read, _)| *read < time);
+            history.first_reads.get(index).map(|(read, _)| *read)
+        };
+        let successors = self
+            .connections
+            .values()
+            .skip(1)
+            .map(|next| next.opened)
+            .chain([NEVER]);
+        let node_crashes = self
+            .connections
+            .values()
+            .zip(successors)
+            .filter_map(|(connection, replaced)| Some((connection.node_crash?, replaced)));
+        let is_complete =
+            history.find_generation_time(history.read.last().map_or(0, |range| range.end)) == NEVER;
+        let is_waiting =
+            self.vehicle_crash.is_none() && (!is_complete || history.flow.is_unlimited());
+        for (crash, replaced) in
+            node_crashes.chain(self.vehicle.previous_crash.map(|crash| (crash, 0)))
+        {
+            let Some(delivery) = find_delivery(replaced).or(is_waiting.then_some(NEVER)) else {
+                continue;
+            };
+            for mut selection in self
+                .vehicle
+                .tallies
+                .select_flow(Metric::ReconnectMs, history.flow)
+            {
+                selection.add(crash, measure_delay(crash, delivery), || {
+                    "from the crash to the next delivery".to_owned()
+                });
+            }
+        }
+    }
+}
+
+/// Adds the part within the window of each gap between reads, and of a stall that no read ends.
+pub fn add_gaps(
+    selection: &mut Selection,
+    reads: impl Iterator<Item = Time>,
+    final_stall: Option<&Period>,
+) {
+    let mut previous = None;
+    let mut add_gap = |gap: Period| {
+        let gap = intersect(&gap, &selection.window);
+        if !gap.is_empty() {
+            selection.add(gap.start, to_milliseconds(measure(&gap)), || {
+                format!("no read until {:.3} s", to_seconds(gap.end))
+            });
+        }
+    };
+    for time in reads {
+        add_gap(previous.replace(time).unwrap_or(time)..time);
+    }
+    if let Some(stall) = final_stall {
+        add_gap(previous.unwrap_or(stall.start)..stall.end);
+    }
+}

@@ -1,0 +1,168 @@
+//! What a flow's receiver read and when, with the duplicates between connections removed.
+
+use std::ops::Range;
+
+use rangemap::RangeSet;
+
+use crate::plan::Flow;
+use crate::recording::{Event, EventKind};
+use crate::time::{NEVER, Period, Time, find_current_or_next, intersect, measure};
+
+pub struct History<'a> {
+    pub flow: &'a Flow,
+    /// In order of time.
+    pub events: &'a [Event],
+    /// Every byte that was read.
+    pub read: RangeSet<u64>,
+    /// Each byte's first read, in order of time.
+    pub first_reads: Vec<(Time, Range<u64>)>,
+    /// When each message or frame had been read completely, or [`NEVER`].
+    pub completions: Vec<Time>,
+    /// The writes of an upload without a rate limit, in order of offset.
+    pub writes: Vec<(Time, Range<u64>)>,
+}
+
+impl<'a> History<'a> {
+    pub fn new(flow: &'a Flow, events: &'a [Event]) -> Self {
+        let mut history = Self {
+            flow,
+            events,
+            read: RangeSet::new(),
+            first_reads: Vec::new(),
+            completions: Vec::new(),
+            writes: Vec::new(),
+        };
+        for event in events {
+            match &event.kind {
+                EventKind::Read(range) => {
+                    history
+                        .first_reads
+                        .extend(history.read.gaps(range).map(|gap| (event.time, gap)));
+                    history.read.insert(range.clone());
+                }
+                // A new node does not know how far its predecessor had written.
+                EventKind::Wrote(range) => {
+                    let written = history.writes.last().map_or(0, |(_, range)| range.end);
+                    history
+                        .writes
+                        .extend((range.end > written).then_some((event.time, written..range.end)));
+                }
+                _ => {}
+            }
+        }
+        if flow.has_messages() || flow.deadline().is_some() {
+            history.find_completions();
+        }
+        history
+    }
+
+    fn find_completions(&mut self) {
+        let unit_count = self.flow.count_units_before(NEVER) as usize;
+        self.completions = vec![NEVER; unit_count];
+        let mut received_bytes = vec![0; unit_count];
+        for (time, range) in &self.first_reads {
+            let last = (self.flow.find_unit(range.end - 1) + 1).min(unit_count as u64);
+            for unit in self.flow.find_unit(range.start)..last {
+                let bytes = self.flow.get_bytes(unit);
+                received_bytes[unit as usize] += measure(&intersect(&bytes, range));
+                if received_bytes[unit as usize] == measure(&bytes) {
+                    self.completions[unit as usize] = *time;
+                }
+            }
+        }
+    }
+
+    /// The generation and completion times of each message or frame generated in `window`.
+    pub fn list_units(&self, window: &Period) -> impl Iterator<Item = (u64, Time, Time)> + use<'_> {
+        let units =
+            self.flow.count_units_before(window.start)..self.flow.count_units_before(window.end);
+        units.map_while(|unit| {
+            Some((
+                unit,
+                self.flow.get_generation_time(unit)?,
+                *self.completions.get(unit as usize)?,
+            ))
+        })
+    }
+
+    /// The number of bytes generated before `time`.
+    pub fn count_generated_bytes(&self, time: Time) -> u64 {
+        if !self.flow.is_unlimited() {
+            return self.flow.get_offset(self.flow.count_units_before(time));
+        }
+        let count = self.writes.partition_point(|(written, _)| *written < time);
+        self.writes[..count]
+            .last()
+            .map_or(0, |(_, range)| range.end)
+    }
+
+    /// When the byte at `offset` was generated, or [`NEVER`].
+    pub fn find_generation_time(&self, offset: u64) -> Time {
+        if !self.flow.is_unlimited() {
+            return self
+                .flow
+                .get_generation_time(self.flow.find_unit(offset))
+                .unwrap_or(NEVER);
+        }
+        let index = self
+            .writes
+            .partition_point(|(_, range)| range.end <= offset);
+        self.writes.get(index).map_or(NEVER, |(time, _)| *time)
+    }
+
+    /// From when data is waiting, after a read at `time` that leaves `offset` as the first byte missing.
+    fn find_waiting_start(&self, time: Time, offset: u64) -> Time {
+        let active = find_current_or_next(&self.flow.active_periods, time)
+            .filter(|_| self.flow.is_unlimited());
+        let generated = self.find_generation_time(offset);
+        generated
+            .min(active.map_or(NEVER, |period| period.start))
+            .max(time)
+    }
+
+    /// The periods, up to `end`, in which generated data was waiting and nothing was read. A frame
+    /// that was never read completely is abandoned, and does not wait.
+    pub fn list_stalls(&self, end: Time) -> Vec<Period> {
+        let mut settled = RangeSet::new();
+        if self.flow.deadline().is_some() {
+            let frames = (0..).zip(&self.completions);
+            settled.extend(
+                frames
+                    .filter(|(_, time)| **time == NEVER)
+                    .map(|(frame, _)| self.flow.get_bytes(frame)),
+            );
+        }
+        let find_start = |time, settled: &RangeSet<u64>| {
+            self.find_waiting_start(time, settled.get(&0).map_or(0, |prefix| prefix.end))
+        };
+        let mut start = find_start(0, &settled);
+        let mut stalls = Vec::new();
+        for event in self.events {
+            if let EventKind::Read(range) = &event.kind {
+                stalls.push(start..event.time.min(end));
+                settled.insert(range.clone());
+                start = find_start(event.time, &settled);
+            }
+        }
+        stalls.push(start..end);
+        stalls
+    }
+
+    /// When a connection first delivered data that was generated after `time`.
+    pub fn find_late_read(&self, attempt: u32, time: Time) -> Option<Time> {
+        let generated = self.count_generated_bytes(time + 1);
+        let is_late = |event: &&Event| {
+            event.attempt == attempt
+                && matches!(&event.kind, EventKind::Read(range) if range.end > generated)
+        };
+        self.events.iter().find(is_late).map(|event| event.time)
+    }
+
+    /// The time of every read.
+    pub fn list_read_times(&self) -> impl Iterator<Item = Time> {
+        self.events
+            .iter()
+            .filter(|event| matches!(event.kind, EventKind::Read(_)))
+            .map(|event| event.time)
+    }
+}

@@ -1,0 +1,153 @@
+//! Searches for violations of the promises with random fault schedules.
+
+mod generator;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+
+pub use generator::generate_scenario;
+
+use crate::plan::Plan;
+use crate::report::Report;
+use crate::scenario::{Level, Scenario};
+use crate::simulation::simulate;
+
+/// How a scenario failed.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// The metric of the first promise that failed, `panic` or `error`.
+    pub kind: String,
+    /// The failed check with its incidents, or the message.
+    pub description: String,
+}
+
+/// Simulates `scenario` and returns its first failed promise.
+pub fn find_failure(scenario: &Scenario) -> Option<Failure> {
+    let run = || {
+        let plan = Plan::new(scenario.clone(), 1.0, None)?;
+        anyhow::Ok(Report::new(&plan, simulate(&plan)?, None))
+    };
+    let (kind, description) = match catch_unwind(AssertUnwindSafe(run)) {
+        Ok(Ok(report)) => {
+            let outcome = report.list_failures(Level::Promise).next()?;
+            (outcome.check.metric.to_string(), outcome.to_string())
+        }
+        Ok(Err(error)) => ("error".to_owned(), format!("{error:#}")),
+        Err(payload) => {
+            let text = payload.downcast_ref::<String>().map(String::as_str);
+            (
+                "panic".to_owned(),
+                text.or(payload.downcast_ref().copied())
+                    .unwrap_or_default()
+                    .to_owned(),
+            )
+        }
+    };
+    Some(Failure { kind, description })
+}
+
+/// Copies of `scenario` that each lack one fault, traffic profile or link other than the first.
+fn list_simplifications(scenario: &Scenario) -> Vec<Scenario> {
+    let modify = |change: &dyn Fn(&mut Scenario)| {
+        let mut copy = scenario.clone();
+        change(&mut copy);
+        copy
+    };
+    let faults =
+        (0..scenario.faults.len()).map(|index| modify(&|copy| drop(copy.faults.remove(index))));
+    let traffic = scenario.traffic_profiles.keys().map(|name| {
+        modify(&|copy| {
+            copy.traffic_profiles.remove(name);
+            copy.vehicle_groups[0].traffic.retain(|other| other != name);
+        })
+    });
+    let links = scenario.vehicle_groups[0]
+        .links
+        .iter()
+        .skip(1)
+        .map(|(interface, name)| {
+            modify(&|copy| {
+                copy.link_profiles.remove(name);
+                copy.vehicle_groups[0].links.remove(interface);
+                copy.vehicle_groups[0]
+                    .initially_down
+                    .retain(|other| other != interface);
+            })
+        });
+    traffic
+        .chain(faults)
+        .chain(links)
+        .filter(|copy| copy.validate().is_ok())
+        .collect()
+}
+
+/// Removes parts of a generated scenario for as long as it fails in the same way.
+fn minimize(mut scenario: Scenario, mut failure: Failure) -> (Scenario, Failure) {
+    while let Some(simpler) = list_simplifications(&scenario)
+        .into_iter()
+        .find_map(|copy| {
+            let repeated = find_failure(&copy).filter(|other| other.kind == failure.kind)?;
+            Some((copy, repeated))
+        })
+    {
+        (scenario, failure) = simpler;
+    }
+    (scenario, failure)
+}
+
+/// The failures of an exploration.
+#[derive(Default)]
+pub struct Findings {
+    /// The seeds that failed, by the kind of failure.
+    pub seeds: BTreeMap<String, Vec<u64>>,
+}
+
+/// Simulates the scenario of each seed on all cores. Each failure becomes a scenario file in
+/// `output_directory`, minimized for the first `minimized_count` of each kind. `report` is called
+/// after every seed.
+pub fn explore(
+    seeds: Range<u64>,
+    output_directory: &Path,
+    minimized_count: usize,
+    report: impl Fn(Option<(PathBuf, Failure)>) + Sync,
+) -> Result<Findings> {
+    std::fs::create_dir_all(output_directory)
+        .with_context(|| format!("cannot create {}", output_directory.display()))?;
+    let findings = Mutex::new(Findings::default());
+    let try_seed = |seed: u64| {
+        let mut scenario = generate_scenario(seed);
+        let Some(mut failure) = find_failure(&scenario) else {
+            return Ok(None);
+        };
+        let is_minimized = {
+            let mut findings = findings
+                .lock()
+                .expect("no thread panics while it holds the findings");
+            let seeds = findings.seeds.entry(failure.kind.clone()).or_default();
+            seeds.push(seed);
+            seeds.len() <= minimized_count
+        };
+        if is_minimized {
+            (scenario, failure) = minimize(scenario, failure);
+        }
+        let path = output_directory.join(format!("{}_{seed}.toml", failure.kind));
+        std::fs::write(&path, toml::to_string(&scenario)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        anyhow::Ok(Some((path, failure)))
+    };
+    seeds
+        .par_bridge()
+        .try_for_each(|seed| try_seed(seed).map(&report))?;
+    let mut findings = findings.into_inner()?;
+    findings
+        .seeds
+        .values_mut()
+        .for_each(|seeds| seeds.sort_unstable());
+    Ok(findings)
+}

@@ -1,0 +1,131 @@
+//! Counts what crosses a vehicle's links, with no knowledge of the transport's state.
+
+use std::net::SocketAddr;
+
+use rustc_hash::FxHashMap;
+
+use crate::plan::Plan;
+use crate::recording::{Amplification, WireCounters, WireRecord};
+use crate::time::{SECOND, Time};
+
+/// A sink may be sent packets for this long after its last copy.
+const SINK_TIMEOUT: Time = 10 * SECOND;
+
+/// An external or sink address, and the node that sees it.
+pub type Endpoints = (SocketAddr, SocketAddr);
+
+/// The UDP payload that one node has exchanged with one address.
+#[derive(Default)]
+struct Exchange {
+    received_bytes: u64,
+    sent_bytes: u64,
+    /// A packet from the node has reached the vehicle.
+    is_reached: bool,
+    has_round_trip: bool,
+}
+
+pub struct WireObserver {
+    pub record: WireRecord,
+    exchanges: FxHashMap<Endpoints, Exchange>,
+    /// Addresses at which a packet reached the vehicle at this time, and no answer has come back.
+    unanswered: Vec<(Endpoints, Time)>,
+    last_copy: Time,
+}
+
+fn find_window(plan: &Plan, time: Time) -> usize {
+    plan.window_boundaries
+        .partition_point(|boundary| *boundary <= time)
+        - 1
+}
+
+impl WireObserver {
+    pub fn new(plan: &Plan) -> Self {
+        let window_count = plan.window_boundaries.len();
+        Self {
+            record: WireRecord {
+                counters: vec![WireCounters::default(); window_count],
+                amplifications: vec![None; window_count],
+                late_sink_packet: None,
+            },
+            exchanges: FxHashMap::default(),
+            unanswered: Vec::new(),
+            last_copy: 0,
+        }
+    }
+
+    pub fn get_counters(&mut self, plan: &Plan, now: Time) -> &mut WireCounters {
+        &mut self.record.counters[find_window(plan, now)]
+    }
+
+    /// Counts an IP packet that either endpoint has sent.
+    pub fn count_packet(&mut self, plan: &Plan, now: Time, wire_size: u64, is_metered: bool) {
+        let counters = self.get_counters(plan, now);
+        counters.bytes += wire_size;
+        counters.metered_bytes += if is_metered { wire_size } else { 0 };
+    }
+
+    /// A packet that the vehicle sent at `sent_time` reaches a node.
+    pub fn on_uplink_arrival(&mut self, endpoints: Endpoints, length: usize, sent_time: Time) {
+        self.exchanges.entry(endpoints).or_default().received_bytes += length as u64;
+        // The answer to a challenge counts on any link (RFC 9000 section 8.2.3).
+        let is_answered = |((_, node), arrival): &mut (Endpoints, Time)| {
+            *node == endpoints.1 && *arrival <= sent_time
+        };
+        for (answered, _) in self.unanswered.extract_if(.., is_answered) {
+            self.exchanges.entry(answered).or_default().has_round_trip = true;
+        }
+    }
+
+    /// A spoofed copy reaches a node.
+    pub fn on_copy_arrival(&mut self, now: Time, endpoints: Endpoints, length: usize) {
+        self.exchanges.entry(endpoints).or_default().received_bytes += length as u64;
+        self.last_copy = now;
+    }
+
+    /// A node's packet reaches the vehicle.
+    pub fn on_downlink_arrival(&mut self, now: Time, endpoints: Endpoints) {
+        if let Some(exchange) = self.exchanges.get_mut(&endpoints)
+            && !std::mem::replace(&mut exchange.is_reached, true)
+        {
+            self.unanswered.push((endpoints, now));
+        }
+    }
+
+    /// Whether the node has had a packet of this vehicle from the address.
+    pub fn has_received(&self, endpoints: Endpoints) -> bool {
+        self.exchanges.contains_key(&endpoints)
+    }
+
+    /// A node sends a packet to one of the vehicle's addresses.
+    pub fn on_downlink_departure(
+        &mut self,
+        plan: &Plan,
+        now: Time,
+        endpoints: Endpoints,
+        length: usize,
+    ) {
+        let exchange = self.exchanges.entry(endpoints).or_default();
+        if exchange.has_round_trip {
+            return;
+        }
+        exchange.sent_bytes += length as u64;
+        let amplification = Amplification {
+            time: now,
+            address: endpoints.0,
+            sent_bytes: exchange.sent_bytes,
+            received_bytes: exchange.received_bytes,
+        };
+        let highest = &mut self.record.amplifications[find_window(plan, now)];
+        if highest.is_none_or(|highest| highest.ratio() < amplification.ratio()) {
+            *highest = Some(amplification);
+        }
+    }
+
+    /// A node sends a packet to the vehicle's sink.
+    pub fn on_sink_packet(&mut self, plan: &Plan, now: Time, endpoints: Endpoints, length: usize) {
+        self.on_downlink_departure(plan, now, endpoints, length);
+        if now > self.last_copy + SINK_TIMEOUT {
+            self.record.late_sink_packet.get_or_insert(now);
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! A protocol endpoint with the sessions of its connections: a vehicle, or a simulated node.
+
+use std::time::Duration;
+
+use trenza_proto::{
+    Class, ConnectionEvent, ConnectionHandle, ConnectionRef, DialId, Direction, Endpoint, Event,
+    Instant, PathEvent, ReadError, Route, StreamId, WriteError,
+};
+
+use crate::recording::EventKind;
+use crate::time::{NEVER, Time, Timers};
+use crate::workload::{self, Context, Progress, StreamError, Transport};
+
+/// The stream error code of a frame whose deadline has passed.
+pub const FRAME_ABANDONED: u64 = 1;
+/// More datagrams than this at one instant mean that the endpoint never stops sending.
+const MAX_DATAGRAMS_AT_ONCE: usize = 1_000_000;
+const MAX_SEGMENTS: usize = 16;
+
+pub type Session = workload::Session<StreamId, StreamId>;
+
+/// What the owner of a [`Host`] must handle.
+pub enum Notice {
+    /// A dial has ended, with a connection unless it failed.
+    Dialed(DialId, Option<ConnectionHandle>),
+    /// The connection with this tag has ended, with this progress of its flows.
+    Closed(usize, Vec<Progress>),
+}
+
+struct Slot {
+    handle: ConnectionHandle,
+    tag: usize,
+    session: Session,
+    is_ready: bool,
+}
+
+pub struct Host {
+    pub endpoint: Endpoint,
+    /// By [`ConnectionHandle::index`].
+    slots: Vec<Option<Box<Slot>>>,
+    ready: Vec<usize>,
+    timers: Timers,
+    /// An event that sending raised, such as a stream becoming writable.
+    pending_event: Option<Event>,
+}
+
+impl Host {
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self {
+            endpoint,
+            slots: Vec::new(),
+            ready: Vec::new(),
+            timers: Timers::default(),
+            pending_event: None,
+        }
+    }
+
+    pub fn add_session(&mut self, handle: ConnectionHandle, tag: usize, session: Session) {
+        let index = handle.index();
+        if index >= self.slots.len() {
+            self.slots.resize_with(index + 1, || None);
+        }
+        self.slots[index] = Some(Box::new(Slot {
+            handle,
+            tag,
+            session,
+            is_ready: false,
+        }));
+        self.mark_ready(index);
+    }
+
+    pub fn next_timeout(&self) -> Time {
+        let endpoint = self
+            .endpoint
+            .next_timeout()
+            .map_or(NEVER, Instant::as_nanos);
+        endpoint.min(self.timers.next_timeout())
+    }
+
+    /// Handles timeouts and events, and runs the sessions. Call it until it returns `None`.
+    pub fn poll(&mut self, context: &mut Context) -> Option<Notice> {
+        let now = Instant::from_nanos(context.now);
+        if self
+            .endpoint
+            .next_timeout()
+            .is_some_and(|timeout| timeout <= now)
+        {
+            self.endpoint.handle_timeout(now);
+        }
+        while let Some(index) = self.timers.pop_expired(context.now) {
+            self.mark_ready(index);
+        }
+        self.poll_events(context)
+    }
+
+    fn poll_events(&mut self, context: &mut Context) -> Option<Notice> {
+        loop {
+            let notice = match self
+                .pending_event
+                .take()
+                .or_else(|| self.endpoint.poll_event())
+            {
+                Some(event) => self.handle_event(context, event),
+                None => {
+                    let index = self.ready.pop()?;
+                    self.run_session(context, index)
+                }
+            };
+            if notice.is_some() {
+                return notice;
+            }
+        }
+    }
+
+    /// Passes every datagram that is ready to `send`. Returns whether to poll again.
+    pub fn transmit(&mut self, context: &mut Context, mut send: impl FnMut(Route, &[u8])) -> bool {
+        let now = Instant::from_nanos(context.now);
+        let mut datagram_count = 0;
+        while let Some(transmit) = self
+            .endpoint
+            .poll_transmit(now, context.buffer, MAX_SEGMENTS)
+        {
+            for datagram in context.buffer[..transmit.length].chunks(transmit.segment_size) {
+                send(transmit.route, datagram);
+                datagram_count += 1;
+            }
+            assert!(
+                datagram_count < MAX_DATAGRAMS_AT_ONCE,
+                "poll_transmit does not return None at {:?}",
+                Duration::from_nanos(context.now)
+            );
+        }
+        self.pending_event = self.endpoint.poll_event();
+        self.pending_event.is_some()
+    }
+
+    fn mark_ready(&mut self, index: usize) {
+        if let Some(Some(slot)) = self.slots.get_mut(index)
+            && !std::mem::replace(&mut slot.is_ready, true)
+        {
+            self.ready.push(index);
+        }
+    }
+
+    fn handle_event(&mut self, context: &mut Context, event: Event) -> Option<Notice> {
+        match event {
+            Event::Accepted(handle) => self.add_session(handle, 0, Session::accept()),
+            Event::Connected { dial, connection } => {
+                return Some(Notice::Dialed(dial, Some(connection)));
+            }
+            Event::ConnectFailed { dial, error } => {
+                tracing::debug!(%error, "connect failed");
+                return Some(Notice::Dialed(dial, None));
+            }
+            Event::Connection(handle, ConnectionEvent::Path(event)) => {
+                self.handle_path_event(context, handle, event)
+            }
+            Event::Connection(handle, _) => self.mark_ready(handle.index()),
+        }
+        None
+    }
+
+    fn handle_path_event(
+        &mut self,
+        context: &mut Context,
+        handle: ConnectionHandle,
+        event: PathEvent,
+    ) {
+        tracing::debug!(connection = handle.index(), "{event:?}");
+        let connection = self
+            .endpoint
+            .connection(Instant::from_nanos(context.now), handle);
+        let (Some(connection), Some(Some(slot))) = (connection, self.slots.get(handle.index()))
+        else {
+            return;
+        };
+        match event {
+            PathEvent::Closed { route, .. } => {
+                if connection.gateway_index().is_some() && connection.close_reason().is_none() {
+                    slot.session
+                        .record_event(context, EventKind::PathClosed(route.interface.0));
+                }
+            }
+            PathEvent::Opened { route, .. } | PathEvent::Migrated { route, .. } => {
+                context.record_validation(route.remote)
+            }
+        }
+    }
+
+    fn run_session(&mut self, context: &mut Context, index: usize) -> Option<Notice> {
+        let now = Instant::from_nanos(context.now);
+        let slot = self.slots[index].as_mut()?;
+        slot.is_ready = false;
+        let timeout = slot
+            .session
+            .poll(context, &mut self.endpoint.connection(now, slot.handle)?);
+        self.timers.set(index, timeout.unwrap_or(NEVER));
+        let slot = self.slots[index].take_if(|_| timeout.is_none())?;
+        self.endpoint.release_connection(now, slot.handle);
+        Some(Notice::Closed(slot.tag, slot.session.into_progress()))
+    }
+}
+
+impl From<ReadError> for StreamError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Blocked => Self::Blocked,
+            ReadError::Connection(error) => error.into(),
+            _ => Self::Reset,
+        }
+    }
+}
+
+impl From<WriteError> for StreamError {
+    fn from(error: WriteError) -> Self {
+        match error {
+            WriteError::Blocked => Self::Blocked,
+            WriteError::Connection(error) => error.into(),
+            _ => Self::Reset,
+        }
+    }
+}
+
+impl From<trenza_proto::ConnectionError> for StreamError {
+    fn from(error: trenza_proto::ConnectionError) -> Self {
+        Self::Closed(error.to_string().into())
+    }
+}
+
+/// Tells a stream that is not available yet from one that never will be.
+fn require_stream(
+    stream: Option<StreamId>,
+    connection: &ConnectionRef,
+) -> Result<StreamId, StreamError> {
+    stream.ok_or_else(|| {
+        connection
+            .close_reason()
+            .cloned()
+            .map_or(StreamError::Blocked, Into::into)
+    })
+}
+
+impl Transport<StreamId, StreamId> for ConnectionRef<'_> {
+    fn open_bidirectional(&mut self) -> Result<(StreamId, StreamId), StreamError> {
+        require_stream(self.open_stream(Direction::Bidirectional), self).map(|id| (id, id))
+    }
+
+    fn accept_bidirectional(&mut self) -> Result<(StreamId, StreamId), StreamError> {
+        require_stream(self.accept_stream(Direction::Bidirectional), self).map(|id| (id, id))
+    }
+
+    fn open_unidirectional(&mut self) -> Result<StreamId, StreamError> {
+        require_stream(self.open_stream(Direction::Unidirectional), self)
+    }
+
+    fn accept_unidirectional(&mut self) -> Result<StreamId, StreamError> {
+        require_stream(self.accept_stream(Direction::Unidirectional), self)
+    }
+
+    fn write(&mut self, stream: &mut StreamId, data: &[u8]) -> Result<usize, StreamError> {
+        Ok(ConnectionRef::write(self, *stream, data)?)
+    }
+
+    fn finish(&mut self, stream: StreamId) -> Result<(), StreamError> {
+        Ok(ConnectionRef::finish(self, stream)?)
+    }
+
+    fn read(
+        &mut self,
+        stream: &mut StreamId,
+        buffer: &mut [u8],
+    ) -> Result<Option<usize>, StreamError> {
+        Ok(ConnectionRef::read(self, *stream, buffer)?)
+    }
+
+    fn set_class(&mut self, stream: &mut StreamId, class: Class) {
+        self.set_stream_class(*stream, class);
+    }
+
+    fn set_deadline(&mut self, stream: &mut StreamId, deadline: Time) {
+        self.set_stream_deadline(*stream, Instant::from_nanos(deadline), FRAME_ABANDONED);
+    }
+
+    fn set_default_class(&mut self, class: Class) {
+        ConnectionRef::set_default_class(self, class);
+    }
+}

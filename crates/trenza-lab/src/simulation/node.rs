@@ -1,0 +1,129 @@
+//! A backend node in virtual time.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use trenza_proto::{Endpoint, Instant, InterfaceId, Route, ServerConfig};
+
+use crate::fleet::Datagram;
+use crate::host::Host;
+use crate::plan::{Concern, NodeTransition, Plan};
+use crate::time::{NEVER, Time};
+use crate::workload::Context;
+
+/// The datagrams that the socket of a paused node holds.
+const SOCKET_BUFFER_DATAGRAMS: usize = 2048;
+/// Any date serves; only differences matter to tokens.
+const UNIX_TIME_AT_START: Duration = Duration::from_secs(1_800_000_000);
+
+pub struct Node {
+    index: usize,
+    pub address: SocketAddr,
+    config: Arc<ServerConfig>,
+    transitions: VecDeque<(Time, NodeTransition)>,
+    host: Option<Host>,
+    is_paused: bool,
+    socket_buffer: Vec<Datagram>,
+    /// When [`Node::advance`] is due.
+    pub timeout: Time,
+}
+
+impl Node {
+    pub fn new(
+        plan: &Plan,
+        index: usize,
+        address: SocketAddr,
+        tls: Arc<rustls::ServerConfig>,
+    ) -> Self {
+        let secret = plan
+            .create_generator(Concern::NodeEndpoint, [index, 0])
+            .random();
+        let mut config = ServerConfig::new(tls, index as u16, secret, 1, UNIX_TIME_AT_START);
+        config.transport = plan.build_transport_config().into();
+        Self {
+            index,
+            address,
+            config: config.into(),
+            transitions: plan.nodes[index].list_transitions().into(),
+            host: None,
+            is_paused: false,
+            socket_buffer: Vec::new(),
+            timeout: 0,
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, datagram: Datagram) {
+        if self.host.is_none()
+            || self.is_paused && self.socket_buffer.len() >= SOCKET_BUFFER_DATAGRAMS
+        {
+            return;
+        }
+        self.socket_buffer.push(datagram);
+        if !self.is_paused {
+            self.timeout = self.timeout.min(now);
+        }
+    }
+
+    /// Does everything that is due, and passes what the node sends to `send`.
+    pub fn advance(&mut self, context: &mut Context, mut send: impl FnMut(Datagram)) {
+        let _span = tracing::info_span!("node", index = self.index).entered();
+        while let Some((_, transition)) = self
+            .transitions
+            .pop_front_if(|(time, _)| *time <= context.now)
+        {
+            self.apply_transition(context, transition);
+        }
+        self.timeout = self.transitions.front().map_or(NEVER, |(time, _)| *time);
+        let Some(host) = self.host.as_mut().filter(|_| !self.is_paused) else {
+            return;
+        };
+        for mut datagram in self.socket_buffer.drain(..) {
+            let route = Route {
+                interface: InterfaceId(0),
+                local_ip: Some(self.address.ip()),
+                remote: datagram.source,
+            };
+            host.endpoint.handle_datagram(
+                Instant::from_nanos(context.now),
+                route,
+                &mut datagram.payload,
+            );
+        }
+        let mut send = |route: Route, bytes: &[u8]| {
+            send(Datagram {
+                source: self.address,
+                destination: route.remote,
+                payload: bytes.to_vec(),
+            })
+        };
+        while host.poll(context).is_some() || host.transmit(context, &mut send) {}
+        self.timeout = self.timeout.min(host.next_timeout());
+    }
+
+    fn apply_transition(&mut self, context: &Context, transition: NodeTransition) {
+        tracing::info!("{transition:?}");
+        self.is_paused = transition == NodeTransition::Pause;
+        match transition {
+            NodeTransition::Start => {
+                let labels = [self.index, self.transitions.len() + 1];
+                let seed = context
+                    .plan
+                    .create_generator(Concern::NodeEndpoint, labels)
+                    .random();
+                self.host = Some(Host::new(Endpoint::new_server(
+                    Arc::clone(&self.config),
+                    0,
+                    seed,
+                )));
+            }
+            NodeTransition::Crash => {
+                self.host = None;
+                self.socket_buffer.clear();
+            }
+            NodeTransition::Pause | NodeTransition::Resume => {}
+        }
+    }
+}
