@@ -123,6 +123,11 @@ impl Datagrams {
         was_empty
     }
 
+    /// Bytes that the received datagrams occupy.
+    pub fn received_memory_usage(&self) -> u64 {
+        self.incoming.memory_usage() as u64
+    }
+
     /// Removes the oldest received datagram.
     pub fn receive(&mut self) -> Option<Bytes> {
         self.incoming.pop()

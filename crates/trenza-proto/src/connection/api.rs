@@ -57,6 +57,7 @@ impl ConnectionRef<'_> {
         self.connection
             .streams
             .set_send_window((rate as f32 * period.as_secs_f32()) as u64);
+        self.connection.account_memory(self.shared);
         self.connection.streams.write(id, data)
     }
 

@@ -242,14 +242,14 @@ impl Connection {
         }
     }
 
-    /// Drops everything but what the application may still read.
+    /// Drops everything but what the application may still read. A failed handshake stays, since
+    /// the server finds its entry by it and then drops the whole connection.
     pub(crate) fn finish_closing(&mut self, shared: &mut Shared) {
         for index in 0..self.paths.len() {
             self.replace_remote_id(shared, index, None);
         }
         self.paths = Vec::new();
         self.keys = None;
-        self.handshake = None;
         if let Phase::Closed(closing) = &mut self.phase {
             closing.deadline = Instant::NEVER;
             closing.frame = None;

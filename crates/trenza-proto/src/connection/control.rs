@@ -39,6 +39,10 @@ impl ControlQueue {
         self.1.replace(blocked) != Some(blocked)
     }
 
+    pub(crate) fn remove(&mut self, control: Control) {
+        self.0.retain(|queued| *queued != control);
+    }
+
     pub(crate) fn push(&mut self, control: Control) {
         if !self.0.contains(&control) {
             self.0.push_back(control);
@@ -178,7 +182,7 @@ impl Connection {
     pub(super) fn on_control_acknowledged(&mut self, control: Control) {
         if control != Control::MaxPathId {
             // A copy may have been queued when the packet was overdue.
-            self.control.0.retain(|queued| *queued != control);
+            self.control.remove(control);
         }
         let (Control::NewId { path, .. } | Control::RetireId { path, .. } | Control::Abandon(path)) =
             control

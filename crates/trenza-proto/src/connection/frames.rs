@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::close::decode_close;
 use super::establish::{MIN_ACK_DELAY, get_remote_id_limit};
+use super::memory::MEMORY_UNIT;
 use super::receive::Arrival;
 use super::{Connection, Notice, Shared};
 use crate::path::{IdState, RemoteId};
@@ -57,10 +58,11 @@ impl Connection {
                 path.is_ack_pinned = true;
             }
             Frame::Datagram(data) => {
-                if self
-                    .datagrams
-                    .on_received(data, shared.config.datagram_buffer)
-                {
+                let mut limit = shared.config.datagram_buffer;
+                if self.streams.has_memory_pressure() {
+                    limit = limit.min(MEMORY_UNIT as usize);
+                }
+                if self.datagrams.on_received(data, limit) {
                     self.emit_event(shared, ConnectionEvent::DatagramReceived);
                 }
             }
@@ -182,7 +184,7 @@ impl Connection {
                 self.refresh_remote_ids(shared, path);
             }
             Frame::RetireConnectionId { sequence, .. } => {
-                slot.retire_issued(sequence)?;
+                slot.retire_issued(sequence, &mut self.control)?;
                 self.ids.issue_ids(&mut self.control);
             }
             Frame::PathStatus {

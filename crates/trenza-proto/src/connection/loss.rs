@@ -13,7 +13,7 @@ use crate::link::{Link, LinkHealth, LinkId};
 use crate::path::Path;
 use crate::recovery::{SentFrame, SentPacket};
 use crate::wire::Ack;
-use crate::{Instant, Route, Side, TransportError};
+use crate::{ErrorCode, Instant, Route, Side, TransportError};
 
 /// RFC 9002 section 6.1.1.
 const PACKET_THRESHOLD: u64 = 3;
@@ -31,13 +31,23 @@ impl Connection {
     ) -> Result<(), TransportError> {
         let id = ack.path.unwrap_or_default();
         let Some(index) = self.find_live_path(id) else {
-            return self.ids.find_for_frame(id).map(drop);
+            return match self.ids.find_for_frame(id)? {
+                // RFC 9000 section 13.1.
+                Some(slot) if !slot.is_abandoned() => Err(ErrorCode::PROTOCOL_VIOLATION
+                    .with_reason(format!("ACK for path {id}, on which no packet was sent"))),
+                _ => Ok(()),
+            };
         };
         let path = &mut self.paths[index];
         path.sent.validate_ack(ack)?;
         let Some(link_id) = path.link_id() else {
             return Ok(());
         };
+        if let Some(sent_time) = path.sent.take_spurious_loss(ack) {
+            let link = &mut shared.links[link_id];
+            link.reordering
+                .on_spurious_loss(shared.now, sent_time, link.rtt.smoothed());
+        }
         let mut packets = std::mem::take(&mut shared.acknowledged);
         path.sent.take_acknowledged(ack, &mut packets);
         let has_sample = packets
@@ -73,7 +83,9 @@ impl Connection {
         let is_own_link = source == path.route;
         let link = &mut shared.links[link_id];
         let has_sample = newest.number == ack.largest
-            && (is_own_link || now - link.health.latest_round_trip() > OWN_SAMPLE_LIFETIME);
+            && (is_own_link
+                || (!self.peer.fleet_extension
+                    && now - link.health.latest_round_trip() > OWN_SAMPLE_LIFETIME));
         if has_sample {
             let delay =
                 Duration::from_micros(ack.delay.saturating_mul(1 << self.peer.ack_delay_exponent));
@@ -170,12 +182,13 @@ impl Connection {
             .largest_acknowledged()
             .and_then(|largest| largest.checked_sub(packet.number))
         {
-            Some(PACKET_THRESHOLD..) => Instant::ZERO,
+            Some(PACKET_THRESHOLD..) => link.reordering.get_loss_time(sent_time),
             // RFC 9002 section 6.1.2.
             Some(_) => {
-                sent_time
-                    + (link.rtt.smoothed().max(link.rtt.latest()) * 9 / 8)
-                        .max(Duration::from_millis(1))
+                let delay = link.rtt.smoothed().max(link.rtt.latest()) * 9 / 8;
+                link.reordering
+                    .get_loss_time(sent_time)
+                    .max(sent_time + delay.max(Duration::from_millis(1)))
             }
             None if sent_time < link.health.outage_end() => Instant::ZERO,
             // Only the acknowledgment may be missing, and the next one would repeat it.
@@ -252,6 +265,7 @@ impl Connection {
             return;
         };
         let was_overdue = sent.is_overdue(&packet);
+        sent.record_loss(now, &packet);
         trace!(
             connection = self.handle.slot,
             path = self.paths[index].id.0,

@@ -11,6 +11,7 @@ mod frames;
 mod handshake;
 mod lifecycle;
 mod loss;
+mod memory;
 mod packet;
 mod receive;
 mod redundancy;
@@ -25,6 +26,7 @@ use std::time::Duration;
 pub use api::ConnectionRef;
 pub(crate) use control::{Control, ControlQueue};
 pub(crate) use handshake::{Handshake, HandshakeIds, write_initial_close};
+pub(crate) use memory::MemoryBudget;
 pub(crate) use shared::{Notice, Shared};
 
 use crate::crypto::{ApplicationKeys, TlsSession};
@@ -109,6 +111,8 @@ pub(crate) struct Registration {
     pub(crate) is_tentative: bool,
     /// The peer, and the key in its member list.
     pub(crate) peer: Option<(PeerId, usize)>,
+    /// What the connection has been charged in the memory budget.
+    pub(crate) buffered_bytes: u64,
     /// Server: the client's process.
     pub(crate) instance: Option<u64>,
     /// Server: the handshake's connection ID if it names another worker, which forwards packets
@@ -207,6 +211,7 @@ impl Connection {
         if std::mem::take(&mut self.needs_path_review) {
             self.review_paths(shared);
         }
+        self.account_memory(shared);
         self.schedule(shared);
         if self.is_established() {
             self.flush_stream_events(shared);

@@ -135,6 +135,7 @@ impl Connection {
             self.credit_candidate(shared, &arrival, packet.len(), needs_own_id);
         }
 
+        self.account_memory(shared);
         let (mut is_ack_eliciting, mut is_probing) = (false, true);
         for frame in Frames::new(payload) {
             let frame = frame?;
@@ -150,6 +151,7 @@ impl Connection {
                 })?;
         }
 
+        self.account_memory(shared);
         let path = &mut self.paths[index];
         if arrival.is_stored {
             path.received

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::MemoryBudget;
 use crate::connection_id::IdCodec;
 use crate::crypto::TokenKey;
 use crate::link::Links;
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
     pub(crate) side: Side,
     pub(crate) config: Arc<TransportConfig>,
     pub(crate) links: Links,
+    pub(crate) memory: MemoryBudget,
     pub(crate) rng: StdRng,
     pub(crate) codec: IdCodec,
     /// Server: the key of address validation tokens, and the wall time at `Instant::ZERO`.
@@ -61,6 +63,7 @@ impl Shared {
             side,
             config,
             links: Links::default(),
+            memory: MemoryBudget::new(u64::MAX, u64::MAX),
             instance: rng.random(),
             rng,
             codec,

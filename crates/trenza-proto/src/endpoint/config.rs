@@ -77,6 +77,10 @@ pub struct ServerLimits {
     pub max_handshakes: usize,
     /// While this many handshakes are unfinished or waiting, a client without a token gets a Retry.
     pub retry_threshold: usize,
+    /// Bytes of streams and datagrams, beyond which connections that hold over 16 KiB are throttled.
+    pub max_buffered_bytes: u64,
+    /// The same limit for the connections of one certificate.
+    pub max_buffered_bytes_per_identity: u64,
 }
 
 impl Default for ServerLimits {
@@ -86,6 +90,8 @@ impl Default for ServerLimits {
             max_connections_per_identity: 1 << 14,
             max_handshakes: 8192,
             retry_threshold: 2048,
+            max_buffered_bytes: 1 << 30,
+            max_buffered_bytes_per_identity: 256 << 20,
         }
     }
 }

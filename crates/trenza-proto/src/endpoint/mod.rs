@@ -16,7 +16,7 @@ use std::time::Duration;
 pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
 pub use server::Handover;
 
-use crate::connection::{ConnectionRef, Notice, Shared};
+use crate::connection::{ConnectionRef, MemoryBudget, Notice, Shared};
 use crate::connection_id::IdCodec;
 use crate::crypto::TokenKey;
 use crate::link::{LinkId, Peer};
@@ -74,6 +74,10 @@ impl Endpoint {
             worker_index,
         );
         let mut shared = Shared::new(Side::Server, config.transport.clone(), codec, seed);
+        shared.memory = MemoryBudget::new(
+            config.limits.max_buffered_bytes,
+            config.limits.max_buffered_bytes_per_identity,
+        );
         shared.token_issuer = Some((TokenKey::new(&config.secret), config.unix_time_at_epoch));
         Self::new(
             shared,

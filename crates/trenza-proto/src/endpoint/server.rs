@@ -255,10 +255,6 @@ impl Server {
                             .unwrap_or_else(|| Vec::new().into()),
                     );
                 }
-                // The handshake's state goes at the end of the closing period, and its key with it.
-                if let Some(connection) = connections.get(handle) {
-                    self.forget_handshake(connection);
-                }
             }
             Notice::Instance(instance) => {
                 let registration = connections
@@ -303,6 +299,8 @@ impl Server {
     }
 
     pub(super) fn forget_connection(&mut self, connection: &Connection) {
+        // A failed handshake counts against the limits until now, or forging them would have none.
+        self.forget_handshake(connection);
         if let Some((id, _)) = &connection.registration.foreign_id {
             self.adopted.remove(id);
         }

@@ -113,6 +113,11 @@ impl ConnectionTable {
         let registration = &mut self.get_mut(handle)?.registration;
         let (peer, key) = registration.peer.take()?;
         shared.links.peers[peer].members.remove(key);
+        shared.memory.record_usage(
+            &mut shared.links.peers[peer],
+            &mut registration.buffered_bytes,
+            0,
+        );
         if let Some(instance) = registration.instance.take() {
             shared.links.peers[peer].remove_instance(instance);
         }

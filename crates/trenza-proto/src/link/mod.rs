@@ -8,6 +8,7 @@ mod health;
 mod mtu;
 mod peer;
 mod queue;
+mod reordering;
 mod table;
 
 use std::net::SocketAddr;
@@ -20,6 +21,7 @@ pub(crate) use health::{Health, ProbeRole};
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
 pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
+pub(crate) use reordering::Reordering;
 pub(crate) use table::{LinkId, Links, Membership};
 
 use crate::congestion::{Congestion, RttEstimator};
@@ -69,6 +71,7 @@ pub(crate) struct Link {
     pub(crate) congestion: Congestion,
     pub(crate) health: Health,
     pub(crate) mtu: MtuSearch,
+    pub(crate) reordering: Reordering,
     pub(crate) queue: SendQueue,
     /// The connections that have a path on this link.
     pub(crate) members: Slab<ConnectionHandle>,
@@ -114,6 +117,7 @@ impl Link {
             congestion: Congestion::new(algorithm, now),
             health: Health::new(now),
             mtu: MtuSearch::default(),
+            reordering: Reordering::default(),
             queue: SendQueue::default(),
             members: Slab::new(),
             probe_cursor: 0,

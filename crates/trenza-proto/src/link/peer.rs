@@ -22,6 +22,8 @@ pub(crate) type PeerId = usize;
 pub(crate) struct Peer {
     pub(crate) identity: Option<Arc<PeerIdentity>>,
     pub(crate) members: Slab<ConnectionHandle>,
+    /// What the members have been charged in the memory budget.
+    pub(crate) buffered_bytes: u64,
     /// Client: one link for each interface that is up, while the gateway has members.
     pub(crate) links: SmallVec<[LinkId; 4]>,
     /// Server: the client processes, each with its number of connections.

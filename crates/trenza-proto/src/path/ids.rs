@@ -98,7 +98,11 @@ impl IdSlot {
     }
 
     /// Handles the peer's retirement of one of our IDs (RFC 9000 section 19.16).
-    pub(crate) fn retire_issued(&mut self, sequence: u64) -> Result<(), TransportError> {
+    pub(crate) fn retire_issued(
+        &mut self,
+        sequence: u64,
+        control: &mut ControlQueue,
+    ) -> Result<(), TransportError> {
         if sequence >= self.next_issued() {
             let reason = format!(
                 "retired sequence number {sequence} of path {} was never issued",
@@ -107,6 +111,11 @@ impl IdSlot {
             return Err(ErrorCode::PROTOCOL_VIOLATION.with_reason(reason));
         }
         self.issued.retain(|issued| u64::from(*issued) != sequence);
+        // A peer that retires IDs before they are sent would otherwise grow the queue without limit.
+        control.remove(Control::NewId {
+            path: self.path,
+            sequence: sequence as u32,
+        });
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Received packet numbers, and when to acknowledge them (RFC 9000 section 13.2, ACK frequency section 6).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::range_set::RangeSet;
@@ -14,6 +15,9 @@ const ACK_DELAY_EXPONENT: u32 = 3;
 /// acknowledgments, so a count is what bounds their size.
 const REPORT_COUNT: usize = 4;
 const MAX_RANGES: usize = 256;
+/// How long a missing packet is still accepted. Copies that an observer forwards on a faster network
+/// overtake the other packets by up to the link's delay.
+const REORDERING_PERIOD: Duration = Duration::from_secs(1);
 /// A path with at most this many packets for each acknowledgment carries no flow whose rate is measured.
 const SPARSE_PACKET_COUNT: u32 = 4;
 
@@ -51,6 +55,8 @@ pub(crate) struct ReceivedPackets {
     ranges: RangeSet,
     /// Lower numbers were forgotten, and count as duplicates (RFC 9000 section 13.2.3).
     floor: u64,
+    /// Ranges that end by this number are forgotten at this time.
+    next_floor: (u64, Instant),
     /// One more than the largest number received.
     next_expected: u64,
     largest_time: Instant,
@@ -68,6 +74,7 @@ impl Default for ReceivedPackets {
         Self {
             ranges: RangeSet::default(),
             floor: 0,
+            next_floor: (0, Instant::ZERO),
             next_expected: 0,
             largest_time: Instant::ZERO,
             reported: [0; REPORT_COUNT - 1],
@@ -156,7 +163,9 @@ impl ReceivedPackets {
         writer: &mut Writer<'_>,
     ) -> bool {
         let delay = (now - self.largest_time).as_micros() as u64 >> ACK_DELAY_EXPONENT;
-        !self.ranges.is_empty() && writer.put_ack(path, delay, self.ranges.iter().rev())
+        let is_recent =
+            |range: &Range<u64>| range.end > self.reported[0] || range.end == self.next_expected;
+        writer.put_ack(path, delay, self.ranges.iter().rev().take_while(is_recent))
     }
 
     pub(crate) fn write_ack(
@@ -167,14 +176,7 @@ impl ReceivedPackets {
     ) -> bool {
         let is_written = self.write_copy(now, path, writer);
         if is_written {
-            while self.ranges.len() > 1
-                && self
-                    .ranges
-                    .first()
-                    .is_some_and(|range| range.end <= self.reported[0])
-            {
-                self.forget_first_range();
-            }
+            self.forget_old_ranges(now);
             self.reported.rotate_left(1);
             self.reported[REPORT_COUNT - 2] = self.next_expected;
             self.cancel_ack();
@@ -186,6 +188,18 @@ impl ReceivedPackets {
     pub(crate) fn cancel_ack(&mut self) {
         self.previous_count = std::mem::take(&mut self.unacknowledged_count);
         self.deadline = Instant::NEVER;
+    }
+
+    fn forget_old_ranges(&mut self, now: Instant) {
+        let (number, time) = self.next_floor;
+        if time > now {
+            return;
+        }
+        let limit = number.min(self.reported[0]);
+        while self.ranges.len() > 1 && self.ranges.first().is_some_and(|range| range.end <= limit) {
+            self.forget_first_range();
+        }
+        self.next_floor = (self.next_expected, now + REORDERING_PERIOD);
     }
 
     fn forget_first_range(&mut self) {

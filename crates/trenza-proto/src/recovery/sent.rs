@@ -10,7 +10,7 @@ use crate::congestion::SentInfo;
 use crate::connection::Control;
 use crate::stream::SentStreamFrame;
 use crate::wire::{Ack, packet_number_length};
-use crate::{ErrorCode, TransportError};
+use crate::{ErrorCode, Instant, TransportError};
 
 /// Distance between skipped packet numbers.
 const SKIP_DISTANCE: Range<u64> = 64..2048;
@@ -50,6 +50,8 @@ pub(crate) struct SentPackets {
     /// A peer that acknowledges a skipped number is guessing (RFC 9000 section 21.4). 0 is never skipped.
     last_skipped: u64,
     next_skipped: u64,
+    /// Number and send time of a recent packet that was declared lost after a later one arrived.
+    loss_sample: Option<(u64, Instant)>,
 }
 
 impl SentPackets {
@@ -115,6 +117,24 @@ impl SentPackets {
         }
         acknowledged.reverse();
         self.release_memory();
+    }
+
+    /// Remembers one lost packet for as long again as its verdict took, to see whether it was only late.
+    pub(crate) fn record_loss(&mut self, now: Instant, packet: &SentPacket) {
+        let sent_time = packet.info.time;
+        let is_replaceable = self
+            .loss_sample
+            .is_none_or(|(_, time)| sent_time - time > now - sent_time);
+        if is_replaceable && Some(packet.number) < self.largest_acknowledged {
+            self.loss_sample = Some((packet.number, sent_time));
+        }
+    }
+
+    /// The send time of the remembered lost packet, if `ack` covers it.
+    pub(crate) fn take_spurious_loss(&mut self, ack: &Ack<'_>) -> Option<Instant> {
+        let is_covered =
+            |(number, _): &mut (u64, Instant)| ack.ranges().any(|range| range.contains(number));
+        self.loss_sample.take_if(is_covered).map(|(_, time)| time)
     }
 
     pub(crate) fn oldest(&self) -> Option<&SentPacket> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::PRESSURE_STREAM_BYTES;
 use super::credit::SendCredit;
 use super::send_half::{SendHalf, Waiting};
 use crate::{Class, StreamId};
@@ -16,6 +17,7 @@ const MIN_SEND_WINDOW: u64 = 64 << 10;
 pub(super) struct SendBudget {
     pub credit: SendCredit,
     pub buffered_bytes: u64,
+    pub has_memory_pressure: bool,
     /// Most unsent bytes of one stream.
     send_window: u64,
     buffer_limit: u64,
@@ -30,6 +32,7 @@ impl SendBudget {
         Self {
             credit: SendCredit::default(),
             buffered_bytes: 0,
+            has_memory_pressure: false,
             send_window: MIN_SEND_WINDOW,
             buffer_limit,
             credit_reserve: 0,
@@ -49,7 +52,11 @@ impl SendBudget {
 
     /// Bytes that the stream's own credit and the send window allow.
     pub fn stream_room(&self, half: &SendHalf) -> u64 {
-        let window_room = self.send_window.saturating_sub(half.buffer.unsent_count());
+        let window_room = if self.has_memory_pressure {
+            PRESSURE_STREAM_BYTES.saturating_sub(half.buffered_bytes())
+        } else {
+            self.send_window.saturating_sub(half.buffer.unsent_count())
+        };
         window_room.min(half.credit.available())
     }
 
@@ -69,7 +76,7 @@ impl SendBudget {
     /// for half of the send window avoids a wake-up for every packet.
     pub fn resume_stream_writer(&self, half: &mut SendHalf) -> bool {
         let can_resume = half.waiting == Some(Waiting::Stream)
-            && half.credit.available() > 0
+            && self.stream_room(half) > 0
             && half.buffer.unsent_count() <= self.send_window / 2;
         half.waiting.take_if(|_| can_resume).is_some()
     }

@@ -2,7 +2,7 @@
 
 use super::control::Control;
 use super::send_half::ResetCause;
-use super::{Accepted, StreamEvent, Streams};
+use super::{Accepted, PRESSURE_STREAM_COUNT, StreamEvent, Streams};
 use crate::wire::StreamFrame;
 use crate::{Direction, ErrorCode, StreamId, TransportError};
 
@@ -13,9 +13,29 @@ enum Part {
     Receiving,
 }
 
+fn find_target(frame: StreamFrame<'_>) -> Option<(StreamId, Part)> {
+    match frame {
+        StreamFrame::Data { id, .. }
+        | StreamFrame::Reset { id, .. }
+        | StreamFrame::StreamDataBlocked { id, .. } => Some((id, Part::Receiving)),
+        StreamFrame::StopSending { id, .. } | StreamFrame::MaxStreamData { id, .. } => {
+            Some((id, Part::Sending))
+        }
+        _ => None,
+    }
+}
+
 impl Streams {
     /// Applies a frame from the peer.
     pub fn handle_frame(&mut self, frame: StreamFrame<'_>) -> Result<Accepted, TransportError> {
+        if let Some((id, part)) = find_target(frame) {
+            self.admit_stream(id, part)?;
+            let is_full =
+                self.has_memory_pressure() && self.table.streams.len() >= PRESSURE_STREAM_COUNT;
+            if is_full && self.table.is_unused(id) {
+                return Ok(Accepted::No);
+            }
+        }
         match frame {
             StreamFrame::Data {
                 id,
@@ -23,7 +43,6 @@ impl Streams {
                 data,
                 fin,
             } => {
-                self.admit_stream(id, Part::Receiving)?;
                 return self.handle_data(id, offset, data, fin);
             }
             StreamFrame::Reset {
@@ -31,11 +50,9 @@ impl Streams {
                 code,
                 final_size,
             } => {
-                self.admit_stream(id, Part::Receiving)?;
                 self.handle_reset(id, code, final_size)?;
             }
             StreamFrame::StopSending { id, code } => {
-                self.admit_stream(id, Part::Sending)?;
                 self.reset_sender(id, code, ResetCause::Stopped(code));
             }
             StreamFrame::MaxData(limit) => {
@@ -43,7 +60,6 @@ impl Streams {
                 self.resume_writers();
             }
             StreamFrame::MaxStreamData { id, limit } => {
-                self.admit_stream(id, Part::Sending)?;
                 self.raise_send_limit(id, limit);
             }
             StreamFrame::MaxStreams { direction, limit } => self.raise_open_limit(direction, limit),
@@ -53,7 +69,6 @@ impl Streams {
                 }
             }
             StreamFrame::StreamDataBlocked { id, limit } => {
-                self.admit_stream(id, Part::Receiving)?;
                 self.handle_stream_blocked(id, limit);
             }
             StreamFrame::StreamsBlocked { direction, limit } => {

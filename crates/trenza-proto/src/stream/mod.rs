@@ -39,6 +39,11 @@ use table::StreamTable;
 /// Capacity that the event queue keeps after a burst.
 const RETAINED_EVENT_CAPACITY: usize = 4;
 
+/// Bytes that a stream may buffer in each direction under memory pressure.
+const PRESSURE_STREAM_BYTES: u64 = 4 << 10;
+/// Streams beyond which the peer can use no further one under memory pressure.
+const PRESSURE_STREAM_COUNT: usize = 16;
+
 /// Caps a configured window, so that limits derived from it stay within their encodings.
 fn limit_window(window: u64) -> u64 {
     window.min(1 << 40)
@@ -141,6 +146,23 @@ impl Streams {
     /// The class with which streams start.
     pub fn default_class(&self) -> Class {
         self.table.default_class
+    }
+
+    /// Bytes that the streams hold, with the gaps that the peer may still fill.
+    pub fn memory_usage(&self) -> u64 {
+        let state_bytes = (self.table.streams.len() * size_of::<table::Stream>()) as u64;
+        state_bytes + self.budget.buffered_bytes + self.receive_credit.used
+            - self.receive_credit.released
+    }
+
+    /// Under pressure, each stream buffers only a few packets and the peer can use few new streams.
+    pub fn set_memory_pressure(&mut self, has_pressure: bool) {
+        self.budget.has_memory_pressure = has_pressure;
+    }
+
+    /// See [`Streams::set_memory_pressure`].
+    pub fn has_memory_pressure(&self) -> bool {
+        self.budget.has_memory_pressure
     }
 
     /// The oldest event that has not been returned.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::control::Control;
 use super::credit::ReceiveCredit;
 use super::receive_half::{ReceiveHalf, ReceiveState};
-use super::{Accepted, ReadError, ReceiveBuffer, StreamEvent, Streams};
+use super::{Accepted, PRESSURE_STREAM_BYTES, ReadError, ReceiveBuffer, StreamEvent, Streams};
 use crate::{ErrorCode, Instant, StreamId, TransportError};
 
 impl Streams {
@@ -98,7 +98,12 @@ impl Streams {
         let half = &mut stream.receive;
         let new_bytes = half.check_end(id, offset + data.len() as u64, fin)?;
         check_connection_limit(&self.receive_credit, new_bytes)?;
-        if half.state == ReceiveState::Open && half.buffer.insert(offset, data).is_err() {
+        let exceeds_memory = self.budget.has_memory_pressure
+            && new_bytes > 0
+            && half.credit.used + new_bytes - half.credit.released > PRESSURE_STREAM_BYTES;
+        if half.state == ReceiveState::Open
+            && (exceeds_memory || half.buffer.insert(offset, data).is_err())
+        {
             return Ok(Accepted::No);
         }
         use_credit(half, &mut self.receive_credit, new_bytes, fin);

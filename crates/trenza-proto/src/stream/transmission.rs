@@ -113,6 +113,9 @@ impl Streams {
         if freed_bytes > 0 {
             half.progress_time = now;
             self.budget.buffered_bytes -= freed_bytes;
+            if self.budget.resume_stream_writer(half) {
+                self.events.push_back(StreamEvent::Writable(id));
+            }
             if std::mem::take(&mut half.is_watched) {
                 self.events.push_back(StreamEvent::Acknowledged(id));
             }

@@ -72,7 +72,7 @@ pub enum WriteError {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Accepted {
     Yes,
-    /// The stream is too fragmented. The packet must not be acknowledged.
+    /// The stream is too fragmented, or memory is short. The packet must not be acknowledged.
     No,
 }
 

@@ -147,6 +147,7 @@ impl Application {
                 streams.reset(id, id.0);
             }
             2 | 3 => streams.set_stream_deadline(id, self.peer.now + 10 * RTT, id.0),
+            4..10 => streams.set_memory_pressure(rng.random_bool(0.3)),
             _ => streams.set_stream_class(id, Class::ALL[rng.random_range(0..4)]),
         }
         Some(())
@@ -221,7 +222,7 @@ impl Application {
         assert!(self.readers.is_empty(), "{:?}", self.readers);
         assert!(streams.table.streams.is_empty() && streams.deadlines.is_empty());
         assert!(streams.pending_classes().is_empty() && !streams.has_control_frames());
-        assert_eq!(streams.budget.buffered_bytes, 0);
+        assert_eq!(streams.memory_usage(), 0);
         assert_eq!(streams.budget.credit.used, receiver.receive_credit.used);
         assert_eq!(streams.budget.credit.used, receiver.receive_credit.released);
     }

@@ -1,0 +1,54 @@
+//! Limits on what the connections of one identity, and of one server worker, buffer together.
+//!
+//! Flow control cannot enforce them, since credit is never taken back and the windows of all
+//! connections add up to terabytes. Past a limit, a connection that buffers much leaves further
+//! data unacknowledged instead. Nothing is lost or closed, and small flows are not affected.
+
+use super::{Connection, Shared};
+use crate::link::Peer;
+
+/// Usage is counted in whole units, so that a connection below one touches no shared state.
+pub(super) const MEMORY_UNIT: u64 = 16 << 10;
+
+pub(crate) struct MemoryBudget {
+    usage: u64,
+    limit: u64,
+    peer_limit: u64,
+}
+
+impl MemoryBudget {
+    pub(crate) fn new(limit: u64, peer_limit: u64) -> Self {
+        Self {
+            usage: 0,
+            limit,
+            peer_limit,
+        }
+    }
+
+    /// Replaces the `recorded` usage of one of `peer`'s connections, and returns whether a limit is reached.
+    pub(crate) fn record_usage(&mut self, peer: &mut Peer, recorded: &mut u64, usage: u64) -> bool {
+        let previous = std::mem::replace(recorded, usage);
+        self.usage = self.usage - previous + usage;
+        peer.buffered_bytes = peer.buffered_bytes - previous + usage;
+        self.usage >= self.limit || peer.buffered_bytes >= self.peer_limit
+    }
+}
+
+impl Connection {
+    pub(super) fn account_memory(&mut self, shared: &mut Shared) {
+        let usage = self.streams.memory_usage() + self.datagrams.received_memory_usage();
+        let usage = usage - usage % MEMORY_UNIT;
+        let recorded = &mut self.registration.buffered_bytes;
+        if let Some((peer, _)) = self
+            .registration
+            .peer
+            .filter(|_| usage > 0 || *recorded > 0)
+        {
+            let is_full =
+                shared
+                    .memory
+                    .record_usage(&mut shared.links.peers[peer], recorded, usage);
+            self.streams.set_memory_pressure(is_full && usage > 0);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! A loss threshold that adapts to reordering (RFC 9002 section 6.1).
+//!
+//! Besides the link itself, an observer can cause reordering by forwarding some packets on a faster
+//! network. With fixed thresholds, every packet that these overtake would count as lost.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// The thresholds return to their defaults after this long without a spurious loss.
+const RETENTION: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Reordering {
+    /// Time after sending within which an overtaken packet may still be acknowledged.
+    delay: Duration,
+    expiry: Instant,
+}
+
+impl Reordering {
+    /// A packet that was sent at `sent_time` and declared lost is acknowledged.
+    pub(crate) fn on_spurious_loss(&mut self, now: Instant, sent_time: Instant, rtt: Duration) {
+        let previous = if now < self.expiry {
+            self.delay
+        } else {
+            Duration::ZERO
+        };
+        // The cap keeps a late copy of a packet that was really lost from delaying all verdicts.
+        self.delay = ((now - sent_time) * 9 / 8).max(previous).min(rtt * 9 / 4);
+        self.expiry = now + RETENTION;
+    }
+
+    /// The earliest time at which an overtaken packet counts as lost.
+    pub(crate) fn get_loss_time(&self, sent_time: Instant) -> Instant {
+        if sent_time < self.expiry {
+            sent_time + self.delay
+        } else {
+            Instant::ZERO
+        }
+    }
+}
