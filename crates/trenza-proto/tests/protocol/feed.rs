@@ -60,6 +60,11 @@ impl Feed {
         Self::start(network, pair, is_uplink, 200, Duration::from_millis(20))
     }
 
+    /// As much as the connection accepts.
+    pub fn start_transfer(network: &mut Network, pair: Pair, is_uplink: bool) -> Self {
+        Self::start(network, pair, is_uplink, 1 << 40, Duration::from_secs(3600))
+    }
+
     /// Writes the messages that are due, and verifies what has arrived.
     pub fn step(&mut self, network: &mut Network) {
         let elapsed = network.now - self.start_time;
@@ -141,4 +146,11 @@ pub fn run_feeds(network: &mut Network, feeds: &mut [Feed], duration: Duration) 
         .map(|feed| feed.worst_age)
         .max()
         .unwrap_or_default()
+}
+
+/// Runs `feed` for `duration`, and returns its rate in kbit/s.
+pub fn measure_rate(network: &mut Network, feed: &mut Feed, duration: Duration) -> u64 {
+    let before = feed.read;
+    run_feeds(network, std::slice::from_mut(feed), duration);
+    (feed.read - before) * 8 / duration.as_millis() as u64
 }

@@ -3,5 +3,11 @@
 mod connecting;
 mod crashes;
 mod feed;
+mod limits;
+mod misbehavior;
+mod mtu;
 mod network;
 mod paths;
+mod recovery;
+mod scripted;
+mod spoofing;

@@ -111,6 +111,8 @@ impl Setup {
             client_events: Vec::new(),
             server_events: Vec::new(),
             server_datagrams: Vec::new(),
+            capture: None,
+            timer_delay: Duration::ZERO,
             next_seed: u64::from(self.seed) << 32,
         };
         (0..network.nodes.len()).for_each(|node| network.restart_node(node));
@@ -157,6 +159,10 @@ pub struct Network {
     pub server_events: Vec<(usize, usize, Event)>,
     /// The destination and length of everything that the servers sent.
     pub server_datagrams: Vec<(SocketAddr, usize)>,
+    /// While it is `Some`, every datagram that reaches or leaves a node is appended.
+    pub capture: Option<Vec<(Direction, Packet<Vec<u8>>)>>,
+    /// How late the endpoints' timers fire, unless a packet arrives first.
+    pub timer_delay: Duration,
     next_seed: u64,
 }
 
@@ -300,7 +306,7 @@ impl Network {
             let timers = running
                 .chain([&self.client])
                 .filter_map(Endpoint::next_timeout)
-                .map(|time| time - Instant::ZERO);
+                .map(|time| time - Instant::ZERO + self.timer_delay);
             let next = timers
                 .chain(self.links.iter().filter_map(Link::next_timeout))
                 .fold(end, Duration::min);
@@ -316,6 +322,16 @@ impl Network {
         datagram: &mut [u8],
     ) {
         let now = self.instant();
+        if let Some(capture) = &mut self.capture {
+            capture.push((
+                Direction::Uplink,
+                Packet {
+                    source,
+                    destination,
+                    payload: datagram.to_vec(),
+                },
+            ));
+        }
         let node = (0..self.nodes.len())
             .find(|node| get_node_address(*node) == destination)
             .map(|node| &mut self.nodes[node]);
@@ -405,16 +421,16 @@ impl Network {
                     });
                     for segment in buffer[..transmit.length].chunks(transmit.segment_size) {
                         self.server_datagrams.push((destination, segment.len()));
+                        let packet = Packet {
+                            source: get_node_address(index),
+                            destination,
+                            payload: segment.to_vec(),
+                        };
+                        if let Some(capture) = &mut self.capture {
+                            capture.push((Direction::Downlink, packet.clone()));
+                        }
                         if let Some(link) = &mut link {
-                            link.send(
-                                self.now,
-                                Direction::Downlink,
-                                Packet {
-                                    source: get_node_address(index),
-                                    destination,
-                                    payload: segment.to_vec(),
-                                },
-                            );
+                            link.send(self.now, Direction::Downlink, packet);
                         }
                     }
                 }

@@ -1,0 +1,133 @@
+//! Packet sizes on links with different and changing MTUs.
+
+use std::time::Duration;
+
+use trenza_emulator::{LinkConfig, RebindMode};
+use trenza_proto::{Class, SendDatagramError};
+
+use crate::feed::{Feed, get_recovery_bound, measure_rate};
+use crate::network::{Network, Setup, build_link};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The smallest IPv4 MTU that QUIC works on.
+const MIN_LINK_MTU: u64 = 1228;
+
+fn build_link_with_mtu(mtu: u64, loss_percent: f64) -> LinkConfig {
+    build_link(10_000, 30, loss_percent).with_channels(|channel| channel.mtu = mtu)
+}
+
+fn start_upload(links: impl IntoIterator<Item = LinkConfig>) -> (Network, Feed) {
+    let mut network = Setup::new(links, 1, 1).start();
+    let pair = network.connect(Class::Bulk);
+    let mut feed = Feed::start_transfer(&mut network, pair, true);
+    measure_rate(&mut network, &mut feed, 5 * SECOND);
+    (network, feed)
+}
+
+fn list_mtus(network: &Network) -> Vec<u16> {
+    network.client.link_stats().map(|link| link.mtu).collect()
+}
+
+#[test]
+fn each_link_finds_its_own_mtu_and_takes_over_larger_packets() {
+    let (mut network, mut feed) =
+        start_upload([1500, 1400, MIN_LINK_MTU].map(|mtu| build_link_with_mtu(mtu, 0.0)));
+    assert!(
+        matches!(list_mtus(&network)[..], [1472, 1356..=1372, 1200]),
+        "{:?}",
+        list_mtus(&network)
+    );
+    (0..2).for_each(|link| network.set_black_hole(link, true));
+    measure_rate(&mut network, &mut feed, get_recovery_bound(30));
+    assert!(measure_rate(&mut network, &mut feed, SECOND) > 8500);
+}
+
+#[test]
+fn random_loss_does_not_lower_the_mtu() {
+    let (mut network, mut feed) = start_upload([build_link_with_mtu(1500, 5.0)]);
+    for _ in 0..1200 {
+        measure_rate(&mut network, &mut feed, SECOND / 20);
+        assert_eq!(list_mtus(&network), [1472]);
+    }
+}
+
+#[test]
+fn lost_probes_do_not_lower_the_rate() {
+    let (mut network, mut feed) = start_upload([build_link_with_mtu(MIN_LINK_MTU, 0.0)]);
+    assert!(
+        network
+            .client
+            .link_stats()
+            .all(|link| link.loss_rate == 0.0)
+    );
+    assert!(measure_rate(&mut network, &mut feed, SECOND) > 8800);
+}
+
+#[test]
+fn transfer_resumes_within_the_bound_when_the_mtu_drops() {
+    for (is_uplink, is_rebound) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut network = Setup::new([build_link_with_mtu(1500, 1.0)], 1, 1).start();
+        let pair = network.connect(Class::Bulk);
+        let mut feed = Feed::start_transfer(&mut network, pair, is_uplink);
+        measure_rate(&mut network, &mut feed, 5 * SECOND);
+        network.links[0].set_config(network.now, build_link_with_mtu(MIN_LINK_MTU, 1.0));
+        if is_rebound {
+            network.links[0].rebind(network.now, RebindMode::AddressAndPort);
+        }
+        measure_rate(&mut network, &mut feed, SECOND / 4);
+        assert!(
+            measure_rate(&mut network, &mut feed, SECOND * 3 / 4) > 0,
+            "uplink {is_uplink}, rebound {is_rebound}"
+        );
+        let rate = measure_rate(&mut network, &mut feed, 3 * SECOND);
+        assert!(
+            rate > 8000,
+            "uplink {is_uplink}, rebound {is_rebound}: {rate} kbit/s"
+        );
+    }
+}
+
+#[test]
+fn largest_datagram_passes_the_smallest_link() {
+    let mut network = Setup::new([build_link_with_mtu(MIN_LINK_MTU, 0.0)], 1, 1).start();
+    let pair = network.connect(Class::Video);
+    let mut client = network.borrow_client(pair.client);
+    let limit = client.max_datagram_size().unwrap();
+    let mut send = |length| client.send_datagram(vec![0; length].into(), Class::Video, None);
+    assert_eq!(
+        send(limit + 1),
+        Err(SendDatagramError::TooLarge {
+            length: limit + 1,
+            limit
+        })
+    );
+    (0..100).for_each(|_| send(limit).unwrap());
+    network.run_for(SECOND);
+    let mut server = network.borrow_server(pair.server);
+    assert_eq!(
+        std::iter::from_fn(|| server.receive_datagram()).count(),
+        100
+    );
+}
+
+/// The receiver can decrypt a segment only if the batch was cut at the packet's boundaries.
+#[test]
+fn batches_of_mixed_packets_are_cut_at_packet_boundaries() {
+    let mut network =
+        Setup::new([1500, 1300].map(|mtu| build_link_with_mtu(mtu, 1.0)), 1, 1).start();
+    network.timer_delay = Duration::from_millis(2);
+    let pair = network.connect(Class::Bulk);
+    let mut feeds = [true, false]
+        .map(|is_uplink| Feed::start(&mut network, pair, is_uplink, 7777, SECOND / 100));
+    crate::feed::run_feeds(&mut network, &mut feeds, SECOND);
+    let count_dropped = |network: &Network| {
+        [&network.client, &network.nodes[0].workers[0]]
+            .map(|endpoint| endpoint.stats().dropped_packets)
+    };
+    let before = count_dropped(&network);
+    for round in 0..20 {
+        network.links[round % 2].rebind(network.now, RebindMode::Port);
+        crate::feed::run_feeds(&mut network, &mut feeds, SECOND / 2);
+    }
+    assert_eq!(count_dropped(&network), before);
+}

@@ -1,0 +1,229 @@
+//! An observer without keys copies a vehicle's packets and sends them from other addresses.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use trenza_emulator::{Direction, Packet, RebindMode, Spoofing};
+use trenza_proto::{Class, InterfaceId, Route};
+
+use crate::feed::{Feed, get_recovery_bound, measure_rate, run_feeds};
+use crate::network::{Network, Pair, Setup, build_link, get_node_address, milliseconds};
+
+fn get_forged_address(port: u16) -> SocketAddr {
+    ([127, 9, 9, 9], port).into()
+}
+
+fn start_spoofing(network: &mut Network, probability: f64, offset_seconds: f64, corrupted: bool) {
+    for (index, link) in network.links.iter_mut().enumerate() {
+        let source = get_forged_address(1 + index as u16);
+        link.set_spoofing(
+            network.now,
+            Some(Spoofing {
+                source,
+                probability,
+                offset_seconds,
+                corrupted,
+            }),
+        );
+    }
+    network.capture = Some(Vec::new());
+}
+
+/// Checks the amplification limit after every datagram, and that no link has a forged address.
+#[track_caller]
+fn assert_nothing_diverted(network: &Network) {
+    let is_forged = |address: SocketAddr| address.ip() == get_forged_address(0).ip();
+    let mut credits = HashMap::<_, i64>::new();
+    for (direction, packet) in network.capture.iter().flatten() {
+        let length = packet.payload.len() as i64;
+        let (address, change) = match direction {
+            Direction::Uplink => (packet.source, 3 * length),
+            Direction::Downlink => (packet.destination, -length),
+        };
+        if is_forged(address) {
+            let credit = credits.entry(address).or_default();
+            *credit += change;
+            assert!(*credit >= 0, "{address} got {} bytes too many", -*credit);
+        }
+    }
+    assert!(!credits.is_empty(), "no forged packet arrived");
+    let mut links = network.nodes[0]
+        .workers
+        .iter()
+        .flat_map(|worker| worker.link_stats());
+    assert!(!links.any(|link| is_forged(link.route.remote)));
+}
+
+fn start_feeds(network: &mut Network, class: Class) -> (Pair, [Feed; 2]) {
+    let pair = network.connect(class);
+    let mut feeds = [true, false].map(|is_uplink| Feed::start_monitor(network, pair, is_uplink));
+    run_feeds(network, &mut feeds, Duration::from_secs(3));
+    (pair, feeds)
+}
+
+fn take_uplink_capture(network: &mut Network) -> Vec<Packet<Vec<u8>>> {
+    let capture = network.capture.replace(Vec::new()).into_iter().flatten();
+    capture
+        .filter_map(|(direction, packet)| (direction == Direction::Uplink).then_some(packet))
+        .collect()
+}
+
+#[test]
+fn raced_late_and_corrupted_copies_cause_no_stall_or_migration() {
+    let mut seed = 0;
+    for (rtt, link_count) in [(30, 1), (30, 2), (650, 1)] {
+        for (offset, corrupted) in [(-0.01, false), (-0.3, false), (0.01, false), (-0.01, true)] {
+            for probability in [0.1, 1.0] {
+                seed += 1;
+                let links = (0..link_count).map(|_| build_link(2000, rtt, 3.0));
+                let mut network = Setup {
+                    seed,
+                    ..Setup::new(links, 1, 2)
+                }
+                .start();
+                let (_, mut feeds) = start_feeds(&mut network, Class::Standard);
+                start_spoofing(&mut network, probability, offset, corrupted);
+                let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(20));
+                assert!(age < get_recovery_bound(rtt), "seed {seed}: {age:?}");
+                assert_nothing_diverted(&network);
+                assert!(
+                    network.nodes[0]
+                        .workers
+                        .iter()
+                        .all(|worker| worker.stats().migrations == 0)
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn raced_copies_do_not_slow_a_transfer() {
+    for (is_uplink, probability) in [(true, 1.0), (true, 0.1), (false, 1.0), (false, 0.1)] {
+        let mut network = Setup::new([build_link(10_000, 60, 1.0)], 1, 1).start();
+        let pair = network.connect(Class::Bulk);
+        start_spoofing(&mut network, probability, -0.02, false);
+        let mut feed = Feed::start_transfer(&mut network, pair, is_uplink);
+        measure_rate(&mut network, &mut feed, Duration::from_secs(3));
+        let rate = measure_rate(&mut network, &mut feed, Duration::from_secs(5));
+        assert!(
+            rate > 8000,
+            "uplink {is_uplink}, probability {probability}: {rate} kbit/s"
+        );
+        assert_nothing_diverted(&network);
+    }
+}
+
+#[test]
+fn rebinding_is_followed_while_every_packet_is_raced() {
+    for seed in 0..10 {
+        let mut network = Setup {
+            seed,
+            ..Setup::new([build_link(2000, 60, 3.0)], 1, 2)
+        }
+        .start();
+        let (_, mut feeds) = start_feeds(&mut network, Class::Standard);
+        start_spoofing(&mut network, 1.0, -0.01, false);
+        for _ in 0..5 {
+            network.links[0].rebind(network.now, RebindMode::AddressAndPort);
+            let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(4));
+            assert!(age < get_recovery_bound(60), "seed {seed}: {age:?}");
+        }
+        assert_nothing_diverted(&network);
+    }
+}
+
+#[test]
+fn connects_and_opens_paths_while_every_packet_is_raced() {
+    for retry_threshold in [0, 1000] {
+        let mut setup = Setup::new([30, 60].map(|rtt| build_link(2000, rtt, 0.0)), 1, 4);
+        setup.servers[0].limits.retry_threshold = retry_threshold;
+        let mut network = setup.start();
+        start_spoofing(&mut network, 1.0, -0.01, false);
+        let (_, mut feeds) = start_feeds(&mut network, Class::Standard);
+        network.set_black_hole(0, true);
+        assert!(
+            run_feeds(&mut network, &mut feeds, Duration::from_secs(5)) < get_recovery_bound(60)
+        );
+        assert_nothing_diverted(&network);
+    }
+}
+
+#[test]
+fn replay_of_a_whole_connection_changes_nothing() {
+    let mut network = Setup::new([30, 60].map(|rtt| build_link(2000, rtt, 0.0)), 1, 4).start();
+    network.capture = Some(Vec::new());
+    let (_, mut feeds) = start_feeds(&mut network, Class::Realtime);
+    let count_connections = |network: &Network| {
+        network.nodes[0]
+            .workers
+            .iter()
+            .map(|worker| worker.stats().connection_count)
+            .sum::<usize>()
+    };
+    let connection_count = count_connections(&network);
+    for (index, packet) in take_uplink_capture(&mut network).into_iter().enumerate() {
+        for source in [get_forged_address(index as u16), packet.source] {
+            network.deliver_to_node(source, packet.destination, &mut packet.payload.clone());
+        }
+    }
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(20)) < milliseconds(20));
+    assert_nothing_diverted(&network);
+    assert_eq!(count_connections(&network), connection_count);
+}
+
+/// RFC 9000 section 21.11.
+#[test]
+fn no_worker_or_other_node_reveals_the_reset_token_of_a_live_connection() {
+    for seed in 0..8 {
+        let mut network = Setup {
+            seed,
+            ..Setup::new([build_link(2000, 30, 0.0)], 2, 4)
+        }
+        .start();
+        network.capture = Some(Vec::new());
+        let (_, mut feeds) = start_feeds(&mut network, Class::Standard);
+        let packets = take_uplink_capture(&mut network);
+        for (index, packet) in packets.iter().cycle().take(20 * packets.len()).enumerate() {
+            // The packet is unchanged, or has one other byte in its connection ID or after it.
+            let mut payload = packet.payload.clone();
+            payload[1 + index / packets.len()] ^= index as u8 % 4;
+            let now = network.instant();
+            for (node, worker) in (0..2).flat_map(|node| (0..4).map(move |worker| (node, worker))) {
+                let local_ip = Some(get_node_address(node).ip());
+                let route = Route {
+                    interface: InterfaceId(0),
+                    local_ip,
+                    remote: get_forged_address(1),
+                };
+                network.nodes[node].workers[worker].handle_datagram(
+                    now,
+                    route,
+                    &mut payload.clone(),
+                );
+            }
+            network.run_for(Duration::ZERO);
+        }
+        let answers = network
+            .capture
+            .take()
+            .unwrap()
+            .into_iter()
+            .map(|(_, packet)| packet);
+        let route = Route {
+            interface: InterfaceId(0),
+            local_ip: None,
+            remote: get_node_address(0),
+        };
+        let mut answer_count = 0;
+        for mut answer in answers.filter(|packet| packet.destination == get_forged_address(1)) {
+            network
+                .client
+                .handle_datagram(network.instant(), route, &mut answer.payload);
+            answer_count += 1;
+        }
+        assert!(answer_count > 0);
+        assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(1)) < milliseconds(20));
+    }
+}
