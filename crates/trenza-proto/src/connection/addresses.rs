@@ -9,7 +9,7 @@ use tracing::debug;
 
 use super::receive::Arrival;
 use super::{Connection, Control, Shared};
-use crate::link::{INITIAL_RTT, LinkId};
+use crate::link::{INITIAL_RTT, LinkHealth, LinkId};
 use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation};
 use crate::wire::{Frame, Frames};
 use crate::{Route, Side};
@@ -39,6 +39,15 @@ pub(super) fn confirm_link(shared: &mut Shared, link_id: LinkId, rtt: Option<Dur
     shared
         .links
         .update_health(now, link_id, |health| health.on_round_trip(now, sent_time));
+}
+
+/// Whether the link is healthy, and the latest challenge of its address is not overdue.
+fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
+    let link = &shared.links[link_id];
+    link.health.state() == LinkHealth::Healthy
+        && link.last_recheck.is_some_and(|time| {
+            link.health.has_delivered_since(time) || shared.now - time < link.probe_timeout()
+        })
 }
 
 impl Connection {
@@ -76,7 +85,7 @@ impl Connection {
         let probe_timeout = self.get_path_probe_timeout(shared, index);
         let checks = self.paths[index].get_checks_mut();
         if checks.find_candidate(arrival.route).is_none() {
-            if let Some(evicted) = checks.select_eviction() {
+            if let Some(evicted) = checks.select_eviction(arrival.is_duplicate) {
                 self.remove_candidate(index, evicted);
             }
             self.add_candidate(index, Candidate::new(now, arrival.route, needs_own_id));
@@ -87,6 +96,7 @@ impl Connection {
         candidate.credit += AMPLIFICATION_FACTOR * length as u64;
         candidate.packet_count = candidate.packet_count.saturating_add(1);
         candidate.last_received = now;
+        candidate.has_new_packet |= !arrival.is_duplicate;
         if candidate.proof.is_none() {
             let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
             let validation = candidate
@@ -191,29 +201,36 @@ impl Connection {
         length: usize,
         payload: &[u8],
     ) {
-        let path = &mut self.paths[arrival.path_index];
-        let is_own_address = path.is_at(arrival.route);
-        let Some(checks) = path.checks.as_mut().filter(|_| shared.side == Side::Server) else {
-            return;
-        };
-        if !checks
-            .candidates
-            .iter()
-            .any(|candidate| candidate.is_target && candidate.route != arrival.route)
-        {
+        if shared.side == Side::Client {
             return;
         }
-        if is_own_address {
-            checks.is_own_address_alive = true;
-            checks
-                .candidates
-                .iter_mut()
-                .for_each(|candidate| candidate.is_target = false);
-        } else if checks.is_own_address_alive {
-            return;
-        } else {
-            self.credit_candidate(shared, arrival, length, false);
-            self.follow_source(shared, arrival, true);
+        let path = &mut self.paths[arrival.path_index];
+        let is_own_address = path.is_at(arrival.route);
+        // The path may have moved to an observer that still forwards the peer's packets, but not ours.
+        let is_unanswered = path
+            .link_id()
+            .is_some_and(|link| shared.links[link].health.state() != LinkHealth::Healthy);
+        let is_rival =
+            |candidate: &Candidate| candidate.is_target && candidate.route != arrival.route;
+        let contested = path
+            .checks
+            .as_mut()
+            .filter(|checks| checks.candidates.iter().any(is_rival));
+        match contested {
+            Some(checks) if is_own_address => {
+                checks.is_own_address_alive = true;
+                checks.is_raced = true;
+                checks
+                    .candidates
+                    .iter_mut()
+                    .for_each(|candidate| candidate.is_target = false);
+            }
+            None if is_own_address || !is_unanswered => return,
+            Some(checks) if checks.is_own_address_alive && !is_unanswered => return,
+            _ => {
+                self.credit_candidate(shared, arrival, length, false);
+                self.follow_source(shared, arrival, true);
+            }
         }
         for frame in Frames::new(payload).flatten() {
             if let Frame::PathChallenge(data) = frame {
@@ -258,9 +275,18 @@ impl Connection {
 
     /// Moves the path to a target whose address is validated. Returns whether it moved.
     fn settle_candidates(&mut self, shared: &mut Shared, index: usize) -> bool {
-        let Some(checks) = &self.paths[index].checks else {
+        let path = &self.paths[index];
+        let Some(checks) = &path.checks else {
             return false;
         };
+        // An observer can forward a challenge too, so a validated copier does not replace a working address.
+        if checks.is_raced
+            && path
+                .link_id()
+                .is_some_and(|link| is_answering(shared, link))
+        {
+            return false;
+        }
         let is_adoptable = |candidate: &Candidate| {
             shared.side == Side::Server
                 && !candidate.needs_own_id
@@ -286,6 +312,7 @@ impl Connection {
         }
         let checks = self.paths[index].get_checks_mut();
         checks.validation = None;
+        checks.is_raced = false;
         checks.responses = candidate.responses;
         if let Some(own_id) = candidate.own_id {
             self.replace_remote_id(shared, index, Some(own_id));

@@ -80,7 +80,11 @@ impl Connection {
     ) -> bool {
         let (now, sent_time, path) = (shared.now, newest.info.time, &mut self.paths[index]);
         path.timeout_count = 0;
-        let is_own_link = source == path.route;
+        let is_raced_copy = path
+            .checks
+            .as_ref()
+            .is_some_and(|checks| checks.is_raced && checks.find_candidate(source).is_some());
+        let is_own_link = source == path.route || is_raced_copy;
         let link = &mut shared.links[link_id];
         let has_sample = newest.number == ack.largest
             && (is_own_link

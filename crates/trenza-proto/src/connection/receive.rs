@@ -13,6 +13,7 @@ pub(super) struct Arrival {
     pub(super) route: Route,
     /// Cleared by a frame that could not be stored; the packet is then not acknowledged.
     pub(super) is_stored: bool,
+    pub(super) is_duplicate: bool,
 }
 
 impl Connection {
@@ -54,6 +55,7 @@ impl Connection {
                         path_index: index,
                         route,
                         is_stored: true,
+                        is_duplicate: false,
                     },
                     local,
                     packet,
@@ -122,6 +124,7 @@ impl Connection {
         let payload = &packet[opened.payload];
         if self.paths[index].received.is_duplicate(opened.number) {
             shared.stats.dropped_packets += 1;
+            arrival.is_duplicate = true;
             self.handle_duplicate(shared, &arrival, packet.len(), payload);
             return Ok(());
         }

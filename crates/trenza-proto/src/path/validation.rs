@@ -135,6 +135,8 @@ pub(crate) struct Candidate {
     pub(crate) is_ack_due: bool,
     pub(crate) last_received: Instant,
     pub(crate) packet_count: u32,
+    /// Whether anything but duplicates came from the address.
+    pub(crate) has_new_packet: bool,
 }
 
 impl Candidate {
@@ -151,6 +153,7 @@ impl Candidate {
             is_ack_due: false,
             last_received: now,
             packet_count: 0,
+            has_new_packet: false,
         }
     }
 }
@@ -166,6 +169,8 @@ pub(crate) struct AddressChecks {
     /// Whether anything, a duplicate included, came from the path's own address after the last
     /// packet that made a candidate the target.
     pub(crate) is_own_address_alive: bool,
+    /// Whether a packet from a candidate arrived again from the path's own address.
+    pub(crate) is_raced: bool,
     pub(crate) next_review: Instant,
 }
 
@@ -181,11 +186,16 @@ impl AddressChecks {
     }
 
     /// The candidate to give up before another is added. Forged sources that change with each
-    /// packet displace one another, not the address that keeps sending.
-    pub(crate) fn select_eviction(&self) -> Option<usize> {
+    /// packet displace one another, not the address that keeps sending. So do replays.
+    pub(crate) fn select_eviction(&self, is_for_duplicate: bool) -> Option<usize> {
         let candidates = self.candidates.iter().enumerate();
-        let weakest = candidates
-            .min_by_key(|(_, candidate)| (candidate.validation.is_some(), candidate.packet_count));
+        let weakest = candidates.min_by_key(|(_, candidate)| {
+            (
+                is_for_duplicate && candidate.has_new_packet,
+                candidate.validation.is_some(),
+                candidate.packet_count,
+            )
+        });
         weakest
             .map(|(index, _)| index)
             .filter(|_| self.candidates.len() >= MAX_CANDIDATES)

@@ -227,3 +227,120 @@ fn no_worker_or_other_node_reveals_the_reset_token_of_a_live_connection() {
         assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(1)) < milliseconds(20));
     }
 }
+
+/// Runs `feeds` for `duration`, and calls `intercept` with what crosses the node's interface.
+fn run_with_interception(
+    network: &mut Network,
+    feeds: &mut [Feed],
+    duration: Duration,
+    mut intercept: impl FnMut(&mut Network, Packet<Vec<u8>>),
+) -> Duration {
+    let mut worst_age = Duration::ZERO;
+    for _ in 0..duration.as_millis() / 2 {
+        network.capture = Some(Vec::new());
+        worst_age = worst_age.max(run_feeds(network, feeds, milliseconds(2)));
+        for (_, packet) in network.capture.take().unwrap() {
+            intercept(network, packet);
+        }
+    }
+    worst_age
+}
+
+/// An observer that also forwards the node's packets passes validation (RFC 9000 section 9.3.3). It
+/// gets the path only while the vehicle's address seems dead, and loses it when it stops forwarding.
+#[test]
+fn observer_that_forwarded_a_challenge_cannot_withhold_the_downlink() {
+    for seed in 0..24 {
+        let (rtt, forwards_challenges, loss) = (
+            [60, 650][usize::from(seed % 2)],
+            seed % 4 < 2,
+            f64::from(seed / 4),
+        );
+        let mut network = Setup {
+            seed,
+            ..Setup::new([build_link(2000, rtt, loss)], 1, 1)
+        }
+        .start();
+        let (_, mut feeds) = start_feeds(&mut network, Class::Standard);
+        start_spoofing(&mut network, 1.0, -0.01, false);
+        let address = network.links[0]
+            .list_external_addresses(network.now)
+            .next()
+            .unwrap();
+        let forward = |network: &mut Network, packet: Packet<Vec<u8>>| {
+            if packet.destination == get_forged_address(1) {
+                network.links[0].send(
+                    network.now,
+                    Direction::Downlink,
+                    Packet {
+                        destination: address,
+                        ..packet
+                    },
+                );
+            }
+        };
+        run_with_interception(&mut network, &mut feeds, Duration::from_secs(30), forward);
+        assert!(
+            loss > 0.0 || network.nodes[0].workers[0].stats().migrations == 0,
+            "seed {seed}"
+        );
+        let age = run_with_interception(
+            &mut network,
+            &mut feeds,
+            Duration::from_secs(30),
+            |network, packet| {
+                // It cannot read the frames, but a challenge goes to an address without a link.
+                let is_validated = network.nodes[0].workers[0]
+                    .link_stats()
+                    .any(|link| link.route.remote == packet.destination);
+                if forwards_challenges && !is_validated {
+                    forward(network, packet);
+                }
+            },
+        );
+        assert!(age < get_recovery_bound(rtt), "seed {seed}: {age:?}");
+    }
+}
+
+#[test]
+fn rebinding_is_followed_during_a_flood_of_replays() {
+    for (address_count, rtt) in [1, 5, 60_000]
+        .into_iter()
+        .flat_map(|count| [(count, 60), (count, 650)])
+    {
+        let mut network = Setup::new([build_link(2000, rtt, 0.0)], 1, 1).start();
+        let (_, mut feeds) = start_feeds(&mut network, Class::Standard);
+        let old_address = network.links[0]
+            .list_external_addresses(network.now)
+            .next()
+            .unwrap();
+        network.links[0].rebind(network.now, RebindMode::AddressAndPort);
+        let mut ports = (0..address_count).cycle();
+        let age = run_with_interception(
+            &mut network,
+            &mut feeds,
+            Duration::from_secs(5),
+            |network, packet| {
+                if packet.destination == get_node_address(0) {
+                    // Port 0 stands for the address that the vehicle has left.
+                    for port in ports.by_ref().take(20) {
+                        let source = if port == 0 {
+                            old_address
+                        } else {
+                            get_forged_address(port)
+                        };
+                        network.deliver_to_node(
+                            source,
+                            packet.destination,
+                            &mut packet.payload.clone(),
+                        );
+                    }
+                }
+            },
+        );
+        assert!(
+            age < get_recovery_bound(rtt),
+            "{address_count} addresses, RTT {rtt} ms: {age:?}"
+        );
+    }
+}
