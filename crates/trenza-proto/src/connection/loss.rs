@@ -285,7 +285,12 @@ impl Connection {
             }
             (false, _) => {}
         }
-        if is_signal && !packet.is_mtu_probe {
+        if is_signal
+            && !packet.is_mtu_probe
+            && !link
+                .mtu
+                .may_be_too_large(packet.info.time, packet.info.size)
+        {
             link.congestion.on_lost(now, packet.info);
         } else {
             link.congestion.on_discarded(packet.info);

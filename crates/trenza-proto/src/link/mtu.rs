@@ -110,6 +110,13 @@ impl MtuSearch {
         }
     }
 
+    /// Whether a packet's size may explain its loss: only smaller ones are known to have passed since.
+    pub(crate) fn may_be_too_large(&self, sent_time: Instant, size: u16) -> bool {
+        size > BASE_MTU
+            && size + RESOLUTION > self.current
+            && sent_time > self.black_hole.latest_delivered
+    }
+
     /// A packet is lost or overdue. One outage or lost acknowledgment is one round however many
     /// packets it affects, so only losses that repeat lower the MTU (RFC 8899 section 4.3).
     pub(crate) fn on_missing(&mut self, now: Instant, sent_time: Instant, size: u16) {
