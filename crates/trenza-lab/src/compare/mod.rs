@@ -20,12 +20,9 @@ use itertools::Itertools;
 use tokio::sync::Semaphore;
 
 use self::report::{CaseReport, format_verdicts, list_verdicts};
-use self::runner::Runner;
+use self::runner::{Runner, SLOTS_PER_JOB};
 use self::trial::Trial;
 use crate::stack::{Pki, Stack, select_by_name};
-
-/// A trial mostly waits for the emulated links.
-const JOBS_PER_CORE: usize = 3;
 
 /// Command line of `trenza-lab compare`.
 #[derive(clap::Args)]
@@ -45,7 +42,8 @@ pub struct CompareArguments {
     /// Shortens longer cases to this many measured seconds.
     #[arg(long, value_parser = clap::value_parser!(u32).range(4..))]
     max_duration_s: Option<u32>,
-    /// Runs at the same time [default: 3 for each core].
+    /// Runs with a fast transfer at the same time; four slower ones count as one [default: the
+    /// number of cores].
     #[arg(long)]
     jobs: Option<NonZeroU16>,
     /// Directory of Mahimahi uplink traces (*.up), for cases C1 and up.
@@ -79,13 +77,14 @@ pub async fn run_comparison(arguments: CompareArguments) -> Result<ExitCode> {
         .with_context(|| format!("cannot create {}", directory.display()))?;
 
     let pki_directory = tempfile::tempdir()?;
-    let default_jobs = JOBS_PER_CORE * std::thread::available_parallelism()?.get();
+    let default_jobs = std::thread::available_parallelism()?.get();
     let runner = Runner {
         pki: Pki::generate(pki_directory.path(), 1)?,
         job_slots: Semaphore::new(
-            arguments
-                .jobs
-                .map_or(default_jobs, |jobs| jobs.get().into()),
+            SLOTS_PER_JOB as usize
+                * arguments
+                    .jobs
+                    .map_or(default_jobs, |jobs| jobs.get().into()),
         ),
         seeds: (u64::from(arguments.seed)..)
             .take(arguments.runs.get().into())

@@ -22,6 +22,9 @@ const MIN_TUNING_DURATION_S: f64 = 10.0;
 /// A trial that exceeds its case's duration by this much is killed.
 const TRIAL_TIMEOUT_MARGIN: Duration = Duration::from_secs(60);
 
+/// A run at tens of Mbit/s takes about a quarter of a core, and other runs a quarter of that.
+pub const SLOTS_PER_JOB: u32 = 4;
+
 pub struct Runner {
     pub pki: Pki,
     pub job_slots: Semaphore,
@@ -87,7 +90,12 @@ impl Runner {
     }
 
     async fn run_trial(&self, case: &Case, stack: Stack, seed: u64) -> Outcome {
-        let _slot = self.job_slots.acquire().await;
+        let is_fast =
+            case.transfer.is_some() && case.links.iter().any(|link| link.uplink_trace.is_none());
+        let _slots = self
+            .job_slots
+            .acquire_many(if is_fast { SLOTS_PER_JOB } else { 1 })
+            .await;
         let trial = Trial {
             case: case.clone(),
             stack,
