@@ -268,15 +268,13 @@ impl Vehicle {
             destination,
             payload,
         } = delivery.packet;
+        self.wire.on_uplink_arrival(
+            (source, destination),
+            payload.bytes.len(),
+            payload.sent_time,
+        );
         if delivery.spoofed {
-            self.wire
-                .on_copy_arrival(context.now, (source, destination), payload.bytes.len());
-        } else {
-            self.wire.on_uplink_arrival(
-                (source, destination),
-                payload.bytes.len(),
-                payload.sent_time,
-            );
+            self.wire.on_copy_arrival(context.now);
         }
         self.wire
             .get_counters(context.plan, context.now)

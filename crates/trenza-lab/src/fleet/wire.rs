@@ -64,7 +64,7 @@ impl WireObserver {
         counters.metered_bytes += if is_metered { wire_size } else { 0 };
     }
 
-    /// A packet that the vehicle sent at `sent_time` reaches a node.
+    /// A packet that the vehicle sent at `sent_time` reaches a node, itself or as a copy.
     pub fn on_uplink_arrival(&mut self, endpoints: Endpoints, length: usize, sent_time: Time) {
         self.exchanges.entry(endpoints).or_default().received_bytes += length as u64;
         // The answer to a challenge counts on any link (RFC 9000 section 8.2.3).
@@ -76,9 +76,8 @@ impl WireObserver {
         }
     }
 
-    /// A spoofed copy reaches a node.
-    pub fn on_copy_arrival(&mut self, now: Time, endpoints: Endpoints, length: usize) {
-        self.exchanges.entry(endpoints).or_default().received_bytes += length as u64;
+    /// The packet that has just reached a node is a spoofed copy.
+    pub fn on_copy_arrival(&mut self, now: Time) {
         self.last_copy = now;
     }
 
