@@ -1,6 +1,6 @@
 //! Defaults and checks that several topics share.
 
-use trenza_cli::testbed::{Feed, FeedRate, LinkSpec, Service, Testbed, TestbedConfig};
+use trenza_cli::testbed::{Feed, FeedRate, LinkSpec, Service, Testbed, TestbedConfig, wait_for};
 use trenza_emulator::Direction;
 
 pub const ALL_LINKS: [usize; 4] = [0, 1, 2, 3];
@@ -39,7 +39,11 @@ pub fn start_feeds(testbed: &Testbed) -> Vec<Feed> {
 /// Ends the feeds, and asserts that each arrived complete and within the recovery bound.
 #[track_caller]
 pub fn finish_feeds(testbed: &Testbed, feeds: &[Feed]) {
-    feeds.iter().for_each(Feed::stop);
+    for feed in feeds {
+        let has_started = || Ok((feed.get_report().verified_bytes > 0).then_some(()));
+        wait_for("a feed's first bytes", has_started).unwrap();
+        feed.stop();
+    }
     for (index, feed) in feeds.iter().enumerate() {
         let result = feed.wait_for_end();
         let report = feed.get_report();
