@@ -109,7 +109,7 @@ pub enum ConnectionError {
     /// Nothing arrived for the idle timeout.
     #[error("idle timeout: the peer did not answer")]
     IdleTimeout,
-    /// The gateway answered on no link while another gateway did.
+    /// The gateway answered on no link while another gateway, or its own replacement, did.
     #[error("the gateway stopped answering while another gateway answers")]
     GatewayFailed,
     /// The client stopped answering while a new process with its identity does.

@@ -25,7 +25,7 @@ pub(crate) enum Control {
     MaxPathId,
     PathsBlocked(u32),
     IdsBlocked(PathId),
-    ClientInstance,
+    Instance,
     Drain,
 }
 
@@ -174,7 +174,7 @@ impl Connection {
                     next_sequence: slot.next_remote(),
                 })?
             }
-            Control::ClientInstance => Frame::ClientInstance(shared.instance),
+            Control::Instance => Frame::Instance(shared.instance),
             Control::Drain => Frame::Drain,
         })
     }

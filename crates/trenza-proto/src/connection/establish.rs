@@ -299,8 +299,9 @@ impl Connection {
             self.control.push(Control::HandshakeDone);
             self.control.push(Control::NewToken);
             self.ids.first_path_retire_prior_to = self.registration.foreign_id.is_some().into();
-        } else if self.peer.fleet_extension {
-            self.control.push(Control::ClientInstance);
+        }
+        if self.peer.fleet_extension {
+            self.control.push(Control::Instance);
         }
         if self.peer.ack_frequency {
             self.control.push(Control::AckFrequency);
@@ -316,7 +317,7 @@ impl Connection {
         self.needs_path_review = true;
         self.drop_finished_tls(shared);
         shared.stats.handshakes += 1;
-        // Our clients race handshakes, and send CLIENT_INSTANCE only on the winner.
+        // Our clients race handshakes, and send INSTANCE only on the winner.
         self.registration.is_tentative = shared.side == Side::Server && self.peer.fleet_extension;
         if !self.registration.is_tentative {
             self.announce(shared);

@@ -40,7 +40,7 @@ impl Connection {
         if self.registration.is_tentative
             && matches!(
                 frame,
-                Frame::ClientInstance(_) | Frame::Stream(_) | Frame::Datagram(_)
+                Frame::Instance(_) | Frame::Stream(_) | Frame::Datagram(_)
             )
         {
             self.announce(shared);
@@ -95,7 +95,7 @@ impl Connection {
                 self.handle,
                 Notice::Token(arrival.route.interface, token.to_vec()),
             )),
-            Frame::ClientInstance(instance) => shared
+            Frame::Instance(instance) => shared
                 .notices
                 .push_back((self.handle, Notice::Instance(instance))),
             Frame::Drain => {
@@ -114,7 +114,7 @@ impl Connection {
                 (true, Side::Client)
             }
             Frame::Drain => (self.peer.fleet_extension, Side::Client),
-            Frame::ClientInstance(_) => (self.peer.fleet_extension, Side::Server),
+            Frame::Instance(_) => (self.peer.fleet_extension, side),
             Frame::PathClasses { .. } => (
                 self.peer.fleet_extension && self.peer.multipath,
                 Side::Server,

@@ -25,7 +25,7 @@ pub(crate) enum Notice {
     Draining,
     /// Client: a token for later connections over this interface.
     Token(InterfaceId, Vec<u8>),
-    /// Server: the client named its process.
+    /// The peer named its instance.
     Instance(u64),
 }
 
@@ -39,7 +39,7 @@ pub(crate) struct Shared {
     pub(crate) codec: IdCodec,
     /// Server: the key of address validation tokens, and the wall time at `Instant::ZERO`.
     pub(crate) token_issuer: Option<(TokenKey, Duration)>,
-    /// Client: tells a server this process from an earlier one with the same identity.
+    /// Tells this endpoint from a predecessor: random on a client, from the secret on a server.
     pub(crate) instance: u64,
     /// The tokens of the peers' connection IDs that are in use (RFC 9000 section 10.3.1).
     pub(crate) reset_tokens: HashMap<ResetToken, ConnectionHandle>,

@@ -9,7 +9,7 @@ use crate::{ConnectionError, Instant, Side};
 
 /// A path that the peer abandoned is replaced after this long, so that a refusal causes no busy loop.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
-/// How long a connection may stay silent after a new process with its identity has connected.
+/// How long a connection may stay silent after a new instance of its peer has connected.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Timers {
@@ -19,7 +19,7 @@ pub(super) struct Timers {
     is_keep_alive_queued: bool,
     pub(super) path_release: Instant,
     path_opening: Instant,
-    /// Server: the connection fails then, unless a packet arrives first.
+    /// The connection fails then, unless a packet arrives first.
     restart_verdict: Instant,
 }
 
@@ -137,7 +137,7 @@ impl Connection {
             }
             return;
         }
-        if let Some(error) = self.find_fatal_timeout(now) {
+        if let Some(error) = self.find_fatal_timeout(now, shared.side) {
             return self.close(shared, error);
         }
         if let Some(handshake) = self
@@ -171,18 +171,21 @@ impl Connection {
         self.drop_finished_tls(shared);
     }
 
-    fn find_fatal_timeout(&self, now: Instant) -> Option<ConnectionError> {
+    fn find_fatal_timeout(&self, now: Instant, side: Side) -> Option<ConnectionError> {
         match &self.handshake {
             Some(handshake) => {
                 (handshake.get_deadline() <= now).then_some(ConnectionError::ConnectTimeout)
             }
-            None if self.timers.restart_verdict <= now => Some(ConnectionError::ClientRestarted),
+            None if self.timers.restart_verdict <= now => Some(match side {
+                Side::Client => ConnectionError::GatewayFailed,
+                Side::Server => ConnectionError::ClientRestarted,
+            }),
             None => (self.get_idle_deadline() <= now).then_some(ConnectionError::IdleTimeout),
         }
     }
 
-    /// Server: another process with this identity has connected, so this one may have crashed.
-    pub(crate) fn check_client_alive(&mut self, shared: &Shared) {
+    /// Another instance of the peer has connected, so this connection's may have crashed.
+    pub(crate) fn check_peer_alive(&mut self, shared: &Shared) {
         let verdict = shared.now
             + RESTART_TIMEOUT
             + 3 * self

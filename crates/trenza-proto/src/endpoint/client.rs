@@ -192,7 +192,10 @@ impl Client {
                 tokens.push_front((interface, token));
                 tokens.truncate(MAX_STORED_TOKENS);
             }
-            Notice::Instance(_) => {}
+            Notice::Instance(instance) => {
+                core.connections
+                    .register_instance(&mut core.shared, handle, instance)
+            }
         }
     }
 }

@@ -105,6 +105,13 @@ impl Dials {
             .for_each(|dial| dial.next_attempt_time = Instant::ZERO);
     }
 
+    /// Whether a gateway is answering one of the dial's handshakes.
+    pub(super) fn is_answered(&self, core: &Core, id: DialId) -> bool {
+        self.active
+            .iter()
+            .any(|dial| dial.id == id && dial.get_progress_deadline(core) > core.shared.now)
+    }
+
     fn find_by_attempt(&self, handle: ConnectionHandle) -> Option<usize> {
         self.active
             .iter()
@@ -251,7 +258,10 @@ impl Client {
             .order_gateways(core.shared.now)
             .into_iter()
             .filter(|gateway| {
-                !dial.rejected.contains(gateway) && dial.witness_for != Some(*gateway)
+                let watch = self.gateways[*gateway].watch.as_ref();
+                let is_deferred = dial.witness_for == Some(*gateway)
+                    && watch.is_none_or(|watch| core.shared.now < watch.self_dial_time);
+                !dial.rejected.contains(gateway) && !is_deferred
             });
         let mut candidates =
             gateways.map(|gateway| (gateway, self.list_routes(core, dial, gateway)));

@@ -2,6 +2,9 @@
 //!
 //! Both look like silence on every link. The client therefore connects to another gateway, as a
 //! witness. Only if that one keeps answering while its own stays silent do the connections fail.
+//!
+//! A gateway that has lost its secret is silent too, since it cannot send stateless resets. The
+//! witness may therefore also be the silent gateway itself, whose INSTANCE frame then reveals that.
 
 use std::time::Duration;
 
@@ -26,6 +29,8 @@ const REDIAL_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Watch {
     /// When a packet last came from the gateway.
     last_heard: Instant,
+    /// From when the silent gateway is dialled too. Shorter outages then cost it no handshakes.
+    pub(super) self_dial_time: Instant,
     dial: Option<DialId>,
     next_dial_time: Instant,
     witness: Option<ConnectionHandle>,
@@ -58,10 +63,11 @@ impl Client {
             .map(|link| link.health.last_received())
             .max()
             .unwrap_or_default();
-        let is_silent = self.gateways.len() > 1 && is_gateway_silent(core, gateway, last_heard);
+        let is_silent = is_gateway_silent(core, gateway, last_heard);
         let Some(mut watch) = self.gateways[gateway].watch.take() else {
             let watch = Watch {
                 last_heard,
+                self_dial_time: now + VERDICT_DELAY,
                 dial: None,
                 next_dial_time: now,
                 witness: None,
@@ -74,7 +80,13 @@ impl Client {
             };
         };
         let is_decided = watch.end_time != Instant::NEVER;
-        if watch.end_time <= now || (!is_decided && (!is_silent || last_heard > watch.last_heard)) {
+        let is_heard = !is_silent || last_heard > watch.last_heard;
+        // What was heard may be the handshake of the gateway's replacement.
+        let may_be_replaced = watch.self_dial_time <= now
+            && watch
+                .dial
+                .is_some_and(|dial| self.dials.is_answered(core, dial));
+        if watch.end_time <= now || (!is_decided && is_heard && !may_be_replaced) {
             return self.end_watch(core, &watch);
         }
         let witness = watch

@@ -18,7 +18,7 @@ pub use server::Handover;
 
 use crate::connection::{ConnectionRef, MemoryBudget, Notice, Shared};
 use crate::connection_id::IdCodec;
-use crate::crypto::TokenKey;
+use crate::crypto::{TokenKey, derive_key};
 use crate::link::{LinkId, Peer};
 use crate::timer::{TimerOwner, TimerQueue};
 use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side, Steering};
@@ -78,6 +78,7 @@ impl Endpoint {
             config.limits.max_buffered_bytes,
             config.limits.max_buffered_bytes_per_identity,
         );
+        shared.instance = u64::from_be_bytes(derive_key(&config.secret, b"instance"));
         shared.token_issuer = Some((TokenKey::new(&config.secret), config.unix_time_at_epoch));
         Self::new(
             shared,

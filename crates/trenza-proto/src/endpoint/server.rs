@@ -256,32 +256,7 @@ impl Server {
                     );
                 }
             }
-            Notice::Instance(instance) => {
-                let registration = connections
-                    .get_mut(handle)
-                    .map(|connection| &mut connection.registration);
-                let Some(Registration {
-                    peer: Some((peer, _)),
-                    instance: known @ None,
-                    ..
-                }) = registration
-                else {
-                    return;
-                };
-                *known = Some(instance);
-                let peer = *peer;
-                if !shared.links.peers[peer].add_instance(instance) {
-                    return;
-                }
-                for (_, member) in &shared.links.peers[peer].members {
-                    if let Some(other) = connections
-                        .modify(*member)
-                        .filter(|other| other.registration.instance != Some(instance))
-                    {
-                        other.check_client_alive(shared);
-                    }
-                }
-            }
+            Notice::Instance(instance) => connections.register_instance(shared, handle, instance),
             Notice::Confirmed | Notice::Draining | Notice::Token(..) => {}
         }
     }

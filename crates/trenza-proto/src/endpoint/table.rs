@@ -6,7 +6,7 @@ use rand::RngExt;
 use slab::Slab;
 
 use crate::ConnectionHandle;
-use crate::connection::{Connection, Shared};
+use crate::connection::{Connection, Registration, Shared};
 use crate::connection_id::{MAX_SLOT, SERIAL_MASK};
 use crate::link::PeerId;
 
@@ -101,6 +101,40 @@ impl ConnectionTable {
         if let Some(connection) = self.get_mut(handle) {
             connection.registration.peer =
                 Some((peer, shared.links.peers[peer].members.insert(handle)));
+        }
+    }
+
+    /// Records the instance at a connection's other end. If it is new, the peer's other connections
+    /// may belong to a crashed predecessor, and must show that they are alive.
+    pub(super) fn register_instance(
+        &mut self,
+        shared: &mut Shared,
+        handle: ConnectionHandle,
+        instance: u64,
+    ) {
+        let registration = self
+            .get_mut(handle)
+            .map(|connection| &mut connection.registration);
+        let Some(Registration {
+            peer: Some((peer, _)),
+            instance: known @ None,
+            ..
+        }) = registration
+        else {
+            return;
+        };
+        *known = Some(instance);
+        let peer = *peer;
+        if !shared.links.peers[peer].add_instance(instance) {
+            return;
+        }
+        for (_, member) in &shared.links.peers[peer].members {
+            if let Some(other) = self
+                .modify(*member)
+                .filter(|other| other.registration.instance != Some(instance))
+            {
+                other.check_peer_alive(shared);
+            }
         }
     }
 

@@ -26,7 +26,7 @@ pub(crate) struct Peer {
     pub(crate) buffered_bytes: u64,
     /// Client: one link for each interface that is up, while the gateway has members.
     pub(crate) links: SmallVec<[LinkId; 4]>,
-    /// Server: the client processes, each with its number of connections.
+    /// The peer's instances, each with its number of connections.
     instances: SmallVec<[(u64, u32); 1]>,
     /// Server: recently challenged addresses, with the start of the interval and the count.
     challenged: SmallVec<[(SocketAddr, Instant, u8); 1]>,

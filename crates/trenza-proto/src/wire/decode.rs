@@ -159,7 +159,7 @@ impl<'a> Frames<'a> {
                 path: self.read_path()?,
                 classes: ClassSet::from_bits(self.read_varint()? as u8),
             },
-            CLIENT_INSTANCE => Frame::ClientInstance(self.read_u64()?),
+            INSTANCE => Frame::Instance(self.read_u64()?),
             DRAIN => Frame::Drain,
             _ => return Err(reject_encoding("unknown frame type")),
         })

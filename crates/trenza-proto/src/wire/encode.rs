@@ -46,9 +46,9 @@ impl Writer<'_> {
             Frame::RetireConnectionId { path, sequence } => {
                 self.put_path_frame(kind, path, &[sequence], &[])
             }
-            Frame::PathChallenge(data)
-            | Frame::PathResponse(data)
-            | Frame::ClientInstance(data) => self.put_fields(&[kind], &[&data.to_be_bytes()]),
+            Frame::PathChallenge(data) | Frame::PathResponse(data) | Frame::Instance(data) => {
+                self.put_fields(&[kind], &[&data.to_be_bytes()])
+            }
             Frame::Close {
                 code,
                 frame_type,

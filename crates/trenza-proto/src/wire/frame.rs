@@ -72,8 +72,9 @@ pub enum Frame<'a> {
         path: PathId,
         classes: ClassSet,
     },
-    /// Fleet extension: a random number that distinguishes the client's process from earlier ones.
-    ClientInstance(u64),
+    /// Fleet extension: a number that tells the sender from a predecessor whose connections it
+    /// cannot reset.
+    Instance(u64),
     /// Fleet extension: the server is shutting down, and new connections should go elsewhere.
     Drain,
 }
@@ -176,7 +177,7 @@ impl Frame<'_> {
             Self::ObservedAddress { address, .. } if address.is_ipv4() => OBSERVED_IPV4_ADDRESS,
             Self::ObservedAddress { .. } => OBSERVED_IPV6_ADDRESS,
             Self::PathClasses { .. } => PATH_CLASSES,
-            Self::ClientInstance(_) => CLIENT_INSTANCE,
+            Self::Instance(_) => INSTANCE,
             Self::Drain => DRAIN,
         }
     }

@@ -56,5 +56,5 @@ pub const OBSERVED_IPV6_ADDRESS: u64 = 0x9f_81a7;
 
 // The fleet extension (RFC 9000 section 19.21), sent only after both peers have advertised it.
 pub const PATH_CLASSES: u64 = 0x2a7e_5a00;
-pub const CLIENT_INSTANCE: u64 = 0x2a7e_5a01;
+pub const INSTANCE: u64 = 0x2a7e_5a01;
 pub const DRAIN: u64 = 0x2a7e_5a02;

@@ -1,5 +1,6 @@
 //! A crashed peer is reported, and a paused one is not.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use trenza_emulator::RebindMode;
@@ -43,6 +44,31 @@ fn a_restarted_node_resets_its_old_connections() {
         wait_for_client_error(&mut network, pair, milliseconds(500)),
         Some(ConnectionError::StatelessReset)
     );
+}
+
+#[test]
+fn a_node_restarted_without_its_secret_fails_its_old_connections() {
+    let (mut network, pair) = connect_to_cluster(1);
+    Arc::make_mut(&mut network.nodes[0].config).secret = [9; 32];
+    network.restart_node(0);
+    assert_eq!(
+        wait_for_client_error(&mut network, pair, Duration::from_secs(10)),
+        Some(ConnectionError::GatewayFailed)
+    );
+    network.connect(Class::Realtime);
+}
+
+#[test]
+fn a_long_pause_of_the_only_node_closes_nothing() {
+    let (mut network, pair) = connect_to_cluster(1);
+    for is_paused in [true, false] {
+        network.nodes[0].is_paused = is_paused;
+        assert_eq!(
+            wait_for_client_error(&mut network, pair, Duration::from_secs(20)),
+            None
+        );
+    }
+    assert_eq!(network.client.connection_handles().count(), 1);
 }
 
 #[test]

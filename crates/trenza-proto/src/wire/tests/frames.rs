@@ -120,7 +120,7 @@ fn list_frames<'a>(
             path,
             classes: ClassSet::from_bits(data[0]),
         },
-        Frame::ClientInstance(!c),
+        Frame::Instance(!c),
         Frame::Drain,
     ];
     frames.extend(stream_frames.map(Frame::Stream));

@@ -90,7 +90,7 @@ fn frames_about_things_that_do_not_exist_are_protocol_violations() {
             },
             Frame::MaxPathId(1),
             Frame::MaxPathId(1 << 32),
-            Frame::ClientInstance(1),
+            Frame::Instance(1),
             Frame::Drain,
         ]);
         let others = [Vec::new(), encode_ack(0, 0..1000), encode_ack(path.0, 0..1)];

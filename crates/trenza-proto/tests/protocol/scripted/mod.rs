@@ -387,7 +387,7 @@ impl Session {
                         if self.side == Side::Client {
                             replies.push(self.seal(0, &[Frame::HandshakeDone]));
                         } else if self.parameters.fleet_extension {
-                            replies.push(self.seal(0, &[Frame::ClientInstance(0)]));
+                            replies.push(self.seal(0, &[Frame::Instance(0)]));
                         }
                     }
                     self.replies.extend(

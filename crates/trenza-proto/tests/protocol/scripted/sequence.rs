@@ -161,7 +161,7 @@ fn generate_frame(session: &Session, input: &mut Unstructured<'_>) -> Result<Vec
             sequence: value,
             address: ([127, 0, 0, 9], sequence as u16).into(),
         },
-        27 if is_server => Frame::ClientInstance(sequence),
+        27 if is_server => Frame::Instance(sequence),
         27 => *input.choose(&[
             Frame::Drain,
             Frame::HandshakeDone,
