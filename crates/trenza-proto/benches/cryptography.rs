@@ -141,8 +141,9 @@ fn main() {
 
     connections.shuffle(&mut rand::rng());
     for packet_length in [250, 1452] {
-        measure_packets(&mut connections[..1], packet_length);
-        measure_packets(&mut connections, packet_length);
+        for count in [1, 500, CONNECTION_COUNT] {
+            measure_packets(&mut connections[..count], packet_length);
+        }
     }
     measure_connection_ids();
 }

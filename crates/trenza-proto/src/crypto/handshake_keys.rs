@@ -1,10 +1,9 @@
 //! Protection of Initial and Handshake packets.
 
-use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::quic::{Keys, Version};
 
 use super::protection::{check_reserved_bits, decrypt_payload, seal_packet, unprotect_header};
-use super::{OpenError, Opened};
+use super::{AES_128_GCM_SUITE, OpenError, Opened};
 use crate::wire::{ConnectionId, HeaderLayout};
 use crate::{PathId, Side};
 
@@ -14,10 +13,9 @@ pub struct HandshakeKeys(pub(super) Keys);
 impl HandshakeKeys {
     /// The Initial keys of `side` for the ID that the client addressed (RFC 9001 section 5.2).
     pub fn new_initial(client_destination: &ConnectionId, side: Side) -> Self {
-        let suite = TLS13_AES_128_GCM_SHA256
-            .tls13()
-            .and_then(|suite| suite.quic_suite())
-            .expect("AES-128-GCM is a TLS 1.3 suite with QUIC support");
+        let suite = AES_128_GCM_SUITE
+            .quic_suite()
+            .expect("the suite supports QUIC");
         let side = match side {
             Side::Client => rustls::Side::Client,
             Side::Server => rustls::Side::Server,

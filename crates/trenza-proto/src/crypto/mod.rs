@@ -1,6 +1,7 @@
 //! Packet protection, the TLS handshake and address validation tokens (RFC 9001).
 
 mod application_keys;
+mod compact_keys;
 mod handshake_keys;
 mod protection;
 mod retry;
@@ -11,6 +12,7 @@ mod token;
 use aws_lc_rs::hmac;
 
 pub use application_keys::ApplicationKeys;
+pub(crate) use compact_keys::AES_128_GCM_SUITE;
 pub use handshake_keys::HandshakeKeys;
 pub use protection::{OpenError, Opened, TAG_LENGTH};
 pub use retry::{verify_retry, write_retry};

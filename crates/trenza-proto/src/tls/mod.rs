@@ -15,6 +15,7 @@ use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, Error, ServerConfig};
 
+use crate::crypto::AES_128_GCM_SUITE;
 use ticket_store::TicketStore;
 use ticketer::Ticketer;
 pub use verifier::PeerVerifier;
@@ -118,7 +119,7 @@ fn build_server_with_clock(
 fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![
-            cipher_suite::TLS13_AES_128_GCM_SHA256,
+            rustls::SupportedCipherSuite::Tls13(&AES_128_GCM_SUITE),
             cipher_suite::TLS13_AES_256_GCM_SHA384,
             cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ],

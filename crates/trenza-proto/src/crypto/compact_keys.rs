@@ -1,0 +1,243 @@
+//! AES-128-GCM keys that a connection stores unexpanded.
+//!
+//! Expanded, a connection's four keys take over 2 KB, and on a node with many connections they are
+//! out of the processor's caches at each use. Expanding 16 bytes again is faster than loading that;
+//! a small cache for each thread spares busy connections the expansion. See
+//! `journal/compact-keys.md`.
+
+use std::cell::RefCell;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::LocalKey;
+
+use aws_lc_rs::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use rustls::crypto::CipherSuiteCommon;
+use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
+use rustls::crypto::cipher::{AeadKey, Iv, Nonce};
+use rustls::quic::{Algorithm, HeaderProtectionKey, PacketKey, Tag};
+use rustls::{Error, Tls13CipherSuite};
+use zeroize::Zeroizing;
+
+use super::TAG_LENGTH;
+use crate::wire::LONG_HEADER_BIT;
+
+/// rustls's TLS_AES_128_GCM_SHA256 with compact QUIC keys.
+pub(crate) static AES_128_GCM_SUITE: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
+    let standard = TLS13_AES_128_GCM_SHA256.tls13().expect("a TLS 1.3 suite");
+    Tls13CipherSuite {
+        common: CipherSuiteCommon { ..standard.common },
+        quic: Some(&CompactAes128Gcm),
+        ..*standard
+    }
+});
+
+const KEY_LENGTH: usize = 16;
+const CACHE_LENGTH: usize = 64;
+
+/// Direct-mapped by the key's serial number, so that no address depends on a secret.
+type Cache<T> = RefCell<[Option<(u64, T)>; CACHE_LENGTH]>;
+
+thread_local! {
+    static PACKET_KEYS: Cache<LessSafeKey> = const { RefCell::new([const { None }; CACHE_LENGTH]) };
+    static HEADER_KEYS: Cache<aead::quic::HeaderProtectionKey> = const { RefCell::new([const { None }; CACHE_LENGTH]) };
+}
+
+struct RawKey {
+    serial: u64,
+    bytes: Zeroizing<[u8; KEY_LENGTH]>,
+}
+
+impl RawKey {
+    fn new(key: &AeadKey) -> Self {
+        static NEXT_SERIAL: AtomicU64 = AtomicU64::new(0);
+        Self {
+            serial: NEXT_SERIAL.fetch_add(1, Ordering::Relaxed),
+            bytes: Zeroizing::new(
+                key.as_ref()
+                    .try_into()
+                    .expect("a key of `aead_key_len` bytes"),
+            ),
+        }
+    }
+
+    #[inline]
+    fn with_expanded<T, R>(
+        &self,
+        cache: &'static LocalKey<Cache<T>>,
+        expand: impl FnOnce(&[u8]) -> T,
+        apply: impl FnOnce(&T) -> R,
+    ) -> R {
+        cache.with_borrow_mut(|entries| {
+            let entry = &mut entries[self.serial as usize % CACHE_LENGTH];
+            entry.take_if(|(serial, _)| *serial != self.serial);
+            apply(
+                &entry
+                    .get_or_insert_with(|| (self.serial, expand(&*self.bytes)))
+                    .1,
+            )
+        })
+    }
+}
+
+struct CompactAes128Gcm;
+
+impl Algorithm for CompactAes128Gcm {
+    fn packet_key(&self, key: AeadKey, iv: Iv) -> Box<dyn PacketKey> {
+        Box::new(CompactPacketKey {
+            key: RawKey::new(&key),
+            iv,
+        })
+    }
+
+    fn header_protection_key(&self, key: AeadKey) -> Box<dyn HeaderProtectionKey> {
+        Box::new(CompactHeaderKey(RawKey::new(&key)))
+    }
+
+    fn aead_key_len(&self) -> usize {
+        KEY_LENGTH
+    }
+}
+
+struct CompactPacketKey {
+    key: RawKey,
+    iv: Iv,
+}
+
+impl CompactPacketKey {
+    #[inline]
+    fn with_cipher<R>(
+        &self,
+        path: u32,
+        number: u64,
+        apply: impl FnOnce(&LessSafeKey, aead::Nonce) -> R,
+    ) -> R {
+        let nonce = aead::Nonce::assume_unique_for_key(Nonce::for_path(path, &self.iv, number).0);
+        let expand = |bytes: &[u8]| {
+            LessSafeKey::new(UnboundKey::new(&AES_128_GCM, bytes).expect("a 16-byte key"))
+        };
+        self.key
+            .with_expanded(&PACKET_KEYS, expand, |key| apply(key, nonce))
+    }
+}
+
+impl PacketKey for CompactPacketKey {
+    fn encrypt_in_place(
+        &self,
+        number: u64,
+        header: &[u8],
+        payload: &mut [u8],
+    ) -> Result<Tag, Error> {
+        self.encrypt_in_place_for_path(0, number, header, payload)
+    }
+
+    fn encrypt_in_place_for_path(
+        &self,
+        path: u32,
+        number: u64,
+        header: &[u8],
+        payload: &mut [u8],
+    ) -> Result<Tag, Error> {
+        self.with_cipher(path, number, |key, nonce| {
+            key.seal_in_place_separate_tag(nonce, Aad::from(header), payload)
+        })
+        .map(|tag| Tag::from(tag.as_ref()))
+        .map_err(|_| Error::EncryptError)
+    }
+
+    fn decrypt_in_place<'a>(
+        &self,
+        number: u64,
+        header: &[u8],
+        payload: &'a mut [u8],
+    ) -> Result<&'a [u8], Error> {
+        self.decrypt_in_place_for_path(0, number, header, payload)
+    }
+
+    fn decrypt_in_place_for_path<'a>(
+        &self,
+        path: u32,
+        number: u64,
+        header: &[u8],
+        payload: &'a mut [u8],
+    ) -> Result<&'a [u8], Error> {
+        self.with_cipher(path, number, |key, nonce| {
+            key.open_in_place(nonce, Aad::from(header), payload)
+        })
+        .map(|plaintext| &*plaintext)
+        .map_err(|_| Error::DecryptError)
+    }
+
+    fn tag_len(&self) -> usize {
+        TAG_LENGTH
+    }
+
+    /// RFC 9001 section 6.6.
+    fn confidentiality_limit(&self) -> u64 {
+        1 << 23
+    }
+
+    fn integrity_limit(&self) -> u64 {
+        1 << 52
+    }
+}
+
+struct CompactHeaderKey(RawKey);
+
+impl CompactHeaderKey {
+    /// RFC 9001 section 5.4.1.
+    #[inline]
+    fn apply_mask(
+        &self,
+        sample: &[u8],
+        first_byte: &mut u8,
+        number: &mut [u8],
+        is_protected: bool,
+    ) -> Result<(), Error> {
+        let expand = |bytes: &[u8]| {
+            aead::quic::HeaderProtectionKey::new(&aead::quic::AES_128, bytes)
+                .expect("a 16-byte key")
+        };
+        let mask = self
+            .0
+            .with_expanded(&HEADER_KEYS, expand, |key| key.new_mask(sample))
+            .map_err(|_| Error::DecryptError)?;
+        let original = *first_byte;
+        *first_byte ^= mask[0]
+            & if original & LONG_HEADER_BIT == 0 {
+                0x1f
+            } else {
+                0x0f
+            };
+        let number_length =
+            usize::from(if is_protected { *first_byte } else { original } & 0x03) + 1;
+        number
+            .iter_mut()
+            .zip(&mask[1..=number_length])
+            .for_each(|(byte, mask)| *byte ^= mask);
+        Ok(())
+    }
+}
+
+impl HeaderProtectionKey for CompactHeaderKey {
+    fn encrypt_in_place(
+        &self,
+        sample: &[u8],
+        first_byte: &mut u8,
+        number: &mut [u8],
+    ) -> Result<(), Error> {
+        self.apply_mask(sample, first_byte, number, false)
+    }
+
+    fn decrypt_in_place(
+        &self,
+        sample: &[u8],
+        first_byte: &mut u8,
+        number: &mut [u8],
+    ) -> Result<(), Error> {
+        self.apply_mask(sample, first_byte, number, true)
+    }
+
+    fn sample_len(&self) -> usize {
+        aead::quic::AES_128.sample_len()
+    }
+}
