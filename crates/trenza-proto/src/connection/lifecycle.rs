@@ -16,7 +16,7 @@ use crate::{ConnectionEvent, InterfaceConfig, PathEvent, PathId, Side};
 
 /// PATH_ABANDON error codes (multipath section 4.2.1).
 const APPLICATION_ABANDON_PATH: u64 = 0x3e;
-const PATH_UNSTABLE_OR_POOR: u64 = 0x3e76;
+pub(super) const PATH_UNSTABLE_OR_POOR: u64 = 0x3e76;
 /// How long a new path may stay unvalidated. Small probes find out when its link starts to work, so
 /// a longer time only saves path IDs and, on a metered link, 1,200 bytes for each challenge.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,6 +35,7 @@ impl Connection {
                 self.detach_path(shared, index);
                 self.paths[index].checks = None;
             }
+            self.review_broken_path(shared, index);
             self.review_addresses(shared, index);
             self.detect_losses(shared, index);
         }

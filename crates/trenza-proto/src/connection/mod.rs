@@ -3,6 +3,7 @@
 mod acknowledgments;
 mod addresses;
 mod api;
+mod broken_paths;
 mod challenges;
 mod close;
 mod control;

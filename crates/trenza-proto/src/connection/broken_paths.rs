@@ -1,0 +1,60 @@
+//! Telling a multipath peer of another implementation that a path is broken (multipath section 3.3).
+//!
+//! Such a peer may send every acknowledgment on the broken path, so that all links seem to fail at
+//! once, and it may ignore PATH_STATUS. A PATH_RESPONSE must return on the path that was challenged,
+//! which separates the links that work; PATH_ABANDON then takes the peer off the others.
+
+use std::time::Duration;
+
+use super::lifecycle::PATH_UNSTABLE_OR_POOR;
+use super::{Connection, Shared};
+use crate::link::LinkHealth;
+use crate::path::{PathState, Validation};
+
+/// Added to two probe timeouts, so that several challenges are lost before a path is given up.
+const EXTRA_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Connection {
+    /// Challenges the path at `index` if its link has failed, and abandons it if only others answer.
+    pub(super) fn review_broken_path(&mut self, shared: &mut Shared, index: usize) {
+        let (now, path) = (shared.now, &self.paths[index]);
+        // The peer does not use a path on which it has sent nothing.
+        let is_used = path.state == PathState::Open && path.received.next_expected() > 0;
+        let link = path
+            .link_id()
+            .map(|link| &shared.links[link])
+            .filter(|link| link.health.state() == LinkHealth::Failed);
+        let Some(link) =
+            link.filter(|_| is_used && self.peer.multipath && !self.peer.fleet_extension)
+        else {
+            return;
+        };
+        let (id, probe_timeout) = (path.id, link.probe_timeout());
+        let timeout = 2 * probe_timeout + EXTRA_TIMEOUT;
+        let has_other_answered = self
+            .paths
+            .iter()
+            .filter(|other| other.id != id)
+            .filter_map(|other| other.link_id())
+            .any(|other| {
+                let round_trip = shared.links[other].health.latest_round_trip();
+                round_trip > link.health.unhealthy_since()
+                    && now - round_trip < timeout + MAX_CHALLENGE_INTERVAL
+            });
+
+        let validation = self.paths[index]
+            .get_checks_mut()
+            .validation
+            .get_or_insert_with(|| {
+                Validation::new(2, probe_timeout / 2, MAX_CHALLENGE_INTERVAL, timeout)
+            });
+        if validation.deadline() > now {
+            return;
+        }
+        validation.extend_deadline(now);
+        if has_other_answered {
+            self.abandon_path(shared, id, PATH_UNSTABLE_OR_POOR);
+        }
+    }
+}
