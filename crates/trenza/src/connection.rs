@@ -180,6 +180,11 @@ impl Connection {
         self.inspect(|connection, _| connection.stats())
     }
 
+    /// The number of key updates so far, whichever end started them.
+    pub fn key_update_count(&self) -> u64 {
+        self.inspect(|connection, _| connection.key_update_count())
+    }
+
     /// On a client, the peer's index in [`ClientConfig::gateways`](crate::ClientConfig::gateways).
     pub fn gateway_index(&self) -> Option<usize> {
         let rank = self.inspect(|connection, _| connection.gateway_index())?;

@@ -230,6 +230,12 @@ impl ConnectionRef<'_> {
         })
     }
 
+    /// The number of key updates so far, whichever end started them.
+    pub fn key_update_count(&self) -> u64 {
+        let keys = self.connection.keys.as_ref();
+        keys.map_or(0, |keys| keys.update_count())
+    }
+
     /// What the connection has sent.
     pub fn stats(&self) -> ConnectionStats {
         self.connection.stats

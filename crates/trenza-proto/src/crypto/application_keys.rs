@@ -73,6 +73,11 @@ impl ApplicationKeys {
         self.generation as u8
     }
 
+    /// The number of updates so far, by either end.
+    pub fn update_count(&self) -> u64 {
+        self.generation
+    }
+
     /// Protects `packet`: a short header, a payload and `TAG_LENGTH` spare bytes. Packet number
     /// and payload together take at least 4 bytes.
     #[inline]

@@ -1,6 +1,8 @@
 //! RFC 9001 appendix A, and the nonce example of the multipath draft.
 
-use rustls::crypto::aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
+use rustls::crypto::aws_lc_rs::cipher_suite::{
+    TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256,
+};
 use rustls::quic::{HeaderProtectionKey, PacketKey, Version};
 
 use crate::crypto::protection::{decrypt_payload, seal_packet, unprotect_header};
@@ -170,22 +172,53 @@ fn nonce_matches_multipath_section_2_4() {
 /// More connections than the cache of expanded keys holds, in an order that evicts and hits.
 #[test]
 fn compact_keys_agree_with_those_of_rustls() {
-    let standard = TLS13_AES_128_GCM_SHA256.tls13().unwrap().quic_suite().unwrap();
+    let standard = TLS13_AES_128_GCM_SHA256
+        .tls13()
+        .unwrap()
+        .quic_suite()
+        .unwrap();
     let compact = AES_128_GCM_SUITE.quic_suite().unwrap();
     let connections: Vec<_> = (0..100)
-        .map(|index| [standard, compact].map(|suite| suite.keys(&[index], rustls::Side::Client, Version::V1).local))
+        .map(|index| {
+            [standard, compact].map(|suite| {
+                suite
+                    .keys(&[index], rustls::Side::Client, Version::V1)
+                    .local
+            })
+        })
         .collect();
     for number in 0..1000 {
-        let (keys, path) = (&connections[number as usize * 7 / 10 % 100], PathId(number as u32 % 5));
+        let (keys, path) = (
+            &connections[number as usize * 7 / 10 % 100],
+            PathId(number as u32 % 5),
+        );
         let [mut expected, actual] = keys.each_ref().map(|keys| {
             let mut packet = [0x01; 40];
-            let layout = write_short_header(&mut packet, &ConnectionId::EMPTY, false, number, 1 + number as usize % 4);
-            seal_packet(&*keys.header, &*keys.packet, &mut packet, layout, path, number);
+            let layout = write_short_header(
+                &mut packet,
+                &ConnectionId::EMPTY,
+                false,
+                number,
+                1 + number as usize % 4,
+            );
+            seal_packet(
+                &*keys.header,
+                &*keys.packet,
+                &mut packet,
+                layout,
+                path,
+                number,
+            );
             packet
         });
         assert_eq!(actual, expected);
         let opened = unprotect_header(&*keys[1].header, &mut expected, 1, number).unwrap();
-        assert!(decrypt_payload(&*keys[1].packet, &mut expected, path, &opened));
+        assert!(decrypt_payload(
+            &*keys[1].packet,
+            &mut expected,
+            path,
+            &opened
+        ));
     }
 }
 

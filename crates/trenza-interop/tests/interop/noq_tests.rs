@@ -1,0 +1,190 @@
+//! noq 1.7 on three paths.
+
+use noq::{PathStatus, VarInt};
+use trenza::{Class, ConnectionError, ReadError};
+use trenza_emulator::RebindMode;
+
+use crate::echo::{EchoStream, exchange_datagram};
+use crate::noq_peer::{ECHO_RESET_CODE, connect_pair, list_paths, open_path};
+use crate::testbed::{LINK_ADDRESSES, Side, test_both_sides, wait_for, wait_until};
+
+const TRANSFER_LENGTH: usize = 1_000_000;
+
+test_both_sides!(
+    every_class_and_datagrams_are_echoed,
+    transfer_survives_the_failure_of_two_links,
+    transfer_survives_rebindings,
+    peer_abandons_paths_repeatedly,
+    peer_marks_paths_as_backup,
+    both_ends_update_keys,
+    resets_and_closes_carry_their_codes,
+);
+
+async fn every_class_and_datagrams_are_echoed(side: Side) {
+    let (testbed, peer) = connect_pair(side).await;
+    for class in Class::ALL {
+        testbed.connection.set_default_class(class);
+        let mut stream = EchoStream::open(&testbed.connection).await;
+        stream.exchange(TRANSFER_LENGTH).await;
+        stream.finish().await;
+    }
+    assert_eq!(
+        exchange_datagram(&testbed.connection, b"datagram").await,
+        "datagram"
+    );
+    let busy_paths = list_paths(&peer)
+        .into_iter()
+        .filter(|path| path.stats().frame_rx.stream > 20);
+    assert!(busy_paths.count() > 1);
+}
+
+async fn transfer_survives_the_failure_of_two_links(side: Side) {
+    let (testbed, peer) = connect_pair(side).await;
+    let mut stream = EchoStream::open(&testbed.connection).await;
+    for link_index in [0, 1] {
+        stream
+            .exchange_with_fault(TRANSFER_LENGTH, || testbed.set_black_hole(link_index, true))
+            .await;
+    }
+    let bytes_before = testbed.count_delivered_bytes(2);
+    stream.exchange(TRANSFER_LENGTH).await;
+    assert!(testbed.count_delivered_bytes(2) > bytes_before + TRANSFER_LENGTH as u64);
+    wait_until("both failed paths to be abandoned", || {
+        peer.stats().frame_rx.path_abandon >= 2 && testbed.count_healthy_paths() == 1
+    })
+    .await;
+
+    if side == Side::Client {
+        testbed.set_black_hole(0, false);
+        wait_until("a new path on the recovered link", || {
+            testbed.count_healthy_paths() == 2
+        })
+        .await;
+        stream
+            .exchange_with_fault(TRANSFER_LENGTH, || testbed.set_black_hole(2, true))
+            .await;
+    }
+    stream.finish().await;
+}
+
+async fn transfer_survives_rebindings(side: Side) {
+    let (testbed, _peer) = connect_pair(side).await;
+    let mut stream = EchoStream::open(&testbed.connection).await;
+    // More rounds than either end holds spare connection IDs.
+    for mode in [RebindMode::Port, RebindMode::AddressAndPort].repeat(5) {
+        stream
+            .exchange_with_fault(TRANSFER_LENGTH / 4, || testbed.rebind_links(mode))
+            .await;
+    }
+    stream.finish().await;
+}
+
+/// More paths than the initial limit on path IDs, the handshake's path first.
+async fn peer_abandons_paths_repeatedly(side: Side) {
+    let (testbed, peer) = connect_pair(side).await;
+    let mut stream = EchoStream::open(&testbed.connection).await;
+    for round in 0..12 {
+        let ids: Vec<_> = testbed
+            .connection
+            .paths()
+            .iter()
+            .map(|path| path.id)
+            .collect();
+        let oldest_id = *ids.iter().min().unwrap();
+        let oldest = peer.path(oldest_id.0.into()).unwrap();
+        let remote = oldest.remote_address().unwrap();
+        stream
+            .exchange_with_fault(TRANSFER_LENGTH / 10, || oldest.close().unwrap())
+            .await;
+        wait_until("the path to close", || {
+            testbed
+                .connection
+                .paths()
+                .iter()
+                .all(|path| path.id != oldest_id)
+        })
+        .await;
+        if side == Side::Server {
+            open_path(&peer, remote, round % LINK_ADDRESSES.len()).await;
+        }
+        wait_until("a replacement path", || {
+            testbed.count_healthy_paths() == LINK_ADDRESSES.len()
+        })
+        .await;
+    }
+    assert!(peer.stats().frame_rx.path_abandon >= 12);
+    stream.finish().await;
+}
+
+async fn peer_marks_paths_as_backup(side: Side) {
+    let (testbed, peer) = connect_pair(side).await;
+    let mut stream = EchoStream::open(&testbed.connection).await;
+    let backups = &list_paths(&peer)[..2];
+    for path in backups {
+        path.set_status(PathStatus::Backup).unwrap();
+    }
+    stream.exchange(TRANSFER_LENGTH / 2).await;
+    let count_frames = || {
+        backups
+            .iter()
+            .map(|path| path.stats().frame_rx.stream)
+            .sum::<u64>()
+    };
+    let frames_before = count_frames();
+    stream.exchange(TRANSFER_LENGTH).await;
+    // Overdue data may use a backup path; an equal share would be 470 frames.
+    let frame_count = count_frames() - frames_before;
+    assert!(
+        frame_count < 200,
+        "{frame_count} STREAM frames on backup paths"
+    );
+    stream.finish().await;
+}
+
+async fn both_ends_update_keys(side: Side) {
+    let (testbed, peer) = connect_pair(side).await;
+    let mut stream = EchoStream::open(&testbed.connection).await;
+    let count_updates = || testbed.connection.key_update_count();
+    for round in 0..6 {
+        let count_before = count_updates();
+        // noq ignores a request that comes too soon after the previous update.
+        wait_for("a key update", async {
+            while count_updates() == count_before {
+                stream
+                    .exchange_with_fault(TRANSFER_LENGTH / 4, || match round % 2 {
+                        0 => testbed.connection.update_keys(),
+                        _ => peer.force_key_update(),
+                    })
+                    .await;
+            }
+        })
+        .await;
+    }
+    stream.exchange(TRANSFER_LENGTH / 4).await;
+    stream.finish().await;
+}
+
+async fn resets_and_closes_carry_their_codes(side: Side) {
+    let (testbed, peer) = connect_pair(side).await;
+    let (mut sender, mut receiver) = testbed.connection.open_bi().await.unwrap();
+    sender.reset(5);
+    let result = wait_for("the peer's reset", receiver.read(&mut [0])).await;
+    assert_eq!(result, Err(ReadError::Reset(ECHO_RESET_CODE.into())));
+    testbed.connection.close(7, "done");
+    let error = wait_for("the close", peer.closed()).await;
+    assert!(
+        matches!(&error, noq::ConnectionError::ApplicationClosed(close) if close.error_code == VarInt::from_u32(7) && close.reason == "done"),
+        "{error}"
+    );
+
+    let (testbed, peer) = connect_pair(side).await;
+    peer.close(8u32.into(), b"done");
+    let expected = ConnectionError::PeerApplication {
+        code: 8,
+        reason: "done".into(),
+    };
+    assert_eq!(
+        wait_for("the close", testbed.connection.closed()).await,
+        expected
+    );
+}
