@@ -84,7 +84,7 @@ impl Authority {
             build_parameters(&name, now - CLOCK_TOLERANCE, now + AUTHORITY_VALIDITY)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         Self::from_pem(&parameters.self_signed(&key)?.pem(), &key.serialize_pem())
     }
 
@@ -148,7 +148,7 @@ impl Authority {
             parameters.subject_alt_names =
                 CertificateParams::new([name.to_owned()])?.subject_alt_names;
         }
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         Ok(Issued {
             certificate_pem: parameters.signed_by(&key, &self.issuer)?.pem(),
             private_key_pem: key.serialize_pem(),
@@ -241,6 +241,11 @@ fn check_name(role: Role, name: &str) -> Result<(), PkiError> {
         return Err(PkiError::InvalidName(name.to_owned(), expected));
     }
     Ok(())
+}
+
+/// P-256, because rcgen's default of P-384 makes a handshake three times as expensive.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn build_parameters(
