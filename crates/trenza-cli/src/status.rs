@@ -268,7 +268,15 @@ pub struct VehicleStatus {
     pub stall_count: u64,
     pub receive_bits_per_s: u64,
     pub send_bits_per_s: u64,
-    pub links: Vec<LinkStatus>,
+    pub links: Vec<VehicleLinkStatus>,
+}
+
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct VehicleLinkStatus {
+    #[serde(flatten)]
+    pub link: LinkStatus,
+    pub receive_bits_per_s: u64,
+    pub send_bits_per_s: u64,
 }
 
 /// Worst first. An offline vehicle is last because it is usually on another node, or parked.
@@ -300,7 +308,7 @@ pub enum VehicleState {
 /// because they would reorder the rows at every sample.
 pub fn sort_worst_first(vehicles: &mut [VehicleStatus]) {
     vehicles.sort_by_cached_key(|vehicle| {
-        let links = vehicle.links.iter();
+        let links = vehicle.links.iter().map(|status| &status.link);
         let healthy = links.filter(|link| link.state == LinkState::Healthy && !link.backup);
         let stall_count = Reverse(vehicle.stall_count);
         (

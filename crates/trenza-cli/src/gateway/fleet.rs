@@ -1,5 +1,7 @@
 //! The vehicles that are or were connected to this node.
 
+mod link_activity;
+
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -9,10 +11,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tracing::{info, warn};
 use trenza::{LinkStats, PeerIdentity};
 
+use self::link_activity::LinkActivity;
 use crate::config::Name;
 use crate::protocol::Refusal;
 use crate::relay::udp::QueueBudget;
-use crate::status::{LinkState, LinkStatus, VehicleState, VehicleStatus, sort_worst_first};
+use crate::status::{
+    LinkState, LinkStatus, VehicleLinkStatus, VehicleState, VehicleStatus, sort_worst_first,
+};
 use crate::upload::VEHICLE_BUFFER_BUDGET;
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,8 +53,7 @@ struct Entry {
     state: VehicleState,
     state_since: Instant,
     stall_count: u64,
-    /// Time and the links' total received and sent bytes at the previous sample.
-    previous_sample: (Instant, u64, u64),
+    link_activity: LinkActivity,
 }
 
 #[derive(Default)]
@@ -120,39 +124,38 @@ impl Entry {
             state: VehicleState::Offline,
             state_since: now,
             stall_count: 0,
-            previous_sample: (now, 0, 0),
+            link_activity: LinkActivity::default(),
         }
     }
 
-    fn update(&mut self, now: Instant, mut links: Vec<LinkStatus>) -> VehicleStatus {
-        links.sort_by_key(|link| (link.backup, link.remote));
+    fn update(&mut self, now: Instant, links: Vec<LinkStatus>) -> VehicleStatus {
+        let links = self.link_activity.update(now, links);
         self.set_state(now, self.classify(&links));
-        let received_bytes = links.iter().map(|link| link.received_bytes).sum();
-        let sent_bytes = links.iter().map(|link| link.sent_bytes).sum();
-        let (time, previous_received, previous_sent) =
-            std::mem::replace(&mut self.previous_sample, (now, received_bytes, sent_bytes));
-        let seconds = (now - time).max(SAMPLE_INTERVAL).as_secs_f64();
-        let to_rate = |bytes: u64| (bytes as f64 * 8.0 / seconds) as u64;
         VehicleStatus {
             name: self.vehicle.name.clone(),
             state: self.state,
             state_duration_s: (now - self.state_since).as_secs(),
             connection_count: self.connection_count,
             stall_count: self.stall_count,
-            receive_bits_per_s: to_rate(received_bytes.saturating_sub(previous_received)),
-            send_bits_per_s: to_rate(sent_bytes.saturating_sub(previous_sent)),
+            receive_bits_per_s: links.iter().map(|link| link.receive_bits_per_s).sum(),
+            send_bits_per_s: links.iter().map(|link| link.send_bits_per_s).sum(),
             links,
         }
     }
 
-    fn classify(&self, links: &[LinkStatus]) -> VehicleState {
-        let count = |state| links.iter().filter(|link| link.state == state).count();
+    fn classify(&self, links: &[VehicleLinkStatus]) -> VehicleState {
+        let count = |state| {
+            links
+                .iter()
+                .filter(|status| status.link.state == state)
+                .count()
+        };
         let failed_count = count(LinkState::Failed);
         if self.connection_count == 0 {
             VehicleState::Offline
         } else if failed_count > 0 && count(LinkState::Healthy) + count(LinkState::Suspect) == 0 {
             VehicleState::Stalled
-        } else if failed_count + count(LinkState::Suspect) > 0 {
+        } else if failed_count > 0 {
             VehicleState::Degraded
         } else {
             VehicleState::Healthy

@@ -134,7 +134,7 @@ impl MetricWriter<'_> {
         )?;
         let counts = LinkState::VARIANTS.iter().map(|state| {
             let links = gateway.vehicles.iter().flat_map(|vehicle| &vehicle.links);
-            let count = links.filter(|link| link.state == *state).count();
+            let count = links.filter(|status| status.link.state == *state).count();
             (build_label("state", state), count)
         });
         self.write(LINKS, counts)?;

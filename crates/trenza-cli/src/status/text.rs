@@ -4,8 +4,8 @@ use comfy_table::{Table, presets};
 use indicatif::DecimalBytes;
 
 use super::{
-    AgentStatus, ConnectionState, ConnectionStatus, GatewayStatus, LinkState, LinkStatus, Status,
-    Traffic, UploadStatus, count_vehicles,
+    AgentStatus, ConnectionState, ConnectionStatus, GatewayStatus, LinkState, Status, Traffic,
+    UploadStatus, VehicleLinkStatus, count_vehicles,
 };
 
 const TRAFFIC_COLUMNS: &str = "ACTIVE,FAILED,SENT,RECEIVED";
@@ -117,7 +117,7 @@ fn format_gateway(gateway: &GatewayStatus) -> Vec<String> {
     ]
 }
 
-fn summarize_link(link: &LinkStatus) -> String {
+fn summarize_link(VehicleLinkStatus { link, .. }: &VehicleLinkStatus) -> String {
     match link.state {
         LinkState::Healthy => format!("{:.0} ms {:.1}%", link.rtt_ms, link.loss_rate * 100.0),
         state => state.to_string(),

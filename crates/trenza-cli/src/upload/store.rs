@@ -3,7 +3,7 @@
 //! ```text
 //! <vehicle>/<file name>                              a complete, verified file
 //! .trenza/v1/<vehicle>/<upload ID>/<part index>      a part of an unfinished upload
-//! .trenza/v1/<vehicle>/staged-<random>               a file that is about to be published
+//! .trenza/v1/<vehicle>/[<upload ID>/]staged-<random> a file that is about to be published
 //! ```
 
 mod expiry;
@@ -99,12 +99,18 @@ impl Store {
         let identity = [&manifest.sha256, manifest.name.as_bytes()].concat();
         let id = hex::encode(digest::digest(&SHA256, &identity));
         let work_prefix = Path::parse(format!("{WORK_PREFIX}/{vehicle}"))?;
+        let part_prefix = work_prefix.clone().join(id);
+        // Beside the parts, what a crash leaves of a large staged file is deleted with them.
+        let staging_prefix = match manifest.has_several_parts() {
+            true => part_prefix.clone(),
+            false => work_prefix,
+        };
         Ok(StoredUpload {
             store: self,
             vehicle,
             manifest,
-            part_prefix: work_prefix.clone().join(id),
-            staged: work_prefix.join(format!("staged-{:032x}", rand::random::<u128>())),
+            part_prefix,
+            staged: staging_prefix.join(format!("staged-{:032x}", rand::random::<u128>())),
         })
     }
 }
@@ -260,6 +266,11 @@ impl StoredUpload<'_> {
 
     /// A part that stays behind only takes space until it expires.
     async fn delete_parts(&self) {
+        if let Some(root) = &self.store.directory {
+            // This includes the temporary files of a crashed node, which a listing hides.
+            let _ = tokio::fs::remove_dir_all(root.join(self.part_prefix.as_ref())).await;
+            return;
+        }
         let objects = &self.store.objects;
         let paths = (objects.list(Some(&self.part_prefix))).map_ok(|part| part.location);
         let mut deletions = objects.delete_stream(paths.boxed());
@@ -268,9 +279,6 @@ impl StoredUpload<'_> {
                 Ok(_) | Err(Error::NotFound { .. }) => {}
                 Err(error) => return warn!(%error, "cannot delete the parts of an upload"),
             }
-        }
-        if let Some(root) = &self.store.directory {
-            let _ = tokio::fs::remove_dir(root.join(self.part_prefix.as_ref())).await;
         }
     }
 

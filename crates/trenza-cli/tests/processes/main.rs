@@ -3,5 +3,13 @@
 mod crash;
 mod demo;
 mod emulate;
+mod identity;
 mod link_faults;
+mod monitoring;
+mod operations;
+mod s3;
+mod spool;
 mod support;
+mod tcp_forwarding;
+mod udp_forwarding;
+mod uploads;

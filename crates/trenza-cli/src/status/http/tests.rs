@@ -2,7 +2,8 @@ use std::process::Command;
 
 use super::*;
 use crate::status::{
-    GatewayStatus, LinkState, LinkStatus, VehicleState, VehicleStatus, sort_worst_first,
+    GatewayStatus, LinkState, LinkStatus, VehicleLinkStatus, VehicleState, VehicleStatus,
+    sort_worst_first,
 };
 
 const VEHICLE_COUNT: usize = 2400;
@@ -55,7 +56,11 @@ fn create_vehicle(index: usize) -> VehicleStatus {
         stall_count: (state == VehicleState::Stalled).into(),
         receive_bits_per_s: 2_500_000,
         send_bits_per_s: 40_000,
-        links: (0..4).map(create_link).collect(),
+        links: Vec::from_iter((0..4).map(create_link).map(|link| VehicleLinkStatus {
+            receive_bits_per_s: if link.backup { 0 } else { 833_333 },
+            send_bits_per_s: 0,
+            link,
+        })),
     }
 }
 

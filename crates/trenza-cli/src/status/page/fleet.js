@@ -28,8 +28,13 @@ function formatDuration(seconds) {
 
 function renderLink(link) {
   const address = link.remote.replace(/:\d+$/, "") + (link.backup ? " (backup)" : "");
-  const quality = `${Math.round(link.rtt_ms)} ms, ${(link.loss_rate * 100).toFixed(1)}%`;
-  const summary = createElement("b", "", link.state === "healthy" ? quality : link.state);
+  const quality = [
+    `${Math.round(link.rtt_ms)} ms`,
+    `${(link.loss_rate * 100).toFixed(1)}%`,
+    formatRate(link.receive_bits_per_s),
+  ].join(", ");
+  const isWorking = link.state === "healthy" || link.state === "suspect";
+  const summary = createElement("b", "", isWorking ? quality : link.state);
   return createElement("span", `badge link ${link.state}`, address, summary);
 }
 

@@ -1,0 +1,116 @@
+//! `trenza cert` and `trenza check`, and revocation and rotation on running processes.
+
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use toml::toml;
+use trenza_cli::testbed::{Service, Testbed};
+
+use crate::operations::*;
+use crate::support::PROGRAM;
+
+fn create_cert_command(testbed: &Testbed, arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(testbed.directory());
+    command.arg("cert").args(arguments.split(' '));
+    command
+}
+
+#[test]
+fn keys_are_private_and_nothing_is_overwritten_by_accident() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let keys =
+        ["ca.key", "ambulance-001.key"].map(|name| testbed.directory().join("pki").join(name));
+    let read_keys = || keys.each_ref().map(|path| std::fs::read(path).unwrap());
+    let original = read_keys();
+    for (arguments, expected) in [
+        ("init", "exists"),
+        ("issue --role vehicle --name ambulance-001", "--renew"),
+        ("issue --role vehicle --name ca --renew", "reserved"),
+        ("issue --role vehicle --name ../outside", "invalid name"),
+        ("revoke --name ambulance-002", "no certificate was issued"),
+    ] {
+        assert_failure(&mut create_cert_command(&testbed, arguments), expected);
+    }
+    assert_eq!(read_keys(), original);
+    for key in &keys {
+        assert_eq!(key.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}
+
+#[test]
+fn check_names_the_key_of_an_unusable_credential() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    run_successfully(&mut testbed.agents[0].create_command("check"));
+    let gateway = &mut testbed.gateways[0];
+    run_successfully(&mut gateway.create_command("check"));
+    for (key, path, expected) in [
+        ("private_key", "pki/absent.key", "absent.key"),
+        (
+            "private_key",
+            "pki/ambulance-001.key",
+            "key tls.private_key",
+        ),
+        (
+            "certificate",
+            "pki/ambulance-001.pem",
+            "not valid for a gateway",
+        ),
+    ] {
+        let tls = toml::Table::from_iter([(key.to_owned(), path.into())]);
+        gateway.merge_config(toml! { tls = tls }).unwrap();
+        assert_failure(&mut gateway.create_command("check"), expected);
+    }
+    assert!(!gateway.state_directory().exists());
+}
+
+#[test]
+fn revocation_closes_one_vehicle_until_it_gets_a_new_certificate() {
+    let testbed = start_clean_testbed(1, 2);
+    let [revoked, other] = [0, 1].map(|index| testbed.connect(index, Service::Monitor).unwrap());
+    run_successfully(&mut create_cert_command(
+        &testbed,
+        "revoke --name ambulance-001",
+    ));
+    assert_read_reset(&revoked.server);
+    assert_read_reset(&revoked.client);
+    let agent = &testbed.agents[0];
+    wait_until("a refused handshake", || {
+        agent.read_log().contains("TLS alert CertificateRevoked")
+    });
+    assert_failure(&mut agent.create_command("check"), "Revoked");
+    assert_delivery(&other.client, &other.server);
+
+    let renew = "issue --role vehicle --name ambulance-001 --renew";
+    run_successfully(&mut create_cert_command(&testbed, renew));
+    wait_until("a connection", || {
+        testbed.connect(0, Service::Monitor).is_ok()
+    });
+}
+
+#[test]
+fn a_rotated_gateway_certificate_takes_over_from_a_revoked_one() {
+    let testbed = start_clean_testbed(1, 1);
+    let old = testbed.connect(0, Service::Monitor).unwrap();
+    let directory = testbed.directory();
+    std::fs::copy(
+        directory.join("pki/gateway.test.pem"),
+        directory.join("old.pem"),
+    )
+    .unwrap();
+    let renew = "issue --role gateway --name gateway.test --renew";
+    run_successfully(&mut create_cert_command(&testbed, renew));
+    wait_until("a reload", || {
+        testbed.gateways[0].read_log().contains("reloaded")
+    });
+    assert_delivery(&old.client, &old.server);
+
+    run_successfully(&mut create_cert_command(
+        &testbed,
+        "revoke --certificate old.pem",
+    ));
+    assert_read_reset(&old.client);
+    wait_until("a connection", || {
+        testbed.connect(0, Service::Monitor).is_ok()
+    });
+}

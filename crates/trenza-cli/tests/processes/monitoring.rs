@@ -1,0 +1,107 @@
+//! `trenza status`, metrics, health checks and logs.
+
+use std::io::{Read, Write};
+
+use serde_json::Value;
+use toml::toml;
+use trenza_cli::testbed::Service;
+use trenza_emulator::Direction;
+
+use crate::operations::*;
+use crate::support::{PROGRAM, create_testbed};
+
+#[test]
+fn status_metrics_and_readiness_follow_a_loss_of_coverage() {
+    let mut testbed = create_testbed(1, 0.0);
+    let agent_http = (testbed.ip(), 30000).into();
+    let metrics_listen = format!("{agent_http}");
+    testbed.agents[0]
+        .merge_config(toml! { metrics_listen = metrics_listen })
+        .unwrap();
+    testbed.start().unwrap();
+    let gateway_http = testbed.get_gateway_address(0);
+    let assert_metric = |address, line: &str| {
+        let (_, text) = get_http(address, "/metrics");
+        assert!(
+            text.lines().any(|other| other == line),
+            "no {line} in {text}"
+        );
+    };
+    let _connection = testbed.connect(0, Service::Monitor).unwrap();
+    wait_for_status(&testbed.agents[0], "/links/3/state", "healthy");
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "healthy");
+    wait_until("readiness", || get_http(agent_http, "/readyz").0 == 200);
+    assert!(
+        get_status(&testbed.agents[0])["links"][3]["rtt_ms"]
+            .as_f64()
+            .unwrap()
+            >= 600.0
+    );
+    assert_metric(agent_http, "trenza_link_healthy{link=\"satellite\"} 1.0");
+    assert_metric(
+        gateway_http,
+        "trenza_service_received_bytes_total{service=\"monitor\"} 8.0",
+    );
+    for (node, expected) in [
+        (&testbed.agents[0], "cellular-a"),
+        (&testbed.gateways[0], "ambulance-001"),
+    ] {
+        assert!(run_successfully(&mut node.create_command("status")).contains(expected));
+    }
+
+    testbed.network.set_outage(0, 0, &Direction::BOTH);
+    wait_for_status(&testbed.agents[0], "/links/0/state", "failed");
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "degraded");
+    (1..4).for_each(|link| testbed.network.set_outage(0, link, &Direction::BOTH));
+    wait_for_status(&testbed.agents[0], "/forwards/0/state", "stalled");
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "stalled");
+    assert_eq!(get_http(agent_http, "/readyz").0, 503);
+    assert_eq!(get_http(agent_http, "/healthz").0, 200);
+    assert_metric(gateway_http, "trenza_vehicle_stalls_total 1.0");
+
+    (0..4).for_each(|link| testbed.network.set_outage(0, link, &[]));
+    wait_until("readiness", || get_http(agent_http, "/readyz").0 == 200);
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "healthy");
+}
+
+#[test]
+fn commands_explain_a_missing_or_duplicate_process() {
+    let mut testbed = start_clean_testbed(1, 1);
+    let agent = &mut testbed.agents[0];
+    assert_failure(
+        &mut agent.create_command("agent"),
+        "in use by another trenza process",
+    );
+    assert_eq!(get_status(agent)["role"], "agent");
+    agent.kill();
+    assert_failure(
+        &mut agent.create_command("status"),
+        "cannot reach a running trenza process",
+    );
+    assert_failure(
+        agent.create_command("send").arg(PROGRAM),
+        "cannot reach a running",
+    );
+}
+
+#[test]
+fn json_logs_have_one_object_a_line_and_no_payload() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let gateway = &mut testbed.gateways[0];
+    let mut command = gateway.create_command("gateway");
+    command.args(["--log-format", "json", "--log", "trace"]);
+    gateway.process = Some(gateway.spawn_logged(&mut command).unwrap());
+    testbed.agents[0].start().unwrap();
+    let mut connection = testbed.connect(0, Service::Monitor).unwrap();
+    connection.client.write_all(b"PATIENT").unwrap();
+    connection.server.read_exact(&mut [0; 7]).unwrap();
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/name", "ambulance-001");
+
+    testbed.gateways[0].kill();
+    let log = testbed.gateways[0].read_log();
+    let mut events = log
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap());
+    assert!(events.any(|event| event["vehicle"] == "ambulance-001"));
+    assert!(!log.contains("PATIENT") && !log.contains("80, 65, 84, 73"));
+}

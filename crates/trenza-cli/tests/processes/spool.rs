@@ -1,0 +1,101 @@
+//! The spool directory.
+
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+use toml::toml;
+use trenza_cli::testbed::Testbed;
+
+use crate::operations::*;
+
+fn create_spool_testbed() -> (Testbed, PathBuf) {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    testbed.agents[0]
+        .merge_config(toml! { spool_directory = "outbox" })
+        .unwrap();
+    let spool = testbed.directory().join("outbox");
+    fs::create_dir(&spool).unwrap();
+    (testbed, spool)
+}
+
+/// The content of every saved file, sorted.
+fn read_saved_files(testbed: &Testbed) -> Vec<String> {
+    let entries = fs::read_dir(testbed.get_upload_path(0, "")).unwrap();
+    let mut contents: Vec<_> = entries
+        .map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap())
+        .collect();
+    contents.sort();
+    contents
+}
+
+#[test]
+fn no_file_is_lost_or_duplicated_when_both_sides_crash() {
+    let (mut testbed, spool) = create_spool_testbed();
+    let names: Vec<_> = (0..1000).map(|index| format!("{index:04}")).collect();
+    names
+        .iter()
+        .for_each(|name| fs::write(spool.join(name), name).unwrap());
+    let count_entries = || fs::read_dir(&spool).unwrap().count();
+    testbed.start().unwrap();
+    wait_until("some receipts", || count_entries() < 900);
+    testbed.gateways[0].start().unwrap();
+    wait_until("more receipts", || count_entries() < 600);
+    testbed.agents[0].start().unwrap();
+    wait_until("all receipts", || count_entries() == 1);
+    assert_eq!(read_saved_files(&testbed), names);
+}
+
+#[test]
+fn unfinished_and_unusable_files_stay() {
+    let (mut testbed, spool) = create_spool_testbed();
+    let mut open_file = fs::File::create(spool.join("open")).unwrap();
+    open_file.write_all(b"first half, ").unwrap();
+    let ignored = [".hidden", "a.part", "a.tmp", "bad\nname"];
+    ignored
+        .iter()
+        .for_each(|name| fs::write(spool.join(name), "ignored").unwrap());
+    std::os::unix::fs::symlink(testbed.agents[0].config_path(), spool.join("link")).unwrap();
+    fs::create_dir(spool.join("directory")).unwrap();
+    fs::write(spool.join("finished"), "finished").unwrap();
+    testbed.start().unwrap();
+    wait_until("a receipt", || !spool.join("finished").exists());
+    wait_for_status(&testbed.agents[0], "/spool/failed_count", 3);
+    assert_eq!(read_saved_files(&testbed), ["finished"]);
+
+    open_file.write_all(b"second half").unwrap();
+    drop(open_file);
+    wait_until("a receipt", || !spool.join("open").exists());
+    assert_eq!(
+        read_saved_files(&testbed),
+        ["finished", "first half, second half"]
+    );
+    assert!(ignored.iter().all(|name| spool.join(name).exists()));
+}
+
+#[test]
+fn a_file_that_is_replaced_before_its_receipt_is_saved_too() {
+    let (mut testbed, spool) = create_spool_testbed();
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/upload_connection/state", "connected");
+    testbed.gateways[0].send_signal(Signal::STOP).unwrap();
+    fs::write(spool.join("log"), "old").unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
+    fs::write(spool.join("log.tmp"), "new").unwrap();
+    fs::rename(spool.join("log.tmp"), spool.join("log")).unwrap();
+    testbed.gateways[0].send_signal(Signal::CONT).unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/saved_count", 2);
+    assert_eq!(read_saved_files(&testbed), ["new", "old"]);
+}
+
+#[test]
+fn a_file_that_a_crash_left_in_removal_is_uploaded_again() {
+    let (mut testbed, spool) = create_spool_testbed();
+    fs::create_dir(spool.join(".trenza-removing")).unwrap();
+    fs::write(spool.join(".trenza-removing/log"), "old").unwrap();
+    fs::write(spool.join("log"), "new").unwrap();
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/saved_count", 2);
+    assert_eq!(read_saved_files(&testbed), ["new", "old"]);
+}

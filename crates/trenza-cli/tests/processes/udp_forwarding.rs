@@ -1,0 +1,208 @@
+//! UDP forwarding, with real ffmpeg video.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::path::Path;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use toml::toml;
+use trenza_cli::testbed::{Process, Testbed, WAIT_TIMEOUT};
+use trenza_emulator::Direction;
+
+use crate::operations::*;
+use crate::support::create_testbed;
+
+const FRAME_COUNT: usize = 200;
+
+/// Forwards port `30000 + offset` to port `31000 + offset`, and returns both addresses.
+fn add_udp_forward(testbed: &mut Testbed, offset: u16, deadline_ms: u32) -> [SocketAddr; 2] {
+    let [forward, service] =
+        [30000, 31000].map(|port| SocketAddr::from((testbed.ip(), port + offset)));
+    let name = format!("udp-{offset}");
+    let table = toml! {
+        [[forwards]]
+        service = (name.as_str())
+        udp_listen = (forward.to_string())
+        class = "video"
+        deadline_ms = deadline_ms
+    };
+    testbed.agents[0].merge_config(table).unwrap();
+    for gateway in &mut testbed.gateways {
+        let table = toml! {
+            [[services]]
+            name = (name.as_str())
+            udp = (service.to_string())
+        };
+        gateway.merge_config(table).unwrap();
+    }
+    [forward, service]
+}
+
+fn bind_socket(address: SocketAddr) -> UdpSocket {
+    let socket = UdpSocket::bind(address).unwrap();
+    socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    socket
+}
+
+fn receive_datagram(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
+    let mut buffer = vec![0; 1 << 16];
+    let (length, source) = socket.recv_from(&mut buffer).unwrap();
+    (buffer[..length].to_vec(), source)
+}
+
+#[test]
+fn datagrams_of_every_size_arrive_whole_and_replies_reach_their_source() {
+    let mut testbed = create_testbed(1, 0.03);
+    let [forward, service] = add_udp_forward(&mut testbed, 0, 3000);
+    let service = bind_socket(service);
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
+    let clients = [0; 2].map(|_| bind_socket((testbed.ip(), 0).into()));
+    for length in [0, 1, 1200, 1473, 9000, 65507] {
+        for client in &clients {
+            let (request, reply) = (generate_bytes(length), generate_bytes(length));
+            client.send_to(&request, forward).unwrap();
+            let (received, source) = receive_datagram(&service);
+            assert!(received == request, "request of {length} bytes");
+            service.send_to(&reply, source).unwrap();
+            assert!(
+                receive_datagram(client) == (reply, forward),
+                "reply of {length} bytes"
+            );
+        }
+    }
+}
+
+#[test]
+fn expired_datagrams_are_dropped_and_the_flow_keeps_its_source_port() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let [forward, service] = add_udp_forward(&mut testbed, 0, 1000);
+    let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
+    client.send_to(b"before", forward).unwrap();
+    let (_, source) = receive_datagram(&service);
+
+    testbed.network.set_outage(0, 0, &Direction::BOTH);
+    client.send_to(b"expired", forward).unwrap();
+    wait_for_status(&testbed.agents[0], "/forwards/4/failed_count", 1);
+    sleep(Duration::from_secs(1));
+    testbed.network.set_outage(0, 0, &[]);
+    wait_for_status(&testbed.agents[0], "/links/0/state", "healthy");
+    client.send_to(b"after", forward).unwrap();
+    assert_eq!(receive_datagram(&service), (b"after".to_vec(), source));
+}
+
+#[test]
+fn a_flow_leaves_a_draining_gateway_without_loss_or_reordering() {
+    let mut testbed = create_clean_testbed(2, 1, 200);
+    let [forward, service] = add_udp_forward(&mut testbed, 0, 3000);
+    let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
+    testbed.start().unwrap();
+    client.send_to(b"first", forward).unwrap();
+    receive_datagram(&service);
+    let is_used = |node: &&mut _| get_status(node)["services"][4]["active_count"] == 1;
+    let gateway = testbed.gateways.iter_mut().find(is_used).unwrap();
+
+    gateway.send_signal(Signal::TERM).unwrap();
+    let received = std::thread::spawn(move || [0; 500].map(|_| receive_datagram(&service).0));
+    let sent: [_; 500] = std::array::from_fn(|index| {
+        sleep(Duration::from_millis(2));
+        client.send_to(&index.to_be_bytes(), forward).unwrap();
+        index.to_be_bytes().to_vec()
+    });
+    assert_eq!(received.join().unwrap(), sent);
+    assert!(
+        gateway
+            .process
+            .as_mut()
+            .unwrap()
+            .wait_for_exit()
+            .unwrap()
+            .success()
+    );
+    assert!(gateway.read_log().contains("connection_count=0"));
+}
+
+fn create_ffmpeg_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new("ffmpeg");
+    command
+        .current_dir(directory)
+        .args(["-nostdin", "-loglevel", "error"]);
+    command.args(arguments.split_whitespace());
+    command
+}
+
+/// The hash of each decoded frame in an ffmpeg `framemd5` file.
+fn read_frame_hashes(path: &Path) -> Vec<String> {
+    let text = std::fs::read_to_string(path).unwrap();
+    let frames = text.lines().filter(|line| !line.starts_with('#'));
+    frames
+        .map(|line| line.rsplit(' ').next().unwrap().to_owned())
+        .collect()
+}
+
+fn is_udp_port_bound(address: SocketAddr) -> bool {
+    let std::net::IpAddr::V4(ip) = address.ip() else {
+        unreachable!("testbeds use IPv4");
+    };
+    let entry = format!(
+        "{:08X}:{:04X}",
+        u32::from_ne_bytes(ip.octets()),
+        address.port()
+    );
+    std::fs::read_to_string("/proc/net/udp")
+        .unwrap()
+        .contains(&entry)
+}
+
+#[test]
+fn h264_over_rtp_and_mpeg_ts_decodes_undamaged_through_a_link_failure_at_3_percent_loss() {
+    let mut testbed = create_testbed(1, 0.03);
+    let [rtp_forward, rtp_service] = add_udp_forward(&mut testbed, 0, 3000);
+    let [ts_forward, ts_service] = add_udp_forward(&mut testbed, 2, 3000);
+    testbed.start().unwrap();
+    let directory = testbed.directory().to_owned();
+    let create_command = |arguments: &str| create_ffmpeg_command(&directory, arguments);
+    let decode = format!("-frames:v {FRAME_COUNT} -fps_mode passthrough -f framemd5");
+    // The source is longer than what is compared, so that no receiver waits for an end of input.
+    run_successfully(&mut create_command(
+        "-f lavfi -i testsrc2=size=640x360:rate=25:duration=10 -c:v libx264 -preset veryfast \
+         -tune zerolatency -g 50 -b:v 1500k source.ts",
+    ));
+    run_successfully(&mut create_command(&format!(
+        "-i source.ts {decode} source.md5"
+    )));
+    let (ip, port) = (rtp_service.ip(), rtp_service.port());
+    let description =
+        format!("v=0\nc=IN IP4 {ip}\nm=video {port} RTP/AVP 96\na=rtpmap:96 H264/90000\n");
+    std::fs::write(directory.join("video.sdp"), description).unwrap();
+
+    let spawn = |arguments: String| Process::spawn(&mut create_command(&arguments)).unwrap();
+    let mut receivers = [
+        format!("-protocol_whitelist file,rtp,udp -localaddr {ip} -i video.sdp {decode} rtp.md5"),
+        format!("-i udp://{ts_service}?localaddr={ip} {decode} ts.md5"),
+    ]
+    .map(spawn);
+    wait_until("the receivers", || {
+        [rtp_service, ts_service].into_iter().all(is_udp_port_bound)
+    });
+    wait_for_status(&testbed.agents[0], "/forwards/5/state", "connected");
+    wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
+    // Transport stream datagrams of 40 packets are five times the path MTU.
+    let _sender = spawn(format!(
+        "-re -i source.ts -c copy -f rtp -sdp_file sender.sdp rtp://{rtp_forward} \
+         -c copy -f mpegts udp://{ts_forward}?pkt_size=7520"
+    ));
+    sleep(Duration::from_secs(3));
+    testbed.network.set_outage(0, 0, &Direction::BOTH);
+
+    let expected = read_frame_hashes(&directory.join("source.md5"));
+    assert_eq!(expected.len(), FRAME_COUNT);
+    for (receiver, name) in receivers.iter_mut().zip(["rtp.md5", "ts.md5"]) {
+        assert!(receiver.wait_for_exit().unwrap().success());
+        assert_eq!(read_frame_hashes(&directory.join(name)), expected, "{name}");
+    }
+}

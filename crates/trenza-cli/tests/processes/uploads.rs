@@ -1,0 +1,276 @@
+//! `trenza send` with a local store: resumption, durability and failures.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::Signal;
+use toml::toml;
+use trenza_cli::testbed::{Node, Testbed, Upload};
+
+use crate::operations::*;
+use crate::support::PROGRAM;
+
+const MIB: usize = 1 << 20;
+
+pub fn create_send_command(testbed: &Testbed, name: &str, content: &[u8]) -> Command {
+    let path = testbed.directory().join(name);
+    fs::write(&path, content).unwrap();
+    let mut command = testbed.agents[0].create_command("send");
+    command.arg(path);
+    command
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
+    let files = entries.filter(|entry| entry.file_type().is_file());
+    files.map(walkdir::DirEntry::into_path).collect()
+}
+
+fn wait_for_parts(testbed: &Testbed, part_count: usize) {
+    let work_directory = testbed.directory().join("uploads/.trenza");
+    wait_until("parts", || list_files(&work_directory).len() >= part_count);
+}
+
+pub fn get_received_bytes(gateway: &Node) -> usize {
+    get_status(gateway)["transport"]["received_bytes"]
+        .as_u64()
+        .unwrap() as usize
+}
+
+/// Starts the gateway as the last arguments of `wrapper`.
+fn start_wrapped_gateway(testbed: &mut Testbed, wrapper: &mut Command) {
+    let gateway = &mut testbed.gateways[0];
+    wrapper
+        .args([PROGRAM, "gateway", "--config"])
+        .arg(gateway.config_path());
+    gateway.process = Some(gateway.spawn_logged(wrapper).unwrap());
+    testbed.agents[0].start().unwrap();
+    wait_for_status(&testbed.agents[0], "/upload_connection/state", "connected");
+}
+
+#[test]
+fn files_of_every_size_are_saved_once_and_never_overwritten() {
+    let testbed = start_clean_testbed(1, 1);
+    for size in [0, 1, MIB, MIB + 1, 9 * MIB] {
+        let name = format!("{size}.bin");
+        let content = generate_bytes(size);
+        let other = [&content[..], b"more"].concat();
+        let [first, repeated, conflicting] = [&content, &content, &other].map(|content| {
+            let output = run_successfully(&mut create_send_command(&testbed, &name, content));
+            output.rsplit('"').nth(1).unwrap().to_owned()
+        });
+        assert_eq!([&first, &repeated], [&name; 2]);
+        assert!(fs::read(testbed.get_upload_path(0, &name)).unwrap() == content);
+        assert!(fs::read(testbed.get_upload_path(0, &conflicting)).unwrap() == other);
+    }
+    assert_eq!(list_files(&testbed.directory().join("uploads")).len(), 10);
+}
+
+#[test]
+fn one_bad_file_fails_the_command_but_not_the_other_files() {
+    let testbed = start_clean_testbed(1, 1);
+    for (bad, expected) in [("absent", "No such file"), ("pki", "not a regular file")] {
+        let name = format!("beside-{bad}");
+        let mut command = create_send_command(&testbed, &name, b"content");
+        assert_failure(command.arg(testbed.directory().join(bad)), expected);
+        assert_eq!(
+            fs::read(testbed.get_upload_path(0, &name)).unwrap(),
+            b"content"
+        );
+    }
+    let mut command = create_send_command(&testbed, "a\nb", b"content");
+    assert_failure(&mut command, "no control character");
+
+    testbed.gateways[0].send_signal(Signal::STOP).unwrap();
+    let mut command = create_send_command(&testbed, "late", b"content");
+    assert_failure(command.args(["--timeout-s", "1"]), "1 of 1 files not saved");
+}
+
+#[test]
+fn an_upload_resumes_after_a_crash_of_the_agent_and_on_another_node() {
+    let mut testbed = create_clean_testbed(2, 1, 50);
+    testbed.start().unwrap();
+    let mut upload = Upload::start(&testbed, 0, "scan.dcm", 24 * MIB).unwrap();
+    wait_for_parts(&testbed, 6);
+    testbed.agents[0].start().unwrap();
+    wait_for_parts(&testbed, 14);
+    let busy_index = usize::from(get_received_bytes(&testbed.gateways[1]) > MIB);
+    testbed.gateways[busy_index].kill();
+    assert_eq!(
+        list_files(upload.stored_path.parent().unwrap()),
+        [] as [PathBuf; 0]
+    );
+
+    upload.verify().unwrap();
+    let received_bytes = get_received_bytes(&testbed.gateways[1 - busy_index]);
+    assert!(
+        received_bytes < 14 * MIB,
+        "{received_bytes} bytes were sent again"
+    );
+    assert_eq!(
+        list_files(&testbed.directory().join("uploads")),
+        [upload.stored_path]
+    );
+}
+
+#[test]
+fn a_damaged_part_is_detected_and_sent_again() {
+    let mut testbed = create_clean_testbed(1, 1, 50);
+    testbed.start().unwrap();
+    let mut upload = Upload::start(&testbed, 0, "scan.dcm", 8 * MIB).unwrap();
+    wait_for_parts(&testbed, 2);
+    let parts = list_files(&testbed.directory().join("uploads/.trenza"));
+    let part = parts.iter().find(|path| path.ends_with("00000")).unwrap();
+    fs::write(part, vec![0; MIB]).unwrap();
+    upload.verify().unwrap();
+    assert!(
+        testbed.gateways[0]
+            .read_log()
+            .contains("does not match its SHA-256 hash")
+    );
+}
+
+#[test]
+fn a_file_that_grows_during_its_upload_is_not_saved() {
+    let mut testbed = create_clean_testbed(1, 1, 20);
+    testbed.start().unwrap();
+    let mut upload = Upload::start(&testbed, 0, "growing", 32 * MIB).unwrap();
+    wait_for_parts(&testbed, 1);
+    let mut file = fs::File::options()
+        .append(true)
+        .open(&upload.source_path)
+        .unwrap();
+    file.write_all(b"more").unwrap();
+    assert_eq!(upload.process.wait_for_exit().unwrap().code(), Some(1));
+    assert!(
+        testbed.agents[0]
+            .read_log()
+            .contains("changed during the upload")
+    );
+    assert!(!upload.stored_path.exists());
+}
+
+#[test]
+fn a_full_disk_fails_send_and_keeps_spooled_files_until_there_is_space() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    testbed.agents[0]
+        .merge_config(toml! { spool_directory = "outbox" })
+        .unwrap();
+    let script = "mkdir uploads && mount -t tmpfs -o size=8m tmpfs uploads && \
+                  fallocate -l 8M uploads/filler && exec \"$@\"";
+    let mut unshare = Command::new("unshare");
+    unshare.current_dir(testbed.directory());
+    start_wrapped_gateway(
+        &mut testbed,
+        unshare.args(["-Urm", "sh", "-c", script, "sh"]),
+    );
+    let process_id = testbed.gateways[0].process.as_ref().unwrap().0.id();
+    let store = PathBuf::from(format!("/proc/{process_id}/cwd/uploads"));
+
+    let content = generate_bytes(3 * MIB);
+    let spooled = testbed.directory().join("outbox/spooled");
+    fs::write(&spooled, &content).unwrap();
+    assert_failure(
+        &mut create_send_command(&testbed, "small", b"content"),
+        "No space left",
+    );
+    wait_until("a failure", || {
+        testbed.gateways[0].read_log().contains("spooled")
+    });
+    assert!(spooled.exists());
+    assert_eq!(list_files(&store), [store.join("filler")]);
+
+    fs::remove_file(store.join("filler")).unwrap();
+    wait_until("the receipt", || !spooled.exists());
+    assert!(fs::read(store.join("ambulance-001/spooled")).unwrap() == content);
+}
+
+#[test]
+fn content_and_directories_are_synced_before_the_receipt() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let trace_path = testbed.directory().join("trace");
+    let mut strace = Command::new("strace");
+    // With -D the gateway, and not the tracer, is the child process.
+    strace.args([
+        "-Dfy",
+        "-s300",
+        "--seccomp-bpf",
+        "-e",
+        "trace=fsync,linkat,write",
+        "-o",
+    ]);
+    start_wrapped_gateway(&mut testbed, strace.arg(&trace_path));
+    for (name, size) in [("small", 100), ("large", 2 * MIB)] {
+        let start = fs::read(&trace_path).unwrap().len();
+        Upload::start(&testbed, 0, name, size)
+            .unwrap()
+            .verify()
+            .unwrap();
+        let trace = fs::read_to_string(&trace_path).unwrap();
+        let mut calls = trace[start..].lines();
+        for (call, argument) in [
+            ("fsync(", "/staged-"),
+            ("linkat(", &format!("/ambulance-001/{name}")),
+            ("fsync(", "/uploads/ambulance-001>"),
+            ("fsync(", "/uploads>"),
+            ("write(2", "upload saved"),
+        ] {
+            let is_found = calls.any(|line| line.contains(call) && line.contains(argument));
+            assert!(is_found, "no {call}{argument} in order for {name}");
+        }
+    }
+}
+
+/// Prints the figures of docs/uploads.md.
+fn measure_upload(create_files: impl FnOnce(&Path) -> Vec<PathBuf>) {
+    let testbed = start_direct_testbed(|_| {});
+    let paths = create_files(testbed.directory());
+    let start = std::time::Instant::now();
+    run_successfully(testbed.agents[0].create_command("send").args(&paths));
+    let duration = start.elapsed();
+    let [agent_mib, gateway_mib] =
+        [&testbed.agents[0], &testbed.gateways[0]].map(get_peak_memory_mib);
+    println!(
+        "{} files: {duration:.1?}, agent {agent_mib} MiB, gateway {gateway_mib} MiB",
+        paths.len()
+    );
+    for path in &paths {
+        let stored = testbed.get_upload_path(0, path.file_name().unwrap().to_str().unwrap());
+        run_successfully(Command::new("cmp").args([path, &stored]));
+    }
+    assert!(agent_mib <= 32 && gateway_mib <= 128);
+}
+
+fn create_random_file(directory: &Path, size_mb: usize) -> Vec<PathBuf> {
+    let path = directory.join("large");
+    let mut file = fs::File::create(&path).unwrap();
+    (0..size_mb).for_each(|_| file.write_all(&generate_bytes(1_000_000)).unwrap());
+    vec![path]
+}
+
+#[test]
+fn memory_does_not_grow_with_the_size_of_a_file() {
+    measure_upload(|directory| create_random_file(directory, 250));
+}
+
+#[test]
+#[ignore = "needs 15 GB of disk"]
+fn a_5_gb_file_is_saved_in_bounded_memory() {
+    measure_upload(|directory| create_random_file(directory, 5000));
+}
+
+#[test]
+#[ignore = "a measurement; its duration depends on the disk's fsync time"]
+fn ten_thousand_small_files_are_saved_in_bounded_memory() {
+    measure_upload(|directory| {
+        let paths: Vec<_> = (0..10_000)
+            .map(|index| directory.join(format!("{index}")))
+            .collect();
+        paths
+            .iter()
+            .for_each(|path| fs::write(path, generate_bytes(4096)).unwrap());
+        paths
+    });
+}
