@@ -12,6 +12,8 @@ mod loss;
 mod queue;
 mod target;
 
+use tracing::trace;
+
 use super::{
     ACK_INTERVAL, Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, PACKET_SIZE,
     SentInfo, count_seconds, offset_instant,
@@ -170,6 +172,7 @@ impl Model {
         };
         self.capacity
             .add_observation(observation, state, &self.baseline, self.loss.ceiling());
+        trace!(rtt, baseline = self.baseline.rtt(), noise, queue, predicted_queue = state.predicted_queue, target = self.target.compute(&self.baseline), rate = self.rate(), ceiling = self.loss.ceiling(), bytes_in_flight = feedback.bytes_in_flight, is_competing, "queue measured");
         if is_competing {
             return;
         }
@@ -193,6 +196,7 @@ impl Model {
         let Some(finding) = self.baseline.add_empty_sample(delay, rate) else {
             return;
         };
+        trace!(?finding, "baseline measured");
         self.drain
             .on_finding(feedback.now, finding, &self.baseline, rate);
         let elevation = self
