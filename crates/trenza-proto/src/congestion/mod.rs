@@ -8,9 +8,11 @@ mod flight;
 mod max_filter;
 mod model;
 mod pacer;
+mod return_delay;
 mod rtt;
 
 pub use flight::{SendState, SentInfo};
+pub use return_delay::encode_timestamp;
 pub use rtt::RttEstimator;
 
 use crate::{CongestionAlgorithm, Instant};
@@ -52,6 +54,8 @@ struct Feedback {
     batch: Batch,
     /// A new RTT sample. It is that of the newest acknowledged packet, if there is one.
     latest_rtt: Option<f32>,
+    /// The part of `latest_rtt` that is known to be queueing or jitter on the way back.
+    return_excess: f32,
     smoothed_rtt: f32,
     min_rtt: f32,
     loss_rate: f32,
@@ -207,6 +211,7 @@ impl Congestion {
             now,
             batch: self.flight.take_batch(),
             latest_rtt: has_rtt_sample.then_some(latest_rtt),
+            return_excess: rtt.return_excess,
             smoothed_rtt,
             min_rtt,
             loss_rate: self.flight.loss_rate,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::filter::WindowedMinimum;
+use super::return_delay::ReturnDelay;
 use crate::Instant;
 
 /// The minimum RTT covers between one and two periods of this many seconds.
@@ -15,6 +16,9 @@ pub struct RttEstimator {
     smoothed: Duration,
     variation: Duration,
     minimum: WindowedMinimum,
+    return_delay: ReturnDelay,
+    /// The seconds of `latest` that are known to be queueing or jitter on the way back.
+    pub(super) return_excess: f32,
 }
 
 impl RttEstimator {
@@ -25,11 +29,14 @@ impl RttEstimator {
             smoothed: initial,
             variation: initial / 2,
             minimum: WindowedMinimum::default(),
+            return_delay: ReturnDelay::default(),
+            return_excess: 0.0,
         }
     }
 
     /// Adds a `sample`, for which the peer reported `ack_delay`.
     pub fn update(&mut self, now: Instant, sample: Duration, ack_delay: Duration) {
+        self.return_excess = 0.0;
         let is_first = !self.has_sample();
         self.minimum
             .update(now, sample.as_secs_f32(), MINIMUM_PERIOD);
@@ -46,6 +53,13 @@ impl RttEstimator {
             self.variation = (self.variation * 3 + self.smoothed.abs_diff(adjusted)) / 4;
             self.smoothed = (self.smoothed * 7 + adjusted) / 8;
         }
+    }
+
+    /// Adds the peer's receive time of the packet that gave the latest sample.
+    pub fn add_receive_time(&mut self, now: Instant, send_time: Instant, timestamp: u32) {
+        self.return_excess =
+            self.return_delay
+                .measure_excess(now, send_time, timestamp, self.latest);
     }
 
     /// The moving average.

@@ -8,12 +8,16 @@ use std::time::Duration;
 
 use super::packet::Packet;
 use super::{Connection, Shared};
+use crate::congestion::encode_timestamp;
 use crate::link::{BASE_MTU, LinkHealth};
 use crate::scheduler::Ranking;
+use crate::wire::Frame;
 use crate::{Class, Side, Transmit};
 
 /// An acknowledgment may take a link whose RTT is this much longer than its own link's.
 const CARRIER_RTT_TOLERANCE: Duration = Duration::from_millis(4);
+/// Holds a RECEIVE_TIME frame and any ACK frame of one range, so that the two are never parted.
+const TIMED_ACK_ROOM: usize = 48;
 
 impl Connection {
     /// Sends the acknowledgment that is due on the path at `index`. It bypasses congestion control.
@@ -128,7 +132,18 @@ impl Connection {
         index: usize,
         packet: &mut Packet<'_>,
     ) -> bool {
-        self.paths[index].received.is_pending() && self.write_ack_frame(shared, index, packet)
+        let received = &self.paths[index].received;
+        if !received.is_pending() {
+            return false;
+        }
+        if self.peer.fleet_extension && packet.writer.remaining() >= TIMED_ACK_ROOM {
+            packet
+                .writer
+                .put_frame(&Frame::ReceiveTime(encode_timestamp(
+                    received.largest_time(),
+                )));
+        }
+        self.write_ack_frame(shared, index, packet)
     }
 
     fn write_ack_frame(&mut self, shared: &Shared, index: usize, packet: &mut Packet<'_>) -> bool {

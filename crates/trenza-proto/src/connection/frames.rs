@@ -51,7 +51,10 @@ impl Connection {
                 let accepted = self.streams.handle_frame(frame)?;
                 arrival.is_stored &= matches!(accepted, Accepted::Yes);
             }
-            Frame::Ack(ack) => self.handle_ack(shared, arrival.route, &ack)?,
+            Frame::Ack(ack) => {
+                self.handle_ack(shared, arrival.route, &ack, arrival.receive_time.take())?
+            }
+            Frame::ReceiveTime(time) => arrival.receive_time = Some(time),
             Frame::ImmediateAck => {
                 let path = &mut self.paths[arrival.path_index];
                 path.received.request_ack(shared.now);
@@ -113,6 +116,7 @@ impl Connection {
             Frame::HandshakeDone | Frame::NewToken(_) | Frame::ObservedAddress { .. } => {
                 (true, Side::Client)
             }
+            Frame::ReceiveTime(_) => (self.peer.fleet_extension, side),
             Frame::Drain => (self.peer.fleet_extension, Side::Client),
             Frame::Instance(_) => (self.peer.fleet_extension, side),
             Frame::PathClasses { .. } => (

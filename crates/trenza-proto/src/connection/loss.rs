@@ -28,6 +28,7 @@ impl Connection {
         shared: &mut Shared,
         source: Route,
         ack: &Ack<'_>,
+        receive_time: Option<u32>,
     ) -> Result<(), TransportError> {
         let id = ack.path.unwrap_or_default();
         let Some(index) = self.find_live_path(id) else {
@@ -53,6 +54,11 @@ impl Connection {
         let has_sample = packets
             .last()
             .is_some_and(|newest| self.measure_link(shared, index, link_id, source, ack, newest));
+        if let (true, Some(newest), Some(time)) = (has_sample, packets.last(), receive_time) {
+            shared.links[link_id]
+                .rtt
+                .add_receive_time(shared.now, newest.info.time, time);
+        }
         for packet in packets.drain(..) {
             self.on_packet_acknowledged(shared, index, link_id, packet);
         }

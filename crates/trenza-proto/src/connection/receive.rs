@@ -14,6 +14,8 @@ pub(super) struct Arrival {
     /// Cleared by a frame that could not be stored; the packet is then not acknowledged.
     pub(super) is_stored: bool,
     pub(super) is_duplicate: bool,
+    /// From a RECEIVE_TIME frame, for the next ACK frame.
+    pub(super) receive_time: Option<u32>,
 }
 
 impl Connection {
@@ -56,6 +58,7 @@ impl Connection {
                         route,
                         is_stored: true,
                         is_duplicate: false,
+                        receive_time: None,
                     },
                     local,
                     packet,

@@ -91,6 +91,11 @@ impl ReceivedPackets {
         self.next_expected
     }
 
+    /// When the packet with the largest number arrived.
+    pub(crate) fn largest_time(&self) -> Instant {
+        self.largest_time
+    }
+
     pub(crate) fn is_duplicate(&self, number: u64) -> bool {
         number < self.next_expected && (number < self.floor || self.ranges.contains(number))
     }

@@ -160,6 +160,9 @@ impl<'a> Frames<'a> {
                 classes: ClassSet::from_bits(self.read_varint()? as u8),
             },
             INSTANCE => Frame::Instance(self.read_u64()?),
+            RECEIVE_TIME => Frame::ReceiveTime(u32::from_be_bytes(
+                self.reader.read_array().ok_or(TRUNCATED)?,
+            )),
             DRAIN => Frame::Drain,
             _ => return Err(reject_encoding("unknown frame type")),
         })

@@ -49,6 +49,7 @@ impl Writer<'_> {
             Frame::PathChallenge(data) | Frame::PathResponse(data) | Frame::Instance(data) => {
                 self.put_fields(&[kind], &[&data.to_be_bytes()])
             }
+            Frame::ReceiveTime(time) => self.put_fields(&[kind], &[&time.to_be_bytes()]),
             Frame::Close {
                 code,
                 frame_type,

@@ -77,6 +77,9 @@ pub enum Frame<'a> {
     Instance(u64),
     /// Fleet extension: the server is shutting down, and new connections should go elsewhere.
     Drain,
+    /// Fleet extension: when the largest packet of the packet's next ACK frame arrived, in
+    /// microseconds of the sender's clock, modulo 2^32.
+    ReceiveTime(u32),
 }
 
 /// The frames that concern streams and their flow control.
@@ -120,7 +123,10 @@ pub enum StreamFrame<'a> {
 impl Frame<'_> {
     /// RFC 9000 section 13.2.1.
     pub fn is_ack_eliciting(&self) -> bool {
-        !matches!(self, Self::Padding | Self::Ack(_) | Self::Close { .. })
+        !matches!(
+            self,
+            Self::Padding | Self::Ack(_) | Self::ReceiveTime(_) | Self::Close { .. }
+        )
     }
 
     /// Whether the frame alone does not move a path to a new address (RFC 9000 section 9.1).
@@ -178,6 +184,7 @@ impl Frame<'_> {
             Self::ObservedAddress { .. } => OBSERVED_IPV6_ADDRESS,
             Self::PathClasses { .. } => PATH_CLASSES,
             Self::Instance(_) => INSTANCE,
+            Self::ReceiveTime(_) => RECEIVE_TIME,
             Self::Drain => DRAIN,
         }
     }

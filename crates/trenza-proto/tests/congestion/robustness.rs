@@ -35,6 +35,9 @@ proptest! {
                 10..20 if !flight.is_empty() => {
                     let packet = flight.remove(index);
                     rtt.update(now, now - packet.time, ack_delay);
+                    if action % 2 == 0 {
+                        rtt.add_receive_time(now, packet.time, u32::from(number) << (action - 10));
+                    }
                     congestion.on_acknowledged(now, packet);
                     congestion.on_ack_end(now, &rtt, true);
                 }

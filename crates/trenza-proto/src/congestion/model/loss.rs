@@ -18,10 +18,21 @@ const LOSS_TOLERANCE: f32 = 0.01;
 const DEVIATION_COUNT: f32 = 2.25;
 /// The ceiling starts at this share of the limit, where the remaining loss is random.
 const BACKOFF: f32 = 0.93;
-/// One decision lowers the limit to no less than this share of the rate.
-const MIN_LIMIT_SHARE: f32 = 0.6;
-/// The ceiling's relative growth rises by this much with each interval without excessive loss.
+/// The first cut, and each that follows it directly, leaves at least this share of the rate.
+const FIRST_CUT_SHARE: f32 = 0.6;
+const FURTHER_CUT_SHARE: f32 = 0.2;
+/// The ceiling grows in steps: one for each interval without excessive loss, or for each
+/// `STEP_DURATION` of a long one. Each step is `GROWTH_FACTOR` times the last plus `ACCELERATION`, so
+/// the ceiling stays near a limit for a while, and leaves a lifted one behind in a few seconds.
+const STEP_DURATION: f32 = 0.2;
+const MAX_STEPS: f32 = 8.0;
+const GROWTH_FACTOR: f32 = 1.1;
 const ACCELERATION: f32 = 0.001;
+const MAX_GROWTH: f32 = 0.2;
+/// A rate limit delivers the same however much is offered. If delivery falls below this share after
+/// a cut, the loss has another cause, and the ceiling is void after this many packets without loss.
+const STEADY_DELIVERY_SHARE: f32 = 0.75;
+const RECOVERY_PACKETS: u32 = 12;
 /// The sender may probe if the ceiling is the first multiple of its rate. At the second it is void.
 const HEADROOM_FACTOR: f32 = 1.2;
 const VOID_FACTOR: f32 = 2.0;
@@ -39,6 +50,10 @@ pub struct LossLimit {
     lost_count: u32,
     /// The delivery rate of the previous interval, if its loss was excessive.
     lossy_rate: Option<f32>,
+    /// The delivery rate at the last cut, unless an interval without excessive loss followed.
+    cut_rate: Option<f32>,
+    /// The packets since the last loss, if the cuts have not cured the loss.
+    recovery_count: Option<u32>,
 }
 
 impl LossLimit {
@@ -53,6 +68,8 @@ impl LossLimit {
             packet_count: 0,
             lost_count: 0,
             lossy_rate: None,
+            cut_rate: None,
+            recovery_count: None,
         }
     }
 
@@ -62,7 +79,7 @@ impl LossLimit {
     }
 
     pub fn has_headroom(&self, rate: f32) -> bool {
-        self.ceiling > HEADROOM_FACTOR * rate
+        self.lossy_rate.is_none() && self.ceiling > HEADROOM_FACTOR * rate
     }
 
     pub fn restart_interval(&mut self, now: Instant) {
@@ -72,6 +89,16 @@ impl LossLimit {
 
     pub fn on_feedback(&mut self, feedback: &Feedback, rate: f32) {
         let batch = feedback.batch;
+        self.recovery_count = self.recovery_count.map(|count| {
+            if batch.lost_count > 0 {
+                0
+            } else {
+                count + batch.acknowledged_count
+            }
+        });
+        if self.recovery_count >= Some(RECOVERY_PACKETS) {
+            *self = Self::new(feedback.now);
+        }
         self.acknowledged_bytes += batch.acknowledged_bytes as f32;
         self.packet_count += batch.acknowledged_count + batch.lost_count;
         self.lost_count += batch.lost_count;
@@ -87,7 +114,7 @@ impl LossLimit {
         let is_excessive = loss > tolerated + DEVIATION_COUNT * (tolerated / packet_count).sqrt();
         if is_excessive || loss <= tolerated || self.packet_count >= MAX_INTERVAL_PACKETS {
             self.update_random_loss(loss, packet_count);
-            self.update_ceiling(is_excessive, self.acknowledged_bytes / duration, rate);
+            self.update_ceiling(is_excessive, duration, rate);
             self.restart_interval(feedback.now);
         }
     }
@@ -101,22 +128,32 @@ impl LossLimit {
     }
 
     /// One lossy interval may be a fade of the radio link, so it takes two to set the ceiling.
-    fn update_ceiling(&mut self, is_excessive: bool, delivery_rate: f32, rate: f32) {
+    fn update_ceiling(&mut self, is_excessive: bool, duration: f32, rate: f32) {
+        let delivery_rate = self.acknowledged_bytes / duration;
         match (is_excessive, self.lossy_rate.take()) {
-            (false, _) => self.raise_ceiling(rate),
+            (false, _) => self.raise_ceiling(duration, rate),
             (true, None) => self.lossy_rate = Some(delivery_rate),
-            (true, Some(previous_rate)) => {
-                let limit = previous_rate.max(delivery_rate) / (1.0 - self.random_loss);
-                self.limit = limit.clamp(MIN_LIMIT_SHARE * rate, rate);
-                self.ceiling = (BACKOFF * self.limit).max(MIN_RATE);
-                self.growth = 0.0;
-            }
+            (true, Some(previous_rate)) => self.cut_ceiling(previous_rate.max(delivery_rate), rate),
         }
     }
 
-    fn raise_ceiling(&mut self, rate: f32) {
-        self.growth += ACCELERATION;
-        self.ceiling *= 1.0 + self.growth;
+    fn cut_ceiling(&mut self, delivery_rate: f32, rate: f32) {
+        let previous_rate = self.cut_rate.replace(delivery_rate);
+        if previous_rate.is_some_and(|previous| delivery_rate < STEADY_DELIVERY_SHARE * previous) {
+            self.recovery_count = Some(0);
+        }
+        let min_share = previous_rate.map_or(FIRST_CUT_SHARE, |_| FURTHER_CUT_SHARE);
+        self.limit = (delivery_rate / (1.0 - self.random_loss)).clamp(min_share * rate, rate);
+        self.ceiling = (BACKOFF * self.limit).max(MIN_RATE);
+        self.growth = 0.0;
+    }
+
+    fn raise_ceiling(&mut self, duration: f32, rate: f32) {
+        self.cut_rate = None;
+        for _ in 0..(duration / STEP_DURATION).clamp(1.0, MAX_STEPS) as u8 {
+            self.growth = (self.growth * GROWTH_FACTOR + ACCELERATION).min(MAX_GROWTH);
+            self.ceiling *= 1.0 + self.growth;
+        }
         if self.ceiling > VOID_FACTOR * rate {
             (self.ceiling, self.limit) = (f32::INFINITY, f32::INFINITY);
         }

@@ -15,8 +15,8 @@ mod target;
 use tracing::trace;
 
 use super::{
-    ACK_INTERVAL, Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, PACKET_SIZE,
-    SentInfo, count_seconds, offset_instant,
+    ACK_INTERVAL, Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, MIN_RTT,
+    PACKET_SIZE, SentInfo, count_seconds, offset_instant,
 };
 use crate::Instant;
 use baseline::{Baseline, Delay, Finding};
@@ -35,6 +35,8 @@ const PROBE_PACING_GAIN: f32 = 2.5;
 const WINDOW_MARGIN: f32 = 1.3 * ACK_INTERVAL;
 const WINDOW_NOISE_FACTOR: f32 = 2.0;
 const WINDOW_SPARE_PACKETS: f32 = 2.0;
+/// The share of the peak return delay that remains after one more sample.
+const RETURN_EXCESS_DECAY: f32 = 0.9;
 /// With a shorter RTT, the initial window says nothing about the rate.
 const MIN_INITIAL_RTT: f32 = 0.001;
 /// An RTT within this many seconds, plus half the old RTT, confirms that a path is the same.
@@ -81,6 +83,8 @@ pub(super) struct Model {
     resume_window: Option<f32>,
     /// The rate when the queue was last near its target.
     settled_rate: f32,
+    /// The recent peak of the ACKs' extra delay, which the window has to cover.
+    return_excess: f32,
     burst_start: Instant,
     burst_bytes: f32,
     is_app_limited: bool,
@@ -100,6 +104,7 @@ impl Model {
             proven_window: INITIAL_WINDOW,
             resume_window: None,
             settled_rate: 0.0,
+            return_excess: 0.0,
             burst_start: now,
             burst_bytes: 0.0,
             is_app_limited: true,
@@ -172,7 +177,19 @@ impl Model {
         };
         self.capacity
             .add_observation(observation, state, &self.baseline, self.loss.ceiling());
-        trace!(rtt, baseline = self.baseline.rtt(), noise, queue, predicted_queue = state.predicted_queue, target = self.target.compute(&self.baseline), rate = self.rate(), ceiling = self.loss.ceiling(), bytes_in_flight = feedback.bytes_in_flight, is_competing, "queue measured");
+        trace!(
+            rtt,
+            baseline = self.baseline.rtt(),
+            noise,
+            queue,
+            predicted_queue = state.predicted_queue,
+            target = self.target.compute(&self.baseline),
+            rate = self.rate(),
+            ceiling = self.loss.ceiling(),
+            bytes_in_flight = feedback.bytes_in_flight,
+            is_competing,
+            "queue measured"
+        );
         if is_competing {
             return;
         }
@@ -220,6 +237,7 @@ impl Controller for Model {
     fn window(&self) -> f32 {
         let duration = self.baseline.rtt()
             + self.target.compute(&self.baseline)
+            + self.return_excess
             + WINDOW_MARGIN
             + WINDOW_NOISE_FACTOR * self.baseline.noise();
         let window = self.rate() * duration + WINDOW_SPARE_PACKETS * PACKET_SIZE;
@@ -256,6 +274,10 @@ impl Controller for Model {
         let Some(rtt) = feedback.latest_rtt else {
             return;
         };
+        self.return_excess = feedback
+            .return_excess
+            .max(RETURN_EXCESS_DECAY * self.return_excess);
+        let rtt = (rtt - feedback.return_excess).max(MIN_RTT);
         self.confirm_path(feedback.now, rtt);
         if let Some(packet) = feedback.batch.newest_acknowledged
             && let ControllerState::Model(state) = packet.state.controller

@@ -122,6 +122,7 @@ fn list_frames<'a>(
         },
         Frame::Instance(!c),
         Frame::Drain,
+        Frame::ReceiveTime(c as u32),
     ];
     frames.extend(stream_frames.map(Frame::Stream));
     frames

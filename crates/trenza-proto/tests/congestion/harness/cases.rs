@@ -24,6 +24,7 @@ impl Case {
             warmup: millis(2000 + 20 * rtt_ms),
             duration: millis(62_000 + 20 * rtt_ms),
             timer_delay: millis(1),
+            has_timestamps: true,
         }
         .with_queue(2000)
     }
@@ -90,6 +91,15 @@ impl Case {
         self
     }
 
+    /// The link has no loss and no policer from 10 s on.
+    fn with_recovery(mut self) -> Self {
+        let mut link = self.clone().with_noise(0, 0).link;
+        link.uplink.policer = None;
+        self.changes
+            .push((millis(10_000), Change::Link(link.into())));
+        self
+    }
+
     /// A black hole ends at 10 s, at a new address if `port_only` is given. The measurement covers
     /// the third to the sixth RTT after it.
     fn with_outage(mut self, port_only: Option<bool>) -> Self {
@@ -133,6 +143,8 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("jitter 10M 30ms 3% j30", cell().with_noise(3, 30)),
         ("jitter 50M 30ms j30", Case::new(50_000, 30).with_noise(0, 30)),
         ("jitter 10M 650ms 1% j30", Case::new(10_000, 650).with_noise(1, 30)),
+        ("jitter 12M 30ms 1% j10 untimed", Case { has_timestamps: false, ..Case::new(12_000, 30).with_noise(1, 10) }),
+        ("jitter 10M 30ms 3% j30 untimed", Case { has_timestamps: false, ..cell().with_noise(3, 30) }),
         ("start 10M 30ms", cell().with_period(0..1000)),
         ("start 50M 30ms 1% j10", Case::new(50_000, 30).with_noise(1, 10).with_period(0..1000)),
         ("start 9M 60ms 2% j16", Case::new(9000, 60).with_noise(2, 16).with_period(0..2000)),
@@ -147,6 +159,8 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("step 30ms to 45ms", cell().with_step(10_000, 45).with_period(10_000..20_000)),
         ("step 30ms to 130ms", cell().with_step(10_000, 130).with_period(10_000..20_000)),
         ("step 130ms to 30ms", Case::new(10_000, 130).with_step(10_000, 30).with_period(10_000..20_000)),
+        ("step 60% loss to none", cell().with_noise(60, 0).with_recovery().with_period(12_000..15_000)),
+        ("step policer to none", cell().with_policer(2000, 30_000).with_recovery().with_period(15_000..18_000)),
         ("bursts 10M 30ms 1%", cell().with_noise(1, 0).with_bursts(2000, 50)),
         ("shallow 10M 30ms 10ms queue 1%", cell().with_queue(10).with_noise(1, 0)),
         ("shallow 10M 30ms 3ms queue", cell().with_queue(3)),

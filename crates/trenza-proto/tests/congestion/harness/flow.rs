@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use trenza_emulator::Payload;
-use trenza_proto::congestion::{Congestion, RttEstimator, SentInfo};
+use trenza_proto::congestion::{Congestion, RttEstimator, SentInfo, encode_timestamp};
 use trenza_proto::{CongestionAlgorithm, Instant};
 
 use super::source::{Source, Traffic};
@@ -23,6 +23,7 @@ pub struct Message {
     pub number: usize,
     pub size: u16,
     pub ack_delay: Duration,
+    pub receive_time: Option<u32>,
     /// When the source generated the payload of a feed packet.
     pub feed_time: Option<Instant>,
 }
@@ -38,6 +39,7 @@ impl Payload for Message {
 pub struct Flow {
     index: usize,
     pub congestion: Congestion,
+    pub has_timestamps: bool,
     source: Source,
     rtt: RttEstimator,
     in_flight: VecDeque<(usize, SentInfo)>,
@@ -55,6 +57,7 @@ impl Flow {
         Self {
             index,
             congestion: Congestion::new(algorithm, Instant::ZERO),
+            has_timestamps: true,
             source: Source::new(traffic),
             rtt: RttEstimator::new(Duration::from_millis(333)),
             in_flight: VecDeque::new(),
@@ -115,6 +118,7 @@ impl Flow {
             number,
             size: ACK_SIZE,
             ack_delay: now - time,
+            receive_time: self.has_timestamps.then(|| encode_timestamp(time)),
             feed_time: None,
         })
     }
@@ -132,6 +136,9 @@ impl Flow {
         for (number, packet) in covered {
             if number == ack.number {
                 self.rtt.update(now, now - packet.time, ack.ack_delay);
+                if let Some(time) = ack.receive_time {
+                    self.rtt.add_receive_time(now, packet.time, time);
+                }
                 has_rtt_sample = true;
             }
             if self.is_received[number] {
@@ -178,6 +185,7 @@ impl Flow {
             number,
             size,
             ack_delay: Duration::ZERO,
+            receive_time: None,
             feed_time,
         }
     }

@@ -38,6 +38,8 @@ pub struct Case {
     pub duration: Duration,
     /// Each of the sender's timers fires late by up to this much.
     pub timer_delay: Duration,
+    /// Whether the first flow's ACKs carry the receive time, as between two Trenza endpoints.
+    pub has_timestamps: bool,
 }
 
 /// What the first flow achieved after the warm-up.
@@ -76,6 +78,7 @@ struct Simulation<'a> {
 /// Runs `case` with the random loss, jitter and timer delays of `seed`.
 pub fn run_case(case: &Case, algorithm: CongestionAlgorithm, seed: u64) -> Outcome {
     let mut flows = vec![Flow::new(0, algorithm, case.traffic.clone())];
+    flows[0].has_timestamps = case.has_timestamps;
     if let Some((other, traffic)) = case.competitor.clone() {
         flows.push(Flow::new(1, other.unwrap_or(algorithm), traffic));
     }
