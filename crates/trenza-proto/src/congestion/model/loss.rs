@@ -11,8 +11,10 @@ const RANDOM_LOSS_PACKETS: f32 = 550.0;
 /// An interval lasts at least this many packets, this many seconds, and one RTT.
 const MIN_INTERVAL_PACKETS: u32 = 48;
 const MIN_INTERVAL: f32 = 0.035;
-/// An interval whose loss is high, but not yet excessive, goes on for up to this many packets.
+/// An interval whose loss is high, but not yet excessive, goes on for up to this many packets
+/// and this many seconds.
 const MAX_INTERVAL_PACKETS: u32 = 400;
+const MAX_INTERVAL: f32 = 1.0;
 /// Loss is excessive if it passes the random loss by this much plus this many standard deviations.
 const LOSS_TOLERANCE: f32 = 0.01;
 const DEVIATION_COUNT: f32 = 2.25;
@@ -112,7 +114,8 @@ impl LossLimit {
         let loss = self.lost_count as f32 / packet_count;
         let tolerated = self.random_loss + LOSS_TOLERANCE;
         let is_excessive = loss > tolerated + DEVIATION_COUNT * (tolerated / packet_count).sqrt();
-        if is_excessive || loss <= tolerated || self.packet_count >= MAX_INTERVAL_PACKETS {
+        let is_full = self.packet_count >= MAX_INTERVAL_PACKETS || duration >= MAX_INTERVAL;
+        if is_excessive || loss <= tolerated || is_full {
             self.update_random_loss(loss, packet_count);
             self.update_ceiling(is_excessive, duration, rate);
             self.restart_interval(feedback.now);
