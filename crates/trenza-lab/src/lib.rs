@@ -1,7 +1,8 @@
 //! Checks Trenza's promises from outside, in virtual time or with real processes and sockets.
 //!
-//! A [`scenario`] becomes a [`plan`]. The [`simulation`] runs the [`workload`] through the plan's
-//! faults and returns a [`recording`], from which the [`checker`] computes the [`report`].
+//! A [`scenario`] becomes a [`plan`]. The [`simulation`] or [`real`] processes run the
+//! [`workload`] through its faults and leave a [`recording`], from which the [`checker`] computes
+//! the [`report`].
 
 pub mod bench;
 pub mod compare;
@@ -11,6 +12,7 @@ pub mod explore;
 mod fleet;
 mod host;
 pub mod plan;
+pub mod real;
 pub mod recording;
 pub mod report;
 pub mod scenario;

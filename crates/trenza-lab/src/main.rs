@@ -14,7 +14,7 @@ use trenza_lab::report::Report;
 use trenza_lab::scenario::Scenario;
 use trenza_lab::simulation::{get_virtual_time, simulate};
 use trenza_lab::time::to_seconds;
-use trenza_lab::{bench, compare};
+use trenza_lab::{bench, compare, real};
 
 /// Runs fault scenarios against Trenza and checks its promises.
 #[derive(Parser)]
@@ -28,6 +28,8 @@ struct Arguments {
 enum Command {
     /// Runs a scenario. Exits with 0 only if the run is valid and every promise held.
     Run(RunArguments),
+    #[command(hide = true)]
+    Node,
     /// Simulates random fault schedules on all cores. Exits with 0 only if every promise held.
     Explore(ExploreArguments),
     /// Compares Trenza with other multipath transports on the same emulated links.
@@ -85,12 +87,19 @@ struct RunArguments {
     /// filter such as `[vehicle{index=3}]=trace,[node]=debug`.
     #[arg(long, value_name = "FILTER", requires = "simulate")]
     log: Option<String>,
+    /// Workers of each node [default: half of the cores, divided among the nodes].
+    #[arg(long, conflicts_with = "simulate")]
+    workers: Option<usize>,
+    /// Threads of the load generator [default: three quarters of the cores].
+    #[arg(long, conflicts_with = "simulate")]
+    threads: Option<usize>,
 }
 
 fn main() -> Result<ExitCode> {
     let to_exit_code = |is_success: bool| ExitCode::from(u8::from(!is_success));
     match Arguments::parse().command {
         Command::Run(arguments) => run_scenario(&arguments).map(to_exit_code),
+        Command::Node => real::run_node().map(|()| ExitCode::FAILURE),
         Command::Explore(arguments) => explore_schedules(&arguments).map(to_exit_code),
         Command::Compare(arguments) => compare::run_comparison(arguments),
         Command::CompareTrial { json } => compare::run_trial(&json),
@@ -122,7 +131,18 @@ fn run_scenario(arguments: &RunArguments) -> Result<bool> {
     if let Some(filter) = &arguments.log {
         start_tracing(filter)?;
     }
-    let report = Report::new(&plan, simulate(&plan)?, None);
+    let report = if arguments.simulate {
+        Report::new(&plan, simulate(&plan)?, None)
+    } else {
+        let options = real::Options {
+            program: std::env::current_exe()?,
+            trace_directory: arguments.trace_directory.clone(),
+            worker_count: arguments.workers,
+            thread_count: arguments.threads,
+        };
+        let (recording, generator) = real::run_processes(&plan, &options)?;
+        Report::new(&plan, recording, Some(generator))
+    };
     if let Some(mut file) = report_file {
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
     }

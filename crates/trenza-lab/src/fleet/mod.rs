@@ -132,7 +132,8 @@ impl<'a> Fleet<'a> {
             };
             let vehicle = &mut self.vehicles[position];
             vehicle.advance(&mut context, self.backend, output);
-            self.timers.set(position, vehicle.next_timeout());
+            // A timeout in the past is due now, and is not lag of the caller.
+            self.timers.set(position, vehicle.next_timeout().max(now));
         }
     }
 

@@ -4,6 +4,7 @@
 //! each with its own instance of every node, as a real node has one endpoint for each worker.
 
 mod credentials;
+mod heap;
 mod node;
 
 use std::cell::Cell;
@@ -16,15 +17,20 @@ use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use trenza_proto::tls::{Credentials, build_server_tls};
 
 use self::credentials::Authority;
+use self::heap::measure_heap_change;
 use self::node::Node;
 use crate::fleet::{Backend, Fleet, GATEWAY_NAME};
 use crate::plan::Plan;
-use crate::recording::Recording;
+use crate::recording::{Event, Recording, ResourceSample};
 use crate::time::{Time, to_seconds};
 use crate::workload::{BUFFER_BYTES, Context};
 
 const MIN_SHARD_VEHICLE_COUNT: usize = 8;
 const MAX_SHARD_COUNT: usize = 32;
+/// How often the nodes' memory is sampled in a run.
+const SAMPLE_COUNT: u64 = 2000;
+/// Hides the few hundred bytes that libraries allocate once, in whichever shard comes first.
+const MEMORY_RESOLUTION: u64 = 64 << 10;
 /// More steps than this at one instant, beyond a few for each vehicle, mean a timer that never moves.
 const MAX_STEPS_AT_ONCE: usize = 100_000;
 
@@ -51,75 +57,127 @@ pub fn simulate(plan: &Plan) -> Result<Recording> {
         true => (plan.vehicles.len() / MIN_SHARD_VEHICLE_COUNT).clamp(1, MAX_SHARD_COUNT),
         false => 1,
     };
-    let recording = Mutex::new(Recording::new(plan));
+    let mut sample_times: Vec<Time> = (0..SAMPLE_COUNT)
+        .map(|index| plan.duration / SAMPLE_COUNT * index)
+        .collect();
+    sample_times.extend(&plan.window_boundaries);
+    sample_times.sort_unstable();
+    let resources = sample_times.iter().map(|time| ResourceSample {
+        time: *time,
+        ..ResourceSample::default()
+    });
+    let recording = Mutex::new(Recording {
+        resources: resources.collect(),
+        ..Recording::new(plan)
+    });
     let shards = plan.partition_vehicles(shard_count);
-    shards
-        .par_iter()
-        .try_for_each(|vehicles| simulate_shard(plan, &backend, &gateway, vehicles, &recording))?;
-    Ok(recording.into_inner()?)
+    shards.par_iter().try_for_each(|vehicles| {
+        Shard::new(plan, &backend, &gateway, vehicles)?.run(&sample_times, &recording)
+    })?;
+    let mut recording = recording.into_inner()?;
+    for sample in &mut recording.resources {
+        sample.memory_bytes = sample.memory_bytes.next_multiple_of(MEMORY_RESOLUTION);
+    }
+    Ok(recording)
 }
 
-fn simulate_shard(
-    plan: &Plan,
-    backend: &Backend,
-    gateway: &Credentials,
-    vehicles: &[usize],
-    recording: &Mutex<Recording>,
-) -> Result<()> {
-    let mut fleet = Fleet::new(plan, backend, vehicles)?;
-    let tls = Arc::new(build_server_tls(gateway, Some(rand::random()))?);
-    let addresses = backend.addresses.iter().enumerate();
-    let mut nodes: Vec<Node> = addresses
-        .map(|(index, address)| Node::new(plan, index, *address, Arc::clone(&tls)))
-        .collect();
-    let (mut events, mut buffer, mut uplink) = (Vec::new(), vec![0; BUFFER_BYTES], Vec::new());
-    let (mut now, mut step_count) = (0, 0);
-    loop {
-        let node = nodes
-            .iter_mut()
-            .min_by_key(|node| node.timeout)
-            .expect("a scenario has a node");
-        let timeout = node.timeout.min(fleet.next_timeout());
-        if timeout >= plan.duration {
-            break;
+/// Some vehicles, and an instance of every node that serves only them.
+struct Shard<'a> {
+    plan: &'a Plan,
+    fleet: Fleet<'a>,
+    nodes: Vec<Node>,
+    node_events: Vec<Event>,
+    /// What the nodes hold on the heap.
+    heap_bytes: isize,
+}
+
+impl<'a> Shard<'a> {
+    fn new(
+        plan: &'a Plan,
+        backend: &'a Backend,
+        gateway: &Credentials,
+        vehicles: &[usize],
+    ) -> Result<Self> {
+        let tls = Arc::new(build_server_tls(gateway, Some(rand::random()))?);
+        let addresses = backend.addresses.iter().enumerate();
+        let nodes =
+            addresses.map(|(index, address)| Node::new(plan, index, *address, Arc::clone(&tls)));
+        Ok(Self {
+            plan,
+            fleet: Fleet::new(plan, backend, vehicles)?,
+            nodes: nodes.collect(),
+            node_events: Vec::new(),
+            heap_bytes: 0,
+        })
+    }
+
+    fn run(mut self, sample_times: &[Time], recording: &Mutex<Recording>) -> Result<()> {
+        let mut buffer = vec![0; BUFFER_BYTES];
+        let mut heap_samples = Vec::new();
+        VIRTUAL_TIME.set(0);
+        for time in sample_times {
+            self.run_until(*time, &mut buffer)?;
+            let log_bytes = self.node_events.capacity() * size_of::<Event>();
+            heap_samples.push((self.heap_bytes - log_bytes as isize).max(0) as u64);
         }
-        step_count = if timeout > now { 0 } else { step_count + 1 };
-        now = now.max(timeout);
-        VIRTUAL_TIME.set(now);
-        let side = if node.timeout == timeout {
-            "node"
-        } else {
-            "vehicle"
-        };
-        ensure!(
-            step_count < MAX_STEPS_AT_ONCE + 4 * vehicles.len(),
-            "the timeout of a {side} does not advance past {} s",
-            to_seconds(now)
-        );
-        if node.timeout == timeout {
-            let mut context = Context {
-                now,
-                plan,
-                events: &mut events,
-                buffer: &mut buffer,
-            };
-            node.advance(&mut context, |datagram| fleet.receive(now, datagram));
-            continue;
+        self.fleet.finish(recording);
+        let mut recording = recording
+            .lock()
+            .expect("no thread panics while it holds the recording");
+        recording.add_events(self.node_events);
+        for (sample, bytes) in recording.resources.iter_mut().zip(heap_samples) {
+            sample.memory_bytes += bytes;
         }
-        fleet.advance(now, &mut uplink);
-        for datagram in uplink.drain(..) {
-            if let Some(node) = nodes
+        Ok(())
+    }
+
+    fn run_until(&mut self, end: Time, buffer: &mut [u8]) -> Result<()> {
+        let (mut uplink, mut step_count) = (Vec::new(), 0);
+        loop {
+            let node = self
+                .nodes
                 .iter_mut()
-                .find(|node| node.address == datagram.destination)
-            {
-                node.receive(now, datagram);
+                .min_by_key(|node| node.timeout)
+                .expect("a scenario has a node");
+            let timeout = node.timeout.min(self.fleet.next_timeout());
+            if timeout >= end {
+                return Ok(());
+            }
+            step_count = if timeout > get_virtual_time() {
+                0
+            } else {
+                step_count + 1
+            };
+            let now = get_virtual_time().max(timeout);
+            VIRTUAL_TIME.set(now);
+            let is_node_due = node.timeout == timeout;
+            ensure!(
+                step_count < MAX_STEPS_AT_ONCE + 4 * self.plan.vehicles.len(),
+                "the timeout of a {} does not advance past {} s",
+                if is_node_due { "node" } else { "vehicle" },
+                to_seconds(now)
+            );
+            if is_node_due {
+                let mut context = Context {
+                    now,
+                    plan: self.plan,
+                    events: &mut self.node_events,
+                    buffer,
+                };
+                let send = |datagram| self.fleet.receive(now, datagram);
+                self.heap_bytes += measure_heap_change(|| node.advance(&mut context, send));
+                continue;
+            }
+            self.fleet.advance(now, &mut uplink);
+            for datagram in uplink.drain(..) {
+                if let Some(node) = self
+                    .nodes
+                    .iter_mut()
+                    .find(|node| node.address == datagram.destination)
+                {
+                    node.receive(now, datagram);
+                }
             }
         }
     }
-    fleet.finish(recording);
-    recording
-        .lock()
-        .expect("no thread panics while it holds the recording")
-        .add_events(events);
-    Ok(())
 }

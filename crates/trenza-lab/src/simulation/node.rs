@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::RngExt;
 use trenza_proto::{Endpoint, Instant, InterfaceId, Route, ServerConfig};
 
+use super::heap::exclude_from_heap;
 use crate::fleet::Datagram;
 use crate::host::Host;
 use crate::plan::{Concern, NodeTransition, Plan};
@@ -91,12 +92,15 @@ impl Node {
                 route,
                 &mut datagram.payload,
             );
+            exclude_from_heap(|| drop(datagram));
         }
         let mut send = |route: Route, bytes: &[u8]| {
-            send(Datagram {
-                source: self.address,
-                destination: route.remote,
-                payload: bytes.to_vec(),
+            exclude_from_heap(|| {
+                send(Datagram {
+                    source: self.address,
+                    destination: route.remote,
+                    payload: bytes.to_vec(),
+                })
             })
         };
         while host.poll(context).is_some() || host.transmit(context, &mut send) {}
@@ -121,7 +125,7 @@ impl Node {
             }
             NodeTransition::Crash => {
                 self.host = None;
-                self.socket_buffer.clear();
+                exclude_from_heap(|| self.socket_buffer.clear());
             }
             NodeTransition::Pause | NodeTransition::Resume => {}
         }

@@ -1,0 +1,255 @@
+//! Runs a plan in real time: each node is a process, and this process is the load generator.
+
+mod clock;
+mod generator;
+mod library;
+mod node;
+mod supervisor;
+pub(crate) mod system;
+
+use std::io::Write;
+use std::net::Ipv4Addr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::ScopedJoinHandle;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use hdrhistogram::Histogram;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use rayon::prelude::*;
+use trenza_proto::pki::{Authority, Role};
+
+pub use node::run_node;
+
+use self::clock::Clock;
+use self::generator::Generator;
+use self::node::{NodeSettings, locate_credentials, read_events};
+use self::supervisor::{NodeRecord, Supervisor};
+use self::system::{
+    ProcessUsage, count_backlog_drops, count_socket_drops, list_sample_times, read_machine_time,
+};
+use crate::fleet::{Backend, Fleet, GATEWAY_NAME};
+use crate::plan::Plan;
+use crate::recording::{CpuTimes, Recording, ResourceSample};
+use crate::report::GeneratorStats;
+use crate::time::SECOND;
+
+/// Lets every thread and process learn the start time before it comes.
+const START_DELAY: Duration = Duration::from_millis(200);
+const CERTIFICATE_VALIDITY: Duration = Duration::from_secs(60 * 86_400);
+
+/// How a run uses the machine.
+pub struct Options {
+    /// The `trenza-lab` binary, which runs the nodes.
+    pub program: PathBuf,
+    /// The directory from which the plan's traces were read.
+    pub trace_directory: Option<PathBuf>,
+    /// The workers of each node. By default the nodes together have one for every second core.
+    pub worker_count: Option<usize>,
+    /// The threads of the load generator. By default three for every four cores.
+    pub thread_count: Option<usize>,
+}
+
+/// Runs `plan`, and returns what was observed and how well the load generator kept its schedule.
+pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, GeneratorStats)> {
+    let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
+    let core_count = std::thread::available_parallelism()?.get();
+    let directory = tempfile::tempdir()?;
+    let authority = create_authority(directory.path())?;
+    let settings = NodeSettings {
+        scenario: plan.scenario.clone(),
+        scale: plan.scale,
+        trace_directory: options.trace_directory.clone(),
+        directory: directory.path().to_owned(),
+        index: 0,
+        listen: (Ipv4Addr::LOCALHOST, 0).into(),
+        worker_count: options
+            .worker_count
+            .unwrap_or(core_count / 2 / plan.nodes.len())
+            .max(1),
+        ticket_secret: rand::random(),
+    };
+    let start_node = |index| {
+        Supervisor::start(
+            &options.program,
+            NodeSettings {
+                index,
+                ..settings.clone()
+            },
+        )
+    };
+    let supervisors: Vec<Supervisor> = (0..plan.scenario.backend_node_count)
+        .map(start_node)
+        .collect::<Result<_>>()?;
+    let event_paths: Vec<PathBuf> = supervisors
+        .iter()
+        .map(|supervisor| supervisor.settings.get_events_path())
+        .collect();
+    let backend = Backend {
+        addresses: supervisors
+            .iter()
+            .map(|supervisor| supervisor.settings.listen)
+            .collect(),
+        issue_credentials: &|name| Ok(authority.issue_credentials(Role::Vehicle, name)?),
+    };
+    let shards = plan.partition_vehicles(options.thread_count.unwrap_or(core_count * 3 / 4).max(1));
+    let create_generator =
+        |vehicles: &Vec<usize>| Generator::new(Fleet::new(plan, &backend, vehicles)?);
+    let mut generators: Vec<Generator> = shards
+        .par_iter()
+        .map(create_generator)
+        .collect::<Result<_>>()?;
+
+    let backlog_drops = count_backlog_drops()?;
+    let (nodes, resources) = run_threads(plan, supervisors, &mut generators)?;
+    let mut stats = summarize_generators(&generators)?;
+    stats.dropped_packets += count_backlog_drops()? - backlog_drops;
+    stats.backend_dropped_packets = nodes.iter().map(|node| node.dropped_packets).sum();
+
+    let crash_delay = nodes.iter().map(|node| node.crash_delay).max().unwrap_or(0);
+    let recording = Mutex::new(Recording {
+        resources,
+        crash_delay,
+        ..Recording::new(plan)
+    });
+    generators
+        .into_par_iter()
+        .for_each(|generator| generator.fleet.finish(&recording));
+    let mut recording = recording.into_inner()?;
+    for path in event_paths {
+        read_events(&path, |events| {
+            recording.add_events(
+                events
+                    .into_iter()
+                    .filter(|event| event.time < plan.duration),
+            )
+        })?;
+    }
+    Ok((recording, stats))
+}
+
+/// A new authority, whose certificate and gateway credentials are written to `directory`.
+fn create_authority(directory: &Path) -> Result<Authority> {
+    let authority = Authority::generate()?;
+    let gateway = authority.issue(Role::Gateway, GATEWAY_NAME, CERTIFICATE_VALIDITY)?;
+    let files = locate_credentials(directory);
+    std::fs::write(files.ca, authority.certificate_pem())?;
+    std::fs::write(files.certificate, gateway.certificate_pem)?;
+    let key_file = std::fs::File::options()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(files.private_key);
+    key_file?.write_all(gateway.private_key_pem.as_bytes())?;
+    Ok(authority)
+}
+
+/// Runs `job`, and stops the other threads if it fails or panics.
+fn abort_on_failure<T>(is_aborted: &AtomicBool, job: impl FnOnce() -> Result<T>) -> Result<T> {
+    let guard = scopeguard::guard((), |()| is_aborted.store(true, Ordering::Relaxed));
+    let value = job()?;
+    scopeguard::ScopeGuard::into_inner(guard);
+    Ok(value)
+}
+
+fn join_threads<T>(threads: Vec<ScopedJoinHandle<Result<T>>>) -> Result<Vec<T>> {
+    threads
+        .into_iter()
+        .map(|thread| {
+            thread
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+        .collect()
+}
+
+fn run_threads(
+    plan: &Plan,
+    supervisors: Vec<Supervisor>,
+    generators: &mut [Generator],
+) -> Result<(Vec<NodeRecord>, Vec<ResourceSample>)> {
+    let start = SystemTime::now() + START_DELAY;
+    let (clock, is_aborted) = (Clock::new(start), &AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let nodes = supervisors
+            .into_iter()
+            .enumerate()
+            .map(|(index, supervisor)| {
+                scope.spawn(move || {
+                    abort_on_failure(is_aborted, || supervisor.run(plan, start, is_aborted))
+                        .with_context(|| format!("node {index} failed"))
+                })
+            });
+        let nodes = nodes.collect();
+        let generators = generators.iter_mut().map(|generator| {
+            scope.spawn(move || {
+                abort_on_failure(is_aborted, || {
+                    generator.run(clock, plan.duration, is_aborted)
+                })
+            })
+        });
+        let generators = generators.collect();
+        let resources = abort_on_failure(is_aborted, || sample_machine(plan, clock, is_aborted));
+        join_threads(generators)?;
+        let (nodes, mut resources) = (join_threads(nodes)?, resources?);
+        for (index, sample) in resources.iter_mut().enumerate() {
+            let usage = nodes.iter().fold(ProcessUsage::default(), |sum, node| {
+                sum + node.samples[index]
+            });
+            sample.memory_bytes = usage.resident_bytes;
+            sample.cpu = sample.cpu.map(|cpu| CpuTimes {
+                user: usage.user,
+                kernel: usage.kernel,
+                ..cpu
+            });
+        }
+        Ok((nodes, resources))
+    })
+}
+
+/// Samples the CPU time of this process and of the machine until the run ends.
+fn sample_machine(
+    plan: &Plan,
+    clock: Clock,
+    is_aborted: &AtomicBool,
+) -> Result<Vec<ResourceSample>> {
+    let progress = indicatif::ProgressBar::new(plan.duration / SECOND)
+        .with_finish(indicatif::ProgressFinish::AndClear);
+    let times = list_sample_times(plan).take_while(|_| !is_aborted.load(Ordering::Relaxed));
+    times
+        .map(|time| {
+            clock.sleep_until(time);
+            progress.set_position(time / SECOND);
+            let usage = ProcessUsage::read(std::process::id())?;
+            let cpu = CpuTimes {
+                generator: usage.user + usage.kernel,
+                machine: read_machine_time()?,
+                ..CpuTimes::default()
+            };
+            Ok(ResourceSample {
+                time,
+                memory_bytes: 0,
+                cpu: Some(cpu),
+            })
+        })
+        .collect()
+}
+
+fn summarize_generators(generators: &[Generator]) -> Result<GeneratorStats> {
+    let mut lag = Histogram::<u64>::new(3)?;
+    generators
+        .iter()
+        .try_for_each(|generator| lag.add(&generator.lag))?;
+    let ports: Vec<u16> = generators.iter().flat_map(Generator::list_ports).collect();
+    Ok(GeneratorStats {
+        thread_count: generators.len(),
+        lag_p999_ms: lag.value_at_quantile(0.999) as f64 / 1e3,
+        lag_max_ms: lag.max() as f64 / 1e3,
+        dropped_packets: count_socket_drops(&ports)?,
+        backend_dropped_packets: 0,
+    })
+}
