@@ -86,6 +86,7 @@ impl Connection {
     ) -> bool {
         let (now, sent_time, path) = (shared.now, newest.info.time, &mut self.paths[index]);
         path.timeout_count = 0;
+        // If every packet is raced, the copies are the only measurements of the link.
         let is_raced_copy = path
             .checks
             .as_ref()

@@ -27,6 +27,9 @@ pub struct Feed {
     pub read: u64,
     /// The longest time from a message's generation to its last byte's being read.
     pub worst_age: Duration,
+    last_read_time: Duration,
+    /// The longest time without a byte being read.
+    pub worst_gap: Duration,
 }
 
 impl Feed {
@@ -52,6 +55,8 @@ impl Feed {
             written: 0,
             read: 0,
             worst_age: Duration::ZERO,
+            last_read_time: start_time,
+            worst_gap: Duration::ZERO,
         }
     }
 
@@ -89,6 +94,8 @@ impl Feed {
                 .worst_age
                 .max(elapsed - self.interval * (self.read / self.message_length) as u32);
         }
+        let now = network.now;
+        self.worst_gap = self.worst_gap.max(now - self.last_read_time);
         let mut receiver = borrow_end(network, self.pair, !self.is_uplink);
         self.is_accepted =
             self.is_accepted || receiver.accept_stream(Direction::Unidirectional).is_some();
@@ -103,6 +110,7 @@ impl Feed {
                         self.read
                     );
                     self.read += count as u64;
+                    self.last_read_time = now;
                 }
                 Err(ReadError::Blocked) => break,
                 other => panic!("read failed at {elapsed:?}: {other:?}"),
@@ -123,7 +131,7 @@ fn borrow_end(network: &mut Network, pair: Pair, is_client: bool) -> ConnectionR
 pub fn run_feeds(network: &mut Network, feeds: &mut [Feed], duration: Duration) -> Duration {
     feeds
         .iter_mut()
-        .for_each(|feed| feed.worst_age = Duration::ZERO);
+        .for_each(|feed| (feed.worst_age, feed.worst_gap) = Default::default());
     let end = network.now + duration;
     while network.now < end {
         let get_wait = |feed: &Feed| {

@@ -4,6 +4,9 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use trenza_emulator::{Direction, Packet, RebindMode, Spoofing};
 use trenza_proto::{Class, InterfaceId, Route};
 
@@ -342,5 +345,60 @@ fn rebinding_is_followed_during_a_flood_of_replays() {
             age < get_recovery_bound(rtt),
             "{address_count} addresses, RTT {rtt} ms: {age:?}"
         );
+    }
+}
+
+/// Copies a link's packets from an unknown address, or from one that the vehicle has or once had.
+fn spoof_at_random(network: &mut Network, sources: &mut Vec<SocketAddr>, rng: &mut StdRng) {
+    let now = network.now;
+    for link in &mut network.links {
+        sources.extend(link.list_external_addresses(now));
+    }
+    for link in &mut network.links {
+        let spoofing = Spoofing {
+            source: *sources.choose(rng).unwrap(),
+            probability: *[0.0, 0.1, 0.5, 1.0].choose(rng).unwrap(),
+            offset_seconds: *[-0.3, -0.01, 0.001, 0.1].choose(rng).unwrap(),
+            corrupted: false,
+        };
+        link.set_spoofing(now, Some(spoofing));
+    }
+}
+
+#[test]
+fn copies_from_the_vehicles_other_addresses_cause_no_stall() {
+    for seed in 0..24 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let rtt = *[30, 200, 650].choose(rng).unwrap();
+        let links = [0; 2].map(|_| build_link(2000, rtt, 1.0));
+        let mut network = Setup {
+            seed: seed as u8,
+            ..Setup::new(links, 1, 1)
+        }
+        .start();
+        let (mut sources, mut feeds) = (vec![get_forged_address(1); 4], Vec::new());
+        for round in 0..8 {
+            spoof_at_random(&mut network, &mut sources, rng);
+            if round < 3 {
+                let pair = network.connect(Class::Standard);
+                feeds.extend(
+                    [true, false]
+                        .map(|is_uplink| Feed::start_monitor(&mut network, pair, is_uplink)),
+                );
+                run_feeds(&mut network, &mut feeds, Duration::from_secs(6));
+                continue;
+            }
+            let (link, is_failure) = (rng.random_range(0..2), rng.random());
+            network.links[link].rebind(network.now, RebindMode::AddressAndPort);
+            network.set_black_hole(1 - link, is_failure);
+            run_feeds(&mut network, &mut feeds, Duration::from_secs(6));
+            let gap = feeds.iter().map(|feed| feed.worst_gap).max().unwrap();
+            assert!(
+                gap < get_recovery_bound(rtt),
+                "seed {seed}, round {round}: {gap:?}"
+            );
+            network.set_black_hole(1 - link, false);
+            run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+        }
     }
 }
