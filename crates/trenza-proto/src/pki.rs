@@ -1,8 +1,9 @@
 //! A small certificate authority: P-256 certificates for gateways and vehicles, and revocation.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use aws_lc_rs::signature::Ed25519KeyPair;
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
@@ -14,11 +15,13 @@ use thiserror::Error;
 use time::OffsetDateTime;
 use x509_parser::prelude::{CertificateRevocationList, FromDer};
 
+use crate::crypto::derive_key;
 use crate::identity::parse_certificate;
 use crate::tls::Credentials;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_VALIDITY: Duration = DAY.saturating_mul(20 * 365);
+const SEEDED_VALIDITY: Duration = DAY.saturating_mul(200 * 365);
 /// Certificates are backdated, so that a peer whose clock is behind accepts them.
 const CLOCK_TOLERANCE: Duration = DAY;
 /// The longest common name (RFC 5280 appendix A.1).
@@ -72,6 +75,7 @@ pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     certificate: CertificateDer<'static>,
     certificate_pem: String,
+    seed: Option<[u8; 32]>,
 }
 
 impl Authority {
@@ -80,12 +84,31 @@ impl Authority {
         // Revocation lists are matched by issuer name, so two authorities must not share one.
         let name = format!("Trenza CA {:08x}", rand::random::<u32>());
         let now = SystemTime::now();
-        let mut parameters =
-            build_parameters(&name, now - CLOCK_TOLERANCE, now + AUTHORITY_VALIDITY)?;
+        Self::create(&name, now - CLOCK_TOLERANCE, now + AUTHORITY_VALIDITY, None)
+    }
+
+    /// An authority for simulations, whose [`Authority::issue_credentials`] depends only on `seed`
+    /// and its arguments. Anyone who knows `seed` has every private key.
+    ///
+    /// Its keys are Ed25519, because ECDSA signatures vary in length: that would change the sizes
+    /// of packets, and a run could not be replayed.
+    pub fn from_seed(seed: [u8; 32]) -> Result<Self, PkiError> {
+        let name = "Trenza simulation CA";
+        Self::create(name, UNIX_EPOCH, UNIX_EPOCH + SEEDED_VALIDITY, Some(seed))
+    }
+
+    fn create(
+        name: &str,
+        not_before: SystemTime,
+        not_after: SystemTime,
+        seed: Option<[u8; 32]>,
+    ) -> Result<Self, PkiError> {
+        let mut parameters = build_parameters(name, not_before, not_after)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = generate_key()?;
-        Self::from_pem(&parameters.self_signed(&key)?.pem(), &key.serialize_pem())
+        let key = generate_key(seed, name)?;
+        let authority = Self::from_pem(&parameters.self_signed(&key)?.pem(), &key.serialize_pem())?;
+        Ok(Self { seed, ..authority })
     }
 
     /// The authority with this certificate and key.
@@ -103,6 +126,7 @@ impl Authority {
             issuer: Issuer::from_ca_cert_der(&certificate, key)?,
             certificate,
             certificate_pem: certificate_pem.to_owned(),
+            seed: None,
         })
     }
 
@@ -148,16 +172,19 @@ impl Authority {
             parameters.subject_alt_names =
                 CertificateParams::new([name.to_owned()])?.subject_alt_names;
         }
-        let key = generate_key()?;
+        let key = generate_key(self.seed, name)?;
         Ok(Issued {
             certificate_pem: parameters.signed_by(&key, &self.issuer)?.pem(),
             private_key_pem: key.serialize_pem(),
         })
     }
 
-    /// Credentials that trust this authority, with a new certificate valid for a year.
+    /// Credentials that trust this authority, with a new certificate valid for at least a year.
     pub fn issue_credentials(&self, role: Role, name: &str) -> Result<Credentials, PkiError> {
-        self.build_credentials(&self.issue(role, name, 365 * DAY)?)
+        self.build_credentials(&match self.seed {
+            Some(_) => self.issue_between(role, name, UNIX_EPOCH, UNIX_EPOCH + SEEDED_VALIDITY)?,
+            None => self.issue(role, name, 365 * DAY)?,
+        })
     }
 
     /// Credentials that trust this authority and present `issued`.
@@ -243,9 +270,14 @@ fn check_name(role: Role, name: &str) -> Result<(), PkiError> {
     Ok(())
 }
 
-/// P-256, because rcgen's default of P-384 makes a handshake three times as expensive.
-fn generate_key() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+fn generate_key(seed: Option<[u8; 32]>, name: &str) -> Result<KeyPair, rcgen::Error> {
+    let Some(seed) = seed else {
+        // rcgen's default of P-384 makes a handshake three times as expensive.
+        return KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256);
+    };
+    let key = Ed25519KeyPair::from_seed_unchecked(&derive_key::<32>(&seed, name.as_bytes()));
+    let document = key.ok().and_then(|key| key.to_pkcs8v1().ok());
+    KeyPair::try_from(document.ok_or(rcgen::Error::CouldNotParseKeyPair)?.as_ref())
 }
 
 fn build_parameters(
@@ -254,7 +286,7 @@ fn build_parameters(
     not_after: SystemTime,
 ) -> Result<CertificateParams, PkiError> {
     let convert_time = |time: SystemTime| {
-        let seconds = time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_secs();
+        let seconds = time.duration_since(UNIX_EPOCH).ok()?.as_secs();
         OffsetDateTime::from_unix_timestamp(seconds.try_into().ok()?).ok()
     };
     let mut parameters = CertificateParams::default();

@@ -166,6 +166,8 @@ fn complete_handshake(mut sessions: [TlsSession; 2]) -> Result<Handshake, (Side,
 #[test]
 fn full_and_resumed_handshakes_identify_both_peers_and_start_with_one_datagram() {
     let cluster = Cluster::new();
+    // P-256; a P-384 certificate has 447 bytes.
+    assert!(cluster.vehicle.certificates[0].len() < 400);
     for is_resumed in [false, true] {
         let handshake = cluster.connect().unwrap();
         assert!(
@@ -373,4 +375,19 @@ fn authority_loads_from_files_with_crlf_and_a_byte_order_mark() {
         )
     };
     assert!(verify("192.0.2.1").is_ok() && verify("192.0.2.2").is_err());
+}
+
+#[test]
+fn seeded_authority_issues_the_same_certificates_each_time() {
+    let issue = |seed, name| {
+        Authority::from_seed([seed; 32])
+            .unwrap()
+            .issue_credentials(Role::Vehicle, name)
+            .unwrap()
+    };
+    assert_eq!(issue(1, "a").certificates, issue(1, "a").certificates);
+    assert_ne!(issue(1, "a").private_key, issue(1, "b").private_key);
+    let verifier = PeerVerifier::new(&issue(1, "a")).unwrap();
+    let verify = |seed| verifier.verify_vehicle(&issue(seed, "b").certificates, UnixTime::now());
+    assert!(verify(1).is_ok() && verify(2).is_err());
 }

@@ -17,7 +17,8 @@ pub const IPV4: Families = Families {
     ipv4: true,
     ipv6: false,
 };
-pub static AUTHORITY: LazyLock<Authority> = LazyLock::new(|| Authority::generate().unwrap());
+pub static AUTHORITY: LazyLock<Authority> =
+    LazyLock::new(|| Authority::from_seed([0; 32]).unwrap());
 
 pub const fn milliseconds(count: u64) -> Duration {
     Duration::from_millis(count)
