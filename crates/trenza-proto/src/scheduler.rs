@@ -38,7 +38,14 @@ pub(crate) struct Ranking {
 
 impl Ranking {
     pub(crate) fn for_data(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
-        Self::new(now, paths, links, class, |path| {
+        Self::new(now, paths, links, class, false, |path| {
+            path.policy.classes.contains(class)
+        })
+    }
+
+    /// For the few bytes that hold up a stream, which backup links may carry at any time.
+    pub(crate) fn for_repair(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
+        Self::new(now, paths, links, class, true, |path| {
             path.policy.classes.contains(class)
         })
     }
@@ -47,7 +54,7 @@ impl Ranking {
     pub(crate) fn for_control(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
         let ranking = Self::for_data(now, paths, links, class);
         if ranking.choices.is_empty() {
-            Self::new(now, paths, links, class, |_| true)
+            Self::new(now, paths, links, class, false, |_| true)
         } else {
             ranking
         }
@@ -58,6 +65,7 @@ impl Ranking {
         paths: &[Path],
         links: &Links,
         class: Class,
+        includes_backups: bool,
         is_allowed: impl Fn(&Path) -> bool,
     ) -> Self {
         let mut choices = SmallVec::<[Choice; 4]>::new();
@@ -86,7 +94,7 @@ impl Ranking {
                 });
             }
         }
-        if has_regular {
+        if has_regular && !includes_backups {
             choices.retain(|choice| {
                 !paths[choice.path_index].policy.backup
                     || links[choice.link].rtt.min() < backup_rtt_limit
@@ -119,18 +127,26 @@ impl Ranking {
     }
 
     /// The bytes of one connection that the paths before `rank` deliver before that path delivers one.
-    pub(crate) fn compute_skip(&self, links: &Links, rank: usize) -> u64 {
+    pub(crate) fn compute_skip(&self, now: Instant, links: &Links, rank: usize) -> u64 {
         // Twice the difference lets a bulk packet that the slower path loses be repaired in time.
         let factor = if self.class == Class::Bulk { 2.0 } else { 1.0 };
         let arrival = self.choices[rank].arrival;
         let count_bytes = |faster: &Choice| {
             let link = &links[faster.link];
+            // A faster link that runs dry is limited by the window or the application, and its rate
+            // estimate is too low. A slower path would only keep the window occupied for longer.
+            if self.class == Class::Bulk && now - link.busy_since < link.rtt.smoothed() {
+                return u64::MAX;
+            }
             let capacity =
                 (arrival - faster.arrival).as_secs_f32() * factor * link.congestion.rate() as f32;
             let sharer_count = link.queue.waiter_count(self.class).max(1) as u64;
             (capacity as u64).saturating_sub(link.queue.backlog_above(self.class)) / sharer_count
         };
-        self.choices[..rank].iter().map(count_bytes).sum()
+        self.choices[..rank]
+            .iter()
+            .map(count_bytes)
+            .fold(0, u64::saturating_add)
     }
 }
 

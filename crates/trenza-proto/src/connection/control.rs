@@ -6,21 +6,29 @@
 use std::collections::VecDeque;
 
 use super::packet::Packet;
-use super::{Connection, Shared};
+use super::{AUXILIARY_FLAG, Connection, Notice, Shared};
 use crate::connection_id::LocalId;
 use crate::path::IdState;
 use crate::recovery::{AckPolicy, SentFrame};
 use crate::wire::Frame;
-use crate::{PathId, Side};
+use crate::{Instant, PathId, Side};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Control {
     Ping,
+    /// A PING whose acknowledgment shows that the peer has not restarted.
+    LivenessCheck,
     HandshakeDone,
     NewToken,
     AckFrequency,
-    NewId { path: PathId, sequence: u32 },
-    RetireId { path: PathId, sequence: u64 },
+    NewId {
+        path: PathId,
+        sequence: u32,
+    },
+    RetireId {
+        path: PathId,
+        sequence: u64,
+    },
     Abandon(PathId),
     MaxPathId,
     PathsBlocked(u32),
@@ -113,7 +121,7 @@ impl Connection {
 
     fn build_control_frame(&self, shared: &Shared, control: Control) -> Option<Frame<'static>> {
         Some(match control {
-            Control::Ping => Frame::Ping,
+            Control::Ping | Control::LivenessCheck => Frame::Ping,
             Control::HandshakeDone => Frame::HandshakeDone,
             Control::NewToken => return None,
             Control::AckFrequency => Frame::AckFrequency {
@@ -174,12 +182,26 @@ impl Connection {
                     next_sequence: slot.next_remote(),
                 })?
             }
-            Control::Instance => Frame::Instance(shared.instance),
+            Control::Instance => Frame::Instance(
+                shared.instance & !AUXILIARY_FLAG
+                    | if self.registration.is_held {
+                        0
+                    } else {
+                        AUXILIARY_FLAG
+                    },
+            ),
             Control::Drain => Frame::Drain,
         })
     }
 
-    pub(super) fn on_control_acknowledged(&mut self, control: Control) {
+    pub(super) fn on_control_acknowledged(&mut self, shared: &mut Shared, control: Control) {
+        match control {
+            Control::LivenessCheck => self.timers.restart_verdict = Instant::NEVER,
+            Control::Instance => shared
+                .notices
+                .push_back((self.handle, Notice::InstanceAcknowledged)),
+            _ => {}
+        }
         if control != Control::MaxPathId {
             // A copy may have been queued when the packet was overdue.
             self.control.remove(control);

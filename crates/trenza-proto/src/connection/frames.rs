@@ -7,7 +7,7 @@ use super::close::decode_close;
 use super::establish::{MIN_ACK_DELAY, get_remote_id_limit};
 use super::memory::MEMORY_UNIT;
 use super::receive::Arrival;
-use super::{Connection, Notice, Shared};
+use super::{AUXILIARY_FLAG, Connection, Notice, Shared};
 use crate::path::{IdState, RemoteId};
 use crate::recovery::AckPolicy;
 use crate::stream::Accepted;
@@ -37,11 +37,7 @@ impl Connection {
         frame: Frame<'_>,
     ) -> Result<(), ConnectionError> {
         self.check_frame_allowed(shared.side, &frame)?;
-        if self.registration.is_tentative
-            && matches!(
-                frame,
-                Frame::Instance(_) | Frame::Stream(_) | Frame::Datagram(_)
-            )
+        if self.registration.is_tentative && matches!(frame, Frame::Stream(_) | Frame::Datagram(_))
         {
             self.announce(shared);
         }
@@ -98,9 +94,14 @@ impl Connection {
                 self.handle,
                 Notice::Token(arrival.route.interface, token.to_vec()),
             )),
-            Frame::Instance(instance) => shared
-                .notices
-                .push_back((self.handle, Notice::Instance(instance))),
+            Frame::Instance(instance) => {
+                if self.registration.is_tentative && instance & AUXILIARY_FLAG == 0 {
+                    self.announce(shared);
+                }
+                shared
+                    .notices
+                    .push_back((self.handle, Notice::Instance(instance & !AUXILIARY_FLAG)));
+            }
             Frame::Drain => {
                 shared.notices.push_back((self.handle, Notice::Draining));
                 self.emit_event(shared, ConnectionEvent::Draining);

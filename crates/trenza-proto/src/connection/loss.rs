@@ -12,6 +12,7 @@ use super::{Connection, Shared};
 use crate::link::{Link, LinkHealth, LinkId};
 use crate::path::Path;
 use crate::recovery::{SentFrame, SentPacket};
+use crate::stream::SentStreamFrame;
 use crate::wire::Ack;
 use crate::{ErrorCode, Instant, Route, Side, TransportError};
 
@@ -31,7 +32,7 @@ impl Connection {
         receive_time: Option<u32>,
     ) -> Result<(), TransportError> {
         let id = ack.path.unwrap_or_default();
-        let Some(index) = self.find_live_path(id) else {
+        let Some(index) = self.find_path(id) else {
             return match self.ids.find_for_frame(id)? {
                 // RFC 9000 section 13.1.
                 Some(slot) if !slot.is_abandoned() => Err(ErrorCode::PROTOCOL_VIOLATION
@@ -41,6 +42,9 @@ impl Connection {
         };
         let path = &mut self.paths[index];
         path.sent.validate_ack(ack)?;
+for chunk in path.sent.take_stranded(ack) {
+    self.streams.on_acknowledged(shared.now, SentStreamFrame::Data(chunk));
+}
         let Some(link_id) = path.link_id() else {
             return Ok(());
         };
@@ -96,7 +100,9 @@ impl Connection {
         let has_sample = newest.number == ack.largest
             && (is_own_link
                 || (!self.peer.fleet_extension
-                    && now - link.health.latest_round_trip() > OWN_SAMPLE_LIFETIME));
+                    && now - link.health.latest_round_trip() > OWN_SAMPLE_LIFETIME))
+            && sent_time >= shared.last_pause_end
+            && link.health.accept_rtt_sample(now, sent_time);
         if has_sample {
             let delay =
                 Duration::from_micros(ack.delay.saturating_mul(1 << self.peer.ack_delay_exponent));
@@ -135,7 +141,7 @@ impl Connection {
         for frame in packet.frames {
             match frame {
                 SentFrame::Stream(frame) => self.streams.on_acknowledged(now, frame),
-                SentFrame::Control(control) => self.on_control_acknowledged(control),
+                SentFrame::Control(control) => self.on_control_acknowledged(shared, control),
                 SentFrame::Crypto { offset, length } => {
                     if let Some(tls) = &mut self.tls {
                         tls.send.on_acknowledged(offset..offset + u64::from(length));
@@ -311,7 +317,8 @@ impl Connection {
         let Some(link_id) = self.paths[index].link_id() else {
             return;
         };
-        while !self.paths[index].sent.is_empty() {
+        self.paths[index].sent.strand_chunks();
+while !self.paths[index].sent.is_empty() {
             self.remove_oldest_packet(shared, index, link_id, false);
         }
     }

@@ -46,6 +46,10 @@ use crate::{
 use close::Closing;
 use redundancy::Redundancy;
 
+/// The lowest bit of INSTANCE marks a connection that the client's transport opened for itself.
+/// The server's application is not told of it.
+const AUXILIARY_FLAG: u64 = 1;
+
 enum Phase {
     Handshaking,
     /// TLS is complete. A client waits for HANDSHAKE_DONE; a server is being placed on its worker.
@@ -197,6 +201,11 @@ impl Connection {
 
     pub(crate) fn handshake(&self) -> Option<&Handshake> {
         self.handshake.as_deref()
+    }
+
+    /// Client: opens no further paths.
+    pub(crate) fn keep_single_path(&mut self) {
+        self.peer.allows_migration = false;
     }
 
     pub(crate) fn request_path_review(&mut self) {

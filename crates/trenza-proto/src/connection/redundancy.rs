@@ -17,6 +17,7 @@ use crate::{Class, ConnectionStats, Instant, PathId};
 const BUDGET_BYTES_PER_SECOND: u64 = 64 << 10;
 const BUDGET_BURST: Duration = Duration::from_millis(250);
 const MAX_QUEUED_COPIES: usize = 32;
+const LARGE_CHUNK_LENGTH: u16 = 1000;
 /// Above this probability that both copies are lost, a chunk is also repeated.
 const REPEAT_PROBABILITY: f32 = 1.5e-4;
 /// A single link with this loss and rate repeats two chunks.
@@ -49,6 +50,13 @@ impl Redundancy {
             self.copies.remove(0);
         }
         self.copies.push((path, chunk));
+    }
+
+    /// Whether a copy that is too large for the smallest MTU waits for `path`.
+    pub(super) fn has_repair(&self, path: PathId, class: Class) -> bool {
+        self.copies.iter().any(|(id, chunk)| {
+            *id == path && chunk.class == class && chunk.length > LARGE_CHUNK_LENGTH
+        })
     }
 
     pub(super) fn copies(&self) -> &[(PathId, Chunk)] {
@@ -122,8 +130,18 @@ impl Connection {
         let has_capacity = (link.queue.waiter_count(written.chunk.class) as u64)
             * u64::from(written.chunk.length)
             < link.congestion.rate() / 4;
-        for number in (0..copy_count).filter(|_| has_capacity) {
-            let choice = alternative.filter(|_| number > 0).unwrap_or(own);
+        if copy_count == 0 || !has_capacity {
+            return;
+        }
+        // The bound follows the fastest working link, even if that is a backup.
+        let fastest = Ranking::for_repair(now, &self.paths, &shared.links, written.chunk.class)
+            .find_alternative(own.link);
+        let faster = fastest
+            .filter(|fastest| now - since >= STALL_THRESHOLDS[0] && fastest.arrival < own.arrival);
+        for choice in [faster.unwrap_or(own), alternative.unwrap_or(own)]
+            .into_iter()
+            .take(copy_count)
+        {
             self.redundancy
                 .queue_copy(self.paths[choice.path_index].id, written.chunk);
         }

@@ -1,7 +1,7 @@
 //! Entering the connection in the queues of the links that should carry its pending frames.
 
 use super::{Connection, Shared};
-use crate::link::LinkHealth;
+use crate::link::{LinkHealth, Waiter};
 use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::{Class, ClassSet};
@@ -32,7 +32,7 @@ impl Connection {
         let skip = if is_duplicating {
             0
         } else {
-            ranking.compute_skip(&shared.links, rank)
+            ranking.compute_skip(shared.now, &shared.links, rank)
         };
         (self.get_backlog(class) > skip).then_some(skip)
     }
@@ -88,7 +88,12 @@ impl Connection {
         let path = &mut self.paths[index];
         if let Some(link) = path.link_id().filter(|_| !path.queued.contains(class)) {
             path.queued.insert(class);
-            shared.links[link].queue.push(class, self.handle, backlog);
+            let waiter = Waiter {
+                connection: self.handle,
+                backlog: u32::try_from(backlog).unwrap_or(u32::MAX),
+                flow_count: self.streams.pending_stream_count(class).max(1),
+            };
+            shared.links[link].queue.push(class, waiter);
             shared.links.mark_ready(link);
         }
     }

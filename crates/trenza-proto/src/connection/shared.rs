@@ -16,6 +16,9 @@ use crate::recovery::SentPacket;
 use crate::wire::ResetToken;
 use crate::{ConnectionHandle, EndpointStats, Event, Instant, InterfaceId, Side, TransportConfig};
 
+/// A timer that is this late shows that the process was not running.
+const MIN_PAUSE: Duration = Duration::from_millis(200);
+
 /// Something about one connection that concerns the endpoint or its other connections.
 pub(crate) enum Notice {
     /// Client: the server confirmed the handshake.
@@ -25,12 +28,18 @@ pub(crate) enum Notice {
     Draining,
     /// Client: a token for later connections over this interface.
     Token(InterfaceId, Vec<u8>),
-    /// The peer named its instance.
+    /// Client: the gateway knows this process.
+    InstanceAcknowledged,
+    /// The peer named its process.
     Instance(u64),
 }
 
 pub(crate) struct Shared {
     pub(crate) now: Instant,
+    /// When the process last resumed after being suspended. Earlier packets measure the pause.
+    pub(crate) last_pause_end: Instant,
+    /// When the caller was asked to call again.
+    pub(crate) expected_call: Instant,
     pub(crate) side: Side,
     pub(crate) config: Arc<TransportConfig>,
     pub(crate) links: Links,
@@ -60,6 +69,8 @@ impl Shared {
         let mut rng = StdRng::from_seed(seed);
         Self {
             now: Instant::ZERO,
+            last_pause_end: Instant::ZERO,
+            expected_call: Instant::NEVER,
             side,
             config,
             links: Links::default(),
@@ -78,6 +89,9 @@ impl Shared {
 
     /// Time never moves backwards, even if two threads read the clock and then take the lock in the other order.
     pub(crate) fn advance_time(&mut self, now: Instant) {
+        if now - self.now.max(self.expected_call) > MIN_PAUSE {
+            self.last_pause_end = now;
+        }
         self.now = self.now.max(now);
     }
 

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::challenges::get_validation_send_time;
 use super::{Connection, Control, Phase, Shared};
-use crate::path::PathState;
 use crate::{ConnectionError, Instant, Side};
 
 /// A path that the peer abandoned is replaced after this long, so that a refusal causes no busy loop.
@@ -19,8 +18,9 @@ pub(super) struct Timers {
     is_keep_alive_queued: bool,
     pub(super) path_release: Instant,
     path_opening: Instant,
-    /// The connection fails then, unless a packet arrives first.
-    restart_verdict: Instant,
+    /// The connection fails then, unless its liveness check is acknowledged first. Any other
+    /// packet may have been sent before the crash.
+    pub(super) restart_verdict: Instant,
 }
 
 impl Timers {
@@ -39,7 +39,6 @@ impl Timers {
         self.last_received = now;
         self.idle_start = now;
         self.is_keep_alive_queued = false;
-        self.restart_verdict = Instant::NEVER;
     }
 
     pub(super) fn on_ack_eliciting_sent(&mut self, now: Instant) {
@@ -192,8 +191,6 @@ impl Connection {
                 .get_largest_probe_timeout(shared)
                 .min(RESTART_TIMEOUT / 2);
         self.timers.restart_verdict = self.timers.restart_verdict.min(verdict);
-        if self.paths.iter().any(|path| path.state == PathState::Open) {
-            self.control.push(Control::Ping);
-        }
+        self.control.push(Control::LivenessCheck);
     }
 }

@@ -5,7 +5,7 @@ use tracing::trace;
 use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
 use super::schedule::can_announce;
 use super::{Connection, Shared};
-use crate::link::{BASE_MTU, Link, LinkHealth, LinkId};
+use crate::link::{BASE_MTU, Link, LinkHealth, LinkId, Turn};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
 use crate::stream::{ChunkRequest, SentStreamFrame};
@@ -18,12 +18,13 @@ const MAX_BATCH_PADDING: usize = 32;
 /// With a smaller window, waiting for the peer's acknowledgment threshold would leave the link idle.
 const SMALL_WINDOW_PACKETS: u64 = 40;
 
-/// One turn of a connection on a link.
-struct Turn {
+/// What the packets of one turn are assembled from.
+struct Assembly {
     index: usize,
     link: LinkId,
     class: Class,
     ranking: Ranking,
+    stream_quantum: u16,
 }
 
 impl Connection {
@@ -84,10 +85,11 @@ impl Connection {
         &mut self,
         shared: &mut Shared,
         link: LinkId,
-        class: Class,
+        granted: Turn,
         buffer: &mut [u8],
         max_segments: usize,
     ) -> Option<Transmit> {
+        let class = granted.class;
         let index = self
             .paths
             .iter()
@@ -96,14 +98,18 @@ impl Connection {
         if !self.maintain_keys(shared) {
             return None;
         }
-        let turn = Turn {
+        let turn = Assembly {
+            stream_quantum: granted.stream_quantum,
             index,
             link,
             class,
             ranking: Ranking::for_data(shared.now, &self.paths, &shared.links, class),
         };
         let route = self.paths[index].route;
-        if let Some(length) = self.write_mtu_probe(shared, &turn, buffer) {
+        let packet_limit = self.find_packet_limit(index, granted);
+        if packet_limit.is_none()
+            && let Some(length) = self.write_mtu_probe(shared, &turn, buffer)
+        {
             return Some(Transmit::from_datagram(route, length));
         }
         let segment_size = usize::from(
@@ -112,7 +118,8 @@ impl Connection {
                 .current()
                 .min(self.peer.max_udp_payload),
         )
-        .min(buffer.len());
+        .min(packet_limit.unwrap_or(buffer.len()));
+        let max_segments = packet_limit.map_or(max_segments, |_| 1);
         let mut length = 0;
         for segment in buffer.chunks_exact_mut(segment_size).take(max_segments) {
             let fill = |connection: &mut Self, shared: &mut Shared, packet: &mut Packet<'_>| {
@@ -141,10 +148,23 @@ impl Connection {
         })
     }
 
+    fn find_packet_limit(&self, index: usize, granted: Turn) -> Option<usize> {
+        // Datagrams cannot be split.
+        let can_shrink = self.datagrams.backlog(granted.class) == 0;
+        // The stream may be held up because the MTU has dropped.
+        let is_repairing = self
+            .redundancy
+            .has_repair(self.paths[index].id, granted.class);
+        granted
+            .packet_limit
+            .filter(|_| can_shrink)
+            .or(is_repairing.then_some(BASE_MTU.into()))
+    }
+
     fn write_mtu_probe(
         &mut self,
         shared: &mut Shared,
-        turn: &Turn,
+        turn: &Assembly,
         buffer: &mut [u8],
     ) -> Option<usize> {
         let link = &shared.links[turn.link];
@@ -176,7 +196,7 @@ impl Connection {
         )
     }
 
-    fn fill_packet(&mut self, shared: &mut Shared, turn: &Turn, packet: &mut Packet<'_>) {
+    fn fill_packet(&mut self, shared: &mut Shared, turn: &Assembly, packet: &mut Packet<'_>) {
         let (index, class) = (turn.index, turn.class);
         let rank = turn.ranking.find_rank(index);
         let skip = rank.and_then(|rank| self.find_skip(shared, &turn.ranking, rank, class));
@@ -228,7 +248,7 @@ impl Connection {
     fn write_chunks(
         &mut self,
         shared: &Shared,
-        turn: &Turn,
+        turn: &Assembly,
         rank: usize,
         skip: u64,
         packet: &mut Packet<'_>,
@@ -241,6 +261,7 @@ impl Connection {
                 class: turn.class,
                 skip,
                 repeat,
+                quantum: turn.stream_quantum,
             },
             &mut packet.writer,
         ) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::dial::Dials;
 use super::failover::Watch;
+use super::greeting::Greeting;
 use super::{ClientConfig, Core, Endpoint, Role};
 use crate::connection::{Notice, Shared};
 use crate::link::{Link, LinkHealth, PeerId, ProbeRole};
@@ -26,6 +27,7 @@ pub(super) struct Gateway {
     pub(super) tokens: VecDeque<(InterfaceId, Vec<u8>)>,
     /// Present while no regular link to the gateway works.
     pub(super) watch: Option<Watch>,
+    pub(super) greeting: Option<Greeting>,
 }
 
 pub(super) struct Client {
@@ -43,7 +45,14 @@ impl Client {
     pub(super) fn new(config: ClientConfig) -> Self {
         Self {
             interfaces: vec![None; config.interfaces.len()],
-            gateways: config.gateways.iter().map(|_| Gateway::default()).collect(),
+            gateways: config
+                .gateways
+                .iter()
+                .map(|_| Gateway {
+                    greeting: Some(Greeting::default()),
+                    ..Gateway::default()
+                })
+                .collect(),
             config,
             preferred: 0,
             dials: Dials::default(),
@@ -61,7 +70,10 @@ impl Client {
 
     /// Moves the gateway watches and the dials on.
     pub(super) fn advance(&mut self, core: &mut Core) {
-        let deadline = self.advance_watches(core).min(self.advance_dials(core));
+        let deadline = self
+            .advance_watches(core)
+            .min(self.advance_greetings(core))
+            .min(self.advance_dials(core));
         self.deadline = deadline.max(core.shared.now + super::MIN_TIMER_DELAY);
     }
 
@@ -156,7 +168,14 @@ impl Client {
                 shared.links.mark_ready(id);
             }
         }
-        if regular_rtt.is_none() || self.gateways[gateway].watch.is_some() || !self.dials.is_empty()
+        let has_greetings = self
+            .gateways
+            .iter()
+            .any(|gateway| gateway.greeting.is_some());
+        if regular_rtt.is_none()
+            || has_greetings
+            || self.gateways[gateway].watch.is_some()
+            || !self.dials.is_empty()
         {
             self.request_advance();
         }
@@ -196,6 +215,22 @@ impl Client {
                 core.connections
                     .register_instance(&mut core.shared, handle, instance)
             }
+            Notice::InstanceAcknowledged => {
+                self.gateways[gateway].greeting = None;
+                let is_witness = self
+                    .gateways
+                    .iter()
+                    .filter_map(|gateway| gateway.watch.as_ref())
+                    .any(|watch| watch.witness == Some(handle));
+                if let Some(greeting) = core
+                    .connections
+                    .modify(handle)
+                    .filter(|connection| !connection.registration.is_held && !is_witness)
+                {
+                    greeting.close_by_application(&mut core.shared, 0, "");
+                }
+            }
+            
         }
     }
 }

@@ -38,11 +38,19 @@ struct Attempt {
     route: Route,
 }
 
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum Purpose {
+    Application,
+    /// Looks for any gateway that answers while this one is silent.
+    Witness(PeerId),
+    /// Tells this gateway that the process has started.
+    Greeting(PeerId),
+}
+
 pub(super) struct Dial {
     id: DialId,
     class: Class,
-    /// The silent gateway for which this dial looks for another that answers.
-    witness_for: Option<PeerId>,
+    purpose: Purpose,
     deadline: Instant,
     attempts: SmallVec<[Attempt; 2]>,
     next_attempt_time: Instant,
@@ -63,25 +71,20 @@ impl Dials {
         self.active.is_empty() && self.waiting.iter().all(VecDeque::is_empty)
     }
 
-    pub(super) fn add(
-        &mut self,
-        class: Class,
-        deadline: Instant,
-        witness_for: Option<PeerId>,
-    ) -> DialId {
+    pub(super) fn add(&mut self, class: Class, deadline: Instant, purpose: Purpose) -> DialId {
         let id = DialId(self.next_id);
         self.next_id += 1;
         let dial = Dial {
             id,
             class,
-            witness_for,
+            purpose,
             deadline,
             attempts: SmallVec::new(),
             next_attempt_time: Instant::ZERO,
             rejected: SmallVec::new(),
             error: ConnectionError::ConnectTimeout,
         };
-        if witness_for.is_some() {
+        if purpose != Purpose::Application {
             self.active.push(dial)
         } else {
             self.waiting[class.index()].push_back(dial)
@@ -120,7 +123,12 @@ impl Dials {
 }
 
 impl Dial {
-    fn close_attempts(&self, core: &mut Core, winner: Option<ConnectionHandle>) {
+    fn may_try(&self, gateway: PeerId) -> bool {
+        let is_excluded = matches!(self.purpose, Purpose::Greeting(target) if target != gateway);
+!is_excluded && !self.rejected.contains(&gateway)
+}
+
+fn close_attempts(&self, core: &mut Core, winner: Option<ConnectionHandle>) {
         for attempt in self
             .attempts
             .iter()
@@ -145,7 +153,7 @@ impl Dial {
 
     fn fail(self, core: &mut Core) {
         self.close_attempts(core, None);
-        if self.witness_for.is_none() {
+        if self.purpose == Purpose::Application {
             core.shared.events.push_back(Event::ConnectFailed {
                 dial: self.id,
                 error: self.error,
@@ -196,7 +204,7 @@ impl Client {
                 .dials
                 .active
                 .iter()
-                .filter(|dial| dial.witness_for.is_none() && dial.class <= class)
+                .filter(|dial| dial.purpose == Purpose::Application && dial.class <= class)
                 .count();
             while count < limit
                 && let Some(dial) = self.dials.waiting[class.index()].pop_front()
@@ -259,9 +267,9 @@ impl Client {
             .into_iter()
             .filter(|gateway| {
                 let watch = self.gateways[*gateway].watch.as_ref();
-                let is_deferred = dial.witness_for == Some(*gateway)
+                let is_deferred = dial.purpose == Purpose::Witness(*gateway)
                     && watch.is_none_or(|watch| core.shared.now < watch.self_dial_time);
-                !dial.rejected.contains(gateway) && !is_deferred
+                dial.may_try(*gateway) && !is_deferred
             });
         let mut candidates =
             gateways.map(|gateway| (gateway, self.list_routes(core, dial, gateway)));
@@ -303,13 +311,23 @@ impl Client {
         };
         let interfaces = self.config.interfaces.iter().enumerate();
         let mut routes: SmallVec<[_; 4]> = interfaces
-            .filter(|(interface, policy)| match dial.witness_for {
+            .filter(|(interface, policy)| match dial.purpose {
                 // An interface over which the silent gateway may yet answer needs no witness.
-                Some(silent) => find_link(silent, *interface).is_none_or(|link| !link.is_working()),
-                None => policy.classes.contains(dial.class),
+                Purpose::Witness(silent) => {
+                    find_link(silent, *interface).is_none_or(|link| !link.is_working())
+                }
+                Purpose::Greeting(_) => {
+                    find_link(self.preferred, *interface).is_some_and(Link::is_working)
+                }
+                Purpose::Application => policy.classes.contains(dial.class),
             })
             .filter_map(|(interface, policy)| {
-                let stage = match find_link(gateway, interface) {
+                let measured = if matches!(dial.purpose, Purpose::Greeting(_)) {
+                    self.preferred
+                } else {
+                    gateway
+                };
+                let stage = match find_link(measured, interface) {
                     _ if policy.backup => Stage::Backup,
                     Some(link) if link.health.state() == LinkHealth::Healthy => {
                         Stage::Healthy(link.rtt.smoothed())
@@ -413,9 +431,10 @@ impl Client {
         let Some(connection) = core.connections.modify(handle) else {
             return;
         };
-        match dial.witness_for {
-            Some(silent) => self.on_witness_connected(core.shared.now, silent, handle),
-            None => {
+        match dial.purpose {
+            Purpose::Greeting(_) => connection.keep_single_path(),
+            Purpose::Witness(silent) => self.on_witness_connected(core.shared.now, silent, handle),
+            Purpose::Application => {
                 self.preferred = gateway;
                 connection.registration.is_held = true;
                 core.shared.events.push_back(Event::Connected {
@@ -472,7 +491,7 @@ impl Client {
         }
         dial.error = error;
         dial.next_attempt_time = Instant::ZERO;
-        if dial.rejected.len() + usize::from(dial.witness_for.is_some()) >= self.gateways.len() {
+        if !(0..self.gateways.len()).any(|gateway| dial.may_try(gateway)) {
             dial.deadline = core.shared.now;
         }
     }
@@ -498,7 +517,7 @@ impl Endpoint {
         client.dials.add(
             class,
             self.core.shared.now + client.config.connect_timeout,
-            None,
+            Purpose::Application,
         )
     }
 

@@ -12,6 +12,7 @@ use tracing::debug;
 
 use super::Core;
 use super::client::{AVOIDANCE_PERIOD, Client};
+use super::dial::Purpose;
 use crate::link::{Link, LinkHealth, Links, PeerId};
 use crate::{Class, ConnectionError, ConnectionHandle, DialId, Instant};
 
@@ -33,7 +34,7 @@ pub(super) struct Watch {
     pub(super) self_dial_time: Instant,
     dial: Option<DialId>,
     next_dial_time: Instant,
-    witness: Option<ConnectionHandle>,
+    pub(super) witness: Option<ConnectionHandle>,
     /// Since when the witness has been answering without interruption.
     witness_since: Instant,
     /// Set by the verdict.
@@ -103,10 +104,11 @@ impl Client {
                 watch.next_dial_time = now + REDIAL_DELAY
             }
             None if watch.next_dial_time <= now => {
-                watch.dial = Some(
-                    self.dials
-                        .add(Class::Realtime, Instant::NEVER, Some(gateway)),
-                )
+                watch.dial = Some(self.dials.add(
+                    Class::Realtime,
+                    Instant::NEVER,
+                    Purpose::Witness(gateway),
+                ))
             }
             None => {}
         }

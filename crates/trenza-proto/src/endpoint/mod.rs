@@ -5,6 +5,7 @@ mod client;
 mod config;
 mod dial;
 mod failover;
+mod greeting;
 mod receive;
 mod server;
 mod table;

@@ -131,7 +131,7 @@ impl ConnectionTable {
         for (_, member) in &shared.links.peers[peer].members {
             if let Some(other) = self
                 .modify(*member)
-                .filter(|other| other.registration.instance != Some(instance))
+                .filter(|other| other.registration.is_held && other.registration.instance != Some(instance))
             {
                 other.check_peer_alive(shared);
             }

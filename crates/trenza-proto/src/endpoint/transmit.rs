@@ -52,6 +52,7 @@ impl Endpoint {
             } else if self.start_waiting_handshake() {
                 None
             } else {
+                self.core.shared.expected_call = self.core.timers.next_deadline();
                 return None;
             };
             if transmit.is_some() {
@@ -111,12 +112,14 @@ impl Core {
         // Realtime data may pass the pacer, and so may a lower class whose minimum share comes first.
         let is_urgent = link.queue.waiter_count(Class::Realtime) > 0;
         let send_time = link.congestion.next_send_time(now, is_urgent);
-        let next_class = link.queue.next_class();
-        let Some(class) = next_class.filter(|_| send_time <= now && may_send) else {
-            if next_class.is_none() && send_time != Instant::NEVER {
+        let rate = link.get_assured_rate();
+        let next_turn = link.queue.plan_turn(rate);
+        link.busy_since = next_turn.map_or(Instant::NEVER, |_| link.busy_since.min(now));
+        let Some(turn) = next_turn.filter(|_| send_time <= now && may_send) else {
+            if next_turn.is_none() && send_time != Instant::NEVER {
                 link.congestion.on_app_limited();
             }
-            let send_time = next_class.map_or(Instant::NEVER, |_| send_time);
+            let send_time = next_turn.map_or(Instant::NEVER, |_| send_time);
             let deadline = send_time
                 .min(probe_time)
                 .min(link.health.failure_deadline(probe_timeout));
@@ -128,8 +131,8 @@ impl Core {
             );
             return None;
         };
-        let handle = link.queue.pop(class);
-        let fair_limit = if link.queue.next_class().is_some() {
+        let handle = link.queue.pop(turn.class);
+        let fair_limit = if !link.queue.is_empty() {
             SHARED_TURN_SEGMENTS
         } else {
             usize::MAX
@@ -141,12 +144,12 @@ impl Core {
         let transmit =
             connections
                 .modify(handle?)?
-                .write_data(shared, id, class, buffer, segment_count)?;
+                .write_data(shared, id, turn, buffer, segment_count)?;
         shared
             .links
             .get_mut(id)?
             .queue
-            .on_sent(class, transmit.length);
+            .on_sent(turn.class, transmit.length, rate);
         Some(transmit)
     }
 }

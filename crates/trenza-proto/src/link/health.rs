@@ -53,6 +53,8 @@ pub(crate) struct Health {
     latest_delivered: Instant,
     /// Send time of the latest packet that was acknowledged on this link.
     latest_round_trip: Instant,
+    /// From the end of an outage until a packet sent after it has been acknowledged.
+    recovery_time: Option<Instant>,
     last_probe: Instant,
     last_received: Instant,
     /// Packets received since the last probe or round trip.
@@ -69,6 +71,7 @@ impl Health {
             outage_end: now,
             latest_delivered: Instant::ZERO,
             latest_round_trip: Instant::ZERO,
+            recovery_time: None,
             last_probe: now,
             last_received: Instant::ZERO,
             received_count: 0,
@@ -109,6 +112,17 @@ impl Health {
     /// Whether a packet sent at `time` or later has arrived.
     pub(crate) fn has_delivered_since(&self, time: Instant) -> bool {
         self.latest_delivered >= time
+    }
+
+    /// Whether a packet sent at `sent_time` measures the link. One that waited in a queue through an
+    /// outage measures the outage.
+    pub(crate) fn accept_rtt_sample(&mut self, now: Instant, sent_time: Instant) -> bool {
+        if self.state == LinkHealth::Failed {
+            self.recovery_time.get_or_insert(now);
+        }
+        self.recovery_time
+            .take_if(|recovery_time| sent_time >= *recovery_time);
+        self.recovery_time.is_none()
     }
 
     pub(crate) fn on_delivered(&mut self, sent_time: Instant) {

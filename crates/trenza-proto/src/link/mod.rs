@@ -20,7 +20,7 @@ pub use health::LinkHealth;
 pub(crate) use health::{Health, ProbeRole};
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
 pub(crate) use peer::{Peer, PeerId};
-pub(crate) use queue::SendQueue;
+pub(crate) use queue::{SendQueue, Turn, Waiter};
 pub(crate) use reordering::Reordering;
 pub(crate) use table::{LinkId, Links, Membership};
 
@@ -34,12 +34,15 @@ pub(crate) const INITIAL_RTT: Duration = Duration::from_millis(150);
 /// Covers late timers and scheduling delay at both ends on a path without jitter.
 const MIN_RTT_MARGIN: Duration = Duration::from_millis(6);
 
+const MAX_RTT_MARGIN: Duration = Duration::from_millis(150);
+
 /// Time after which an immediately acknowledged packet is overdue (RFC 9002 section 6.2.1).
 pub(crate) fn compute_probe_timeout(rtt: &RttEstimator) -> Duration {
     let margin = (4 * rtt.variation())
         .max(MIN_RTT_MARGIN)
         .max(rtt.smoothed() / 16);
-    rtt.smoothed().max(rtt.latest()) + margin
+    // After a delay spike the averages stay high for many samples, which an idle link takes minutes to get.
+    (rtt.smoothed().max(rtt.latest()) + margin).min(rtt.latest() * 5 / 4 + MAX_RTT_MARGIN)
 }
 
 /// Identifies the links that one client socket has had, in the order of its NAT's rebindings.
@@ -95,6 +98,8 @@ pub(crate) struct Link {
     pub(crate) last_recheck: Option<Instant>,
     /// Bytes sent since a packet last asked for an immediate acknowledgment.
     pub(crate) bytes_since_immediate_ack: u64,
+    /// Since when data has been waiting without interruption; `NEVER` while none is.
+    pub(crate) busy_since: Instant,
     pub(crate) sent_bytes: u64,
     pub(crate) received_bytes: u64,
     pub(crate) timer: Armed,
@@ -131,6 +136,7 @@ impl Link {
             lineage: Lineage::default(),
             last_recheck: None,
             bytes_since_immediate_ack: 0,
+            busy_since: Instant::NEVER,
             sent_bytes: 0,
             received_bytes: 0,
             timer: Armed::default(),
@@ -167,7 +173,12 @@ impl Link {
         self.rtt.smoothed().saturating_sub(self.rtt.min() / 2)
     }
 
-    pub(crate) fn is_working(&self) -> bool {
+    /// A rate that the link has even if the estimate is still the initial window over a short RTT.
+pub(crate) fn get_assured_rate(&self) -> u64 {
+    self.congestion.rate().min(5 * self.congestion.window())
+}
+
+pub(crate) fn is_working(&self) -> bool {
         self.health.is_working() && !self.is_down
     }
 

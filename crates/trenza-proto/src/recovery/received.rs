@@ -14,6 +14,8 @@ const ACK_DELAY_EXPONENT: u32 = 3;
 /// Each range is reported in this many ACK frames. A pure receiver gets no acknowledgment of its
 /// acknowledgments, so a count is what bounds their size.
 const REPORT_COUNT: usize = 4;
+/// Copies of a path's last ACK frame that other paths carry, in case its own has failed.
+const REPEAT_COUNT: u8 = 2;
 const MAX_RANGES: usize = 256;
 /// How long a missing packet is still accepted. Copies that an observer forwards on a faster network
 /// overtake the other packets by up to the link's delay.
@@ -67,7 +69,9 @@ pub(crate) struct ReceivedPackets {
     unacknowledged_count: u32,
     previous_count: u32,
     deadline: Instant,
-}
+last_ack_time: Instant,
+/// How often the latest ACK frame is still to be repeated on other paths.
+repeat_count: u8, }
 
 impl Default for ReceivedPackets {
     fn default() -> Self {
@@ -81,8 +85,7 @@ impl Default for ReceivedPackets {
             first_unreported_gap: None,
             unacknowledged_count: 0,
             previous_count: 0,
-            deadline: Instant::NEVER,
-        }
+            deadline: Instant::NEVER, last_ack_time: Instant::ZERO, repeat_count: 0 }
     }
 }
 
@@ -185,11 +188,24 @@ impl ReceivedPackets {
             self.reported.rotate_left(1);
             self.reported[REPORT_COUNT - 2] = self.next_expected;
             self.cancel_ack();
-        }
+self.last_ack_time = now;
+self.repeat_count = REPEAT_COUNT; }
         is_written
     }
 
-    /// Drops the obligation to acknowledge; the next ACK frame still covers the packets.
+    /// Whether to repeat the last ACK frame now, given that it takes `one_way_delay` to arrive.
+pub(crate) fn take_repeat(&mut self, now: Instant, one_way_delay: impl FnOnce() -> Duration) -> bool {
+    let is_due = self.repeat_count > 0 && !self.is_pending() && now - self.last_ack_time >= one_way_delay();
+    self.repeat_count -= u8::from(is_due);
+    is_due
+}
+
+/// The path has left its link, which may have lost the latest ACK frames.
+pub(crate) fn rearm_repeats(&mut self) {
+    self.repeat_count = REPEAT_COUNT;
+}
+
+/// Drops the obligation to acknowledge; the next ACK frame still covers the packets.
     pub(crate) fn cancel_ack(&mut self) {
         self.previous_count = std::mem::take(&mut self.unacknowledged_count);
         self.deadline = Instant::NEVER;

@@ -102,7 +102,8 @@ impl SendHalf {
         } else {
             pending.start
         };
-        let chunk = self.write_range(id, start..pending.end, writer)?;
+        let end = pending.end.min(pending.start + u64::from(request.quantum));
+        let chunk = self.write_range(id, start..end, writer)?;
         let data_end = chunk.offset + u64::from(chunk.length);
         let new_bytes = self.buffer.mark_sent(pending.start..data_end) as u16;
         if chunk.fin {

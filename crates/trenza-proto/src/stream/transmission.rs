@@ -20,6 +20,11 @@ impl Streams {
         self.queue.backlog(class)
     }
 
+    /// Streams of `class` that have data to send.
+    pub fn pending_stream_count(&self, class: Class) -> u32 {
+        self.queue.stream_count(class)
+    }
+
     /// Writes one STREAM frame of pending data.
     pub fn write_chunk(
         &mut self,
@@ -29,7 +34,22 @@ impl Streams {
     ) -> Option<WrittenChunk> {
         let (id, skip) = self.select_stream(request, writer.remaining())?;
         let half = &mut self.table.streams.get_mut(&id)?.send;
-        let written = half.write_pending(now, id, ChunkRequest { skip, ..request }, writer)?;
+        let takes_turns = half.deadline.is_none() && self.queue.stream_count(request.class) > 1;
+        let quantum = if takes_turns {
+            request.quantum
+        } else {
+            u16::MAX
+        };
+        let written = half.write_pending(
+            now,
+            id,
+            ChunkRequest {
+                skip,
+                quantum,
+                ..request
+            },
+            writer,
+        )?;
         self.queue.end_turn(id, half);
         if self.budget.resume_stream_writer(half) {
             self.events.push_back(StreamEvent::Writable(id));

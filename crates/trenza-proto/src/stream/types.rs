@@ -111,6 +111,8 @@ pub struct ChunkRequest {
     pub skip: u64,
     /// The number of preceding unacknowledged chunks to include again.
     pub repeat: u8,
+    /// Most pending bytes to take, if other streams wait for their turn.
+    pub quantum: u16,
 }
 
 /// A STREAM frame that was written. Bytes that are neither new nor repeated are retransmitted.

@@ -9,5 +9,6 @@ mod mtu;
 mod network;
 mod paths;
 mod recovery;
+mod scheduling;
 mod scripted;
 mod spoofing;

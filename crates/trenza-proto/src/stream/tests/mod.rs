@@ -60,6 +60,7 @@ impl Peer {
                 .write_control_frames(writer, |frame| frames.push(frame));
             for class in Class::ALL {
                 let request = ChunkRequest {
+                    quantum: u16::MAX,
                     class,
                     skip,
                     repeat,

@@ -4,6 +4,7 @@ use super::*;
 
 fn write_chunk(peer: &mut Peer, skip: u64, repeat: u8) -> WrittenChunk {
     let request = ChunkRequest {
+        quantum: u16::MAX,
         class: Class::Video,
         skip,
         repeat,

@@ -1,0 +1,120 @@
+//! What a second path adds, and what classes get of one link.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trenza_proto::{Class, TransportConfig};
+
+use crate::feed::{Feed, run_feeds};
+use crate::network::{Network, Setup, build_link, milliseconds};
+
+/// Rate in kbit/s, RTT in ms and loss in percent.
+type LinkParameters = (u64, u64, f64);
+
+fn start_upload(network: &mut Network, class: Class) -> Feed {
+    let pair = network.connect(class);
+    Feed::start(network, pair, true, 1 << 40, Duration::from_secs(3600))
+}
+
+/// Bytes that one stream delivers in a fixed time after its start-up. `window` 0 tunes itself.
+fn measure_upload(links: &[LinkParameters], window: u64) -> u64 {
+    let mut setup = Setup::new(
+        links
+            .iter()
+            .map(|(kbit_s, rtt, loss)| build_link(*kbit_s, *rtt, *loss)),
+        1,
+        1,
+    );
+    if window > 0 {
+        let config = TransportConfig {
+            initial_stream_receive_window: window,
+            max_stream_receive_window: window,
+            ..TransportConfig::default()
+        };
+        setup.servers[0].transport = Arc::new(config);
+    }
+    let mut network = setup.start();
+    let mut feeds = [start_upload(&mut network, Class::Bulk)];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(15));
+    let before = feeds[0].read;
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(60));
+    feeds[0].read - before
+}
+
+#[test]
+fn adding_a_path_never_lowers_a_streams_rate() {
+    let firsts = [(6000, 30, 0.0), (6000, 30, 5.0), (6000, 120, 1.0)];
+    let seconds = [
+        (6000, 36, 5.0),
+        (6000, 60, 0.0),
+        (3000, 200, 3.0),
+        (2000, 650, 0.0),
+        (2000, 650, 5.0),
+        (300, 30, 1.0),
+    ];
+    let failures: Vec<String> = std::thread::scope(|scope| {
+        let compare = |window| {
+            let alone = |links: &[LinkParameters]| {
+                links
+                    .iter()
+                    .map(|link| (*link, measure_upload(&[*link], window)))
+                    .collect::<Vec<_>>()
+            };
+            let (firsts, seconds) = (alone(&firsts), alone(&seconds));
+            let pairs = firsts
+                .iter()
+                .flat_map(|first| seconds.iter().map(move |second| (first, second)));
+            let results = pairs.map(|(first, second)| {
+                (
+                    first.0,
+                    second.0,
+                    measure_upload(&[first.0, second.0], window) as f64
+                        / first.1.max(second.1) as f64,
+                )
+            });
+            results
+                .filter(|(.., ratio)| *ratio < 0.97)
+                .map(|result| format!("window {window}: {result:?}"))
+                .collect::<Vec<_>>()
+        };
+        let threads = [32 << 10, 64 << 10, 128 << 10, 256 << 10, 1 << 20, 0]
+            .map(|window| scope.spawn(move || compare(window)));
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap())
+            .collect()
+    });
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn every_waiting_class_gets_a_twentieth_of_a_link() {
+    let mut network = Setup::new([build_link(4000, 40, 0.0)], 1, 1).start();
+    let mut feeds = Class::ALL.map(|class| start_upload(&mut network, class));
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(20));
+    let total: u64 = feeds.iter().map(|feed| feed.read).sum();
+    let percents = feeds.map(|feed| feed.read * 100 / total);
+    assert!(
+        percents[0] >= 75 && percents.iter().all(|percent| *percent >= 5),
+        "{percents:?}"
+    );
+}
+
+#[test]
+fn uploads_on_other_connections_do_not_delay_a_feed() {
+    let mut link = build_link(4000, 30, 0.0);
+    link.uplink.queue_bytes = 1_000_000;
+    let mut network = Setup::new([link], 1, 1).start();
+    let pair = network.connect(Class::Realtime);
+    let mut feeds: Vec<_> = (0..8)
+        .map(|_| start_upload(&mut network, Class::Bulk))
+        .collect();
+    feeds.push(Feed::start_monitor(&mut network, pair, true));
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(10));
+    assert!(
+        feeds[8].worst_age < milliseconds(40),
+        "{:?}",
+        feeds[8].worst_age
+    );
+}
