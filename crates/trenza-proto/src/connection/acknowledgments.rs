@@ -33,10 +33,9 @@ impl Connection {
             .filter(|_| shared.side == Side::Server)
         {
             // The peer may be at the new address only, and would stall without acknowledgments.
-            checks
-                .candidates
-                .iter_mut()
-                .for_each(|candidate| candidate.is_ack_due = candidate.is_target);
+            checks.candidates.iter_mut().for_each(|candidate| {
+                candidate.is_ack_due = candidate.is_target && candidate.validation.is_some()
+            });
         }
         let carrier = self.select_ack_carrier(shared, index);
         let length = carrier.and_then(|carrier| {
@@ -106,8 +105,8 @@ impl Connection {
             return;
         };
         for index in (0..self.paths.len()).filter(|index| *index != carrier) {
-self.repeat_ack(shared, index, packet);
-let path = &self.paths[index];
+            self.repeat_ack(shared, index, packet);
+            let path = &self.paths[index];
             if !path.received.is_pending()
                 || !path.received.is_sparse()
                 || path.is_ack_pinned
@@ -127,17 +126,19 @@ let path = &self.paths[index];
     }
 
     /// If a path has failed towards the sender only, the sender would otherwise resend a whole window
-/// of delivered bytes, which takes seconds on a slow link.
-fn repeat_ack(&mut self, shared: &Shared, index: usize, packet: &mut Packet<'_>) {
-    let id = self.encode_path_id(self.paths[index].id);
-    let path = &mut self.paths[index];
-    let link = path.link_id();
-    if path.received.take_repeat(shared.now, || link.map_or(Duration::ZERO, |link| shared.links[link].one_way_delay())) {
-        path.received.write_copy(shared.now, id, &mut packet.writer);
+    /// of delivered bytes, which takes seconds on a slow link.
+    fn repeat_ack(&mut self, shared: &Shared, index: usize, packet: &mut Packet<'_>) {
+        let id = self.encode_path_id(self.paths[index].id);
+        let path = &mut self.paths[index];
+        let link = path.link_id();
+        if path.received.take_repeat(shared.now, || {
+            link.map_or(Duration::ZERO, |link| shared.links[link].one_way_delay())
+        }) {
+            path.received.write_copy(shared.now, id, &mut packet.writer);
+        }
     }
-}
 
-/// Returns whether an acknowledgment was pending and fitted.
+    /// Returns whether an acknowledgment was pending and fitted.
     pub(super) fn write_own_ack(
         &mut self,
         shared: &Shared,

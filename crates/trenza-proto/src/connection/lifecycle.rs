@@ -278,8 +278,8 @@ impl Connection {
     pub(super) fn detach_path(&mut self, shared: &mut Shared, index: usize) {
         self.discard_flight(shared, index);
         let path = &mut self.paths[index];
-path.received.rearm_repeats();
-path.queued = crate::ClassSet::EMPTY;
+        path.received.rearm_repeats();
+        path.queued = crate::ClassSet::EMPTY;
         if let Some(membership) = path.membership.take() {
             shared.links.leave(membership);
         }

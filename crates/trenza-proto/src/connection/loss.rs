@@ -42,9 +42,10 @@ impl Connection {
         };
         let path = &mut self.paths[index];
         path.sent.validate_ack(ack)?;
-for chunk in path.sent.take_stranded(ack) {
-    self.streams.on_acknowledged(shared.now, SentStreamFrame::Data(chunk));
-}
+        for chunk in path.sent.take_stranded(ack) {
+            self.streams
+                .on_acknowledged(shared.now, SentStreamFrame::Data(chunk));
+        }
         let Some(link_id) = path.link_id() else {
             return Ok(());
         };
@@ -318,7 +319,7 @@ for chunk in path.sent.take_stranded(ack) {
             return;
         };
         self.paths[index].sent.strand_chunks();
-while !self.paths[index].sent.is_empty() {
+        while !self.paths[index].sent.is_empty() {
             self.remove_oldest_packet(shared, index, link_id, false);
         }
     }

@@ -17,7 +17,10 @@ use crate::{Class, ConnectionStats, Instant, PathId};
 const BUDGET_BYTES_PER_SECOND: u64 = 64 << 10;
 const BUDGET_BURST: Duration = Duration::from_millis(250);
 const MAX_QUEUED_COPIES: usize = 32;
-const LARGE_CHUNK_LENGTH: u16 = 1000;
+/// The first copy of a held-up chunk is cut to this length and sent in a small packet, which also
+/// passes a full queue or an MTU that has dropped.
+const REPAIR_LENGTH: u16 = 256;
+pub(super) const REPAIR_PACKET_SIZE: usize = 384;
 /// Above this probability that both copies are lost, a chunk is also repeated.
 const REPEAT_PROBABILITY: f32 = 1.5e-4;
 /// A single link with this loss and rate repeats two chunks.
@@ -31,6 +34,7 @@ const SLOW_RECOVERY_RTT: Duration = Duration::from_millis(150);
 #[derive(Default)]
 pub(super) struct Redundancy {
     copies: Vec<(PathId, Chunk)>,
+    repair_path: Option<PathId>,
     /// The budget is spent up to this time.
     spent_until: Instant,
 }
@@ -52,11 +56,13 @@ impl Redundancy {
         self.copies.push((path, chunk));
     }
 
-    /// Whether a copy that is too large for the smallest MTU waits for `path`.
+    /// Whether the first bytes of a held-up stream wait for `path`.
     pub(super) fn has_repair(&self, path: PathId, class: Class) -> bool {
-        self.copies.iter().any(|(id, chunk)| {
-            *id == path && chunk.class == class && chunk.length > LARGE_CHUNK_LENGTH
-        })
+        self.repair_path == Some(path)
+            && self
+                .copies
+                .iter()
+                .any(|(id, chunk)| *id == path && chunk.class == class)
     }
 
     pub(super) fn copies(&self) -> &[(PathId, Chunk)] {
@@ -138,12 +144,20 @@ impl Connection {
             .find_alternative(own.link);
         let faster = fastest
             .filter(|fastest| now - since >= STALL_THRESHOLDS[0] && fastest.arrival < own.arrival);
-        for choice in [faster.unwrap_or(own), alternative.unwrap_or(own)]
-            .into_iter()
-            .take(copy_count)
-        {
-            self.redundancy
-                .queue_copy(self.paths[choice.path_index].id, written.chunk);
+        let path = self.paths[faster.unwrap_or(own).path_index].id;
+        let is_cut = written.chunk.length > REPAIR_LENGTH;
+        let repair = Chunk {
+            length: written.chunk.length.min(REPAIR_LENGTH),
+            fin: written.chunk.fin && !is_cut,
+            ..written.chunk
+        };
+        self.redundancy.queue_copy(path, repair);
+        self.redundancy.repair_path = Some(path);
+        if copy_count > 1 {
+            self.redundancy.queue_copy(
+                self.paths[alternative.unwrap_or(own).path_index].id,
+                written.chunk,
+            );
         }
     }
 
@@ -167,6 +181,7 @@ impl Connection {
         packet: &mut Packet<'_>,
     ) -> ConnectionStats {
         let (id, streams) = (self.paths[index].id, &mut self.streams);
+        self.redundancy.repair_path.take_if(|path| *path == id);
         let mut stats = ConnectionStats::default();
         let mut previous: Option<Chunk> = None;
         self.redundancy.copies.retain(|(path, chunk)| {

@@ -3,6 +3,7 @@
 use tracing::trace;
 
 use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
+use super::redundancy::REPAIR_PACKET_SIZE;
 use super::schedule::can_announce;
 use super::{Connection, Shared};
 use crate::link::{BASE_MTU, Link, LinkHealth, LinkId, Turn};
@@ -151,14 +152,14 @@ impl Connection {
     fn find_packet_limit(&self, index: usize, granted: Turn) -> Option<usize> {
         // Datagrams cannot be split.
         let can_shrink = self.datagrams.backlog(granted.class) == 0;
-        // The stream may be held up because the MTU has dropped.
+
         let is_repairing = self
             .redundancy
             .has_repair(self.paths[index].id, granted.class);
-        granted
-            .packet_limit
+        is_repairing
+            .then_some(REPAIR_PACKET_SIZE)
+            .or(granted.packet_limit)
             .filter(|_| can_shrink)
-            .or(is_repairing.then_some(BASE_MTU.into()))
     }
 
     fn write_mtu_probe(

@@ -230,7 +230,6 @@ impl Client {
                     greeting.close_by_application(&mut core.shared, 0, "");
                 }
             }
-            
         }
     }
 }

@@ -125,10 +125,10 @@ impl Dials {
 impl Dial {
     fn may_try(&self, gateway: PeerId) -> bool {
         let is_excluded = matches!(self.purpose, Purpose::Greeting(target) if target != gateway);
-!is_excluded && !self.rejected.contains(&gateway)
-}
+        !is_excluded && !self.rejected.contains(&gateway)
+    }
 
-fn close_attempts(&self, core: &mut Core, winner: Option<ConnectionHandle>) {
+    fn close_attempts(&self, core: &mut Core, winner: Option<ConnectionHandle>) {
         for attempt in self
             .attempts
             .iter()
@@ -273,7 +273,19 @@ impl Client {
             });
         let mut candidates =
             gateways.map(|gateway| (gateway, self.list_routes(core, dial, gateway)));
-        let Some((gateway, routes)) = candidates.find(|(_, routes)| !routes.is_empty()) else {
+        // A gateway that answers is not left for a lost Initial packet: connections to two gateways
+        // would not share the state of their links.
+        let links = &core.shared.links;
+        let is_answering = |gateway: PeerId| {
+            dial.purpose == Purpose::Application
+                && links.peers[gateway]
+                    .links
+                    .iter()
+                    .any(|link| links[*link].is_working())
+        };
+        let next =
+            candidates.find(|(gateway, routes)| !routes.is_empty() || is_answering(*gateway));
+        let Some((gateway, routes)) = next.filter(|(_, routes)| !routes.is_empty()) else {
             return STAGE_DELAY;
         };
         let stage = routes[0].0;

@@ -257,7 +257,10 @@ impl Server {
                 }
             }
             Notice::Instance(instance) => connections.register_instance(shared, handle, instance),
-            Notice::Confirmed | Notice::InstanceAcknowledged | Notice::Draining | Notice::Token(..) => {}
+            Notice::Confirmed
+            | Notice::InstanceAcknowledged
+            | Notice::Draining
+            | Notice::Token(..) => {}
         }
     }
 

@@ -129,10 +129,9 @@ impl ConnectionTable {
             return;
         }
         for (_, member) in &shared.links.peers[peer].members {
-            if let Some(other) = self
-                .modify(*member)
-                .filter(|other| other.registration.is_held && other.registration.instance != Some(instance))
-            {
+            if let Some(other) = self.modify(*member).filter(|other| {
+                other.registration.is_held && other.registration.instance != Some(instance)
+            }) {
                 other.check_peer_alive(shared);
             }
         }

@@ -96,6 +96,7 @@ impl Core {
                 .update_health(now, id, |health| health.handle_timeout(now, probe_timeout));
             return None;
         }
+        let expected_count = shared.links.count_recovering_connections(now, id);
         let link = &mut shared.links[id];
         let has_members = !link.members.is_empty() && !link.is_down;
         let probe_time = if has_members {
@@ -113,7 +114,7 @@ impl Core {
         let is_urgent = link.queue.waiter_count(Class::Realtime) > 0;
         let send_time = link.congestion.next_send_time(now, is_urgent);
         let rate = link.get_assured_rate();
-        let next_turn = link.queue.plan_turn(rate);
+        let next_turn = link.queue.plan_turn(rate, expected_count);
         link.busy_since = next_turn.map_or(Instant::NEVER, |_| link.busy_since.min(now));
         let Some(turn) = next_turn.filter(|_| send_time <= now && may_send) else {
             if next_turn.is_none() && send_time != Instant::NEVER {

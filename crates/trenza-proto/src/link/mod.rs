@@ -174,11 +174,11 @@ impl Link {
     }
 
     /// A rate that the link has even if the estimate is still the initial window over a short RTT.
-pub(crate) fn get_assured_rate(&self) -> u64 {
-    self.congestion.rate().min(5 * self.congestion.window())
-}
+    pub(crate) fn get_assured_rate(&self) -> u64 {
+        self.congestion.rate().min(5 * self.congestion.window())
+    }
 
-pub(crate) fn is_working(&self) -> bool {
+    pub(crate) fn is_working(&self) -> bool {
         self.health.is_working() && !self.is_down
     }
 

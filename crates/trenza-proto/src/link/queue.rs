@@ -60,13 +60,23 @@ impl ClassQueue {
     }
 
     /// The turn of this class if it is served at `rate`.
-    fn plan_turn(&self, class: Class, rate: f32) -> Turn {
-        let duration = TURN_DURATION.min(ROUND_DURATION / self.waiters.len() as f32);
+    fn plan_turn(&self, class: Class, rate: f32, expected_count: usize) -> Turn {
+        let waiter_count = if self.waiters.len() > 1 {
+            self.waiters.len().max(expected_count)
+        } else {
+            1
+        };
+        let duration = TURN_DURATION.min(ROUND_DURATION / waiter_count as f32);
         Turn {
             class,
-            packet_limit: Some((rate * duration).max(MIN_PACKET_LIMIT) as usize)
-                .filter(|limit| *limit < FULL_TURN && self.waiters.len() <= MAX_SMALL_TURN_FLOWS as usize),
-            stream_quantum: if self.flow_count > MAX_SMALL_TURN_FLOWS { u16::MAX } else { (rate * ROUND_DURATION / self.flow_count as f32).max(MIN_STREAM_QUANTUM) as u16 },,
+            packet_limit: Some((rate * duration).max(MIN_PACKET_LIMIT) as usize).filter(|limit| {
+                *limit < FULL_TURN && waiter_count <= MAX_SMALL_TURN_FLOWS as usize
+            }),
+            stream_quantum: if self.flow_count > MAX_SMALL_TURN_FLOWS {
+                u16::MAX
+            } else {
+                (rate * ROUND_DURATION / self.flow_count as f32).max(MIN_STREAM_QUANTUM) as u16
+            },
         }
     }
 }
@@ -82,8 +92,9 @@ impl SendQueue {
         queue.flow_count += waiter.flow_count;
     }
 
-    /// The next turn on a link of `rate` bytes per second.
-    pub(crate) fn plan_turn(&self, rate: u64) -> Option<Turn> {
+    /// The next turn on a link of `rate` bytes per second, for which `expected_count` connections
+    /// are about to wait.
+    pub(crate) fn plan_turn(&self, rate: u64, expected_count: usize) -> Option<Turn> {
         let rate = rate as f32;
         let mut waiting = Class::ALL
             .into_iter()
@@ -91,10 +102,10 @@ impl SendQueue {
             .filter(|(_, queue)| !queue.waiters.is_empty());
         let (first_class, first) = waiting.next()?;
         let earned = waiting.find_map(|(class, queue)| {
-            let turn = queue.plan_turn(class, rate * queue.compute_share(rate));
+            let turn = queue.plan_turn(class, rate * queue.compute_share(rate), expected_count);
             (queue.credit as usize >= turn.packet_limit.unwrap_or(FULL_TURN)).then_some(turn)
         });
-        earned.or_else(|| Some(first.plan_turn(first_class, rate)))
+        earned.or_else(|| Some(first.plan_turn(first_class, rate, expected_count)))
     }
 
     pub(crate) fn pop(&mut self, class: Class) -> Option<ConnectionHandle> {

@@ -69,9 +69,10 @@ pub(crate) struct ReceivedPackets {
     unacknowledged_count: u32,
     previous_count: u32,
     deadline: Instant,
-last_ack_time: Instant,
-/// How often the latest ACK frame is still to be repeated on other paths.
-repeat_count: u8, }
+    last_ack_time: Instant,
+    /// How often the latest ACK frame is still to be repeated on other paths.
+    repeat_count: u8,
+}
 
 impl Default for ReceivedPackets {
     fn default() -> Self {
@@ -85,7 +86,10 @@ impl Default for ReceivedPackets {
             first_unreported_gap: None,
             unacknowledged_count: 0,
             previous_count: 0,
-            deadline: Instant::NEVER, last_ack_time: Instant::ZERO, repeat_count: 0 }
+            deadline: Instant::NEVER,
+            last_ack_time: Instant::ZERO,
+            repeat_count: 0,
+        }
     }
 }
 
@@ -188,24 +192,31 @@ impl ReceivedPackets {
             self.reported.rotate_left(1);
             self.reported[REPORT_COUNT - 2] = self.next_expected;
             self.cancel_ack();
-self.last_ack_time = now;
-self.repeat_count = REPEAT_COUNT; }
+            self.last_ack_time = now;
+            self.repeat_count = REPEAT_COUNT;
+        }
         is_written
     }
 
     /// Whether to repeat the last ACK frame now, given that it takes `one_way_delay` to arrive.
-pub(crate) fn take_repeat(&mut self, now: Instant, one_way_delay: impl FnOnce() -> Duration) -> bool {
-    let is_due = self.repeat_count > 0 && !self.is_pending() && now - self.last_ack_time >= one_way_delay();
-    self.repeat_count -= u8::from(is_due);
-    is_due
-}
+    pub(crate) fn take_repeat(
+        &mut self,
+        now: Instant,
+        one_way_delay: impl FnOnce() -> Duration,
+    ) -> bool {
+        let is_due = self.repeat_count > 0
+            && !self.is_pending()
+            && now - self.last_ack_time >= one_way_delay();
+        self.repeat_count -= u8::from(is_due);
+        is_due
+    }
 
-/// The path has left its link, which may have lost the latest ACK frames.
-pub(crate) fn rearm_repeats(&mut self) {
-    self.repeat_count = REPEAT_COUNT;
-}
+    /// The path has left its link, which may have lost the latest ACK frames.
+    pub(crate) fn rearm_repeats(&mut self) {
+        self.repeat_count = REPEAT_COUNT;
+    }
 
-/// Drops the obligation to acknowledge; the next ACK frame still covers the packets.
+    /// Drops the obligation to acknowledge; the next ACK frame still covers the packets.
     pub(crate) fn cancel_ack(&mut self) {
         self.previous_count = std::mem::take(&mut self.unacknowledged_count);
         self.deadline = Instant::NEVER;

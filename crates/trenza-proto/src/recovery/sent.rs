@@ -52,9 +52,9 @@ pub(crate) struct SentPackets {
     next_skipped: u64,
     /// Number and send time of a recent packet that was declared lost after a later one arrived.
     loss_sample: Option<(u64, Instant)>,
-/// Chunks that were in flight when the path left its link, with their packet numbers. Their
-/// acknowledgment may still come on another path, and saves sending them again.
-stranded: Vec<(u64, Chunk)>,
+    /// Chunks that were in flight when the path left its link, with their packet numbers. Their
+    /// acknowledgment may still come on another path, and saves sending them again.
+    stranded: Vec<(u64, Chunk)>,
 }
 
 impl SentPackets {
@@ -141,27 +141,36 @@ impl SentPackets {
     }
 
     /// Remembers the chunks in flight, instead of those of any earlier link.
-pub(crate) fn strand_chunks(&mut self) {
-    let list_chunks = |packet: &SentPacket| {
-        let number = packet.number;
-        packet.frames.clone().into_iter().filter_map(move |frame| match frame {
-            SentFrame::Stream(SentStreamFrame::Data(chunk)) => Some((number, chunk)),
-            _ => None,
-        })
-    };
-    if !self.packets.is_empty() {
-        self.stranded = self.packets.iter().flat_map(list_chunks).collect();
+    pub(crate) fn strand_chunks(&mut self) {
+        let list_chunks = |packet: &SentPacket| {
+            let number = packet.number;
+            packet
+                .frames
+                .clone()
+                .into_iter()
+                .filter_map(move |frame| match frame {
+                    SentFrame::Stream(SentStreamFrame::Data(chunk)) => Some((number, chunk)),
+                    _ => None,
+                })
+        };
+        if !self.packets.is_empty() {
+            self.stranded = self.packets.iter().flat_map(list_chunks).collect();
+        }
     }
-}
 
-/// The stranded chunks that `ack` covers. Those that it passes over are forgotten.
-pub(crate) fn take_stranded(&mut self, ack: &Ack<'_>) -> impl Iterator<Item = Chunk> {
-    let (later, settled): (Vec<_>, Vec<_>) = std::mem::take(&mut self.stranded).into_iter().partition(|(number, _)| *number > ack.largest);
-    self.stranded = later;
-    settled.into_iter().filter(|(number, _)| ack.ranges().any(|range| range.contains(number))).map(|(_, chunk)| chunk)
-}
+    /// The stranded chunks that `ack` covers. Those that it passes over are forgotten.
+    pub(crate) fn take_stranded(&mut self, ack: &Ack<'_>) -> impl Iterator<Item = Chunk> {
+        let (later, settled): (Vec<_>, Vec<_>) = std::mem::take(&mut self.stranded)
+            .into_iter()
+            .partition(|(number, _)| *number > ack.largest);
+        self.stranded = later;
+        settled
+            .into_iter()
+            .filter(|(number, _)| ack.ranges().any(|range| range.contains(number)))
+            .map(|(_, chunk)| chunk)
+    }
 
-pub(crate) fn oldest(&self) -> Option<&SentPacket> {
+    pub(crate) fn oldest(&self) -> Option<&SentPacket> {
         self.packets.front()
     }
 
