@@ -34,6 +34,8 @@ pub enum Load {
 #[derive(Clone, Copy, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 pub enum Figure {
+    #[strum(to_string = "open connections")]
+    Connections,
     #[strum(to_string = "server KiB per connection")]
     MemoryPerConnection,
     #[strum(to_string = "server µs per received packet")]
@@ -68,7 +70,11 @@ impl Figure {
     pub fn is_higher_better(self) -> bool {
         matches!(
             self,
-            Self::MessageRate | Self::RatePerCore | Self::Rate | Self::HandshakesPerCore
+            Self::Connections
+                | Self::MessageRate
+                | Self::RatePerCore
+                | Self::Rate
+                | Self::HandshakesPerCore
         )
     }
 
@@ -82,6 +88,7 @@ impl Figure {
             ..
         } = measurement;
         match self {
+            Self::Connections => measurement.connections,
             Self::MemoryPerConnection => server.resident_bytes / 1024.0 / measurement.connections,
             Self::CpuPerPacket => 1e6 * server.cpu_seconds / measurement.datagrams,
             Self::CpuPerMessage => 1e6 * server.cpu_seconds / messages,
@@ -101,7 +108,8 @@ const FLEET: Benchmark = Benchmark {
     description: "10,000 connections of 4 paths, a record every 100 ms",
     stack_names: &["trenza", "noq"],
     load: Load::Records,
-    worker_count: 4,
+    // With fewer, noq falls behind.
+    worker_count: 6,
     connection_count: 10_000,
     connections_per_vehicle: 75,
     link_count: 4,
@@ -212,6 +220,7 @@ pub const BENCHMARKS: [Benchmark; 9] = [
         figures: &[
             (Figure::MemoryPerConnection, Target::Value(10.0)),
             (Figure::ServerCpu, Target::None),
+            (Figure::Connections, Target::None),
         ],
         ..FLEET
     },

@@ -90,24 +90,18 @@ impl Benchmark {
         {
             result?.context("a sender failed")?;
         }
-        if let Some(count) = last
-            .counts
-            .connection_count
-            .filter(|_| !matches!(self.load, Load::Handshakes { .. }))
-        {
-            ensure!(
-                count == self.connection_count,
-                "the server holds {count} of {} connections",
-                self.connection_count
-            );
-        }
         ensure!(
             self.load == Load::Idle || last.bytes > first.bytes,
             "the server received no data"
         );
         Ok(Measurement {
             seconds,
-            connections: self.connection_count as f64,
+            connections: last
+                .counts
+                .connection_count
+                .map_or(self.connection_count, |count| {
+                    count.min(self.connection_count)
+                }) as f64,
             messages: (last.messages - first.messages) as f64,
             bytes: (last.bytes - first.bytes) as f64,
             datagrams: last

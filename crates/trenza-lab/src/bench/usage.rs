@@ -27,6 +27,7 @@ impl Usage {
 #[derive(Serialize)]
 pub struct Measurement {
     pub seconds: f64,
+    /// Those of the clients' connections that the server holds at the end.
     pub connections: f64,
     /// Complete messages, and bytes, that the server application verified.
     pub messages: f64,
