@@ -150,9 +150,14 @@ impl Ranking {
     }
 }
 
+/// The expected delay from retransmissions, as a share of the RTT.
+pub(crate) fn compute_repair_share(link: &Link, class: Class) -> f32 {
+    (link.congestion.loss_rate() * LOSS_WEIGHTS[class.index()]).min(1.0)
+}
+
 fn predict_arrival(path: &Path, link: &Link, class: Class) -> Duration {
     let rtt = link.rtt.smoothed();
-    let repair_share = (link.congestion.loss_rate() * LOSS_WEIGHTS[class.index()]).min(1.0);
+    let repair_share = compute_repair_share(link, class);
     let mut arrival =
         link.one_way_delay() + Duration::from_nanos((rtt.as_nanos() as f32 * repair_share) as u64);
     if class != Class::Realtime {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::{Connection, Control, Shared};
 use crate::path::PathState;
-use crate::scheduler::Ranking;
+use crate::scheduler::{Ranking, compute_repair_share};
 use crate::{
     Class, ConnectionError, ConnectionStats, Direction, Instant, PathStats, PeerIdentity,
     ReadError, SendDatagramError, Side, StreamId, WriteError,
@@ -52,8 +52,11 @@ impl ConnectionRef<'_> {
             .paths
             .iter()
             .filter_map(|path| path.get_working_link(&self.shared.links));
-        let rate: u64 = links.map(|link| link.congestion.rate()).sum();
-        let period = self.connection.window_rtt * 3 / 2 + SEND_WINDOW_MARGIN;
+        let (rate, repair_share) = links.fold((0, 0.0_f32), |(rate, share), link| {
+            (rate + link.congestion.rate(), share.max(compute_repair_share(link, Class::Bulk)))
+        });
+        // The delay includes repairs, and a writer resumes only when half of the window is free.
+        let period = self.connection.window_rtt.mul_f32(1.5 + 4.0 * repair_share) + SEND_WINDOW_MARGIN;
         self.connection
             .streams
             .set_send_window((rate as f32 * period.as_secs_f32()) as u64);
