@@ -53,10 +53,14 @@ impl ConnectionRef<'_> {
             .iter()
             .filter_map(|path| path.get_working_link(&self.shared.links));
         let (rate, repair_share) = links.fold((0, 0.0_f32), |(rate, share), link| {
-            (rate + link.congestion.rate(), share.max(compute_repair_share(link, Class::Bulk)))
+            (
+                rate + link.congestion.rate(),
+                share.max(compute_repair_share(link, Class::Bulk)),
+            )
         });
         // The delay includes repairs, and a writer resumes only when half of the window is free.
-        let period = self.connection.window_rtt.mul_f32(1.5 + 4.0 * repair_share) + SEND_WINDOW_MARGIN;
+        let period =
+            self.connection.window_rtt.mul_f32(1.5 + 4.0 * repair_share) + SEND_WINDOW_MARGIN;
         self.connection
             .streams
             .set_send_window((rate as f32 * period.as_secs_f32()) as u64);

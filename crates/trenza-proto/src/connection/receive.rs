@@ -162,6 +162,7 @@ impl Connection {
         if arrival.is_stored {
             path.received
                 .insert(now, opened.number, is_ack_eliciting, self.peer.ack_policy);
+            path.received.record_payload_length(payload.len());
         }
         let is_newest = !is_probing && opened.number >= path.next_non_probing;
         if is_newest {

@@ -22,6 +22,8 @@ const MAX_RANGES: usize = 256;
 const REORDERING_PERIOD: Duration = Duration::from_secs(1);
 /// A path with at most this many packets for each acknowledgment carries no flow whose rate is measured.
 const SPARSE_PACKET_COUNT: u32 = 4;
+/// That also takes payloads of at most this size: a flow at 2 Mbit/s has few packets too.
+const SPARSE_PAYLOAD_LENGTH: usize = 1000;
 
 /// When the peer wants acknowledgments.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +70,8 @@ pub(crate) struct ReceivedPackets {
     first_unreported_gap: Option<u64>,
     unacknowledged_count: u32,
     previous_count: u32,
+    /// Whether an unacknowledged payload is longer than `SPARSE_PAYLOAD_LENGTH`.
+    has_large_packet: bool,
     deadline: Instant,
     last_ack_time: Instant,
     /// How often the latest ACK frame is still to be repeated on other paths.
@@ -86,6 +90,7 @@ impl Default for ReceivedPackets {
             first_unreported_gap: None,
             unacknowledged_count: 0,
             previous_count: 0,
+            has_large_packet: false,
             deadline: Instant::NEVER,
             last_ack_time: Instant::ZERO,
             repeat_count: 0,
@@ -163,8 +168,13 @@ impl ReceivedPackets {
         self.deadline != Instant::NEVER
     }
 
+    pub(crate) fn record_payload_length(&mut self, length: usize) {
+        self.has_large_packet |= length > SPARSE_PAYLOAD_LENGTH;
+    }
+
     pub(crate) fn is_sparse(&self) -> bool {
-        self.unacknowledged_count.max(self.previous_count) <= SPARSE_PACKET_COUNT
+        !self.has_large_packet
+            && self.unacknowledged_count.max(self.previous_count) <= SPARSE_PACKET_COUNT
     }
 
     /// Writes the ACK frame, or PATH_ACK for `path`, without changing what is pending.
@@ -218,6 +228,7 @@ impl ReceivedPackets {
 
     /// Drops the obligation to acknowledge; the next ACK frame still covers the packets.
     pub(crate) fn cancel_ack(&mut self) {
+        self.has_large_packet = false;
         self.previous_count = std::mem::take(&mut self.unacknowledged_count);
         self.deadline = Instant::NEVER;
     }
