@@ -134,7 +134,8 @@ impl Connection {
         if path.received.take_repeat(shared.now, || {
             link.map_or(Duration::ZERO, |link| shared.links[link].one_way_delay())
         }) {
-            path.received.write_copy(shared.now, id, &mut packet.writer);
+            path.received
+                .write_repeat(shared.now, id, &mut packet.writer);
         }
     }
 

@@ -45,7 +45,12 @@ impl Connection {
             Frame::Padding | Frame::Ping => {}
             Frame::Stream(frame) => {
                 let accepted = self.streams.handle_frame(frame)?;
-                arrival.is_stored &= matches!(accepted, Accepted::Yes);
+                arrival.is_stored &= accepted != Accepted::No;
+                if accepted == Accepted::Stale {
+                    self.paths
+                        .iter_mut()
+                        .for_each(|path| path.received.rearm_repeats());
+                }
             }
             Frame::Ack(ack) => {
                 self.handle_ack(shared, arrival.route, &ack, arrival.receive_time.take())?

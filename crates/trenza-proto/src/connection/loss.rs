@@ -284,6 +284,7 @@ impl Connection {
         };
         let was_overdue = sent.is_overdue(&packet);
         sent.record_loss(now, &packet);
+        sent.strand_chunks(&packet);
         trace!(
             connection = self.handle.slot,
             path = self.paths[index].id.0,
@@ -318,7 +319,6 @@ impl Connection {
         let Some(link_id) = self.paths[index].link_id() else {
             return;
         };
-        self.paths[index].sent.strand_chunks();
         while !self.paths[index].sent.is_empty() {
             self.remove_oldest_packet(shared, index, link_id, false);
         }

@@ -16,6 +16,7 @@ const ACK_DELAY_EXPONENT: u32 = 3;
 const REPORT_COUNT: usize = 4;
 /// Copies of a path's last ACK frame that other paths carry, in case its own has failed.
 const REPEAT_COUNT: u8 = 2;
+const MAX_REPEATED_RANGES: usize = 16;
 const MAX_RANGES: usize = 256;
 /// How long a missing packet is still accepted. Copies that an observer forwards on a faster network
 /// overtake the other packets by up to the link's delay.
@@ -184,9 +185,26 @@ impl ReceivedPackets {
         path: Option<PathId>,
         writer: &mut Writer<'_>,
     ) -> bool {
+        self.write_ranges_above(self.reported[0], now, path, writer)
+    }
+
+    /// Like `write_copy`, with older ranges too: a failing link loses a round trip of ACK frames.
+    pub(crate) fn write_repeat(&self, now: Instant, path: Option<PathId>, writer: &mut Writer<'_>) {
+        let oldest = self.ranges.iter().rev().take(MAX_REPEATED_RANGES).last();
+        if let Some(oldest) = oldest {
+            self.write_ranges_above(oldest.start, now, path, writer);
+        }
+    }
+
+    fn write_ranges_above(
+        &self,
+        number: u64,
+        now: Instant,
+        path: Option<PathId>,
+        writer: &mut Writer<'_>,
+    ) -> bool {
         let delay = (now - self.largest_time).as_micros() as u64 >> ACK_DELAY_EXPONENT;
-        let is_recent =
-            |range: &Range<u64>| range.end > self.reported[0] || range.end == self.next_expected;
+        let is_recent = |range: &Range<u64>| range.end > number || range.end == self.next_expected;
         writer.put_ack(path, delay, self.ranges.iter().rev().take_while(is_recent))
     }
 
@@ -221,7 +239,7 @@ impl ReceivedPackets {
         is_due
     }
 
-    /// The path has left its link, which may have lost the latest ACK frames.
+    /// The latest ACK frames may have been lost, and their repetitions too.
     pub(crate) fn rearm_repeats(&mut self) {
         self.repeat_count = REPEAT_COUNT;
     }

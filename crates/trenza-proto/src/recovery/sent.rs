@@ -12,6 +12,9 @@ use crate::stream::{Chunk, SentStreamFrame};
 use crate::wire::{Ack, packet_number_length};
 use crate::{ErrorCode, Instant, TransportError};
 
+/// Bounds the memory of a path that is never acknowledged again.
+const MAX_STRANDED_CHUNKS: usize = 1024;
+
 /// Distance between skipped packet numbers.
 const SKIP_DISTANCE: Range<u64> = 64..2048;
 
@@ -52,7 +55,7 @@ pub(crate) struct SentPackets {
     next_skipped: u64,
     /// Number and send time of a recent packet that was declared lost after a later one arrived.
     loss_sample: Option<(u64, Instant)>,
-    /// Chunks that were in flight when the path left its link, with their packet numbers. Their
+    /// Chunks that left the flight without a verdict from the peer, with their packet numbers. Their
     /// acknowledgment may still come on another path, and saves sending them again.
     stranded: Vec<(u64, Chunk)>,
 }
@@ -140,21 +143,18 @@ impl SentPackets {
         self.loss_sample.take_if(is_covered).map(|(_, time)| time)
     }
 
-    /// Remembers the chunks in flight, instead of those of any earlier link.
-    pub(crate) fn strand_chunks(&mut self) {
-        let list_chunks = |packet: &SentPacket| {
-            let number = packet.number;
-            packet
-                .frames
-                .clone()
-                .into_iter()
-                .filter_map(move |frame| match frame {
-                    SentFrame::Stream(SentStreamFrame::Data(chunk)) => Some((number, chunk)),
-                    _ => None,
-                })
-        };
-        if !self.packets.is_empty() {
-            self.stranded = self.packets.iter().flat_map(list_chunks).collect();
+    /// Remembers the chunks of a packet that leaves the flight before any ACK frame has reached its
+    /// number. It may well have arrived, and a late ACK frame then saves sending them again.
+    pub(crate) fn strand_chunks(&mut self, packet: &SentPacket) {
+        if self.largest_acknowledged() >= Some(packet.number)
+            || self.stranded.len() >= MAX_STRANDED_CHUNKS
+        {
+            return;
+        }
+        for frame in &packet.frames {
+            if let SentFrame::Stream(SentStreamFrame::Data(chunk)) = frame {
+                self.stranded.push((packet.number, *chunk));
+            }
         }
     }
 

@@ -8,6 +8,9 @@ use super::receive_half::{ReceiveHalf, ReceiveState};
 use super::{Accepted, PRESSURE_STREAM_BYTES, ReadError, ReceiveBuffer, StreamEvent, Streams};
 use crate::{ErrorCode, Instant, StreamId, TransportError};
 
+/// A duplicate that is less far behind is usually the copy of a chunk that took two paths.
+const STALE_DISTANCE: u64 = 2000;
+
 impl Streams {
     /// Moves the next bytes to `buffer` and returns their number, or `None` at the stream's end.
     /// `now` and `rtt` tune the receive window.
@@ -96,7 +99,10 @@ impl Streams {
             return Ok(Accepted::Yes);
         };
         let half = &mut stream.receive;
-        let new_bytes = half.check_end(id, offset + data.len() as u64, fin)?;
+        let end = offset + data.len() as u64;
+        let new_bytes = half.check_end(id, end, fin)?;
+        let is_stale =
+            end + STALE_DISTANCE < half.buffer.read_offset() + half.buffer.readable_bytes();
         check_connection_limit(&self.receive_credit, new_bytes)?;
         let exceeds_memory = self.budget.has_memory_pressure
             && new_bytes > 0
@@ -118,7 +124,11 @@ impl Streams {
             _ => {}
         }
         self.raise_connection_limit();
-        Ok(Accepted::Yes)
+        Ok(if is_stale {
+            Accepted::Stale
+        } else {
+            Accepted::Yes
+        })
     }
 
     pub(super) fn handle_reset(

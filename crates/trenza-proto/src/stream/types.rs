@@ -72,6 +72,8 @@ pub enum WriteError {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Accepted {
     Yes,
+    /// The frame repeats bytes that arrived long before, so the peer lacks their acknowledgment.
+    Stale,
     /// The stream is too fragmented, or memory is short. The packet must not be acknowledged.
     No,
 }

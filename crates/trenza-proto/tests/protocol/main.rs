@@ -1,5 +1,6 @@
 //! Whole endpoints on emulated links, in virtual time.
 
+mod backup_link;
 mod connecting;
 mod crashes;
 mod feed;

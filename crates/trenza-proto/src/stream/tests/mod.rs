@@ -79,7 +79,12 @@ impl Peer {
     /// Returns whether the packet is acknowledged.
     fn receive(&mut self, packet: &Packet) -> bool {
         let mut frames = packet.decode().into_iter();
-        frames.all(|frame| self.streams.handle_frame(frame) == Ok(Accepted::Yes))
+        frames.all(|frame| {
+            matches!(
+                self.streams.handle_frame(frame),
+                Ok(Accepted::Yes | Accepted::Stale)
+            )
+        })
     }
 
     fn acknowledge(&mut self, packet: &Packet) {
