@@ -63,8 +63,8 @@ impl FlowChecker<'_, '_, '_> {
     /// Warm-up, and the time with a paused reader, a paused node, or a crashed peer that no new
     /// connection has replaced.
     fn list_excluded_periods(&self) -> Vec<Period> {
-        let plan = self.vehicle.plan;
-        let mut excluded = self.history.flow.reader_pauses.to_vec();
+        let (plan, flow) = (self.vehicle.plan, self.history.flow);
+        let mut excluded = flow.reader_pauses.to_vec();
         excluded.push(0..plan.steady_period.start);
         let first_opened = self
             .connections
@@ -82,6 +82,13 @@ impl FlowChecker<'_, '_, '_> {
             let pauses = plan.nodes[connection.node].pauses.iter();
             excluded.extend(pauses.map(|pause| intersect(pause, &connection.period())));
             excluded.extend(connection.node_crash.map(|crash| crash..replaced));
+            // What a node wrote without a schedule is lost in its crash, and not generated again.
+            if let Some(crash) = connection
+                .node_crash
+                .filter(|_| flow.is_unlimited() && !flow.is_uplink())
+            {
+                excluded.extend(subtract_periods(crash..NEVER, &flow.active_periods));
+            }
         }
         // Without a connection, the flow may be dialing any node.
         let connected = merge_periods(self.connections.values().map(Connection::period));

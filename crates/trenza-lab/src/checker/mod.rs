@@ -5,6 +5,8 @@ mod flow;
 mod history;
 pub(crate) mod resources;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 use rayon::prelude::*;
 

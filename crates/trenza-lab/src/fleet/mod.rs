@@ -11,7 +11,8 @@ use std::time::Duration;
 use anyhow::Result;
 use rustc_hash::{FxHashMap, FxHashSet};
 use trenza_emulator::{Cell, Packet};
-use trenza_proto::tls::{Credentials, build_client_tls};
+use trenza_proto::pki::{Authority, Role};
+use trenza_proto::tls::build_client_tls;
 
 use self::client::Settings;
 use self::vehicle::Vehicle;
@@ -36,8 +37,8 @@ fn get_vehicle_name(vehicle: usize) -> String {
 pub struct Backend<'a> {
     /// The address of each node.
     pub addresses: Vec<SocketAddr>,
-    /// Issues the credentials of the vehicle with the given name.
-    pub issue_credentials: &'a (dyn Fn(&str) -> Result<Credentials> + Sync),
+    /// Issues the vehicles' certificates.
+    pub authority: &'a Authority,
 }
 
 /// A change that concerns more than one vehicle.
@@ -99,7 +100,11 @@ impl<'a> Fleet<'a> {
             buffer: vec![0; BUFFER_BYTES],
         };
         for (position, vehicle) in indices.iter().copied().enumerate() {
-            let tls = build_client_tls(&(backend.issue_credentials)(&get_vehicle_name(vehicle))?)?;
+            let tls = build_client_tls(
+                &backend
+                    .authority
+                    .issue_credentials(Role::Vehicle, &get_vehicle_name(vehicle))?,
+            )?;
             fleet
                 .vehicles
                 .push(Vehicle::new(plan, Settings { tls, vehicle }));

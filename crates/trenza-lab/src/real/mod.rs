@@ -94,7 +94,7 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
             .iter()
             .map(|supervisor| supervisor.settings.listen)
             .collect(),
-        issue_credentials: &|name| Ok(authority.issue_credentials(Role::Vehicle, name)?),
+        authority: &authority,
     };
     let shards = plan.partition_vehicles(options.thread_count.unwrap_or(core_count * 3 / 4).max(1));
     let create_generator =

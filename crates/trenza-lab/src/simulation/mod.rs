@@ -3,7 +3,6 @@
 //! Vehicles that share no cell do not affect each other, so a large fleet runs as several shards,
 //! each with its own instance of every node, as a real node has one endpoint for each worker.
 
-mod credentials;
 mod heap;
 mod node;
 
@@ -13,10 +12,9 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
-use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use trenza_proto::pki::{Authority, Role};
 use trenza_proto::tls::{Credentials, build_server_tls};
 
-use self::credentials::Authority;
 use self::heap::measure_heap_change;
 use self::node::Node;
 use crate::fleet::{Backend, Fleet, GATEWAY_NAME};
@@ -45,13 +43,13 @@ pub fn get_virtual_time() -> Time {
 
 /// Runs `plan` and returns what the applications and the links observed.
 pub fn simulate(plan: &Plan) -> Result<Recording> {
-    let authority = Authority::generate()?;
-    let gateway = authority.issue_credentials(GATEWAY_NAME, ServerAuth)?;
+    let authority = Authority::from_seed([0; 32])?;
+    let gateway = authority.issue_credentials(Role::Gateway, GATEWAY_NAME)?;
     let get_address =
         |node: usize| SocketAddr::from((Ipv4Addr::new(127, 0, 0, node as u8 + 1), 4433));
     let backend = Backend {
         addresses: (0..plan.nodes.len()).map(get_address).collect(),
-        issue_credentials: &|name| authority.issue_credentials(name, ClientAuth),
+        authority: &authority,
     };
     let shard_count = match plan.cells.is_empty() {
         true => (plan.vehicles.len() / MIN_SHARD_VEHICLE_COUNT).clamp(1, MAX_SHARD_COUNT),
@@ -98,7 +96,7 @@ impl<'a> Shard<'a> {
         gateway: &Credentials,
         vehicles: &[usize],
     ) -> Result<Self> {
-        let tls = Arc::new(build_server_tls(gateway, Some(rand::random()))?);
+        let tls = Arc::new(build_server_tls(gateway, Some([0; 32]))?);
         let addresses = backend.addresses.iter().enumerate();
         let nodes =
             addresses.map(|(index, address)| Node::new(plan, index, *address, Arc::clone(&tls)));

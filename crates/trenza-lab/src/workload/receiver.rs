@@ -132,6 +132,10 @@ impl<R> Receiver<R> {
                 index += 1;
             } else {
                 self.items.remove(index);
+                // The sender may be waiting for the receipt of a complete file.
+                if scope.flow.deadline().is_none() {
+                    self.next_receipt = 0;
+                }
             }
         }
         let start = self.control.remaining.start;

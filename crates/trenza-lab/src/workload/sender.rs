@@ -5,10 +5,14 @@ use super::framing::{Header, Input, Output, decode_receipt};
 use super::{Context, Progress, Scope, StreamError, Transport};
 use crate::plan::Flow;
 use crate::recording::EventKind;
+use crate::scenario::Pattern;
 use crate::time::{NEVER, Time, find_current_or_next};
 
 /// Most bytes generated for one write, which may accept none of them.
 const MAX_WRITE_BYTES: u64 = 16 << 10;
+/// The next file waits while more than this, and more than one file, has no receipt. Flow control
+/// alone would let hundreds of small files proceed side by side.
+const MAX_UNSAVED_BYTES: u64 = 1 << 20;
 
 pub struct Sender<S> {
     pub progress: Progress,
@@ -125,6 +129,14 @@ impl<S> Sender<S> {
         });
         if deadline.is_some_and(|deadline| deadline <= now) {
             return Err(StreamError::Reset);
+        }
+        if let Pattern::Upload(upload) = flow.profile.pattern
+            && self
+                .offset
+                .saturating_sub(self.progress.find_resume_offset())
+                > MAX_UNSAVED_BYTES.max(upload.file_bytes)
+        {
+            return Err(StreamError::Blocked);
         }
         let mut stream = transport.open_unidirectional()?;
         transport.set_class(&mut stream, flow.transport_class());

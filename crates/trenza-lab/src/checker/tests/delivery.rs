@@ -1,0 +1,324 @@
+//! Promises 2 and 3, and the metrics of age and goodput, on constructed recordings.
+
+use super::*;
+use crate::scenario::FlowClass;
+use crate::time::{MILLISECOND, Period, SECOND};
+
+const CELL_OUTAGE: &str = "[[faults]]\nat_s = 10\nduration_s = 10\nkind = 'black_hole'\nlinks = ['cellular_a']\ndirection = 'downlink'";
+const TOTAL_OUTAGE: &str = "[[faults]]\nat_s = 10\nduration_s = 5\nkind = 'link_down'";
+const NODE_CRASH: &str =
+    "[[faults]]\nat_s = 10\nduration_s = 5\nkind = 'node_crash'\nnode_index = 0";
+
+/// Units are read 20 ms after their generation, but those of `stalled` not during `stall`.
+fn record_stall(plan: &Plan, stalled: FlowId, stall: Period) -> Recording {
+    record_deliveries(plan, |flow, generated| match generated + 20 * MILLISECOND {
+        arrival if flow == stalled && stall.contains(&arrival) => stall.end,
+        arrival => arrival,
+    })
+}
+
+fn count_violations(faults: &str, flow: FlowId, length_ms: u64) -> f64 {
+    let plan = create_plan(faults);
+    let recording = record_stall(
+        &plan,
+        flow,
+        10 * SECOND..10 * SECOND + length_ms * MILLISECOND,
+    );
+    measure_metric(&plan, &recording, Metric::RecoveryViolationCount)
+}
+
+#[test]
+fn stall_counts_from_one_second_plus_three_round_trips() {
+    // The bound is 1,120 ms, and the stall starts with the last read, up to 20 ms before 10 s.
+    for flow in [MONITOR, UPLOAD] {
+        assert_eq!(count_violations("", flow, 1099), 0.0);
+        assert_eq!(count_violations("", flow, 1121), 1.0);
+    }
+}
+
+#[test]
+fn metered_link_sets_the_bound_only_for_the_monitor() {
+    // The satellite's bound is 1 s + 3 x (600 + 50) ms.
+    assert_eq!(count_violations(CELL_OUTAGE, MONITOR, 2929), 0.0);
+    assert_eq!(count_violations(CELL_OUTAGE, MONITOR, 2951), 1.0);
+    assert_eq!(count_violations(CELL_OUTAGE, UPLOAD, 11_119), 0.0);
+    assert_eq!(count_violations(CELL_OUTAGE, UPLOAD, 11_121), 1.0);
+}
+
+#[test]
+fn pauses_are_excluded_from_stalls() {
+    for kind in [
+        "kind = 'reader_pause'",
+        "kind = 'node_pause'\nnode_index = 0",
+    ] {
+        let fault = format!("[[faults]]\nat_s = 10\nduration_s = 5\n{kind}");
+        assert_eq!(count_violations(&fault, MONITOR, 6119), 0.0);
+        assert_eq!(count_violations(&fault, MONITOR, 6121), 1.0);
+    }
+}
+
+#[test]
+fn flow_that_never_resumes_is_a_violation_with_undelivered_messages() {
+    let plan = create_plan("");
+    let recording = record_stall(&plan, MONITOR, 20 * SECOND + 20 * MILLISECOND..NEVER);
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::RecoveryViolationCount),
+        1.0
+    );
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::UndeliveredMessageCount),
+        300.0
+    );
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::MonitorAgeMs),
+        f64::INFINITY
+    );
+    assert!(measure_metric(&plan, &recording, Metric::MonitorGapMs) > 9900.0);
+}
+
+#[test]
+fn abandoned_frames_are_late_but_no_stall() {
+    let plan = create_plan("");
+    let is_abandoned =
+        |flow, generated| flow == VIDEO && (10 * SECOND..16 * SECOND).contains(&generated);
+    let recording = record_deliveries(&plan, |flow, generated| {
+        if is_abandoned(flow, generated) {
+            NEVER
+        } else {
+            generated
+        }
+    });
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::RecoveryViolationCount),
+        0.0
+    );
+    assert_eq!(
+        measure_check(
+            &plan,
+            &recording,
+            Check::new(Level::Goal, Metric::VideoOnTimePercent)
+        ),
+        75.0
+    );
+}
+
+#[test]
+fn ages_use_the_nearest_rank_and_the_earliest_feasible_arrival() {
+    let plan = create_plan(TOTAL_OUTAGE);
+    let recording = record_deliveries(&plan, |_, generated| match generated / SECOND {
+        10..15 => 15 * SECOND + 50 * MILLISECOND,
+        _ => generated + 25 * MILLISECOND,
+    });
+    let measure_age = |percentile| {
+        let check = Check::new(Level::Goal, Metric::MonitorAgeMs);
+        measure_check(
+            &plan,
+            &recording,
+            Check {
+                percentile: Some(percentile),
+                window_s: Some([5.0, 25.0]),
+                ..check
+            },
+        )
+    };
+    assert_eq!(measure_age(75.0), 25.0);
+    assert!((50.0..=70.0).contains(&measure_age(75.01)));
+    assert!((5030.0..=5050.0).contains(&measure_age(100.0)));
+    assert!((measure_metric(&plan, &recording, Metric::MonitorExcessAgeMs) - 30.0).abs() < 1e-6);
+}
+
+#[test]
+fn goodput_counts_each_byte_once_and_two_seconds_past_the_window() {
+    let plan = create_plan("");
+    let mut recording = record_stall(
+        &plan,
+        UPLOAD,
+        15 * SECOND + 20 * MILLISECOND..22 * SECOND + 1,
+    );
+    add_event(
+        &mut recording,
+        12 * SECOND,
+        UPLOAD,
+        EventKind::Read(0..100_000),
+    );
+    let measure_upload = |metric, end_s| {
+        let check = Check::new(Level::Goal, metric);
+        measure_check(
+            &plan,
+            &recording,
+            Check {
+                classes: Some(vec![FlowClass::Upload]),
+                window_s: Some([10.0, end_s]),
+                ..check
+            },
+        )
+    };
+    assert_eq!(measure_upload(Metric::GoodputKbitS, 14.0), 400.0);
+    assert_eq!(measure_upload(Metric::GoodputPercent, 20.0), 50.0);
+    assert_eq!(measure_upload(Metric::GoodputPercent, 20.1), 100.0);
+}
+
+#[test]
+fn close_is_unexpected_unless_it_follows_an_outage() {
+    let plan = create_plan(TOTAL_OUTAGE);
+    for (time_ms, expected) in [
+        (9999, [1.0, 0.0]),
+        (10_001, [0.0, 1.0]),
+        (17_999, [0.0, 1.0]),
+        (18_001, [1.0, 0.0]),
+    ] {
+        let mut recording = record_deliveries(&plan, |_, generated| generated);
+        add_event(
+            &mut recording,
+            time_ms * MILLISECOND,
+            UPLOAD,
+            EventKind::ClosedAtBackend("timeout".into()),
+        );
+        add_event(
+            &mut recording,
+            25 * SECOND,
+            UPLOAD,
+            EventKind::ClosedAtVehicle("reset".into()),
+        );
+        let counts = [Metric::UnexpectedCloseCount, Metric::OutageCloseCount]
+            .map(|metric| measure_metric(&plan, &recording, metric));
+        assert_eq!(counts, expected, "close at {time_ms} ms");
+    }
+}
+
+#[test]
+fn path_is_healthy_after_three_usable_seconds() {
+    let plan = create_plan(CELL_OUTAGE);
+    for (time_s, link, expected) in [
+        (9, 0, 1.0),
+        (12, 0, 0.0),
+        (12, 1, 1.0),
+        (22, 0, 0.0),
+        (23, 0, 1.0),
+    ] {
+        let mut recording = record_deliveries(&plan, |_, generated| generated);
+        add_event(
+            &mut recording,
+            time_s * SECOND,
+            MONITOR,
+            EventKind::PathClosed(link),
+        );
+        assert_eq!(
+            measure_metric(&plan, &recording, Metric::HealthyPathCloseCount),
+            expected,
+            "link {link} at {time_s} s"
+        );
+    }
+}
+
+/// Every flow stops at the crash, and its connection fails 2 s later.
+fn record_reported_crash(plan: &Plan) -> Recording {
+    let mut recording = record_deliveries(plan, |_, generated| {
+        if generated < 10 * SECOND {
+            generated
+        } else {
+            NEVER
+        }
+    });
+    for flow in [MONITOR, UPLOAD, VIDEO] {
+        add_event(
+            &mut recording,
+            12 * SECOND,
+            flow,
+            EventKind::ClosedAtVehicle("reset".into()),
+        );
+    }
+    recording
+}
+
+#[test]
+fn crash_without_an_error_or_with_a_later_delivery_is_unreported() {
+    let plan = create_plan(NODE_CRASH);
+    let mut recording = record_reported_crash(&plan);
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::UnreportedCrashCount),
+        0.0
+    );
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::UnexpectedCloseCount),
+        0.0
+    );
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::CrashReportMs),
+        2000.0
+    );
+
+    recording.events[VIDEO as usize].pop();
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::UnreportedCrashCount),
+        1.0
+    );
+
+    let flow = plan.get_flow(MONITOR);
+    add_event(
+        &mut recording,
+        11 * SECOND,
+        MONITOR,
+        EventKind::Read(flow.get_bytes(flow.count_units_before(10 * SECOND + 1))),
+    );
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::UnreportedCrashCount),
+        2.0
+    );
+}
+
+#[test]
+fn reconnect_ends_with_the_first_new_byte() {
+    let plan = create_plan(NODE_CRASH);
+    let mut recording = record_reported_crash(&plan);
+    let events = [
+        (15, EventKind::Connected(0)),
+        (16, EventKind::Read(0..100)),
+        (17, EventKind::Read(100..100_000)),
+    ];
+    recording.add_events(events.map(|(time_s, kind)| Event {
+        time: time_s * SECOND,
+        flow: MONITOR,
+        attempt: 1,
+        kind,
+    }));
+    let check = Check::new(Level::Goal, Metric::ReconnectMs);
+    assert_eq!(
+        measure_check(
+            &plan,
+            &recording,
+            Check {
+                classes: Some(vec![FlowClass::Monitor]),
+                ..check.clone()
+            }
+        ),
+        7000.0
+    );
+    assert_eq!(measure_check(&plan, &recording, check), f64::INFINITY);
+}
+
+#[test]
+fn receipt_from_a_crashed_node_counts_as_saved_unread() {
+    let plan = create_plan(NODE_CRASH);
+    let mut recording = record_reported_crash(&plan);
+    let undelivered_count = measure_metric(&plan, &recording, Metric::UndeliveredMessageCount);
+    let read_bytes = 100 * plan.get_flow(MONITOR).count_units_before(10 * SECOND);
+    add_event(
+        &mut recording,
+        10 * SECOND,
+        MONITOR,
+        EventKind::Saved(0..read_bytes + 200),
+    );
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::SavedUnreadBytes),
+        200.0
+    );
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::FalseSavedBytes),
+        0.0
+    );
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::UndeliveredMessageCount),
+        undelivered_count - 2.0
+    );
+}

@@ -1,0 +1,187 @@
+//! Promises 1 and 2: both applications run over a transport that damages their streams.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use trenza_proto::Class;
+
+use super::*;
+use crate::time::SECOND;
+use crate::workload::{BUFFER_BYTES, Context, Progress, Session, StreamError, Transport};
+
+#[derive(Default)]
+struct Stream {
+    bytes: VecDeque<u8>,
+    is_finished: bool,
+}
+
+type Half = Rc<RefCell<Stream>>;
+
+/// Both ends of a connection in memory. Only the vehicle opens streams.
+#[derive(Default)]
+struct Pipe {
+    bidirectional: VecDeque<(Half, Half)>,
+    unidirectional: VecDeque<Half>,
+}
+
+impl Transport<Half, Half> for Pipe {
+    fn open_bidirectional(&mut self) -> Result<(Half, Half), StreamError> {
+        let (uplink, downlink) = (Half::default(), Half::default());
+        self.bidirectional
+            .push_back((downlink.clone(), uplink.clone()));
+        Ok((uplink, downlink))
+    }
+
+    fn accept_bidirectional(&mut self) -> Result<(Half, Half), StreamError> {
+        self.bidirectional.pop_front().ok_or(StreamError::Blocked)
+    }
+
+    fn open_unidirectional(&mut self) -> Result<Half, StreamError> {
+        let stream = Half::default();
+        self.unidirectional.push_back(stream.clone());
+        Ok(stream)
+    }
+
+    fn accept_unidirectional(&mut self) -> Result<Half, StreamError> {
+        self.unidirectional.pop_front().ok_or(StreamError::Blocked)
+    }
+
+    /// Accepts 7 bytes at most, which splits headers, receipts and words of the content.
+    fn write(&mut self, stream: &mut Half, data: &[u8]) -> Result<usize, StreamError> {
+        let length = data.len().min(7);
+        stream.borrow_mut().bytes.extend(&data[..length]);
+        Ok(length)
+    }
+
+    fn finish(&mut self, stream: Half) -> Result<(), StreamError> {
+        stream.borrow_mut().is_finished = true;
+        Ok(())
+    }
+
+    fn read(&mut self, stream: &mut Half, buffer: &mut [u8]) -> Result<Option<usize>, StreamError> {
+        let mut stream = stream.borrow_mut();
+        match std::io::Read::read(&mut stream.bytes, buffer).unwrap() {
+            0 if stream.is_finished => Ok(None),
+            0 => Err(StreamError::Blocked),
+            length => Ok(Some(length)),
+        }
+    }
+
+    fn set_class(&mut self, _: &mut Half, _: Class) {}
+    fn set_deadline(&mut self, _: &mut Half, _: Time) {}
+    fn set_default_class(&mut self, _: Class) {}
+}
+
+/// The vehicle writes what `flow` generates in 2 s, `damage` runs, the backend reads, and the
+/// vehicle reads the receipts.
+fn transfer_flow(plan: &Plan, flow: FlowId, damage: impl FnOnce(&mut Pipe)) -> Recording {
+    let (mut pipe, mut events) = (Pipe::default(), Vec::new());
+    let mut context = Context {
+        now: 2 * SECOND,
+        plan,
+        events: &mut events,
+        buffer: &mut vec![0; BUFFER_BYTES],
+    };
+    let mut vehicle = Session::open(plan, &mut pipe, 0, [(flow, Progress::default())]).unwrap();
+    vehicle.poll(&mut context, &mut pipe).unwrap();
+    damage(&mut pipe);
+    Session::accept().poll(&mut context, &mut pipe).unwrap();
+    vehicle.poll(&mut context, &mut pipe).unwrap();
+    let mut recording = Recording::new(plan);
+    recording.add_events(events);
+    recording
+}
+
+/// Applies `damage` to the first stream that carries the payload of `flow`.
+fn count_errors(flow: FlowId, damage: fn(&mut Stream)) -> f64 {
+    let plan = create_plan("");
+    let recording = transfer_flow(&plan, flow, |pipe| {
+        damage(
+            &mut pipe
+                .unidirectional
+                .front()
+                .unwrap_or(&pipe.bidirectional[0].1)
+                .borrow_mut(),
+        )
+    });
+    measure_metric(&plan, &recording, Metric::IntegrityErrorCount)
+}
+
+#[test]
+fn intact_streams_have_no_error_and_are_saved() {
+    let plan = create_plan("");
+    for flow in [MONITOR, UPLOAD, VIDEO] {
+        let recording = transfer_flow(&plan, flow, |_| {});
+        assert_eq!(
+            measure_metric(&plan, &recording, Metric::IntegrityErrorCount),
+            0.0
+        );
+        assert_eq!(
+            measure_metric(&plan, &recording, Metric::FalseSavedBytes),
+            0.0
+        );
+        assert_eq!(
+            measure_metric(&plan, &recording, Metric::SavedPercent),
+            100.0
+        );
+    }
+}
+
+#[test]
+fn flipped_missing_repeated_and_reordered_bytes_are_reported() {
+    for flow in [MONITOR, UPLOAD, VIDEO] {
+        assert_eq!(count_errors(flow, |stream| stream.bytes[500] ^= 1), 1.0);
+        assert_eq!(
+            count_errors(flow, |stream| assert!(stream.bytes.remove(500).is_some())),
+            1.0
+        );
+        assert_eq!(
+            count_errors(flow, |stream| stream.bytes.insert(500, stream.bytes[500])),
+            1.0
+        );
+        assert_eq!(
+            count_errors(flow, |stream| stream.bytes.make_contiguous()[500..516]
+                .rotate_left(8)),
+            1.0
+        );
+    }
+}
+
+#[test]
+fn normal_end_after_truncation_is_reported() {
+    for flow in [MONITOR, UPLOAD, VIDEO] {
+        assert_eq!(
+            count_errors(flow, |stream| {
+                stream.bytes.pop_back();
+                stream.is_finished = true;
+            }),
+            1.0
+        );
+    }
+}
+
+#[test]
+fn damaged_header_is_reported() {
+    for flow in [MONITOR, UPLOAD] {
+        assert_eq!(count_errors(flow, |stream| stream.bytes[0] ^= 0x80), 1.0);
+    }
+}
+
+#[test]
+fn receipt_for_bytes_that_never_arrived_is_reported() {
+    let plan = create_plan("");
+    let recording = transfer_flow(&plan, MONITOR, |pipe| {
+        let (downlink, uplink) = &pipe.bidirectional[0];
+        uplink.borrow_mut().bytes.truncate(16 + 1000);
+        downlink.borrow_mut().bytes.extend(1300u128.to_be_bytes());
+    });
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::FalseSavedBytes),
+        300.0
+    );
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::SavedUnreadBytes),
+        0.0
+    );
+}

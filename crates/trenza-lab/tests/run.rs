@@ -1,0 +1,85 @@
+//! `trenza-lab run`, as a user runs it.
+
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+const EVERY_FAULT: &str = include_str!("every_fault.toml");
+
+fn run_scenario(text: &str, arguments: &[&str]) -> (Output, Value) {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("scenario.toml"), text).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_trenza-lab"))
+        .args(["run", "scenario.toml", "--report", "report.json"])
+        .args(arguments)
+        .current_dir(&directory)
+        .output()
+        .unwrap();
+    println!(
+        "{}{}",
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr)
+    );
+    let report = std::fs::read(directory.path().join("report.json")).unwrap_or_default();
+    (output, serde_json::from_slice(&report).unwrap_or_default())
+}
+
+#[test]
+fn simulation_repeats_from_its_seed_and_a_missed_goal_does_not_fail_it() {
+    let (output, report) = run_scenario(EVERY_FAULT, &["--simulate"]);
+    assert!(output.status.success());
+    assert_eq!(
+        report["checks"].as_array().unwrap().last().unwrap()["passed"],
+        false
+    );
+    assert_eq!(report, run_scenario(EVERY_FAULT, &["--simulate"]).1);
+    assert_ne!(
+        report["metrics"],
+        run_scenario(EVERY_FAULT, &["--simulate", "--seed", "12"]).1["metrics"]
+    );
+}
+
+#[test]
+fn failed_promise_fails_the_run_and_the_report_states_the_scale() {
+    let text = EVERY_FAULT.replace("\"goal\"", "\"promise\"");
+    let (output, report) = run_scenario(&text, &["--simulate", "--scale", "0.5"]);
+    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(
+        (&report["scale"], &report["vehicle_count"]),
+        (&0.5.into(), &2.into())
+    );
+    assert_eq!(report["valid"], true);
+}
+
+#[test]
+fn invalid_scenario_is_an_error_that_names_the_file_and_the_key() {
+    let (output, report) = run_scenario(&EVERY_FAULT.replace("drain_s", "drain_ms"), &[]);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && report.is_null());
+    assert!(message.contains("scenario.toml") && message.contains("drain_ms"));
+}
+
+#[test]
+fn real_processes_keep_the_promises_through_every_fault() {
+    let (output, report) = run_scenario(EVERY_FAULT, &["--workers", "2", "--threads", "2"]);
+    // On a busy machine the load generator may lag. The run is then invalid, and no evidence of timing.
+    let checks = report["checks"].as_array().unwrap().iter();
+    for check in checks
+        .filter(|check| report["valid"] == true || check["metric"] != "recovery_violation_count")
+    {
+        assert_eq!(check["passed"], check["level"] == "promise", "{check}");
+    }
+
+    assert_eq!(report["valid"], output.status.success());
+    assert_eq!(report["generator"]["dropped_packets"], 0);
+    for figure in [
+        "user_cpu_cores",
+        "peak_memory_bytes",
+        "received_packets_per_s",
+    ] {
+        assert!(
+            report["backend"][figure].as_f64().unwrap() > 0.0,
+            "{figure}"
+        );
+    }
+}
