@@ -13,7 +13,8 @@ from aioquic.asyncio.protocol import QuicConnectionProtocol
 from aioquic.asyncio.server import serve
 from aioquic.quic import events
 from aioquic.quic.configuration import QuicConfiguration
-from aioquic.tls import Epoch
+from aioquic.quic.packet import QuicProtocolVersion
+from aioquic.tls import CipherSuite, Epoch
 
 # After a NAT rebinding, the server learns the new address only from the client's next packet.
 KEEP_ALIVE_SECONDS = 0.2
@@ -65,6 +66,9 @@ async def main() -> None:
     parser.add_argument(
         "--connect", type=int, help="the server's port; without it, be the server"
     )
+    parser.add_argument(
+        "--unusual", action="store_true", help="use settings that Trenza never does"
+    )
     arguments = parser.parse_args()
     configuration = QuicConfiguration(
         alpn_protocols=["trenza/1"],
@@ -73,6 +77,14 @@ async def main() -> None:
         max_datagram_frame_size=1200,
         server_name="gateway.test",
     )
+    if arguments.unusual:
+        configuration.cipher_suites = [CipherSuite.CHACHA20_POLY1305_SHA256]
+        configuration.quantum_readiness_test = (
+            True  # A ClientHello of several datagrams.
+        )
+        configuration.connection_id_length = 20
+        if configuration.is_client:
+            configuration.original_version = QuicProtocolVersion.VERSION_2
     configuration.load_cert_chain(
         arguments.directory / "peer.pem", arguments.directory / "peer.key"
     )

@@ -67,7 +67,12 @@ struct Peer {
 
 impl Peer {
     /// A client of `server`, or else a server.
-    fn start(python: &Path, authority: &Authority, server: Option<SocketAddr>) -> Self {
+    fn start(
+        python: &Path,
+        authority: &Authority,
+        server: Option<SocketAddr>,
+        options: &[&str],
+    ) -> Self {
         let (role, name) = server.map_or((Role::Gateway, GATEWAY_NAME), |_| {
             (Role::Vehicle, VEHICLE_NAME)
         });
@@ -86,6 +91,7 @@ impl Peer {
             .arg(Path::new(PEER_DIRECTORY).join("echo_peer.py"))
             .arg(directory.path())
             .args(server.map(|address| format!("--connect={}", address.port())))
+            .args(options)
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .kill_on_drop(true)
@@ -107,17 +113,17 @@ impl Peer {
 }
 
 /// The server demands a Retry in both cases. A Trenza client has two links.
-async fn connect_pair(side: Side) -> (Testbed, Peer, EchoStream) {
+async fn connect_pair(side: Side, options: &[&str]) -> (Testbed, Peer, EchoStream) {
     let (python, authority) = (install_aioquic(), Authority::generate().unwrap());
     let (testbed, peer) = match side {
         Side::Client => {
-            let mut peer = Peer::start(&python, &authority, None);
+            let mut peer = Peer::start(&python, &authority, None, options);
             let address = SocketAddr::new(ANY_PORT.ip(), peer.read_line().await.parse().unwrap());
             (Testbed::connect(&authority, address, 2).await, peer)
         }
         Side::Server => {
             Testbed::accept(&authority, async |address| {
-                Peer::start(&python, &authority, Some(address))
+                Peer::start(&python, &authority, Some(address), options)
             })
             .await
         }
@@ -127,13 +133,14 @@ async fn connect_pair(side: Side) -> (Testbed, Peer, EchoStream) {
 }
 
 test_both_sides!(
+    unusual_settings_are_accepted,
     one_path_carries_a_transfer_and_a_close,
     transfer_survives_rebindings_and_new_connection_ids,
     both_ends_update_keys
 );
 
 async fn one_path_carries_a_transfer_and_a_close(side: Side) {
-    let (testbed, mut peer, mut stream) = connect_pair(side).await;
+    let (testbed, mut peer, mut stream) = connect_pair(side, &[]).await;
     // More than aioquic's initial flow control limits.
     stream.exchange(1_500_000).await;
     stream.finish().await;
@@ -144,7 +151,7 @@ async fn one_path_carries_a_transfer_and_a_close(side: Side) {
 }
 
 async fn transfer_survives_rebindings_and_new_connection_ids(side: Side) {
-    let (testbed, _peer, mut stream) = connect_pair(side).await;
+    let (testbed, _peer, mut stream) = connect_pair(side, &[]).await;
     for mode in [RebindMode::Port, RebindMode::AddressAndPort].repeat(3) {
         stream
             .exchange_with_fault(TRANSFER_LENGTH, || testbed.rebind_links(mode))
@@ -155,7 +162,7 @@ async fn transfer_survives_rebindings_and_new_connection_ids(side: Side) {
 }
 
 async fn both_ends_update_keys(side: Side) {
-    let (testbed, _peer, mut stream) = connect_pair(side).await;
+    let (testbed, _peer, mut stream) = connect_pair(side, &[]).await;
     stream.exchange(TRANSFER_LENGTH).await;
     testbed.connection.update_keys();
     stream.exchange(TRANSFER_LENGTH).await;
@@ -169,9 +176,20 @@ async fn both_ends_update_keys(side: Side) {
     stream.finish().await;
 }
 
+/// ChaCha20-Poly1305 and 20-byte connection IDs; a client also starts with QUIC version 2.
+async fn unusual_settings_are_accepted(side: Side) {
+    let (testbed, _peer, mut stream) = connect_pair(side, &["--unusual"]).await;
+    stream
+        .exchange_with_fault(TRANSFER_LENGTH, || {
+            testbed.rebind_links(RebindMode::AddressAndPort)
+        })
+        .await;
+    stream.finish().await;
+}
+
 #[tokio::test]
 async fn client_migrates_to_the_link_that_works() {
-    let (testbed, _peer, mut stream) = connect_pair(Side::Client).await;
+    let (testbed, _peer, mut stream) = connect_pair(Side::Client, &[]).await;
     for failed_index in [0, 1, 0, 1] {
         stream
             .exchange_with_fault(TRANSFER_LENGTH, || {

@@ -68,7 +68,7 @@ async fn transfer_survives_the_failure_of_two_links(side: Side) {
 }
 
 async fn transfer_survives_rebindings(side: Side) {
-    let (testbed, _peer) = connect_pair(side).await;
+    let (testbed, peer) = connect_pair(side).await;
     let mut stream = EchoStream::open(&testbed.connection).await;
     // More rounds than either end holds spare connection IDs.
     for mode in [RebindMode::Port, RebindMode::AddressAndPort].repeat(5) {
@@ -77,6 +77,9 @@ async fn transfer_survives_rebindings(side: Side) {
             .await;
     }
     stream.finish().await;
+    let received = peer.stats().frame_rx;
+    assert!(received.ack_frequency > 0);
+    assert_eq!(received.observed_addr > 0, side == Side::Server);
 }
 
 /// More paths than the initial limit on path IDs, the handshake's path first.
