@@ -59,8 +59,8 @@ impl Demo {
         }
         let display = Display::new();
         display.print_line(&format!(
-            "Starting {GATEWAY_COUNT} gateways and {VEHICLE_COUNT} ambulances. Each ambulance sends a monitor feed, video and uploads\n\
-             over four emulated links with {LOSS_PERCENT}% loss."
+            "Starting {GATEWAY_COUNT} gateways and {VEHICLE_COUNT} ambulances. Each ambulance sends a monitor feed,\n\
+             video and uploads over four emulated links with {LOSS_PERCENT}% loss."
         ));
         let mut testbed = Testbed::new(TestbedConfig {
             program: std::env::current_exe()?,
@@ -135,8 +135,8 @@ impl Demo {
             .collect();
         if failures.is_empty() {
             self.display.print_line(
-                "PASS: every byte arrived intact and in order, every upload was saved, no connection closed,\n\
-                 and no feed stalled for longer than 1 s + 3 RTT of a working link.",
+                "PASS: every byte arrived intact and in order, every upload was saved,\n\
+                 no connection closed, and no feed stalled for 1 s + 3 RTT of a working link.",
             );
             return Ok(());
         }

@@ -52,7 +52,7 @@ impl Display {
             self.print_line(format!("  http://{address}/  {}", names.join(", ")).trim_end());
         }
         self.print_line(
-            "\nAge is that of the newest monitor sample at the backend. Links show their Mbit/s.\n",
+            "\nAge is that of the backend's newest monitor sample. Links show their Mbit/s.\n",
         );
     }
 
