@@ -46,12 +46,15 @@ honest uploads behind a slow service. Leaving packets unacknowledged loses nothi
 shared link: beside eight throttled uploads, a feed's worst age was 550 ms at 30 ms RTT. That is within the promise, and
 the default limits are far above normal use.
 
-## Not solved
+## Random schedules
 
-Of 200 random schedules with five rebindings each, one (seed 194 of `copies_from_the_vehicles_other_addresses_cause_no_stall`,
-which runs the first 24) had a gap of 3.26 s against a bound of 2.95 s. One 650 ms link failed at the moment the other was
-rebound, while half of its packets were raced by 300 ms. The survivor had been idle, and its window stayed full of
-packets whose acknowledgments had gone to the old address. The same schedules without copies had no violation.
+Of 200 random schedules with five rebindings each, one (seed 194 of `copies_from_the_vehicles_other_addresses_cause_no_stall`)
+had a gap of 3.26 s against a bound of 2.95 s. One 650 ms link failed at the moment the other was
+rebound, while half of its packets were raced by 300 ms. The survivor had been idle, and sent one connection only a
+packet every 700 ms. The same schedules without copies had no violation. After later changes to the congestion
+controller, 400 schedules had none; the cause was not isolated, so that seed stays in the test.
+
+## Not tested
 
 Tables with keys that a peer chooses are B-trees or use the standard library's randomly keyed hash. No test measures their
 lookup time.

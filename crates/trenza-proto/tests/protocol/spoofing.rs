@@ -367,7 +367,7 @@ fn spoof_at_random(network: &mut Network, sources: &mut Vec<SocketAddr>, rng: &m
 
 #[test]
 fn copies_from_the_vehicles_other_addresses_cause_no_stall() {
-    for seed in 0..24 {
+    for seed in (0..24).chain([194]) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let rtt = *[30, 200, 650].choose(rng).unwrap();
         let links = [0; 2].map(|_| build_link(2000, rtt, 1.0));
