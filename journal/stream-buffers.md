@@ -47,3 +47,6 @@ The plan was to tune both windows. A small connection window protects nothing, t
 can make a window grow, and the stream windows already bound what an honest peer buffers. It would only cost a round trip
 when many streams start at once. So it starts at its maximum, and stream windows grow out of a pool of three quarters of
 it. Without the pool, two streams that grew to 16 MiB and then paused would stop the connection.
+
+The first version returned a window to the pool as soon as it shrank, although the peer still held the old credit. Fourteen
+paused TCP connections then blocked a fifteenth. A stream now keeps its reservation until that credit is used.

@@ -166,7 +166,7 @@ impl Streams {
         let half = &mut stream.receive;
         half.state = state;
         half.buffer = ReceiveBuffer::default();
-        half.credit.window = self.window_pool.resize(half.credit.window, 0);
+        half.release_window(0, &mut self.window_pool);
         self.receive_credit.released += half.credit.used - half.credit.released;
         half.credit.released = half.credit.used;
         if stream.is_closed() {

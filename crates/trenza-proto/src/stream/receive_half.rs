@@ -39,6 +39,8 @@ pub(super) struct ReceiveHalf {
     measurement_start: Option<(Instant, u64)>,
     /// The limit when the window last grew. Being blocked up to it says nothing of the new window.
     limit_at_growth: u64,
+    /// The window as the pool counts it. After a shrink it follows only as the old credit is used.
+    reserved_window: u64,
 }
 
 impl ReceiveHalf {
@@ -47,6 +49,7 @@ impl ReceiveHalf {
             state: ReceiveState::Open,
             credit: ReceiveCredit::new(window),
             is_reader_waiting: true,
+            reserved_window: window,
             ..Self::default()
         }
     }
@@ -81,6 +84,12 @@ impl ReceiveHalf {
 
     /// Adapts the window to the rate at which the application reads.
     pub fn tune_window(&mut self, now: Instant, rtt: Duration, pool: &mut WindowPool) {
+        self.release_window(
+            self.credit
+                .window
+                .max(self.credit.limit - self.credit.released),
+            pool,
+        );
         let offset = self.buffer.read_offset();
         let (start_time, start_offset) = *self.measurement_start.get_or_insert((now, offset));
         if offset - start_offset < self.credit.window / 2 {
@@ -91,7 +100,7 @@ impl ReceiveHalf {
         if now - start_time < rtt * GROWTH_ROUND_TRIPS {
             self.grow_window(pool);
         } else if now - start_time > rtt * SHRINK_ROUND_TRIPS {
-            self.credit.window = pool.resize(self.credit.window, self.credit.window / 2);
+            self.credit.window = pool.initial_window.max(self.credit.window / 2);
         }
     }
 
@@ -106,8 +115,19 @@ impl ReceiveHalf {
         self.credit.on_blocked(limit)
     }
 
+    /// Returns to the pool what the stream has reserved beyond `window`.
+    pub fn release_window(&mut self, window: u64, pool: &mut WindowPool) {
+        let surplus = self
+            .reserved_window
+            .saturating_sub(window.max(pool.initial_window));
+        self.reserved_window -= surplus;
+        pool.available += surplus;
+    }
+
     fn grow_window(&mut self, pool: &mut WindowPool) {
-        self.credit.window = pool.resize(self.credit.window, self.credit.window * 2);
+        let requested = self.credit.window * 2;
+        self.reserved_window = pool.reserve(self.reserved_window, requested);
+        self.credit.window = self.reserved_window.min(requested);
         self.limit_at_growth = self.credit.limit;
     }
 }
@@ -117,7 +137,7 @@ impl ReceiveHalf {
 /// It is three quarters, so that streams which grew and then paused leave credit for the others.
 #[derive(Debug)]
 pub(super) struct WindowPool {
-    pub initial_window: u64,
+    initial_window: u64,
     max_window: u64,
     available: u64,
 }
@@ -131,15 +151,15 @@ impl WindowPool {
         }
     }
 
-    /// Exchanges a window of size `current` for one as close to `requested` as the pool allows.
-    /// One stream takes at most two thirds of what the others have left.
-    pub fn resize(&mut self, current: u64, requested: u64) -> u64 {
-        self.available += current - self.initial_window;
-        let growth = requested
+    /// Enlarges a reservation of size `current` toward `requested`, and returns its new size. One
+    /// stream takes at most two thirds of what the others have left.
+    fn reserve(&mut self, current: u64, requested: u64) -> u64 {
+        let share = (self.available + current - self.initial_window) / 3 * 2;
+        let reserved = requested
             .min(self.max_window)
-            .saturating_sub(self.initial_window)
-            .min(self.available / 3 * 2);
-        self.available -= growth;
-        self.initial_window + growth
+            .min(self.initial_window + share)
+            .max(current);
+        self.available -= reserved - current;
+        reserved
     }
 }

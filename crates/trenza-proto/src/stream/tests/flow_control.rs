@@ -134,3 +134,22 @@ fn bulk_data_leaves_send_buffer_for_higher_classes() {
     client.flush_to(&mut server);
     assert_eq!(client.take_events(), ids.map(StreamEvent::Writable));
 }
+
+#[test]
+fn streams_that_pause_after_their_window_shrinks_leave_credit_for_others() {
+    let [mut client, mut server] = create_peers(&TransportConfig::default());
+    for _ in 0..14 {
+        let id = client.open(Class::Bulk);
+        transfer_rounds(&mut client, &mut server, id, 7);
+        let get_window = |server: &Peer| server.streams.table.streams[&id].receive.credit.window;
+        let window = get_window(&server);
+        while window > 1 << 20 && get_window(&server) == window {
+            transfer_until_blocked(&mut client, &mut server, id);
+            server.now = server.now + 100 * RTT;
+            server.read(id, window as usize / 16).unwrap();
+            server.flush_to(&mut client);
+        }
+        transfer_until_blocked(&mut client, &mut server, id);
+        assert!(client.streams.budget.credit_room(Class::Bulk) > 0);
+    }
+}
