@@ -42,9 +42,16 @@ age 324 ms, from 94). Replays now displace one another first (110 ms).
 ## Memory for each identity
 
 Flow control cannot enforce a shared limit, because credit cannot be withdrawn. Closing the largest connection would fail
-honest uploads behind a slow service. Leaving packets unacknowledged loses nothing, but the sender sees 87% loss on the
-shared link: beside eight throttled uploads, a feed's worst age was 550 ms at 30 ms RTT. That is within the promise, and
-the default limits are far above normal use.
+honest uploads behind a slow service. Leaving packets unacknowledged loses nothing, but the sender saw 87% loss on the
+shared link. Beside eight throttled uploads at 30 ms RTT, a feed's worst age was 550 ms, and over 1,090 ms after changes
+to the congestion controller and to loss recovery. Two changes on the sender followed:
+
+| Change | Worst age |
+| --- | --- |
+| An acknowledged probe does not end a path's backoff while its data stays unacknowledged | 840 ms |
+| Packets of a path in backoff do not occupy the link's window | About 500 ms, only as throttling starts |
+
+That is within the promise on this link, and the default limits are far above normal use.
 
 ## Random schedules
 

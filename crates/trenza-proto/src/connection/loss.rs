@@ -56,6 +56,12 @@ impl Connection {
         }
         let mut packets = std::mem::take(&mut shared.acknowledged);
         path.sent.take_acknowledged(ack, &mut packets);
+        // A peer that is short of memory acknowledges probes but no data, which must stay backed off.
+        let is_refusing = path.sent.oldest().is_some_and(SentPacket::has_stream_data)
+            && !packets.iter().any(SentPacket::has_stream_data);
+        if !packets.is_empty() && !is_refusing {
+            path.timeout_count = 0;
+        }
         let has_sample = packets
             .last()
             .is_some_and(|newest| self.measure_link(shared, index, link_id, source, ack, newest));
@@ -89,8 +95,7 @@ impl Connection {
         ack: &Ack<'_>,
         newest: &SentPacket,
     ) -> bool {
-        let (now, sent_time, path) = (shared.now, newest.info.time, &mut self.paths[index]);
-        path.timeout_count = 0;
+        let (now, sent_time, path) = (shared.now, newest.info.time, &self.paths[index]);
         // If every packet is raced, the copies are the only measurements of the link.
         let is_raced_copy = path
             .checks
@@ -135,7 +140,9 @@ impl Connection {
             link.mtu.on_probe_acknowledged(packet.info.size);
         }
         link.mtu.on_acknowledged(packet.info.time, packet.info.size);
-        link.congestion.on_acknowledged(now, packet.info);
+        if packet.is_in_flight {
+            link.congestion.on_acknowledged(now, packet.info);
+        }
         if let Some(keys) = &mut self.keys {
             keys.on_packet_acknowledged(now, packet.key_generation);
         }
@@ -300,15 +307,14 @@ impl Connection {
             }
             (false, _) => {}
         }
-        if is_signal
-            && !packet.is_mtu_probe
-            && !link
+        let may_be_too_large = packet.is_mtu_probe
+            || link
                 .mtu
-                .may_be_too_large(packet.info.time, packet.info.size)
-        {
-            link.congestion.on_lost(now, packet.info);
-        } else {
-            link.congestion.on_discarded(packet.info);
+                .may_be_too_large(packet.info.time, packet.info.size);
+        match (packet.is_in_flight, is_signal && !may_be_too_large) {
+            (true, true) => link.congestion.on_lost(now, packet.info),
+            (true, false) => link.congestion.on_discarded(packet.info),
+            (false, _) => {}
         }
         if !was_overdue {
             self.requeue_frames(index, &packet.frames);

@@ -109,13 +109,21 @@ impl Connection {
             } else {
                 link.bytes_since_immediate_ack + u64::from(size)
             };
+            let info = SentInfo {
+                time: now,
+                size,
+                state: link.congestion.on_sent(now, size),
+            };
+            // Like PTO probes, these packets are limited by a timer. They would hold the shared
+            // window for seconds.
+            let is_in_flight = !self.paths[index].is_unresponsive();
+            if !is_in_flight {
+                link.congestion.on_discarded(info);
+            }
             self.paths[index].sent.push(SentPacket {
                 number: sealed.number,
-                info: SentInfo {
-                    time: now,
-                    size,
-                    state: link.congestion.on_sent(now, size),
-                },
+                info,
+                is_in_flight,
                 frames: sealed.frames,
                 key_generation: self.keys.as_ref()?.generation(),
                 requests_immediate_ack: sealed.requests_immediate_ack,

@@ -36,10 +36,20 @@ pub(crate) type SentFrames = SmallVec<[SentFrame; 1]>;
 pub(crate) struct SentPacket {
     pub(crate) number: u64,
     pub(crate) info: SentInfo,
+    /// Whether it counts against the link's congestion window.
+    pub(crate) is_in_flight: bool,
     pub(crate) frames: SentFrames,
     pub(crate) key_generation: u8,
     pub(crate) requests_immediate_ack: bool,
     pub(crate) is_mtu_probe: bool,
+}
+
+impl SentPacket {
+    pub(crate) fn has_stream_data(&self) -> bool {
+        self.frames
+            .iter()
+            .any(|frame| matches!(frame, SentFrame::Stream(SentStreamFrame::Data(_))))
+    }
 }
 
 /// The ack-eliciting packets of one path, in the order of sending.
