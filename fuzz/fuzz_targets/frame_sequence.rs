@@ -1,10 +1,11 @@
-//! Frames, faults and application calls after a handshake, run by the protocol tests' interpreter.
+//! After a handshake, no sequence of frames, faults and application calls causes a panic, a busy
+//! loop, amplification or harm to another connection.
 
 #![no_main]
 #![expect(
     dead_code,
     unused_imports,
-    reason = "the tests use the rest of their harness"
+    reason = "the modules also serve the protocol tests"
 )]
 
 #[path = "../../crates/trenza-proto/tests/protocol/network.rs"]
