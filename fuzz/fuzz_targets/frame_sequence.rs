@@ -1,11 +1,10 @@
-//! After a handshake, no sequence of frames, faults and application calls causes a panic, a busy
-//! loop, amplification or harm to another connection.
+//! Frames, faults and application calls after a handshake, run by the protocol tests' interpreter.
 
 #![no_main]
 #![expect(
     dead_code,
     unused_imports,
-    reason = "the modules also serve the protocol tests"
+    reason = "the tests use the rest of their harness"
 )]
 
 #[path = "../../crates/trenza-proto/tests/protocol/network.rs"]
