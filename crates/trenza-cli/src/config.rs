@@ -132,10 +132,10 @@ impl TryFrom<String> for Name {
     type Error = anyhow::Error;
 
     fn try_from(name: String) -> Result<Self> {
-        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        let is_allowed = |character: char| character.is_alphanumeric() || "-_.".contains(character);
         ensure!(
-            (1..=MAX_NAME_LENGTH).contains(&name.len()) && name.bytes().all(is_allowed),
-            "name {name:?} must have 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '-', '_' or '.'"
+            (1..=MAX_NAME_LENGTH).contains(&name.len()) && name.chars().all(is_allowed),
+            "name {name:?} must have 1 to {MAX_NAME_LENGTH} bytes of letters, digits, '-', '_' or '.'"
         );
         Ok(Self(name))
     }

@@ -1,5 +1,7 @@
 //! What the agent and the gateway say on a stream before its payload (docs/tunnel-protocol.md).
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,9 @@ use crate::upload::Manifest;
 
 /// Longest message that is accepted from a peer, in bytes.
 pub const MAX_MESSAGE_LENGTH: u32 = 4096;
+
+/// How long a new stream waits for the peer to allow it.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The first message of a bidirectional stream, which the agent opens.
 #[derive(Debug, Deserialize, Serialize)]
@@ -71,7 +76,9 @@ pub struct Stream {
 impl Stream {
     /// Opens a stream and writes `request`. The payload follows without waiting for an answer.
     pub async fn open(connection: &trenza::Connection, request: &Request) -> Result<Self> {
-        let (mut send, receive) = connection.open_bi().await?;
+        let (mut send, receive) = tokio::time::timeout(OPEN_TIMEOUT, connection.open_bi())
+            .await
+            .context("the connection has reached its limit of open streams")??;
         write_message(&mut send, request).await?;
         Ok(Self { send, receive })
     }

@@ -140,7 +140,9 @@ impl Dialer {
     }
 
     fn record_error(&self, error: ConnectionError) {
-        warn!(purpose = self.purpose, %error, "connection failed");
+        if error != ConnectionError::LocallyClosed {
+            warn!(purpose = self.purpose, %error, "connection failed");
+        }
         *self.last_error.lock().unwrap() = Some(error);
     }
 

@@ -11,7 +11,7 @@ use trenza::Class;
 
 use super::{Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, select_protocol};
 
-const MAX_LINK_COUNT: usize = 8;
+const MAX_LINK_COUNT: usize = 16;
 /// `IFNAMSIZ` without the terminator.
 const MAX_INTERFACE_NAME_LENGTH: usize = 15;
 /// Covers the promised recovery time of 1 s + 3 RTT on a 650 ms satellite link.

@@ -6,7 +6,7 @@ const AGENT: &str = r#"gateways = ["127.0.0.1:4433", "b.example:4433"]
 server_name = "gateway.test"
 state_directory = "state"
 [[links]]
-name = "cellular"
+name = "satélite"
 address = "127.1.0.1"
 [[forwards]]
 service = "monitor"
@@ -60,7 +60,7 @@ fn errors_name_the_file_the_key_and_the_value() {
         (AGENT, "b.example:4433", "b.example", "gateways[1]"),
         (AGENT, "b.example:4433", "127.0.0.1:4433", "gateways"),
         (AGENT, "127.1.0.1", "127.1.0.256", "links[0].address"),
-        (AGENT, "cellular", "cell ular", "links[0].name"),
+        (AGENT, "satélite", "cell ular", "links[0].name"),
         (AGENT, "realtime", "urgent", "forwards[0].class"),
         (AGENT, "class = \"realtime\"", "deadline_ms = 5", "forwards"),
         (GATEWAY, "node_id = 1", "node_id = 70000", "node_id"),

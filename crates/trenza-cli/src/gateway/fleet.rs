@@ -29,7 +29,7 @@ const MAX_SOCKET_COUNT: usize = 8192;
 /// Returns the certificate's name if it is safe as a path segment and in a terminal.
 pub fn get_vehicle_name(identity: &PeerIdentity) -> Option<Name> {
     let name = Name::try_from(identity.name().to_owned()).ok();
-    name.filter(|name| !name.as_str().starts_with('.'))
+    name.filter(|name| name.as_str().is_ascii() && !name.as_str().starts_with('.'))
 }
 
 /// The limits that all connections of one vehicle share.

@@ -33,6 +33,8 @@ const HEADER_LENGTH: usize = 4;
 /// A backlog is delivered at this multiple of its original rate. UDP has no flow control, so
 /// delivering it at once would overflow the receiver's socket buffer.
 const CATCH_UP_FACTOR: u32 = 4;
+/// Keeps the backlog of a slow `realtime` feed from delaying its newest sample.
+const MAX_REALTIME_SPACING: Duration = Duration::from_micros(500);
 /// Shorter pacing delays are carried over to the next datagram.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -205,8 +207,12 @@ impl Flow<'_> {
             add(&self.counters.received_bytes, length);
 
             let now = Instant::now();
-            due = (due + interval / CATCH_UP_FACTOR).max(now - 2 * TIMER_RESOLUTION);
-            if self.request.class != ClassName::Realtime && due > now + TIMER_RESOLUTION {
+            let spacing = match self.request.class {
+                ClassName::Realtime => (interval / CATCH_UP_FACTOR).min(MAX_REALTIME_SPACING),
+                _ => interval / CATCH_UP_FACTOR,
+            };
+            due = (due + spacing).max(now - 2 * TIMER_RESOLUTION);
+            if due > now + TIMER_RESOLUTION {
                 sleep_until(due).await;
             }
             let result = self.socket.send_to(&datagram, self.destination).await;

@@ -23,8 +23,8 @@ use crate::status::SpoolStatus;
 
 /// A file is uploaded once two scans, at least this far apart, find it unchanged.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
-/// The pause is also this multiple of a scan's duration, which bounds the cost of a large backlog.
-const SCAN_PAUSE_FACTOR: u32 = 50;
+/// The interval is also at least this much for each file, which keeps a backlog's scans cheap.
+const SCAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 /// Delay before an unchanged file whose upload failed is tried again.
 const RETRY_DELAY: Duration = Duration::from_secs(300);
 /// With the sender's backoff, these attempts take about 5 minutes.
@@ -90,10 +90,10 @@ impl Spool {
     async fn scan_forever(self: Arc<Self>) {
         let slots = Arc::new(Semaphore::new(CONCURRENT_FILE_COUNT));
         loop {
-            let start = Instant::now();
             let spool = Arc::clone(&self);
             let scan = spawn_blocking(move || spool.scan()).await;
-            let next_scan = Instant::now() + SCAN_INTERVAL.max(start.elapsed() * SCAN_PAUSE_FACTOR);
+            let file_count = self.entries.lock().unwrap().len() as u32;
+            let next_scan = Instant::now() + SCAN_INTERVAL.max(SCAN_INTERVAL_PER_FILE * file_count);
             let ready_names = scan.map_err(Into::into).flatten().unwrap_or_else(|error| {
                 warn!(%error, "cannot scan spool_directory");
                 Vec::new()

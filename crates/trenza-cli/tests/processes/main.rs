@@ -7,6 +7,8 @@ mod identity;
 mod link_faults;
 mod monitoring;
 mod operations;
+mod power_loss;
+mod resources;
 mod s3;
 mod spool;
 mod support;

@@ -102,17 +102,19 @@ pub fn get_http(address: SocketAddr, path: &str) -> (u16, String) {
     )
 }
 
-/// The peak resident memory of the node's process.
-pub fn get_peak_memory_mib(node: &Node) -> u64 {
-    let id = node.process.as_ref().unwrap().0.id();
-    let status = std::fs::read_to_string(format!("/proc/{id}/status")).unwrap();
-    let (_, rest) = status.split_once("VmHWM:").unwrap();
-    rest.split_whitespace()
-        .next()
-        .unwrap()
-        .parse::<u64>()
-        .unwrap()
-        / 1024
+/// Asserts that a gateway exits with success, and not because `drain_timeout_s` has passed.
+#[track_caller]
+pub fn assert_complete_drain(gateway: &mut Node) {
+    assert!(
+        gateway
+            .process
+            .as_mut()
+            .unwrap()
+            .wait_for_exit()
+            .unwrap()
+            .success()
+    );
+    assert!(gateway.read_log().contains("connection_count=0"));
 }
 
 pub fn generate_bytes(length: usize) -> Vec<u8> {

@@ -11,7 +11,7 @@ use toml::toml;
 use trenza_cli::testbed::{Process, Testbed, Upload};
 
 use crate::operations::*;
-use crate::uploads::{create_send_command, get_received_bytes};
+use crate::uploads::{create_send_command, finish_on_other_gateway};
 
 const MIB: usize = 1 << 20;
 const S3_PORT: u16 = 31333;
@@ -102,11 +102,12 @@ fn s3_uploads_resume_on_another_node_and_never_overwrite() {
 
     let mut upload = Upload::start(&testbed, 0, "scan.dcm", 20 * MIB).unwrap();
     wait_until("parts", || server.list_keys("uploads/.trenza").len() >= 10);
-    let busy_index = usize::from(get_received_bytes(&testbed.gateways[1]) > MIB);
-    testbed.gateways[busy_index].kill();
     assert_eq!(server.list_keys("uploads/ambulance-001"), [""; 0]);
-    assert!(upload.process.wait_for_exit().unwrap().success());
-    assert!(get_received_bytes(&testbed.gateways[1 - busy_index]) < 14 * MIB);
+    let received_bytes = finish_on_other_gateway(&mut testbed, &mut upload);
+    assert!(
+        (MIB..14 * MIB).contains(&received_bytes),
+        "{received_bytes}"
+    );
 
     std::fs::create_dir(testbed.directory().join("copy")).unwrap();
     for size in [100, 2 * MIB] {

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use socket2::SockRef;
@@ -167,16 +167,7 @@ fn a_draining_gateway_finishes_old_connections_while_new_ones_go_to_another() {
     assert!(read_to_end(&old.server) == written);
 
     let gateway = &mut testbed.gateways[old.gateway_index];
-    assert!(
-        gateway
-            .process
-            .as_mut()
-            .unwrap()
-            .wait_for_exit()
-            .unwrap()
-            .success()
-    );
-    assert!(gateway.read_log().contains("connection_count=0"));
+    assert_complete_drain(gateway);
     assert_delivery(&new.client, &new.server);
 }
 
@@ -205,39 +196,5 @@ fn sigterm_resets_what_is_still_open_and_exits_with_success() {
         );
         assert_read_reset(&connection.client);
         assert_read_reset(&connection.server);
-    }
-}
-
-/// Prints the figures of docs/deployment.md.
-#[test]
-#[ignore = "needs a limit of more than 10,000 file descriptors"]
-fn five_thousand_connections_fit_in_the_agents_memory() {
-    let testbed = start_direct_testbed(|testbed| {
-        add_extra_forward(testbed);
-        add_extra_service(testbed, (testbed.ip(), 30001).into());
-    });
-    let listener = TcpListener::bind((testbed.ip(), 30001)).unwrap();
-    let mut connections = Vec::new();
-    for connection_count in [1, 5000] {
-        let (start, added_count) = (Instant::now(), connection_count - connections.len());
-        connections.resize_with(connection_count, || {
-            let client = connect((testbed.ip(), 30000).into());
-            let (mut server, _) = listener.accept().unwrap();
-            server.read_exact(&mut [0; 52]).unwrap();
-            (client, server)
-        });
-        let connect_time = start.elapsed() / added_count as u32;
-        let start = Instant::now();
-        for (client, server) in connections.iter().cycle().take(5000) {
-            assert_delivery(client, server);
-            assert_delivery(server, client);
-        }
-        let round_trip = start.elapsed() / 5000;
-        let [agent_mib, gateway_mib] =
-            [&testbed.agents[0], &testbed.gateways[0]].map(get_peak_memory_mib);
-        println!(
-            "{connection_count} connections: connect {connect_time:.0?}, round trip {round_trip:.0?}, agent {agent_mib} MiB, gateway {gateway_mib} MiB"
-        );
-        assert!(agent_mib <= 32);
     }
 }

@@ -114,16 +114,7 @@ fn a_flow_leaves_a_draining_gateway_without_loss_or_reordering() {
         index.to_be_bytes().to_vec()
     });
     assert_eq!(received.join().unwrap(), sent);
-    assert!(
-        gateway
-            .process
-            .as_mut()
-            .unwrap()
-            .wait_for_exit()
-            .unwrap()
-            .success()
-    );
-    assert!(gateway.read_log().contains("connection_count=0"));
+    assert_complete_drain(gateway);
 }
 
 fn create_ffmpeg_command(directory: &Path, arguments: &str) -> Command {

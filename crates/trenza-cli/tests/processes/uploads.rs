@@ -33,10 +33,22 @@ fn wait_for_parts(testbed: &Testbed, part_count: usize) {
     wait_until("parts", || list_files(&work_directory).len() >= part_count);
 }
 
-pub fn get_received_bytes(gateway: &Node) -> usize {
+fn get_received_bytes(gateway: &Node) -> usize {
     get_status(gateway)["transport"]["received_bytes"]
         .as_u64()
         .unwrap() as usize
+}
+
+/// Kills the one of two gateways that carries `upload`, waits for the receipt, and returns the
+/// bytes that the other has received in the meantime.
+pub fn finish_on_other_gateway(testbed: &mut Testbed, upload: &mut Upload) -> usize {
+    let status = get_status(&testbed.agents[0]);
+    let second_address = testbed.network.relay.routes()[1].listen.to_string();
+    let index = usize::from(status["upload_connection"]["gateway"] == second_address);
+    let earlier_bytes = get_received_bytes(&testbed.gateways[1 - index]);
+    testbed.gateways[index].kill();
+    assert!(upload.process.wait_for_exit().unwrap().success());
+    get_received_bytes(&testbed.gateways[1 - index]) - earlier_bytes
 }
 
 /// Starts the gateway as the last arguments of `wrapper`.
@@ -96,17 +108,15 @@ fn an_upload_resumes_after_a_crash_of_the_agent_and_on_another_node() {
     wait_for_parts(&testbed, 6);
     testbed.agents[0].start().unwrap();
     wait_for_parts(&testbed, 14);
-    let busy_index = usize::from(get_received_bytes(&testbed.gateways[1]) > MIB);
-    testbed.gateways[busy_index].kill();
     assert_eq!(
         list_files(upload.stored_path.parent().unwrap()),
         [] as [PathBuf; 0]
     );
 
+    let received_bytes = finish_on_other_gateway(&mut testbed, &mut upload);
     upload.verify().unwrap();
-    let received_bytes = get_received_bytes(&testbed.gateways[1 - busy_index]);
     assert!(
-        received_bytes < 14 * MIB,
+        (MIB..14 * MIB).contains(&received_bytes),
         "{received_bytes} bytes were sent again"
     );
     assert_eq!(
@@ -221,56 +231,4 @@ fn content_and_directories_are_synced_before_the_receipt() {
             assert!(is_found, "no {call}{argument} in order for {name}");
         }
     }
-}
-
-/// Prints the figures of docs/uploads.md.
-fn measure_upload(create_files: impl FnOnce(&Path) -> Vec<PathBuf>) {
-    let testbed = start_direct_testbed(|_| {});
-    let paths = create_files(testbed.directory());
-    let start = std::time::Instant::now();
-    run_successfully(testbed.agents[0].create_command("send").args(&paths));
-    let duration = start.elapsed();
-    let [agent_mib, gateway_mib] =
-        [&testbed.agents[0], &testbed.gateways[0]].map(get_peak_memory_mib);
-    println!(
-        "{} files: {duration:.1?}, agent {agent_mib} MiB, gateway {gateway_mib} MiB",
-        paths.len()
-    );
-    for path in &paths {
-        let stored = testbed.get_upload_path(0, path.file_name().unwrap().to_str().unwrap());
-        run_successfully(Command::new("cmp").args([path, &stored]));
-    }
-    assert!(agent_mib <= 32 && gateway_mib <= 128);
-}
-
-fn create_random_file(directory: &Path, size_mb: usize) -> Vec<PathBuf> {
-    let path = directory.join("large");
-    let mut file = fs::File::create(&path).unwrap();
-    (0..size_mb).for_each(|_| file.write_all(&generate_bytes(1_000_000)).unwrap());
-    vec![path]
-}
-
-#[test]
-fn memory_does_not_grow_with_the_size_of_a_file() {
-    measure_upload(|directory| create_random_file(directory, 250));
-}
-
-#[test]
-#[ignore = "needs 15 GB of disk"]
-fn a_5_gb_file_is_saved_in_bounded_memory() {
-    measure_upload(|directory| create_random_file(directory, 5000));
-}
-
-#[test]
-#[ignore = "a measurement; its duration depends on the disk's fsync time"]
-fn ten_thousand_small_files_are_saved_in_bounded_memory() {
-    measure_upload(|directory| {
-        let paths: Vec<_> = (0..10_000)
-            .map(|index| directory.join(format!("{index}")))
-            .collect();
-        paths
-            .iter()
-            .for_each(|path| fs::write(path, generate_bytes(4096)).unwrap());
-        paths
-    });
 }

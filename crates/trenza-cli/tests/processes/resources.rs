@@ -1,0 +1,158 @@
+//! Time, memory and CPU use. With `--ignored --nocapture` these print the figures in docs/.
+
+use std::fs;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use toml::toml;
+use trenza_cli::testbed::{Node, Upload};
+
+use crate::operations::*;
+use crate::support::{finish_feeds, start_feeds, start_testbed};
+
+fn read_process_file(node: &Node, name: &str) -> String {
+    let id = node.process.as_ref().unwrap().0.id();
+    fs::read_to_string(format!("/proc/{id}/{name}")).unwrap()
+}
+
+fn get_peak_memory_mib(node: &Node) -> u64 {
+    let status = read_process_file(node, "status");
+    let (_, rest) = status.split_once("VmHWM:").unwrap();
+    rest.split_whitespace()
+        .next()
+        .unwrap()
+        .parse::<u64>()
+        .unwrap()
+        / 1024
+}
+
+/// The sum of `utime` and `stime`, which count ticks of 10 ms (proc_pid_stat(5)).
+fn get_cpu_time(node: &Node) -> Duration {
+    let stat = read_process_file(node, "stat");
+    let ticks = stat
+        .split(' ')
+        .skip(13)
+        .take(2)
+        .map(|field| field.parse::<u64>().unwrap());
+    Duration::from_millis(10 * ticks.sum::<u64>())
+}
+
+#[test]
+#[ignore = "a measurement, which needs a release build"]
+fn the_agent_of_a_busy_vehicle_fits_in_32_mib() {
+    let testbed = start_testbed(1, 0.03);
+    let agent = &testbed.agents[0];
+    let measure = |load: &str, run: &dyn Fn()| {
+        let (start, start_cpu_time) = (Instant::now(), get_cpu_time(agent));
+        run();
+        let share = (get_cpu_time(agent) - start_cpu_time).div_duration_f64(start.elapsed());
+        let memory_mib = get_peak_memory_mib(agent);
+        println!(
+            "{load}: {:.1?}, {:.1}% of a core, {memory_mib} MiB",
+            start.elapsed(),
+            share * 100.0
+        );
+        assert!(memory_mib <= 32);
+    };
+    let wait = || std::thread::sleep(Duration::from_secs(10));
+    measure("idle", &wait);
+    let feeds = start_feeds(&testbed);
+    measure("monitor and video", &wait);
+    let upload = || {
+        Upload::start(&testbed, 0, "scan", 30_000_000)
+            .unwrap()
+            .verify()
+            .unwrap()
+    };
+    measure("and an upload of 30 MB", &upload);
+    finish_feeds(&testbed, &feeds);
+}
+
+#[test]
+#[ignore = "needs a limit of more than 10,000 file descriptors"]
+fn five_thousand_connections_fit_in_the_agents_memory() {
+    let testbed = start_direct_testbed(|testbed| {
+        let [forward, service] = [30000, 30001].map(|port| format!("{}:{port}", testbed.ip()));
+        let forwards = toml! { forwards = [{ service = "many", tcp_listen = forward }] };
+        testbed.agents[0].merge_config(forwards).unwrap();
+        let services = toml! { services = [{ name = "many", tcp = service }] };
+        testbed.gateways[0].merge_config(services).unwrap();
+    });
+    let listener = TcpListener::bind((testbed.ip(), 30001)).unwrap();
+    wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
+    let mut connections = Vec::new();
+    for connection_count in [1, 5000] {
+        let (start, added_count) = (Instant::now(), connection_count - connections.len());
+        connections.resize_with(connection_count, || {
+            let client = TcpStream::connect((testbed.ip(), 30000)).unwrap();
+            (client, listener.accept().unwrap().0)
+        });
+        let connect_time = start.elapsed() / added_count as u32;
+        let start = Instant::now();
+        for (client, server) in connections.iter().cycle().take(5000) {
+            assert_delivery(client, server);
+            assert_delivery(server, client);
+        }
+        let round_trip = start.elapsed() / 5000;
+        let [agent_mib, gateway_mib] =
+            [&testbed.agents[0], &testbed.gateways[0]].map(get_peak_memory_mib);
+        println!(
+            "{connection_count} connections: connect {connect_time:.0?}, round trip {round_trip:.0?}, agent {agent_mib} MiB, gateway {gateway_mib} MiB"
+        );
+        assert!(agent_mib <= 32);
+    }
+}
+
+fn measure_upload(create_files: impl FnOnce(&Path) -> Vec<PathBuf>) {
+    let testbed = start_direct_testbed(|_| {});
+    let paths = create_files(testbed.directory());
+    let start = Instant::now();
+    run_successfully(testbed.agents[0].create_command("send").args(&paths));
+    let duration = start.elapsed();
+    let [agent_mib, gateway_mib] =
+        [&testbed.agents[0], &testbed.gateways[0]].map(get_peak_memory_mib);
+    println!(
+        "{} files: {duration:.1?}, agent {agent_mib} MiB, gateway {gateway_mib} MiB",
+        paths.len()
+    );
+    for path in &paths {
+        let stored = testbed.get_upload_path(0, path.file_name().unwrap().to_str().unwrap());
+        run_successfully(Command::new("cmp").args([path, &stored]));
+    }
+    assert!(agent_mib <= 32 && gateway_mib <= 128);
+}
+
+fn create_random_file(directory: &Path, size_mb: usize) -> Vec<PathBuf> {
+    let path = directory.join("large");
+    let mut file = fs::File::create(&path).unwrap();
+    (0..size_mb).for_each(|_| file.write_all(&generate_bytes(1_000_000)).unwrap());
+    vec![path]
+}
+
+#[test]
+fn memory_does_not_grow_with_the_size_of_a_file() {
+    measure_upload(|directory| create_random_file(directory, 250));
+}
+
+#[test]
+#[ignore = "needs 15 GB of disk"]
+fn a_5_gb_file_is_saved_in_bounded_memory() {
+    measure_upload(|directory| create_random_file(directory, 5000));
+}
+
+#[test]
+#[ignore = "a measurement; its duration depends on the disk's fsync time"]
+fn ten_thousand_small_files_are_saved_in_bounded_memory() {
+    measure_upload(|directory| {
+        let paths: Vec<_> = (0..10_000)
+            .map(|index| directory.join(format!("{index}")))
+            .collect();
+        paths
+            .iter()
+            .for_each(|path| fs::write(path, generate_bytes(4096)).unwrap());
+        paths
+    });
+}

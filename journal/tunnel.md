@@ -1,0 +1,44 @@
+# Forwarding TCP through the agent
+
+## Problem
+
+Unmodified programs must get TCP's behaviour across the tunnel, and must never take a failure for a clean end of file.
+
+## One QUIC connection for each forward
+
+| Option | Why not |
+| --- | --- |
+| One for each TCP connection | A handshake before the first byte: 650 ms or more on satellite |
+| One for each class | Paused readers of one service would use up the connection window of the others |
+| **One for each forward** | Costs a PING every few minutes; links, probes and congestion state are shared anyway |
+
+The window concern is real. With 40 connections of one forward filled until they blocked, the agent held 51 MiB and a
+further connection of that forward could not send its request. Bounded memory makes some such limit unavoidable, so it is
+confined to one service and documented.
+
+## Who closes a draining connection
+
+The obvious design has the agent close the connection when its last stream has finished. That is wrong: "finished" means
+that the gateway's transport has acknowledged the bytes, while a slow service may not have read them yet. If the gateway
+closes instead, the same holds in the other direction. So the agent sends `retire` when it has no stream left, and the
+gateway closes when it has none left either. Streams are accepted in order, so no earlier stream can be missed.
+
+## Noticing a failure while blocked
+
+A copy loop sees errors only on the side that it is waiting for. Three waits need a second source:
+
+| Waiting for | Also watches |
+| --- | --- |
+| The socket to be readable | The send stream's failure |
+| The socket to be writable | The receive stream's reset, which needed `RecvStream::failed` in the library |
+| The stream, in either direction | `EPOLLERR` on the socket |
+
+`tokio::io::copy_bidirectional` has none of these, and holds 16 KiB for each idle connection: 80 MiB for 5,000. Allocating
+a chunk only when data is ready gave 11 MiB with one connection and 25 MiB with 5,000, or 2.9 KiB each, stream state
+included.
+
+## A wrong guess: link health at the gateway
+
+The fleet page first showed the transport's link health. In the first real-process test, a link that had been cut for
+30 s was still `healthy`: a gateway that sends nothing gets no evidence. Probing from the gateway would double the idle
+traffic on metered links. The agent already probes, so the gateway now reads silence as failure.
