@@ -3,8 +3,8 @@
 
 use super::filter::WindowedMinimum;
 use super::{
-    ACK_INTERVAL, Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, MIN_RTT,
-    PACKET_SIZE, SentInfo, count_seconds,
+    ACK_INTERVAL, Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW,
+    MAX_RANDOM_LOSS, MIN_RTT, PACKET_SIZE, SentInfo, count_seconds,
 };
 use crate::Instant;
 
@@ -15,8 +15,6 @@ const CYCLE_GAINS: [f32; 8] = [1.15, 0.85, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0];
 /// Startup ends after this many rounds in which the rate grew by less than `STARTUP_GROWTH`.
 const STARTUP_PLATEAU_ROUNDS: u8 = 3;
 const STARTUP_GROWTH: f32 = 1.25;
-/// The most loss that counts as random, and so as use of the link.
-const MAX_RANDOM_LOSS: f32 = 0.05;
 
 /// What a sent packet stores for a delivery rate sample (draft-ietf-ccwg-bbr, "Delivery Rate
 /// Samples").

@@ -32,8 +32,15 @@ const INITIAL_RTT: f32 = 0.1;
 const MIN_RTT: f32 = 1e-6;
 /// The longest time for which the peer delays an ACK.
 const ACK_INTERVAL: f32 = 0.025;
+/// The most loss that counts as random.
+const MAX_RANDOM_LOSS: f32 = 0.055;
 /// How far urgent packets may run ahead of the pacer and the window.
 const URGENT_OVERDRAFT: f32 = 4.0 * PACKET_SIZE;
+/// The pacer lets four packets go at once at the start.
+const INITIAL_BALANCE: f32 = 3.0 * PACKET_SIZE;
+/// While the queue is above its target, urgent packets may use this share of the rate. A feed fits
+/// in that, and a backlog of urgent data still lets the queue drain.
+const BYPASS_SHARE: f32 = 0.5;
 
 /// The seconds from `start` to `end`, negative if `end` is earlier.
 fn count_seconds(start: Instant, end: Instant) -> f32 {
@@ -120,6 +127,8 @@ pub struct Congestion {
     controller: AnyController,
     flight: Flight,
     pacer: Pacer,
+    /// Paces the packets that are sent while the queue is above its target.
+    bypass_pacer: Pacer,
 }
 
 impl Congestion {
@@ -131,30 +140,32 @@ impl Congestion {
             CongestionAlgorithm::Cubic => AnyController::Cubic(Cubic::new(now, INITIAL_WINDOW)),
         };
         Self {
-            pacer: Pacer::new(now, controller.get().pacing_rate()),
+            pacer: Pacer::new(now, controller.get().pacing_rate(), INITIAL_BALANCE),
+            bypass_pacer: Pacer::new(now, BYPASS_SHARE * controller.get().rate(), 0.0),
             controller,
             flight: Flight::default(),
         }
     }
 
     /// When a full packet may go: at most `now` if at once, `Instant::NEVER` if the window is full.
-    /// An `urgent` packet does not wait for the queue to shrink, and may run a few packets ahead of
-    /// both the pacer and the window.
+    /// An `urgent` packet waits for the queue to shrink only if such packets would keep it from
+    /// shrinking, and may run a few packets ahead of both the pacer and the window.
     pub fn next_send_time(&self, now: Instant, urgent: bool) -> Instant {
         let overdraft = if urgent { URGENT_OVERDRAFT } else { 0.0 };
         if self.compute_window_room() + overdraft <= 0.0 {
             return Instant::NEVER;
         }
         let pacer_time = self.pacer.next_send_time(now, overdraft);
-        if urgent {
-            return pacer_time;
-        }
         let controller = self.controller.get();
         let excess = controller.compute_excess_queue(now);
         if excess <= 0.0 {
             return pacer_time;
         }
-        pacer_time.max(pacer::compute_batch_time(now, excess, controller.rate()))
+        let mut queue_time = pacer::compute_batch_time(now, excess, controller.rate());
+        if urgent {
+            queue_time = queue_time.min(self.bypass_pacer.next_send_time(now, PACKET_SIZE));
+        }
+        pacer_time.max(queue_time)
     }
 
     /// The bytes that may go in one batch, if `next_send_time` allows any: at least one packet.
@@ -170,6 +181,9 @@ impl Congestion {
     /// Records an ack-eliciting packet with `size` bytes of UDP payload.
     pub fn on_sent(&mut self, now: Instant, size: u16) -> SendState {
         self.pacer.on_sent(now, size);
+        if self.controller.get().compute_excess_queue(now) > 0.0 {
+            self.bypass_pacer.on_sent(now, size);
+        }
         SendState {
             controller: self
                 .controller
@@ -218,6 +232,8 @@ impl Congestion {
             bytes_in_flight: self.flight.bytes as f32,
         });
         self.pacer.set_rate(now, controller.pacing_rate());
+        self.bypass_pacer
+            .set_rate(now, BYPASS_SHARE * controller.rate());
     }
 
     /// Records that the link answers again at the same address after a silence.

@@ -1,6 +1,6 @@
 //! Spreads packets over time (RFC 9002 section 7.7).
 
-use super::{PACKET_SIZE, count_seconds, offset_instant};
+use super::{PACKET_SIZE, URGENT_OVERDRAFT, count_seconds, offset_instant};
 use crate::Instant;
 
 /// The transmission time of one batch, which is also the queue that a batch builds.
@@ -9,6 +9,7 @@ const BATCH_DURATION: f32 = 0.001;
 const TIMER_TOLERANCE: f32 = 0.003;
 /// The largest UDP segmentation batch.
 const MAX_BATCH_BYTES: f32 = 65_536.0;
+const MAX_DEBT: f32 = URGENT_OVERDRAFT + PACKET_SIZE;
 /// Keeps rounding from waking the sender just before it may send.
 const ROUNDING_MARGIN: f32 = 1e-6;
 
@@ -32,10 +33,10 @@ pub(super) struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(now: Instant, rate: f32) -> Self {
+    pub fn new(now: Instant, rate: f32, balance: f32) -> Self {
         Self {
             rate,
-            balance: 3.0 * PACKET_SIZE,
+            balance,
             update_time: now,
             is_idle: true,
         }
@@ -53,7 +54,8 @@ impl Pacer {
 
     pub fn on_sent(&mut self, now: Instant, size: u16) {
         self.advance(now);
-        self.balance -= f32::from(size);
+        // Probes ignore the pacer. Their debt must not hold back the data that follows an outage.
+        self.balance = (self.balance - f32::from(size)).max(-MAX_DEBT);
         self.is_idle = false;
     }
 

@@ -1,11 +1,12 @@
 //! Estimates the bottleneck rate from the spacing of packets at the receiver.
 //!
-//! It counts bytes sent, not bytes acknowledged, so random loss does not lower it.
+//! It counts bytes sent, not bytes acknowledged, so random loss does not lower it. The exception is
+//! a long queue, which may be dropping packets before they use the link.
 
 use super::baseline::{Baseline, Margin};
 use super::target::compute_base_target;
 use super::{ModelState, Observation};
-use crate::congestion::{MIN_RTT, PACKET_SIZE, count_seconds};
+use crate::congestion::{MAX_RANDOM_LOSS, MIN_RTT, PACKET_SIZE, count_seconds};
 
 /// Enough for a realtime feed. On a slower link the measured queue still holds the sender back.
 pub const MIN_RATE: f32 = 8.0 * PACKET_SIZE;
@@ -17,6 +18,8 @@ const MIN_BURST_BYTES: f32 = 2.5 * PACKET_SIZE;
 const BUSY_SHARE: f32 = 0.55;
 /// The margin by which a queue has to outlast a pause, for the link to count as busy throughout.
 const CARRY_OVER: Margin = Margin(0.0, 3.0);
+/// A queue is long if it exceeds this multiple of the target by a packet.
+const LONG_QUEUE_FACTOR: f32 = 2.0;
 /// An interval normally lasts this long, and at least one RTT.
 const INTERVAL: Margin = Margin(0.03, 22.0);
 /// The estimate averages up to this many intervals.
@@ -40,6 +43,8 @@ struct Interval {
     bytes: f32,
     duration: f32,
     queued_duration: f32,
+    acknowledged_bytes: f32,
+    has_long_queue: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +54,8 @@ pub struct Capacity {
     weight: f32,
     previous: Option<Observation>,
     interval: Interval,
+    /// The bytes acknowledged since `previous`.
+    acknowledged_bytes: f32,
 }
 
 impl Capacity {
@@ -58,6 +65,7 @@ impl Capacity {
             weight: 0.0,
             previous: None,
             interval: Interval::default(),
+            acknowledged_bytes: 0.0,
         }
     }
 
@@ -79,6 +87,10 @@ impl Capacity {
             .is_some_and(|previous| previous.sent_bytes >= sent_bytes)
     }
 
+    pub fn on_acknowledged(&mut self, bytes: f32) {
+        self.acknowledged_bytes += bytes;
+    }
+
     pub fn add_observation(
         &mut self,
         current: Observation,
@@ -86,10 +98,12 @@ impl Capacity {
         baseline: &Baseline,
         ceiling: f32,
     ) {
+        let acknowledged_bytes = std::mem::take(&mut self.acknowledged_bytes);
         let Some(previous) = self.previous.replace(current) else {
             return;
         };
-        let busy_queue = BUSY_SHARE * compute_base_target(baseline);
+        let target = compute_base_target(baseline);
+        let busy_queue = BUSY_SHARE * target;
         let send_interval = count_seconds(previous.send_time, current.send_time);
         let bytes = (current.sent_bytes - previous.sent_bytes) as f32;
         let carried_queue = previous.queue - (send_interval - state.burst_age);
@@ -106,6 +120,9 @@ impl Capacity {
             return;
         };
         self.interval.bytes += bytes;
+        self.interval.acknowledged_bytes += acknowledged_bytes;
+        self.interval.has_long_queue |= previous.filtered_queue.max(current.filtered_queue)
+            > LONG_QUEUE_FACTOR * target + PACKET_SIZE / self.rate;
         self.interval.duration += duration;
         if current.filtered_queue > busy_queue {
             self.interval.queued_duration += duration;
@@ -119,14 +136,15 @@ impl Capacity {
 
     /// Ends the interval when it is long enough, or as soon as it contradicts the estimate.
     fn update_rate(&mut self, baseline: &Baseline) {
-        let (
-            Interval {
-                bytes,
-                duration,
-                queued_duration,
-            },
-            noise,
-        ) = (self.interval, baseline.noise());
+        let (interval, noise) = (self.interval, baseline.noise());
+        let Interval {
+            mut bytes,
+            duration,
+            ..
+        } = interval;
+        if interval.has_long_queue {
+            bytes = bytes.min(interval.acknowledged_bytes / (1.0 - MAX_RANDOM_LOSS));
+        }
         let expected_duration = bytes / self.rate;
         let is_jump = (duration - expected_duration).abs() > JUMP_ERROR.compute(noise)
             && duration.max(expected_duration) > MIN_JUMP_INTERVAL.compute(noise);
@@ -137,7 +155,7 @@ impl Capacity {
         self.interval = Interval::default();
         let is_faster = duration < expected_duration;
         // Without a queue the interval shows the sender's rate, not the link's.
-        if !is_faster && queued_duration <= duration / 2.0 {
+        if !is_faster && interval.queued_duration <= duration / 2.0 {
             return;
         }
         let (caution, gain) = match (is_jump, is_faster) {

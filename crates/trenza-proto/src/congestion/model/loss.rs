@@ -2,15 +2,16 @@
 
 use super::capacity::MIN_RATE;
 use crate::Instant;
-use crate::congestion::{Feedback, count_seconds};
+use crate::congestion::{Feedback, MAX_RANDOM_LOSS, count_seconds};
 
-/// The most loss that counts as random.
-const MAX_RANDOM_LOSS: f32 = 0.055;
 /// The estimate of random loss averages about this many packets.
 const RANDOM_LOSS_PACKETS: f32 = 550.0;
 /// An interval lasts at least this many packets, this many seconds, and one RTT.
 const MIN_INTERVAL_PACKETS: u32 = 48;
 const MIN_INTERVAL: f32 = 0.035;
+/// On a slow link that takes seconds. This many losses, at this share, need no more packets.
+const HEAVY_LOSS_COUNT: u32 = 6;
+const HEAVY_LOSS: f32 = 0.3;
 /// An interval whose loss is high, but not yet excessive, goes on for up to this many packets
 /// and this many seconds.
 const MAX_INTERVAL_PACKETS: u32 = 400;
@@ -105,13 +106,13 @@ impl LossLimit {
         self.packet_count += batch.acknowledged_count + batch.lost_count;
         self.lost_count += batch.lost_count;
         let duration = count_seconds(self.start, feedback.now);
-        if self.packet_count < MIN_INTERVAL_PACKETS
-            || duration < feedback.smoothed_rtt.max(MIN_INTERVAL)
-        {
+        let packet_count = self.packet_count as f32;
+        let loss = self.lost_count as f32 / packet_count.max(1.0);
+        let is_heavy = self.lost_count >= HEAVY_LOSS_COUNT && loss >= HEAVY_LOSS;
+        let has_packets = self.packet_count >= MIN_INTERVAL_PACKETS || is_heavy;
+        if !has_packets || duration < feedback.smoothed_rtt.max(MIN_INTERVAL) {
             return;
         }
-        let packet_count = self.packet_count as f32;
-        let loss = self.lost_count as f32 / packet_count;
         let tolerated = self.random_loss + LOSS_TOLERANCE;
         let is_excessive = loss > tolerated + DEVIATION_COUNT * (tolerated / packet_count).sqrt();
         let is_full = self.packet_count >= MAX_INTERVAL_PACKETS || duration >= MAX_INTERVAL;

@@ -264,7 +264,9 @@ impl Controller for Model {
     }
 
     fn on_feedback(&mut self, feedback: &Feedback) {
-        self.proven_window += feedback.batch.acknowledged_bytes as f32;
+        let acknowledged_bytes = feedback.batch.acknowledged_bytes as f32;
+        self.proven_window += acknowledged_bytes;
+        self.capacity.on_acknowledged(acknowledged_bytes);
         if self.competition.get_active_cubic().is_none() {
             self.loss.on_feedback(feedback, self.rate());
         } else if self.competition.advance_turn(feedback) {

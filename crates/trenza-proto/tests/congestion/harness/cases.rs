@@ -165,6 +165,7 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("shallow 10M 30ms 10ms queue 1%", cell().with_queue(10).with_noise(1, 0)),
         ("shallow 10M 30ms 3ms queue", cell().with_queue(3)),
         ("shallow 50M 60ms 2ms queue 1%", Case::new(50_000, 60).with_queue(2).with_noise(1, 0)),
+        ("shallow 256k 45ms 200ms queue 5%", Case::new(256, 45).with_queue(200).with_noise(5, 0)),
         ("policer 5M of 50M 30ms", Case::new(50_000, 30).with_policer(5000, 30_000)),
         ("policer 2M of 20M 60ms 3%", Case::new(20_000, 60).with_policer(2000, 200_000).with_noise(3, 0)),
         ("cubic joins, 200ms queue", shared().with_competitor(Some(Cubic), 5..120)),
