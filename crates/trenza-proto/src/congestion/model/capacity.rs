@@ -9,7 +9,7 @@ use super::{ModelState, Observation};
 use crate::congestion::{MAX_RANDOM_LOSS, MIN_RTT, PACKET_SIZE, count_seconds};
 
 /// Enough for a realtime feed. On a slower link the measured queue still holds the sender back.
-pub const MIN_RATE: f32 = 8.0 * PACKET_SIZE;
+const MIN_RATE: f32 = 8.0 * PACKET_SIZE;
 /// 400 Gbit/s. It keeps the estimate finite whatever the peer reports.
 const MAX_RATE: f32 = 5e10;
 /// A shorter burst is lost in the noise of its RTT.

@@ -1,6 +1,5 @@
 //! Finds a rate limit that drops packets without queueing them: a policer or a shallow buffer.
 
-use super::capacity::MIN_RATE;
 use crate::Instant;
 use crate::congestion::{Feedback, MAX_RANDOM_LOSS, count_seconds};
 
@@ -21,6 +20,8 @@ const LOSS_TOLERANCE: f32 = 0.01;
 const DEVIATION_COUNT: f32 = 2.25;
 /// The ceiling starts at this share of the limit, where the remaining loss is random.
 const BACKOFF: f32 = 0.93;
+/// 256 kbit/s, the slowest supported link. Loss alone must not starve a feed.
+const MIN_CEILING: f32 = 32_000.0;
 /// The first cut, and each that follows it directly, leaves at least this share of the rate.
 const FIRST_CUT_SHARE: f32 = 0.6;
 const FURTHER_CUT_SHARE: f32 = 0.2;
@@ -148,7 +149,7 @@ impl LossLimit {
         }
         let min_share = previous_rate.map_or(FIRST_CUT_SHARE, |_| FURTHER_CUT_SHARE);
         self.limit = (delivery_rate / (1.0 - self.random_loss)).clamp(min_share * rate, rate);
-        self.ceiling = (BACKOFF * self.limit).max(MIN_RATE);
+        self.ceiling = (BACKOFF * self.limit).max(MIN_CEILING);
         self.growth = 0.0;
     }
 

@@ -166,14 +166,18 @@ impl Model {
         }
         let queue = self.baseline.compute_queue(delay, rate);
         let noise = self.baseline.noise();
+        let Some(filtered_queue) = self
+            .queue
+            .correct(packet.time, sent_bytes, queue, noise, rate)
+        else {
+            return;
+        };
         let observation = Observation {
             send_time: packet.time,
             sent_bytes,
             delay,
             queue,
-            filtered_queue: self
-                .queue
-                .correct(packet.time, sent_bytes, queue, noise, rate),
+            filtered_queue,
         };
         self.capacity
             .add_observation(observation, state, &self.baseline, self.loss.ceiling());

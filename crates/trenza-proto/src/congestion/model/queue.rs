@@ -1,11 +1,16 @@
 //! Predicts the bottleneck queue from the bytes sent since its length was last known.
 
+use super::baseline::Margin;
 use crate::Instant;
 use crate::congestion::{count_seconds, offset_instant};
 
 /// A prediction error up to this multiple of the noise is corrected by only `NOISE_GAIN`.
 const NOISE_LIMIT: f32 = 2.0;
 const NOISE_GAIN: f32 = 0.25;
+/// A sample that is this far above the prediction, up to `MAX_SPIKE`, needs a second to confirm it.
+/// Alone it more likely shows a late thread at the peer, or reordering.
+const SPIKE: Margin = Margin(0.002, 2.0);
+const MAX_SPIKE: f32 = 0.03;
 
 /// A packet sent at `time` after `sent_bytes` would meet no queue.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +33,7 @@ pub struct QueueModel {
     measured: Anchor,
     /// From the latest packet that met an empty queue, or the latest RTT sample if that is later.
     latest: Anchor,
+    was_high: bool,
 }
 
 impl QueueModel {
@@ -37,6 +43,7 @@ impl QueueModel {
         Self {
             measured: anchor,
             latest: anchor,
+            was_high: false,
         }
     }
 
@@ -51,7 +58,7 @@ impl QueueModel {
     }
 
     /// Takes the `queue` that the packet sent at `time` after `sent_bytes` appears to have met, and
-    /// returns it filtered.
+    /// returns it filtered, or `None` if it is an unconfirmed spike.
     pub fn correct(
         &mut self,
         time: Instant,
@@ -59,8 +66,12 @@ impl QueueModel {
         queue: f32,
         noise: f32,
         rate: f32,
-    ) -> f32 {
+    ) -> Option<f32> {
         let error = queue - self.measured.project(time, sent_bytes, rate).max(0.0);
+        let is_high = error > SPIKE.compute(noise);
+        if !std::mem::replace(&mut self.was_high, is_high) && is_high && error < MAX_SPIKE {
+            return None;
+        }
         let noise_error = error.clamp(-NOISE_LIMIT * noise, NOISE_LIMIT * noise);
         let filtered = (queue - (1.0 - NOISE_GAIN) * noise_error).max(0.0);
         self.measured = Anchor {
@@ -70,6 +81,6 @@ impl QueueModel {
         if self.latest.sent_bytes <= sent_bytes {
             self.latest = self.measured;
         }
-        filtered
+        Some(filtered)
     }
 }
