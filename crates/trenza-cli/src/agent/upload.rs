@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use tokio::net::UnixStream;
 use tokio::sync::Semaphore;
+use trenza::WriteError;
 
 use super::dialer::{Dialer, Lease};
 use crate::protocol::{MAX_MESSAGE_LENGTH, Request, Stream, read_message, write_message};
@@ -76,9 +77,15 @@ async fn relay_on(lease: &Lease, manifest: Manifest, client: &mut UnixStream) ->
     let (mut client_reader, mut client_writer) = client.split();
     let relay_content = async {
         match tokio::io::copy(&mut client_reader, &mut send).await {
-            Ok(_) => bail!("the sender closed its connection"),
             // The gateway stopped reading, and its reply or the connection's error says why.
-            Err(_) => std::future::pending().await,
+            Err(error)
+                if error
+                    .get_ref()
+                    .is_some_and(|cause| cause.is::<WriteError>()) =>
+            {
+                std::future::pending().await
+            }
+            _ => bail!("the sender closed its connection"),
         }
     };
     let relay_replies = async {

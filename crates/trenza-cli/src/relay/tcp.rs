@@ -2,10 +2,9 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{Shutdown, SocketAddr};
-use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::{TcpSocket, TcpStream};
 use trenza::{RecvStream, SendStream};
@@ -14,11 +13,12 @@ use super::{TrafficCounters, add};
 use crate::protocol::Stream;
 
 const CHUNK_LENGTH: usize = 32 << 10;
-/// Idle time after which TCP checks that an unplugged device is still there.
-const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 
 /// Creates a socket whose peer gets a reset if the process dies or drops it, until [`relay`] has
 /// finished. Accepted sockets inherit these options from a listening one.
+///
+/// Keepalive stays off: a probe to a program that has written and closed draws a reset, which
+/// would discard its data while that still waits for coverage.
 pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
@@ -26,7 +26,6 @@ pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     };
     socket.set_zero_linger()?;
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
     Ok(socket)
 }
 

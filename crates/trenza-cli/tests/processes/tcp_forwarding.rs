@@ -198,3 +198,21 @@ fn sigterm_resets_what_is_still_open_and_exits_with_success() {
         assert_read_reset(&connection.server);
     }
 }
+
+/// The default windows guarantee this for 14 (docs/streams.md).
+#[test]
+fn connections_that_are_not_read_do_not_block_the_others_of_their_forward() {
+    let testbed = start_direct_testbed(|_| {});
+    let blocked: Vec<_> = (0..14)
+        .map(|_| testbed.connect(0, Service::Records).unwrap())
+        .collect();
+    std::thread::scope(|scope| {
+        for connection in &blocked {
+            scope.spawn(|| drop(write_until_blocked(&connection.client)));
+            scope.spawn(|| drop(write_until_blocked(&connection.server)));
+        }
+    });
+    let other = testbed.connect(0, Service::Records).unwrap();
+    assert_delivery(&other.client, &other.server);
+    assert_delivery(&other.server, &other.client);
+}

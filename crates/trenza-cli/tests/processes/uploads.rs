@@ -4,10 +4,11 @@ use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Node, Testbed, Upload};
+use trenza_cli::testbed::{Node, Process, Testbed, Upload};
 
 use crate::operations::*;
 use crate::support::PROGRAM;
@@ -123,6 +124,30 @@ fn an_upload_resumes_after_a_crash_of_the_agent_and_on_another_node() {
         list_files(&testbed.directory().join("uploads")),
         [upload.stored_path]
     );
+}
+
+#[test]
+fn a_killed_sender_frees_its_upload_and_another_resumes_it() {
+    let mut testbed = create_clean_testbed(1, 1, 50);
+    testbed.start().unwrap();
+    let mut upload = Upload::start(&testbed, 0, "scan.dcm", 16 * MIB).unwrap();
+    wait_for_parts(&testbed, 6);
+    // Replies that it leaves unread turn its exit into a reset instead of an end of file.
+    testbed.gateways[0].send_signal(Signal::STOP).unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    upload.process.send_signal(Signal::STOP).unwrap();
+    testbed.gateways[0].send_signal(Signal::CONT).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    upload.process.send_signal(Signal::KILL).unwrap();
+    for node in [&testbed.agents[0], &testbed.gateways[0]] {
+        wait_for_status(node, "/uploads/active_count", 0);
+    }
+
+    let earlier_bytes = get_received_bytes(&testbed.gateways[0]);
+    let mut command = testbed.agents[0].create_command("send");
+    upload.process = Process::spawn(command.arg(&upload.source_path)).unwrap();
+    upload.verify().unwrap();
+    assert!(get_received_bytes(&testbed.gateways[0]) - earlier_bytes < 14 * MIB);
 }
 
 #[test]
