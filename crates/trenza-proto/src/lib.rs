@@ -23,6 +23,7 @@ mod path;
 #[cfg(feature = "pki")]
 pub mod pki;
 mod range_set;
+mod rate_limit;
 mod recovery;
 mod route;
 mod scheduler;

@@ -44,7 +44,7 @@ impl Ranking {
     }
 
     /// For the few bytes that hold up a stream, which backup links may carry at any time.
-    pub(crate) fn for_repair(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
+    pub(crate) fn for_rescue(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
         Self::new(now, paths, links, class, true, |path| {
             path.policy.classes.contains(class)
         })
@@ -65,7 +65,7 @@ impl Ranking {
         paths: &[Path],
         links: &Links,
         class: Class,
-        includes_backups: bool,
+        is_rescue: bool,
         is_allowed: impl Fn(&Path) -> bool,
     ) -> Self {
         let mut choices = SmallVec::<[Choice; 4]>::new();
@@ -84,7 +84,8 @@ impl Ranking {
                 backup_rtt_limit = backup_rtt_limit.max(link.rtt.min());
             }
             // An unresponsive path gets one packet for each timeout.
-            let is_backing_off = path.is_unresponsive() && path.sent.oldest_pending().is_some();
+            let is_backing_off =
+                !is_rescue && path.is_unresponsive() && path.sent.oldest_pending().is_some();
             if path.get_working_link(links).is_some() && !is_backing_off {
                 has_regular |= !path.policy.backup && !path.is_unresponsive();
                 choices.push(Choice {
@@ -94,7 +95,7 @@ impl Ranking {
                 });
             }
         }
-        if has_regular && !includes_backups {
+        if has_regular && !is_rescue {
             choices.retain(|choice| {
                 !paths[choice.path_index].policy.backup
                     || links[choice.link].rtt.min() < backup_rtt_limit
@@ -138,8 +139,11 @@ impl Ranking {
             if self.class == Class::Bulk && now - link.busy_since < link.rtt.smoothed() {
                 return u64::MAX;
             }
-            let capacity =
-                (arrival - faster.arrival).as_secs_f32() * factor * link.congestion.rate() as f32;
+            let capacity = (arrival - faster.arrival).as_secs_f32()
+                * factor
+                * link
+                    .queue
+                    .compute_available_rate(now, self.class, link.congestion.rate());
             let sharer_count = link.queue.waiter_count(self.class).max(1) as u64;
             (capacity as u64).saturating_sub(link.queue.backlog_above(self.class)) / sharer_count
         };

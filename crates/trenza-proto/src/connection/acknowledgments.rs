@@ -135,7 +135,7 @@ impl Connection {
             link.map_or(Duration::ZERO, |link| shared.links[link].one_way_delay())
         }) {
             path.received
-                .write_repeat(shared.now, id, &mut packet.writer);
+                .write_copy(shared.now, id, true, &mut packet.writer);
         }
     }
 
@@ -163,7 +163,8 @@ impl Connection {
     fn write_ack_frame(&mut self, shared: &Shared, index: usize, packet: &mut Packet<'_>) -> bool {
         let id = self.encode_path_id(self.paths[index].id);
         let path = &mut self.paths[index];
-        path.is_ack_pinned = false;
-        path.received.write_ack(shared.now, id, &mut packet.writer)
+        let answers_probe = std::mem::take(&mut path.is_ack_pinned);
+        path.received
+            .write_ack(shared.now, id, answers_probe, &mut packet.writer)
     }
 }

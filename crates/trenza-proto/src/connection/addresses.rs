@@ -380,9 +380,18 @@ impl Connection {
             .take_if(|validation| is_open && validation.deadline() <= now);
         if shared.side == Side::Server {
             for candidate in &mut checks.candidates {
-                candidate
+                // A first challenge that had to wait for a connection ID is not sent to a silent address.
+                let silence = now - candidate.last_received;
+                if candidate
                     .validation
-                    .take_if(|validation| validation.deadline() <= now);
+                    .take_if(|validation| {
+                        validation.deadline() <= now || silence > 2 * VALIDATION_TIMEOUT
+                    })
+                    .is_some()
+                {
+                    candidate.responses = Default::default();
+                    candidate.is_ack_due = false;
+                }
             }
             // A target stays without being challenged, in case another connection validates it.
             let is_stale = |candidate: &Candidate| {

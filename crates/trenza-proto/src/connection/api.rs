@@ -65,7 +65,7 @@ impl ConnectionRef<'_> {
             .streams
             .set_send_window((rate as f32 * period.as_secs_f32()) as u64);
         self.connection.account_memory(self.shared);
-        self.connection.streams.write(id, data)
+        self.connection.streams.write(self.shared.now, id, data)
     }
 
     /// Ends the stream after the bytes written so far.

@@ -175,6 +175,7 @@ impl Connection {
                         connection.paths[index].received.write_copy(
                             now,
                             connection.encode_path_id(path_id),
+                            true,
                             &mut packet.writer,
                         );
                     } else if shared.side == Side::Client {

@@ -77,7 +77,7 @@ impl Space {
     }
 
     fn write_frames(&mut self, now: Instant, writer: &mut Writer<'_>) -> bool {
-        self.received.write_ack(now, None, writer);
+        self.received.write_ack(now, None, true, writer);
         let mut range = write_crypto_frame(&mut self.send, writer);
         if std::mem::take(&mut self.needs_probe)
             && range.is_none()

@@ -279,6 +279,7 @@ impl Connection {
         self.discard_flight(shared, index);
         let path = &mut self.paths[index];
         path.received.rearm_repeats();
+        path.is_rescue_queued = false;
         path.queued = crate::ClassSet::EMPTY;
         if let Some(membership) = path.membership.take() {
             shared.links.leave(membership);

@@ -16,6 +16,7 @@ mod memory;
 mod packet;
 mod receive;
 mod redundancy;
+mod rescue;
 mod schedule;
 mod shared;
 mod timers;
@@ -140,6 +141,7 @@ pub(crate) struct Connection {
     streams: Streams,
     datagrams: Datagrams,
     redundancy: Redundancy,
+    rescue: rescue::Rescue,
     /// The largest RTT of the links that carry data, which flow control windows have to cover.
     window_rtt: Duration,
     timers: timers::Timers,
@@ -179,6 +181,7 @@ impl Connection {
             streams: Streams::new(shared.side, &shared.config, class),
             datagrams: Datagrams::default(),
             redundancy: Redundancy::default(),
+            rescue: rescue::Rescue::default(),
             window_rtt: Duration::ZERO,
             timers: timers::Timers::new(shared.now),
             needs_path_review: false,
@@ -220,7 +223,9 @@ impl Connection {
         }
         if std::mem::take(&mut self.needs_path_review) {
             self.review_paths(shared);
+            self.rescue.scan_early(shared.now);
         }
+        self.watch_streams(shared);
         self.account_memory(shared);
         self.schedule(shared);
         if self.is_established() {

@@ -1,7 +1,7 @@
 //! Entering the connection in the queues of the links that should carry its pending frames.
 
 use super::{Connection, Shared};
-use crate::link::{LinkHealth, Waiter};
+use crate::link::LinkHealth;
 use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::{Class, ClassSet};
@@ -88,12 +88,7 @@ impl Connection {
         let path = &mut self.paths[index];
         if let Some(link) = path.link_id().filter(|_| !path.queued.contains(class)) {
             path.queued.insert(class);
-            let waiter = Waiter {
-                connection: self.handle,
-                backlog: u32::try_from(backlog).unwrap_or(u32::MAX),
-                flow_count: self.streams.pending_stream_count(class).max(1),
-            };
-            shared.links[link].queue.push(class, waiter);
+            shared.links[link].queue.push(class, self.handle, backlog);
             shared.links.mark_ready(link);
         }
     }

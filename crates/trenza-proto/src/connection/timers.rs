@@ -104,6 +104,7 @@ impl Connection {
             timers.path_opening,
             timers.restart_verdict,
             tls_expiry,
+            self.rescue.next_scan,
             self.streams.next_deadline(),
         ]
         .into_iter()

@@ -3,10 +3,9 @@
 use tracing::trace;
 
 use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
-use super::redundancy::REPAIR_PACKET_SIZE;
 use super::schedule::can_announce;
 use super::{Connection, Shared};
-use crate::link::{BASE_MTU, Link, LinkHealth, LinkId, Turn};
+use crate::link::{BASE_MTU, Link, LinkHealth, LinkId};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
 use crate::stream::{ChunkRequest, SentStreamFrame};
@@ -19,13 +18,12 @@ const MAX_BATCH_PADDING: usize = 32;
 /// With a smaller window, waiting for the peer's acknowledgment threshold would leave the link idle.
 const SMALL_WINDOW_PACKETS: u64 = 40;
 
-/// What the packets of one turn are assembled from.
-struct Assembly {
+/// One turn of a connection on a link.
+struct Turn {
     index: usize,
     link: LinkId,
     class: Class,
     ranking: Ranking,
-    stream_quantum: u16,
 }
 
 impl Connection {
@@ -86,11 +84,10 @@ impl Connection {
         &mut self,
         shared: &mut Shared,
         link: LinkId,
-        granted: Turn,
+        class: Class,
         buffer: &mut [u8],
         max_segments: usize,
     ) -> Option<Transmit> {
-        let class = granted.class;
         let index = self
             .paths
             .iter()
@@ -99,18 +96,14 @@ impl Connection {
         if !self.maintain_keys(shared) {
             return None;
         }
-        let turn = Assembly {
-            stream_quantum: granted.stream_quantum,
+        let turn = Turn {
             index,
             link,
             class,
             ranking: Ranking::for_data(shared.now, &self.paths, &shared.links, class),
         };
         let route = self.paths[index].route;
-        let packet_limit = self.find_packet_limit(index, granted);
-        if packet_limit.is_none()
-            && let Some(length) = self.write_mtu_probe(shared, &turn, buffer)
-        {
+        if let Some(length) = self.write_mtu_probe(shared, &turn, buffer) {
             return Some(Transmit::from_datagram(route, length));
         }
         let segment_size = usize::from(
@@ -119,8 +112,8 @@ impl Connection {
                 .current()
                 .min(self.peer.max_udp_payload),
         )
-        .min(packet_limit.unwrap_or(buffer.len()));
-        let max_segments = packet_limit.map_or(max_segments, |_| 1);
+        .min(buffer.len());
+
         let mut length = 0;
         for segment in buffer.chunks_exact_mut(segment_size).take(max_segments) {
             let fill = |connection: &mut Self, shared: &mut Shared, packet: &mut Packet<'_>| {
@@ -149,23 +142,10 @@ impl Connection {
         })
     }
 
-    fn find_packet_limit(&self, index: usize, granted: Turn) -> Option<usize> {
-        // Datagrams cannot be split.
-        let can_shrink = self.datagrams.backlog(granted.class) == 0;
-
-        let is_repairing = self
-            .redundancy
-            .has_repair(self.paths[index].id, granted.class);
-        is_repairing
-            .then_some(REPAIR_PACKET_SIZE)
-            .or(granted.packet_limit)
-            .filter(|_| can_shrink)
-    }
-
     fn write_mtu_probe(
         &mut self,
         shared: &mut Shared,
-        turn: &Assembly,
+        turn: &Turn,
         buffer: &mut [u8],
     ) -> Option<usize> {
         let link = &shared.links[turn.link];
@@ -197,7 +177,7 @@ impl Connection {
         )
     }
 
-    fn fill_packet(&mut self, shared: &mut Shared, turn: &Assembly, packet: &mut Packet<'_>) {
+    fn fill_packet(&mut self, shared: &mut Shared, turn: &Turn, packet: &mut Packet<'_>) {
         let (index, class) = (turn.index, turn.class);
         let rank = turn.ranking.find_rank(index);
         let skip = rank.and_then(|rank| self.find_skip(shared, &turn.ranking, rank, class));
@@ -249,7 +229,7 @@ impl Connection {
     fn write_chunks(
         &mut self,
         shared: &Shared,
-        turn: &Assembly,
+        turn: &Turn,
         rank: usize,
         skip: u64,
         packet: &mut Packet<'_>,
@@ -257,19 +237,14 @@ impl Connection {
         let mut stats = ConnectionStats::default();
         let repeat = self.select_repeat_count(shared, &turn.ranking, turn.class);
         while let Some(written) = self.streams.write_chunk(
-            shared.now,
             ChunkRequest {
                 class: turn.class,
                 skip,
                 repeat,
-                quantum: turn.stream_quantum,
             },
             &mut packet.writer,
         ) {
-            stats.stream_bytes += u64::from(written.new_bytes);
-            stats.redundant_bytes += u64::from(written.repeated_bytes);
-            stats.retransmitted_bytes +=
-                u64::from(written.chunk.length - written.new_bytes - written.repeated_bytes);
+            stats.add(written.count_bytes());
             packet
                 .frames
                 .push(SentFrame::Stream(SentStreamFrame::Data(written.chunk)));

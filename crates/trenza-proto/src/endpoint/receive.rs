@@ -1,7 +1,6 @@
 //! Finding the connection of each packet, and answering those that have none (RFC 9000 section 5.2).
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use rand::RngExt;
 
@@ -18,22 +17,6 @@ use crate::{ConnectionError, ConnectionHandle, Instant, Route, Side, Transmit};
 const MIN_RESET_LENGTH: usize = 21;
 const MAX_RESET_LENGTH: usize = 43;
 const MAX_QUEUED_RESPONSES: usize = 4096;
-
-/// Limits an event to one for each `interval` on average, with bursts of 100 ms.
-#[derive(Default)]
-pub(super) struct RateLimit {
-    spent_until: Instant,
-}
-
-impl RateLimit {
-    pub(super) fn permit(&mut self, now: Instant, interval: Duration) -> bool {
-        let is_permitted = self.spent_until <= now;
-        if is_permitted {
-            self.spent_until = self.spent_until.max(now - Duration::from_millis(100)) + interval;
-        }
-        is_permitted
-    }
-}
 
 /// Datagrams that are sent without connection state.
 #[derive(Default)]

@@ -6,21 +6,21 @@
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use rustls::pki_types::CertificateDer;
 
-use super::receive::{Input, Origin, Outcome, RateLimit};
+use super::receive::{Input, Origin, Outcome};
 use super::{Core, Endpoint, Role, ServerConfig};
 use crate::connection::{Connection, Control, Notice, Registration};
 use crate::connection_id::LocalId;
 use crate::link::{Peer, PeerId};
+use crate::rate_limit::RateLimit;
 use crate::wire::{ConnectionId, Header, ResetToken};
 use crate::{ConnectionHandle, ErrorCode, Instant, PathId, PeerIdentity, Route, Steering};
 
 /// A stateless reset has a random connection ID, so every worker has to see it. This bounds the cost
 /// of undecryptable datagrams.
-const SHARED_TOKEN_INTERVAL: Duration = Duration::from_millis(1);
+const SHARED_TOKENS_PER_SECOND: u64 = 1000;
 
 /// A message from one worker of a server to another.
 pub struct Handover(Message);
@@ -49,7 +49,7 @@ pub(super) struct Server {
     /// Handshake IDs of the connections that moved away, with their workers, while they exist.
     forwards: HashMap<ConnectionId, (u16, Weak<()>)>,
     outbox: VecDeque<(u16, Handover)>,
-    shared_token_limit: RateLimit,
+    shared_token_limit: RateLimit<100>,
 }
 
 impl Server {
@@ -115,9 +115,9 @@ impl Server {
     }
 
     pub(super) fn share_reset_token(&mut self, now: Instant, route: Route, token: ResetToken) {
-        if self.config.worker_count > 1
-            && self.shared_token_limit.permit(now, SHARED_TOKEN_INTERVAL)
-        {
+        if self.config.worker_count > 1 && self.shared_token_limit.is_available(now) {
+            self.shared_token_limit
+                .spend(now, 1, SHARED_TOKENS_PER_SECOND);
             let others =
                 (0..self.config.worker_count).filter(|worker| *worker != self.worker_index);
             self.outbox

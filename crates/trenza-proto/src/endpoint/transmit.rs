@@ -96,7 +96,7 @@ impl Core {
                 .update_health(now, id, |health| health.handle_timeout(now, probe_timeout));
             return None;
         }
-        let expected_count = shared.links.count_recovering_connections(now, id);
+
         let link = &mut shared.links[id];
         let has_members = !link.members.is_empty() && !link.is_down;
         let probe_time = if has_members {
@@ -110,18 +110,35 @@ impl Core {
             shared.links.mark_ready(id);
             return connections.modify(prober?)?.write_probe(shared, id, buffer);
         }
+        if link.rescue_limit.is_available(now)
+            && let Some(handle) = link.rescues.pop_front()
+        {
+            shared.links.mark_ready(id);
+            let transmit = connections
+                .modify(handle)?
+                .write_rescue(shared, id, buffer)?;
+            let link = &mut shared.links[id];
+            link.rescue_limit
+                .spend(now, transmit.length as u64, link.get_rescue_rate());
+            return Some(transmit);
+        }
         // Realtime data may pass the pacer, and so may a lower class whose minimum share comes first.
         let is_urgent = link.queue.waiter_count(Class::Realtime) > 0;
         let send_time = link.congestion.next_send_time(now, is_urgent);
-        let rate = link.get_assured_rate();
-        let next_turn = link.queue.plan_turn(rate, expected_count);
-        link.busy_since = next_turn.map_or(Instant::NEVER, |_| link.busy_since.min(now));
-        let Some(turn) = next_turn.filter(|_| send_time <= now && may_send) else {
-            if next_turn.is_none() && send_time != Instant::NEVER {
+        let rate = link.congestion.rate();
+        let next_class = link.queue.next_class();
+        link.busy_since = next_class.map_or(Instant::NEVER, |_| link.busy_since.min(now));
+        let Some(class) = next_class.filter(|_| send_time <= now && may_send) else {
+            if next_class.is_none() && send_time != Instant::NEVER {
                 link.congestion.on_app_limited();
             }
-            let send_time = next_turn.map_or(Instant::NEVER, |_| send_time);
+            let send_time = next_class.map_or(Instant::NEVER, |_| send_time);
+            let rescue_time = link
+                .rescues
+                .front()
+                .map_or(Instant::NEVER, |_| link.rescue_limit.available_time());
             let deadline = send_time
+                .min(rescue_time)
                 .min(probe_time)
                 .min(link.health.failure_deadline(probe_timeout));
             timers.arm(
@@ -132,8 +149,8 @@ impl Core {
             );
             return None;
         };
-        let handle = link.queue.pop(turn.class);
-        let fair_limit = if !link.queue.is_empty() {
+        let handle = link.queue.pop(class);
+        let fair_limit = if link.queue.next_class().is_some() {
             SHARED_TURN_SEGMENTS
         } else {
             usize::MAX
@@ -145,12 +162,12 @@ impl Core {
         let transmit =
             connections
                 .modify(handle?)?
-                .write_data(shared, id, turn, buffer, segment_count)?;
+                .write_data(shared, id, class, buffer, segment_count)?;
         shared
             .links
             .get_mut(id)?
             .queue
-            .on_sent(turn.class, transmit.length, rate);
+            .on_sent(now, class, transmit.length, rate);
         Some(transmit)
     }
 }

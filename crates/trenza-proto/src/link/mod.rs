@@ -11,6 +11,7 @@ mod queue;
 mod reordering;
 mod table;
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -20,11 +21,12 @@ pub use health::LinkHealth;
 pub(crate) use health::{Health, ProbeRole};
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
 pub(crate) use peer::{Peer, PeerId};
-pub(crate) use queue::{SendQueue, Turn, Waiter};
+pub(crate) use queue::SendQueue;
 pub(crate) use reordering::Reordering;
 pub(crate) use table::{LinkId, Links, Membership};
 
 use crate::congestion::{Congestion, RttEstimator};
+use crate::rate_limit::RateLimit;
 use crate::timer::Armed;
 use crate::{CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
 
@@ -35,6 +37,10 @@ pub(crate) const INITIAL_RTT: Duration = Duration::from_millis(150);
 const MIN_RTT_MARGIN: Duration = Duration::from_millis(6);
 
 const MAX_RTT_MARGIN: Duration = Duration::from_millis(150);
+
+/// 75 small packets take 0.5 and 0.25 s at these rates, in bytes per second.
+const MIN_RESCUE_RATE: u64 = 14_000;
+const MAX_RESCUE_RATE: u64 = 28_000;
 
 /// Time after which an immediately acknowledged packet is overdue (RFC 9002 section 6.2.1).
 pub(crate) fn compute_probe_timeout(rtt: &RttEstimator) -> Duration {
@@ -76,6 +82,9 @@ pub(crate) struct Link {
     pub(crate) mtu: MtuSearch,
     pub(crate) reordering: Reordering,
     pub(crate) queue: SendQueue,
+    /// Connections with a stalled stream. They pass the queue and the window, within `rescue_limit`.
+    pub(crate) rescues: VecDeque<ConnectionHandle>,
+    pub(crate) rescue_limit: RateLimit<150>,
     /// The connections that have a path on this link.
     pub(crate) members: Slab<ConnectionHandle>,
     /// Probes rotate through the members, so that one broken connection cannot fail the link.
@@ -124,6 +133,8 @@ impl Link {
             mtu: MtuSearch::default(),
             reordering: Reordering::default(),
             queue: SendQueue::default(),
+            rescues: VecDeque::new(),
+            rescue_limit: RateLimit::default(),
             members: Slab::new(),
             probe_cursor: 0,
             probe_role,
@@ -173,9 +184,10 @@ impl Link {
         self.rtt.smoothed().saturating_sub(self.rtt.min() / 2)
     }
 
-    /// A rate that the link has even if the estimate is still the initial window over a short RTT.
-    pub(crate) fn get_assured_rate(&self) -> u64 {
-        self.congestion.rate().min(5 * self.congestion.window())
+    /// Bytes per second that stalled streams may take. The estimate of a new link may be far too
+    /// high, and that of a congested one far too low.
+    pub(crate) fn get_rescue_rate(&self) -> u64 {
+        (self.congestion.rate() / 2).clamp(MIN_RESCUE_RATE, MAX_RESCUE_RATE)
     }
 
     pub(crate) fn is_working(&self) -> bool {

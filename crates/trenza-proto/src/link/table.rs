@@ -2,7 +2,6 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::{Index, IndexMut};
-use std::time::Duration;
 
 use slab::Slab;
 use tracing::debug;
@@ -115,18 +114,6 @@ impl Links {
             self.mark_changed(id);
             self.mark_ready(id);
         }
-    }
-
-    /// Just after an outage all of the peer's connections may have a backlog, but they join the
-    /// link's queue one by one, as their paths open or follow a rebinding.
-    pub(crate) fn count_recovering_connections(&self, now: Instant, id: LinkId) -> usize {
-        let link = &self[id];
-        let is_recovering =
-            now - link.health.outage_end() < 3 * link.rtt.smoothed() + Duration::from_millis(500);
-        is_recovering
-            .then(|| self.peers.get(link.peer))
-            .flatten()
-            .map_or(0, |peer| peer.members.len())
     }
 
     pub(crate) fn mark_ready(&mut self, id: LinkId) {

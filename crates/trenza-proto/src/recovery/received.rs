@@ -16,7 +16,9 @@ const ACK_DELAY_EXPONENT: u32 = 3;
 const REPORT_COUNT: usize = 4;
 /// Copies of a path's last ACK frame that other paths carry, in case its own has failed.
 const REPEAT_COUNT: u8 = 2;
-const MAX_REPEATED_RANGES: usize = 16;
+const MAX_REPORTED_RANGES: usize = 64;
+/// Ranges among this many packets are kept, in case an outage has dropped all of their reports.
+const RETAINED_PACKET_COUNT: u64 = 256;
 const MAX_RANGES: usize = 256;
 /// How long a missing packet is still accepted. Copies that an observer forwards on a faster network
 /// overtake the other packets by up to the link's delay.
@@ -178,43 +180,38 @@ impl ReceivedPackets {
             && self.unacknowledged_count.max(self.previous_count) <= SPARSE_PACKET_COUNT
     }
 
-    /// Writes the ACK frame, or PATH_ACK for `path`, without changing what is pending.
+    /// Writes the ACK frame, or PATH_ACK for `path`, without changing what is pending. A frame that may
+    /// follow an outage `is_complete`: it also has the ranges that earlier frames reported.
     pub(crate) fn write_copy(
         &self,
         now: Instant,
         path: Option<PathId>,
-        writer: &mut Writer<'_>,
-    ) -> bool {
-        self.write_ranges_above(self.reported[0], now, path, writer)
-    }
-
-    /// Like `write_copy`, with older ranges too: a failing link loses a round trip of ACK frames.
-    pub(crate) fn write_repeat(&self, now: Instant, path: Option<PathId>, writer: &mut Writer<'_>) {
-        let oldest = self.ranges.iter().rev().take(MAX_REPEATED_RANGES).last();
-        if let Some(oldest) = oldest {
-            self.write_ranges_above(oldest.start, now, path, writer);
-        }
-    }
-
-    fn write_ranges_above(
-        &self,
-        number: u64,
-        now: Instant,
-        path: Option<PathId>,
+        is_complete: bool,
         writer: &mut Writer<'_>,
     ) -> bool {
         let delay = (now - self.largest_time).as_micros() as u64 >> ACK_DELAY_EXPONENT;
-        let is_recent = |range: &Range<u64>| range.end > number || range.end == self.next_expected;
-        writer.put_ack(path, delay, self.ranges.iter().rev().take_while(is_recent))
+        let is_recent = |range: &Range<u64>| {
+            is_complete || range.end > self.reported[0] || range.end == self.next_expected
+        };
+        writer.put_ack(
+            path,
+            delay,
+            self.ranges
+                .iter()
+                .rev()
+                .take_while(is_recent)
+                .take(MAX_REPORTED_RANGES),
+        )
     }
 
     pub(crate) fn write_ack(
         &mut self,
         now: Instant,
         path: Option<PathId>,
+        is_complete: bool,
         writer: &mut Writer<'_>,
     ) -> bool {
-        let is_written = self.write_copy(now, path, writer);
+        let is_written = self.write_copy(now, path, is_complete, writer);
         if is_written {
             self.forget_old_ranges(now);
             self.reported.rotate_left(1);
@@ -256,7 +253,9 @@ impl ReceivedPackets {
         if time > now {
             return;
         }
-        let limit = number.min(self.reported[0]);
+        let limit = number
+            .min(self.reported[0])
+            .min(self.next_expected.saturating_sub(RETAINED_PACKET_COUNT));
         while self.ranges.len() > 1 && self.ranges.first().is_some_and(|range| range.end <= limit) {
             self.forget_first_range();
         }

@@ -35,7 +35,7 @@ pub(super) struct QueueEntry {
 pub(super) struct SendQueue {
     streams: BTreeSet<(Position, StreamId)>,
     backlogs: [u64; Class::ALL.len()],
-    stream_counts: [u32; Class::ALL.len()],
+
     turn_count: u64,
     /// Bit `n` is set if `Class::ALL[n]` last served a stream with a deadline. Such streams
     /// alternate with the others, so that neither group starves.
@@ -45,10 +45,6 @@ pub(super) struct SendQueue {
 impl SendQueue {
     pub fn backlog(&self, class: Class) -> u64 {
         self.backlogs[class.index()]
-    }
-
-    pub fn stream_count(&self, class: Class) -> u32 {
-        self.stream_counts[class.index()]
     }
 
     pub fn pending_classes(&self) -> ClassSet {
@@ -93,11 +89,10 @@ impl SendQueue {
         let previous = half.queue_entry.position;
         if let Some(position) = previous {
             self.backlogs[position.class.index()] -= half.queue_entry.pending_count;
-            self.stream_counts[position.class.index()] -= 1;
         }
         let pending_count = half.buffer.pending_count();
         self.backlogs[half.class.index()] += pending_count;
-        self.stream_counts[half.class.index()] += u32::from(pending_count > 0);
+
         let kept = previous.filter(|_| !has_turn_ended);
         let position = (pending_count > 0).then(|| self.select_position(half, kept));
         if position != previous {

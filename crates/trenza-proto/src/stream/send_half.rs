@@ -52,7 +52,7 @@ pub(super) struct SendHalf {
     pub waiting: Option<Waiting>,
     pub is_watched: bool,
     pub queue_entry: QueueEntry,
-    /// When the acknowledged offset last advanced, or the byte at it was first sent.
+    /// When the acknowledged offset last advanced, or the byte at it was written.
     pub progress_time: Instant,
     /// New bytes of the latest frames that extended the stream, latest first.
     recent_lengths: [u16; 4],
@@ -90,7 +90,6 @@ impl SendHalf {
     /// Writes a frame with the pending bytes that follow this stream's first `request.skip`.
     pub fn write_pending(
         &mut self,
-        now: Instant,
         id: StreamId,
         request: ChunkRequest,
         writer: &mut Writer<'_>,
@@ -102,8 +101,7 @@ impl SendHalf {
         } else {
             pending.start
         };
-        let end = pending.end.min(pending.start + u64::from(request.quantum));
-        let chunk = self.write_range(id, start..end, writer)?;
+        let chunk = self.write_range(id, start..pending.end, writer)?;
         let data_end = chunk.offset + u64::from(chunk.length);
         let new_bytes = self.buffer.mark_sent(pending.start..data_end) as u16;
         if chunk.fin {
@@ -113,15 +111,30 @@ impl SendHalf {
             self.recent_lengths.rotate_right(1);
             self.recent_lengths[0] = new_bytes;
         }
-        let acknowledged_offset = self.buffer.acknowledged_offset();
-        if is_extension && pending.start == acknowledged_offset {
-            self.progress_time = now;
-        }
         Some(WrittenChunk {
             chunk,
             new_bytes,
             repeated_bytes: (pending.start - start) as u16,
-            blocks_stream_since: (start == acknowledged_offset).then_some(self.progress_time),
+        })
+    }
+
+    /// Writes up to `max_length` bytes from the acknowledged offset, whether or not they are pending.
+    pub fn write_head(
+        &mut self,
+        id: StreamId,
+        max_length: u64,
+        writer: &mut Writer<'_>,
+    ) -> Option<WrittenChunk> {
+        let start = self.buffer.acknowledged_offset();
+        let range = self
+            .buffer
+            .trim_acknowledged(start..self.buffer.length().min(start + max_length))?;
+        let chunk = self.write_range(id, range, writer)?;
+        let new_bytes = self.buffer.mark_sent(chunk.range()) as u16;
+        Some(WrittenChunk {
+            chunk,
+            new_bytes,
+            repeated_bytes: chunk.length - new_bytes,
         })
     }
 

@@ -1,7 +1,7 @@
 //! STREAM frames from packet assembly to acknowledgment or loss.
 
 use super::control::Control;
-use super::send_half::SendState;
+use super::send_half::{SendHalf, SendState};
 use super::{Chunk, ChunkRequest, SentStreamFrame, StreamEvent, Streams, WrittenChunk};
 use crate::wire::Writer;
 use crate::{Class, ClassSet, Instant, StreamId};
@@ -20,37 +20,59 @@ impl Streams {
         self.queue.backlog(class)
     }
 
-    /// Streams of `class` that have data to send.
-    pub fn pending_stream_count(&self, class: Class) -> u32 {
-        self.queue.stream_count(class)
-    }
-
     /// Writes one STREAM frame of pending data.
     pub fn write_chunk(
         &mut self,
-        now: Instant,
         request: ChunkRequest,
         writer: &mut Writer<'_>,
     ) -> Option<WrittenChunk> {
         let (id, skip) = self.select_stream(request, writer.remaining())?;
         let half = &mut self.table.streams.get_mut(&id)?.send;
-        let takes_turns = half.deadline.is_none() && self.queue.stream_count(request.class) > 1;
-        let quantum = if takes_turns {
-            request.quantum
-        } else {
-            u16::MAX
-        };
-        let written = half.write_pending(
-            now,
-            id,
-            ChunkRequest {
-                skip,
-                quantum,
-                ..request
-            },
-            writer,
-        )?;
+        let written = half.write_pending(id, ChunkRequest { skip, ..request }, writer)?;
         self.queue.end_turn(id, half);
+        if self.budget.resume_stream_writer(half) {
+            self.events.push_back(StreamEvent::Writable(id));
+        }
+        Some(written)
+    }
+
+    pub fn has_unacknowledged_data(&self) -> bool {
+        self.budget.buffered_bytes > 0
+    }
+
+    /// The streams whose acknowledged offset has stood still since `time` or earlier, longest first.
+    /// Those with a deadline are frames of one flow, so only the oldest stands for them.
+    pub fn list_stalled(&self, time: Instant) -> Vec<(Instant, StreamId, Class)> {
+        let halves = self
+            .table
+            .streams
+            .iter()
+            .map(|(id, stream)| (*id, &stream.send));
+        let stalled = halves.filter(|(_, half)| {
+            half.is_open() && half.buffered_bytes() > 0 && half.progress_time <= time
+        });
+        let describe = |(id, half): (StreamId, &SendHalf)| (half.progress_time, id, half.class);
+        let (frames, others): (Vec<_>, Vec<_>) =
+            stalled.partition(|(_, half)| half.deadline.is_some());
+        let mut list: Vec<_> = others
+            .into_iter()
+            .map(describe)
+            .chain(frames.into_iter().map(describe).min())
+            .collect();
+        list.sort_unstable();
+        list
+    }
+
+    /// Writes up to `max_length` bytes from the stream's acknowledged offset.
+    pub fn write_head(
+        &mut self,
+        id: StreamId,
+        max_length: u64,
+        writer: &mut Writer<'_>,
+    ) -> Option<WrittenChunk> {
+        let half = self.table.get_open_sender(id)?;
+        let written = half.write_head(id, max_length, writer)?;
+        self.queue.update(id, half);
         if self.budget.resume_stream_writer(half) {
             self.events.push_back(StreamEvent::Writable(id));
         }

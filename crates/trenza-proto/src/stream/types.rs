@@ -5,7 +5,7 @@ use std::ops::Range;
 use thiserror::Error;
 
 use super::control::Control;
-use crate::{Class, ConnectionError, Direction, Instant, StreamId};
+use crate::{Class, ConnectionError, ConnectionStats, Direction, StreamId};
 
 /// A change in a connection's streams.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -113,8 +113,6 @@ pub struct ChunkRequest {
     pub skip: u64,
     /// The number of preceding unacknowledged chunks to include again.
     pub repeat: u8,
-    /// Most pending bytes to take, if other streams wait for their turn.
-    pub quantum: u16,
 }
 
 /// A STREAM frame that was written. Bytes that are neither new nor repeated are retransmitted.
@@ -123,6 +121,14 @@ pub struct WrittenChunk {
     pub chunk: Chunk,
     pub new_bytes: u16,
     pub repeated_bytes: u16,
-    /// If the chunk starts at the acknowledged offset: when that offset was reached or first sent.
-    pub blocks_stream_since: Option<Instant>,
+}
+
+impl WrittenChunk {
+    pub fn count_bytes(&self) -> ConnectionStats {
+        ConnectionStats {
+            stream_bytes: self.new_bytes.into(),
+            retransmitted_bytes: (self.chunk.length - self.new_bytes - self.repeated_bytes).into(),
+            redundant_bytes: self.repeated_bytes.into(),
+        }
+    }
 }

@@ -7,7 +7,7 @@ use crate::{Class, Direction, Instant, StreamId};
 
 impl Streams {
     /// Buffers as much of `data` as flow control and the send buffer allow, and returns how much.
-    pub fn write(&mut self, id: StreamId, data: &[u8]) -> Result<usize, WriteError> {
+    pub fn write(&mut self, now: Instant, id: StreamId, data: &[u8]) -> Result<usize, WriteError> {
         let half = &mut self.table.get_mut(id).ok_or(WriteError::ClosedStream)?.send;
         half.check_writable()?;
         if data.is_empty() {
@@ -31,6 +31,9 @@ impl Streams {
             budget.add_waiter(id, half);
             self.report_data_blocked();
             return Err(WriteError::Blocked);
+        }
+        if half.buffered_bytes() == 0 {
+            half.progress_time = now;
         }
         half.buffer.append(&data[..length as usize]);
         half.credit.used += length;

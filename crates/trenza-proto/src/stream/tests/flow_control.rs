@@ -56,7 +56,10 @@ fn window_keeps_its_size_for_a_slow_reader() {
 fn blocked_frame_grows_the_window_once_for_each_limit() {
     let [mut client, mut server] = create_peers(&TransportConfig::default());
     let id = client.open(Class::Bulk);
-    client.streams.write(id, b"x").unwrap();
+    client
+        .streams
+        .write(crate::Instant::ZERO, id, b"x")
+        .unwrap();
     client.flush_to(&mut server);
     server.drain(id);
     for _ in 0..3 {
@@ -77,7 +80,10 @@ fn blocked_frame_grows_the_window_once_for_each_limit() {
 fn lost_update_is_resent_with_the_current_limit() {
     let [mut client, mut server] = create_peers(&configure_windows(1000, 1000));
     let id = client.open(Class::Realtime);
-    client.streams.write(id, &[0; 1000]).unwrap();
+    client
+        .streams
+        .write(crate::Instant::ZERO, id, &[0; 1000])
+        .unwrap();
     client.flush_to(&mut server);
     server.read(id, 200).unwrap();
     let lost = server.send_all().remove(0);
@@ -115,7 +121,10 @@ fn unread_bulk_data_leaves_credit_for_a_realtime_stream() {
     }
     let id = client.open(Class::Realtime);
     for _ in 0..2000 {
-        assert_eq!(client.streams.write(id, &[0; 200]), Ok(200));
+        assert_eq!(
+            client.streams.write(crate::Instant::ZERO, id, &[0; 200]),
+            Ok(200)
+        );
         exchange_until_idle(&mut client, &mut server);
         assert_eq!(server.drain(id), 200);
     }

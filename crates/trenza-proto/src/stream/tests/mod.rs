@@ -60,12 +60,11 @@ impl Peer {
                 .write_control_frames(writer, |frame| frames.push(frame));
             for class in Class::ALL {
                 let request = ChunkRequest {
-                    quantum: u16::MAX,
                     class,
                     skip,
                     repeat,
                 };
-                while let Some(written) = self.streams.write_chunk(self.now, request, writer) {
+                while let Some(written) = self.streams.write_chunk(request, writer) {
                     frames.push(SentStreamFrame::Data(written.chunk));
                 }
             }
@@ -118,7 +117,12 @@ impl Peer {
 
     /// Writes until the stream blocks, and returns the number of bytes.
     fn fill(&mut self, id: StreamId) -> usize {
-        std::iter::from_fn(|| self.streams.write(id, &[0; 4096]).ok()).sum()
+        std::iter::from_fn(|| {
+            self.streams
+                .write(crate::Instant::ZERO, id, &[0; 4096])
+                .ok()
+        })
+        .sum()
     }
 
     fn read(&mut self, id: StreamId, length: usize) -> Result<Option<Vec<u8>>, ReadError> {

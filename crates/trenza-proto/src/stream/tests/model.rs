@@ -96,11 +96,11 @@ impl Application {
     fn write_stream(&mut self, rng: &mut StdRng) -> Option<()> {
         let (id, task) = select_task(&mut self.writers, rng)?;
         let length = (get_stream_length(id) - task.offset).min(rng.random_range(1..40_000));
-        match self
-            .peer
-            .streams
-            .write(id, &generate_bytes(id.0 + task.offset, length as usize))
-        {
+        match self.peer.streams.write(
+            crate::Instant::ZERO,
+            id,
+            &generate_bytes(id.0 + task.offset, length as usize),
+        ) {
             Ok(0) => {
                 self.peer.streams.finish(id).unwrap();
                 self.writers.remove(&id);

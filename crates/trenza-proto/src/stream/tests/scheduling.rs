@@ -4,14 +4,13 @@ use super::*;
 
 fn write_chunk(peer: &mut Peer, skip: u64, repeat: u8) -> WrittenChunk {
     let request = ChunkRequest {
-        quantum: u16::MAX,
         class: Class::Video,
         skip,
         repeat,
     };
     let mut packet = [0; 1200];
     peer.streams
-        .write_chunk(peer.now, request, &mut Writer::new(&mut packet))
+        .write_chunk(request, &mut Writer::new(&mut packet))
         .unwrap()
 }
 
@@ -20,7 +19,10 @@ fn create_sender(stream_count: usize, length: usize) -> Peer {
     let [mut client, _] = create_peers(&TransportConfig::default());
     for _ in 0..stream_count {
         let id = client.open(Class::Video);
-        client.streams.write(id, &vec![0; length]).unwrap();
+        client
+            .streams
+            .write(crate::Instant::ZERO, id, &vec![0; length])
+            .unwrap();
     }
     client
 }
@@ -78,7 +80,10 @@ fn skip_past_many_streams_takes_the_last() {
 fn repetition_covers_recent_unacknowledged_chunks() {
     let mut client = create_sender(1, 0);
     let mut write_record = |repeat| {
-        client.streams.write(get_id(0), &[0; 200]).unwrap();
+        client
+            .streams
+            .write(crate::Instant::ZERO, get_id(0), &[0; 200])
+            .unwrap();
         let written = write_chunk(&mut client, 0, repeat);
         if written.chunk.offset == 600 {
             client
@@ -95,16 +100,20 @@ fn repetition_covers_recent_unacknowledged_chunks() {
 }
 
 #[test]
-fn chunk_at_the_acknowledged_offset_reports_how_long_it_has_blocked() {
+fn stream_is_stalled_until_its_first_bytes_are_acknowledged() {
     let mut client = create_sender(1, 5000);
-    let start = Instant::ZERO + RTT;
-    client.now = start;
-    let lost = write_chunk(&mut client, 0, 0).chunk;
-    client.now = start + RTT;
-    assert_eq!(write_chunk(&mut client, 0, 0).blocks_stream_since, None);
-    client.streams.on_lost(SentStreamFrame::Data(lost));
+    let first = write_chunk(&mut client, 0, 0).chunk;
+    let second = write_chunk(&mut client, 0, 0).chunk;
+    let later = Instant::ZERO + RTT;
+    client
+        .streams
+        .on_acknowledged(later, SentStreamFrame::Data(second));
     assert_eq!(
-        write_chunk(&mut client, 0, 0).blocks_stream_since,
-        Some(start)
+        client.streams.list_stalled(Instant::ZERO),
+        [(Instant::ZERO, first.id, first.class)]
     );
+    client
+        .streams
+        .on_acknowledged(later, SentStreamFrame::Data(first));
+    assert_eq!(client.streams.list_stalled(Instant::ZERO), []);
 }

@@ -151,13 +151,16 @@ fn late_frames_do_not_reopen_a_closed_stream() {
 fn stop_resets_the_sender_with_its_code() {
     let [mut client, mut server] = create_peers(&TransportConfig::default());
     let id = client.streams.open_stream(Bidirectional).unwrap();
-    client.streams.write(id, b"data").unwrap();
+    client
+        .streams
+        .write(crate::Instant::ZERO, id, b"data")
+        .unwrap();
     client.flush_to(&mut server);
     server.streams.stop(id, 9);
     exchange_until_idle(&mut client, &mut server);
     assert_eq!(client.take_events(), [StreamEvent::Stopped(id, 9)]);
     assert_eq!(
-        client.streams.write(id, b"data"),
+        client.streams.write(crate::Instant::ZERO, id, b"data"),
         Err(WriteError::Stopped(9))
     );
     assert_eq!(client.streams.acknowledged_offset(id), None);
@@ -171,7 +174,10 @@ fn deadline_resets_only_an_unacknowledged_stream() {
     for id in [delivered, late] {
         client.flush_to(&mut server);
         client.streams.set_stream_deadline(id, deadline, 5);
-        client.streams.write(id, b"frame").unwrap();
+        client
+            .streams
+            .write(crate::Instant::ZERO, id, b"frame")
+            .unwrap();
         client.streams.finish(id).unwrap();
     }
     assert_eq!(client.streams.next_deadline(), deadline);
@@ -191,7 +197,10 @@ fn acknowledged_offset_waits_for_gaps_and_is_reported_once() {
     let [mut client, _] = create_peers(&TransportConfig::default());
     let id = client.open(Class::Standard);
     client.streams.watch_acknowledged(id);
-    client.streams.write(id, &[0; 3000]).unwrap();
+    client
+        .streams
+        .write(crate::Instant::ZERO, id, &[0; 3000])
+        .unwrap();
     let packets = client.send_all();
     client.acknowledge(&packets[1]);
     assert_eq!(client.streams.acknowledged_offset(id), Some(0));
