@@ -13,7 +13,7 @@ use crate::config::MAX_WORKER_COUNT;
 use crate::credentials::{Guard, TlsSettings};
 use crate::io::{UdpIo, register_reader};
 use crate::secret::load_secret;
-use crate::worker::{Command, Driver, Handler, Inbox, Worker, create_inbox};
+use crate::worker::{Command, Driver, Handler, Inbox, Moderator, Server, Worker, create_inbox};
 use crate::{Connection, Credentials, EndpointError, ServerConfig};
 
 /// What lives until the last of a server's threads has ended.
@@ -170,8 +170,12 @@ fn start_worker(
     socket: UdpIo,
     commands: mpsc::Receiver<Command>,
 ) -> io::Result<()> {
+    let moderator = Arc::new(Moderator::default());
+    let (park_moderator, unpark_moderator) = (moderator.clone(), moderator.clone());
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
+        .on_thread_park(move || park_moderator.pause_thread())
+        .on_thread_unpark(move || unpark_moderator.record_wake())
         .thread_name("trenza-blocking")
         .build()?;
     // Unlike dropping, this waits for no blocking task and is allowed inside another runtime.
@@ -181,8 +185,11 @@ fn start_worker(
         let mut driver = Driver::new(group.workers[index].clone(), 1, commands);
         driver.serve(
             register_reader(socket)?,
-            group.inboxes.clone(),
-            group.handler.clone(),
+            Server {
+                inboxes: group.inboxes.clone(),
+                handler: group.handler.clone(),
+                moderator,
+            },
         );
         driver
     };

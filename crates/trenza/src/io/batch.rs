@@ -54,6 +54,11 @@ impl ReceiveBatch {
         }
     }
 
+    /// The number of messages received.
+    pub fn message_count(&self) -> usize {
+        self.messages.len()
+    }
+
     /// Whether every slot was used, so that more datagrams may be waiting.
     pub fn is_full(&self) -> bool {
         self.messages.len() * RECEIVE_SLOT_LENGTH == self.buffer.len()

@@ -13,7 +13,7 @@ use tokio::time::Sleep;
 use trenza_proto::{Families, Handover, Instant, InterfaceId, Route};
 
 use super::sockets::Sockets;
-use super::{Delivery, Phase, State, Worker};
+use super::{Delivery, Moderator, Phase, State, Worker};
 use crate::Connection;
 use crate::io::{ReceiveBatch, UdpIo};
 
@@ -48,10 +48,12 @@ pub(crate) struct Driver {
     server: Option<Server>,
 }
 
-struct Server {
+/// What only a server's driver has.
+pub(crate) struct Server {
     /// Indexed by worker.
-    inboxes: Arc<[Inbox]>,
-    handler: Handler,
+    pub inboxes: Arc<[Inbox]>,
+    pub handler: Handler,
+    pub moderator: Arc<Moderator>,
 }
 
 impl Driver {
@@ -74,9 +76,9 @@ impl Driver {
     }
 
     /// Makes it one of a server's workers.
-    pub fn serve(&mut self, socket: AsyncFd<UdpIo>, inboxes: Arc<[Inbox]>, handler: Handler) {
+    pub fn serve(&mut self, socket: AsyncFd<UdpIo>, server: Server) {
         self.sockets.replace_socket(InterfaceId(0), Some(socket));
-        self.server = Some(Server { inboxes, handler });
+        self.server = Some(server);
     }
 
     /// Runs until the worker has stopped.
@@ -101,6 +103,11 @@ impl Driver {
                 continue;
             };
             is_busy |= has_more;
+            if let Some(server) = &self.server {
+                server
+                    .moderator
+                    .count_messages(self.received.message_count());
+            }
             let (mut state, now) = worker.lock();
             // A connection that was handed over must arrive before the datagrams that follow it.
             is_busy |= self.handle_commands(context, &mut state, now);

@@ -1,6 +1,7 @@
 //! One protocol endpoint, shared between the task that drives it and the application's handles.
 
 mod driver;
+mod moderation;
 mod sockets;
 mod table;
 
@@ -15,7 +16,8 @@ use trenza_proto::{self as proto, Class, ConnectionHandle, ConnectionRef, DialId
 
 use crate::{Connection, ConnectionError, PeerIdentity};
 
-pub(crate) use driver::{Command, Driver, Handler, Inbox, create_inbox};
+pub(crate) use driver::{Command, Driver, Handler, Inbox, Server, create_inbox};
+pub(crate) use moderation::Moderator;
 pub(crate) use table::{Entry, SendEnd, Topic};
 
 /// How long a stopping worker keeps trying to send its closes.
