@@ -22,6 +22,8 @@ mod link;
 mod path;
 #[cfg(feature = "pki")]
 pub mod pki;
+#[doc(hidden)]
+pub mod prefetch;
 mod range_set;
 mod rate_limit;
 mod recovery;

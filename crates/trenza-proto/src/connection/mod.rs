@@ -35,6 +35,7 @@ use crate::crypto::{ApplicationKeys, TlsSession};
 use crate::datagram::Datagrams;
 use crate::link::PeerId;
 use crate::path::{IdTable, Path, PathState};
+use crate::prefetch::prefetch_value;
 use crate::recovery::{AckPolicy, MAX_ACK_DELAY};
 use crate::stream::{ReceiveBuffer, SendBuffer, Streams};
 use crate::timer::Armed;
@@ -230,6 +231,25 @@ impl Connection {
         self.schedule(shared);
         if self.is_established() {
             self.flush_stream_events(shared);
+        }
+    }
+
+    pub(crate) fn prefetch_paths_and_keys(&self) {
+        prefetch_value(&*self.paths);
+        if let Some(keys) = &self.keys {
+            keys.prefetch();
+        }
+    }
+
+    pub(crate) fn prefetch_streams_and_links(&self, shared: &Shared) {
+        self.streams.prefetch();
+        for link in self
+            .paths
+            .iter()
+            .filter(|path| !path.policy.backup)
+            .filter_map(Path::link_id)
+        {
+            prefetch_value(&shared.links[link]);
         }
     }
 

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::protection::{check_reserved_bits, decrypt_payload, seal_packet, unprotect_header};
 use super::{OpenError, Opened};
+use crate::prefetch::prefetch_value;
 use crate::wire::{HeaderLayout, KEY_PHASE_BIT};
 use crate::{ErrorCode, Instant, PathId, TransportError};
 
@@ -61,6 +62,14 @@ impl ApplicationKeys {
             acknowledged_at: Instant::NEVER,
             is_update_requested: false,
         }
+    }
+
+    /// Starts loading the current keys into the CPU cache.
+    pub fn prefetch(&self) {
+        prefetch_value(&*self.remote_header);
+        prefetch_value(&*self.current.remote);
+        prefetch_value(&*self.local_header);
+        prefetch_value(&*self.current.local);
     }
 
     /// The Key Phase bit of the next packet.

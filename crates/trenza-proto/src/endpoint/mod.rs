@@ -6,6 +6,7 @@ mod config;
 mod dial;
 mod failover;
 mod greeting;
+mod prefetch;
 mod receive;
 mod server;
 mod table;
@@ -13,6 +14,8 @@ mod transmit;
 
 use std::sync::Arc;
 use std::time::Duration;
+
+use smallvec::SmallVec;
 
 pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
 pub use server::Handover;
@@ -25,6 +28,7 @@ use crate::timer::{TimerOwner, TimerQueue};
 use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side, Steering};
 
 use client::Client;
+use prefetch::PREFETCH_BATCH;
 use server::Server;
 use table::ConnectionTable;
 
@@ -118,32 +122,48 @@ impl Endpoint {
 
     /// Handles the timers that have expired.
     pub fn handle_timeout(&mut self, now: Instant) {
+        self.core.shared.advance_time(now);
+        let now = self.core.shared.now;
+        loop {
+            let expired = std::iter::from_fn(|| self.core.timers.pop_expired(now));
+            let batch: SmallVec<[_; PREFETCH_BATCH]> = expired.take(PREFETCH_BATCH).collect();
+            if batch.is_empty() {
+                return;
+            }
+            self.core
+                .prefetch_connections(batch.iter().filter_map(|(_, owner)| match owner {
+                    TimerOwner::Connection(slot) => Some(*slot),
+                    TimerOwner::Link(_) => None,
+                }));
+            for (time, owner) in batch {
+                self.handle_timer(time, owner);
+            }
+        }
+    }
+
+    fn handle_timer(&mut self, time: Instant, owner: TimerOwner) {
         let Core {
             shared,
             connections,
-            timers,
             ..
         } = &mut self.core;
-        shared.advance_time(now);
-        while let Some((time, owner)) = timers.pop_expired(shared.now) {
-            match owner {
-                TimerOwner::Connection(slot) => {
-                    if let Some(connection) = connections
-                        .find_handle(slot)
-                        .and_then(|handle| connections.modify(handle))
-                        && connection.registration.timer.take_entry(time)
-                    {
-                        connection.handle_timeout(shared);
-                    }
+        match owner {
+            TimerOwner::Connection(slot) => {
+                if let Some(connection) = connections
+                    .find_handle(slot)
+                    .and_then(|handle| connections.modify(handle))
+                    && connection.registration.timer.take_entry(time)
+                {
+                    connection.handle_timeout(shared);
                 }
-                TimerOwner::Link(id) => {
-                    if shared
-                        .links
-                        .get_mut(id)
-                        .is_some_and(|link| link.timer.take_entry(time))
-                    {
-                        shared.links.mark_ready(id);
-                    }
+            }
+            TimerOwner::Link(id) => {
+                if shared
+                    .links
+                    .get_mut(id)
+                    .is_some_and(|link| link.timer.take_entry(time))
+                {
+                    shared.links.mark_ready(id);
                 }
             }
         }

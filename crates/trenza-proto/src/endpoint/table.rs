@@ -75,6 +75,12 @@ impl ConnectionTable {
         Some(connection)
     }
 
+    pub(super) fn find_by_slot(&self, slot: u32) -> Option<&Connection> {
+        self.slots
+            .get(slot as usize)
+            .map(|(_, connection)| &**connection)
+    }
+
     pub(super) fn find_handle(&self, slot: u32) -> Option<ConnectionHandle> {
         self.slots
             .get(slot as usize)

@@ -27,6 +27,7 @@ pub use types::{
     WrittenChunk,
 };
 
+use crate::prefetch::{prefetch_bytes, prefetch_value};
 use crate::wire::TransportParameters;
 use crate::{Class, Direction, Instant, Side, StreamId, TransportConfig};
 use budget::SendBudget;
@@ -106,6 +107,14 @@ impl Streams {
             Direction::Unidirectional,
             parameters.initial_max_streams_uni,
         );
+    }
+
+    /// Starts loading the newest stream, which is the likeliest to be used, into the CPU cache.
+    pub fn prefetch(&self) {
+        if let Some((_, stream)) = self.table.streams.last_key_value() {
+            prefetch_value(&**stream);
+        }
+        prefetch_bytes(self.events.as_slices().0, size_of::<StreamEvent>());
     }
 
     /// Opens a stream, unless the peer's limit is reached.

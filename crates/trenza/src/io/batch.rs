@@ -64,6 +64,13 @@ impl ReceiveBatch {
         self.messages.len() * RECEIVE_SLOT_LENGTH == self.buffer.len()
     }
 
+    /// The first datagram of each message.
+    pub fn first_datagrams(&self) -> impl Iterator<Item = &[u8]> {
+        self.messages.iter().map(|message| {
+            &self.buffer[message.offset..][..message.length.min(message.segment_size)]
+        })
+    }
+
     /// Every datagram that is not empty, in order of arrival.
     pub fn datagrams(&mut self) -> impl Iterator<Item = (Addresses, &mut [u8])> {
         let slots = self.buffer.chunks_exact_mut(RECEIVE_SLOT_LENGTH);

@@ -111,6 +111,9 @@ impl Driver {
             let (mut state, now) = worker.lock();
             // A connection that was handed over must arrive before the datagrams that follow it.
             is_busy |= self.handle_commands(context, &mut state, now);
+            state
+                .endpoint
+                .prefetch_datagrams(self.received.first_datagrams());
             for (addresses, datagram) in self.received.datagrams() {
                 let local_ip = addresses.local_ip.filter(|_| self.server.is_some());
                 let route = Route {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
+use trenza_proto::prefetch::prefetch_value;
 use trenza_proto::{self as proto, Class, ConnectionHandle, ConnectionRef, DialId, Event, Instant};
 
 use crate::{Connection, ConnectionError, PeerIdentity};
@@ -40,6 +41,8 @@ pub(crate) struct State {
     /// Indexed by [`ConnectionHandle::index`]; an entry exists while a [`Connection`] does.
     entries: Vec<Option<Entry>>,
     entry_count: usize,
+    /// Empty between dispatches.
+    events: Vec<Event>,
     dials: HashMap<DialId, oneshot::Sender<DialResult>>,
     /// Present while the driver waits.
     driver: Option<Waker>,
@@ -74,6 +77,7 @@ impl Worker {
             endpoint,
             entries: Vec::new(),
             entry_count: 0,
+            events: Vec::new(),
             dials: HashMap::new(),
             driver: None,
             phase: Phase::Running,
@@ -220,7 +224,10 @@ impl State {
 
     /// Wakes the tasks that the endpoint's events concern.
     fn dispatch_events(&mut self, worker: &Arc<Worker>, deliveries: &mut Vec<Delivery>) {
-        while let Some(event) = self.endpoint.poll_event() {
+        let mut events = std::mem::take(&mut self.events);
+        events.extend(std::iter::from_fn(|| self.endpoint.poll_event()));
+        self.prefetch_entries(&events);
+        for event in events.drain(..) {
             match event {
                 Event::Connection(handle, event) => {
                     if let Some(Some(entry)) = self.entries.get_mut(handle.index()) {
@@ -247,5 +254,15 @@ impl State {
                 }
             }
         }
+        self.events = events;
+    }
+
+    fn prefetch_entries(&self, events: &[Event]) {
+        let entries = events.iter().filter_map(|event| match event {
+            Event::Connection(handle, _) => self.entries.get(handle.index()),
+            _ => None,
+        });
+        entries.clone().for_each(prefetch_value);
+        entries.flatten().for_each(Entry::prefetch_reader);
     }
 }

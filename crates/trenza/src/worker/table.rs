@@ -6,11 +6,15 @@ use std::task::Waker;
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::sync::broadcast;
+use trenza_proto::prefetch::prefetch_bytes;
 use trenza_proto::{self as proto, Direction, StreamEvent, StreamId};
 
 use crate::connection::Owner;
 use crate::events::EVENT_CAPACITY;
 use crate::{Connection, ConnectionEvent, WriteError};
+
+/// A tokio waker points to its task: a header, then the future.
+const TASK_PREFETCH_LENGTH: usize = 512;
 
 /// What a future waits for, beside the end of the connection.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -89,6 +93,18 @@ impl Entry {
 
     pub fn upgrade(&self) -> Option<Connection> {
         self.owner.upgrade().map(Connection)
+    }
+
+    /// Starts loading what the newest stream's reader touches first into the CPU cache.
+    pub fn prefetch_reader(&self) {
+        prefetch_bytes(self.owner.as_ptr(), size_of::<Owner>());
+        if let Some(reader) = self
+            .streams
+            .last()
+            .and_then(|stream| stream.reader.as_ref())
+        {
+            prefetch_bytes(reader.data(), TASK_PREFETCH_LENGTH);
+        }
     }
 
     pub fn subscribe(&mut self) -> broadcast::Receiver<ConnectionEvent> {
