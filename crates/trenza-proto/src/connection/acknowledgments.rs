@@ -10,6 +10,7 @@ use super::packet::Packet;
 use super::{Connection, Shared};
 use crate::congestion::encode_timestamp;
 use crate::link::{BASE_MTU, LinkHealth};
+use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::wire::Frame;
 use crate::{Class, Side, Transmit};
@@ -18,6 +19,23 @@ use crate::{Class, Side, Transmit};
 const CARRIER_RTT_TOLERANCE: Duration = Duration::from_millis(4);
 /// Holds a RECEIVE_TIME frame and any ACK frame of one range, so that the two are never parted.
 const TIMED_ACK_ROOM: usize = 48;
+
+/// Moves an isolated packet's acknowledgment forward to the next one on its link, so that both leave
+/// in one segmented message, which costs the kernel little more than one datagram.
+pub(super) fn align_ack(shared: &mut Shared, path: &mut Path, is_isolated: bool) {
+    let Some(id) = path.link_id().filter(|_| path.received.is_pending()) else {
+        return;
+    };
+    let link = &mut shared.links[id];
+    if link.next_ack_time <= shared.now {
+        // Distinct times keep each link's acknowledgments together in the timer queue.
+        link.next_ack_time =
+            path.received.deadline() - Duration::from_nanos(id.index() as u64 % 1000);
+    } else if !is_isolated {
+        return;
+    }
+    path.received.request_ack(link.next_ack_time);
+}
 
 impl Connection {
     /// Sends the acknowledgment that is due on the path at `index`. It bypasses congestion control.

@@ -1,5 +1,6 @@
 //! 1-RTT packets: decryption, duplicates, and what their arrival says about paths.
 
+use super::acknowledgments::align_ack;
 use super::{Connection, Phase, Shared};
 use crate::connection_id::LocalId;
 use crate::crypto::{OpenError, Opened};
@@ -160,9 +161,13 @@ impl Connection {
         self.account_memory(shared);
         let path = &mut self.paths[index];
         if arrival.is_stored {
+            let is_isolated = path.received.is_isolated(now);
             path.received
                 .insert(now, opened.number, is_ack_eliciting, self.peer.ack_policy);
             path.received.record_payload_length(payload.len());
+            if shared.side == Side::Server {
+                align_ack(shared, path, is_isolated);
+            }
         }
         let is_newest = !is_probing && opened.number >= path.next_non_probing;
         if is_newest {

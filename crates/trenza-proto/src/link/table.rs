@@ -12,6 +12,12 @@ use crate::{ConnectionHandle, Instant, LinkStats, Route};
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) struct LinkId(u32);
 
+impl LinkId {
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
 /// A path's entry in a link's member list. The link exists as long as it has one.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Membership {

@@ -157,6 +157,11 @@ impl ReceivedPackets {
             .min(if is_due { now } else { now + policy.max_delay });
     }
 
+    /// Whether a packet that arrives now is unlikely to share its acknowledgment with the next.
+    pub(crate) fn is_isolated(&self, now: Instant) -> bool {
+        self.largest_time + 2 * MAX_ACK_DELAY < now
+    }
+
     pub(crate) fn request_ack(&mut self, now: Instant) {
         self.deadline = self.deadline.min(now);
     }

@@ -129,6 +129,24 @@ impl SendBatch {
         });
     }
 
+    /// Joins the last two messages if they can be segmented as one.
+    pub fn merge_last_messages(&mut self) {
+        let mut newest = self.messages.iter_mut().rev();
+        let (Some(last), Some(previous)) = (newest.next(), newest.next()) else {
+            return;
+        };
+        let (length, size) = (previous.length + last.length, previous.segment_size);
+        let has_equal_segments = previous.length.is_multiple_of(size)
+            && (last.segment_size == size || last.length <= size && !last.is_segmented());
+        if previous.addresses == last.addresses
+            && has_equal_segments
+            && length <= MAX_MESSAGE_LENGTH.min(MAX_SEGMENTS * size)
+        {
+            previous.length = length;
+            self.messages.pop_back();
+        }
+    }
+
     /// Adds a copy of one datagram.
     ///
     /// # Panics

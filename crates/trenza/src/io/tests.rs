@@ -172,3 +172,18 @@ fn group_is_steered_by_its_filter_and_excludes_other_groups() {
         Some(io::ErrorKind::AddrInUse)
     );
 }
+
+#[test]
+fn merged_messages_keep_their_datagram_boundaries() {
+    let (mut sender, mut receiver) = (bind_socket("127.0.0.1:0"), bind_socket("127.0.0.1:0"));
+    let lengths = [[50, 50, 40, 40, 60].as_slice(), &[60; 70]].concat();
+    let mut batch = SendBatch::default();
+    for &length in &lengths {
+        batch.push(address_to(&receiver), &vec![0; length]);
+        batch.merge_last_messages();
+    }
+    sender.send(&mut batch).unwrap();
+    let (datagrams, message_count) = receive_datagrams(&mut receiver, lengths.len());
+    assert!(datagrams.iter().map(|(_, data)| data.len()).eq(lengths));
+    assert_eq!(message_count, 4);
+}

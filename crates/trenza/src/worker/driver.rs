@@ -78,6 +78,7 @@ impl Driver {
     /// Makes it one of a server's workers.
     pub fn serve(&mut self, socket: AsyncFd<UdpIo>, server: Server) {
         self.sockets.replace_socket(InterfaceId(0), Some(socket));
+        self.sockets.is_server = true;
         self.server = Some(server);
     }
 

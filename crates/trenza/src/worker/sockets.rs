@@ -18,6 +18,7 @@ pub(super) struct Sockets {
     interfaces: Vec<Interface>,
     /// The interface of the last transmit. The next is written into its batch, and usually stays.
     likely_index: usize,
+    pub is_server: bool,
 }
 
 impl Sockets {
@@ -26,6 +27,7 @@ impl Sockets {
         Self {
             interfaces,
             likely_index: 0,
+            is_server: false,
         }
     }
 
@@ -84,9 +86,12 @@ impl Sockets {
                 local_ip: route.local_ip,
                 remote: route.remote,
             };
-            self.interfaces[index]
-                .batch
-                .commit(addresses, length, transmit.segment_size);
+            let batch = &mut self.interfaces[index].batch;
+            batch.commit(addresses, length, transmit.segment_size);
+            // Not on a client: the server steers a whole message by its first datagram.
+            if self.is_server {
+                batch.merge_last_messages();
+            }
         }
     }
 
