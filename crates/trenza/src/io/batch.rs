@@ -10,6 +10,8 @@ pub const MAX_SEGMENTS: usize = 64;
 const MAX_MESSAGE_LENGTH: usize = 65_507;
 /// Holds any coalesced message. Not a power of two, so that slots use different cache sets.
 pub(super) const RECEIVE_SLOT_LENGTH: usize = (64 << 10) + 1600;
+/// Received bytes that stay in the second-level cache until the application has read them.
+const RECEIVE_BATCH_LENGTH: usize = 256 << 10;
 const SEND_BUFFER_LENGTH: usize = 256 << 10;
 const SEND_MESSAGE_CAPACITY: usize = 128;
 
@@ -43,6 +45,8 @@ pub struct ReceiveBatch {
     pub(super) buffer: Vec<u8>,
     /// Message `n` lies in slot `n` of the buffer.
     pub(super) messages: Vec<Message>,
+    /// Slots that the next receive may fill.
+    pub(super) slot_count: usize,
 }
 
 impl ReceiveBatch {
@@ -51,6 +55,7 @@ impl ReceiveBatch {
         Self {
             buffer: vec![0; message_capacity * RECEIVE_SLOT_LENGTH],
             messages: Vec::with_capacity(message_capacity),
+            slot_count: message_capacity,
         }
     }
 
@@ -61,7 +66,17 @@ impl ReceiveBatch {
 
     /// Whether every slot was used, so that more datagrams may be waiting.
     pub fn is_full(&self) -> bool {
-        self.messages.len() * RECEIVE_SLOT_LENGTH == self.buffer.len()
+        self.messages.len() == self.slot_count
+    }
+
+    /// Empties the batch, and allows as many messages of the last batch's size as the cache holds.
+    pub(super) fn prepare_receive(&mut self) {
+        let length: usize = self.messages.iter().map(|message| message.length).sum();
+        let count = (RECEIVE_BATCH_LENGTH * self.messages.len())
+            .checked_div(length)
+            .unwrap_or(self.slot_count);
+        self.slot_count = count.min(self.buffer.len() / RECEIVE_SLOT_LENGTH);
+        self.messages.clear();
     }
 
     /// The first datagram of each message.

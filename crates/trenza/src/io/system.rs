@@ -211,12 +211,13 @@ impl Headers {
         bound_ip: Option<IpAddr>,
         batch: &mut ReceiveBatch,
     ) -> io::Result<usize> {
-        batch.messages.clear();
+        batch.prepare_receive();
         self.slots.clear();
         self.slots.extend(
             batch
                 .buffer
                 .chunks_exact_mut(RECEIVE_SLOT_LENGTH)
+                .take(batch.slot_count)
                 .map(Slot::new),
         );
         self.headers.clear();
