@@ -14,6 +14,10 @@ impl RangeSet {
         if range.is_empty() {
             return false;
         }
+        if let Some(last) = self.0.last_mut().filter(|last| last.end == range.start) {
+            last.end = range.end;
+            return true;
+        }
         let Range { start, end } = self.find_touching(&range);
         if start == end {
             self.0.insert(start, range);
