@@ -31,7 +31,8 @@ fn shutdown_tells_peers_and_frees_the_port() {
         let pair = Pair::connect(&client, &server).await;
         assert_eq!(server.connections()[0].id(), pair.server.id());
         server.shutdown(7, "upgrade").await;
-        UdpSocket::bind(server.local_address().unwrap()).unwrap();
+        // A process that another test spawns holds a copy of the socket until it calls exec.
+        wait_until(|| UdpSocket::bind(server.local_address().unwrap()).is_ok()).await;
         assert!(server.accept().await.is_none() && server.connections().is_empty());
         let expected = ConnectionError::PeerApplication {
             code: 7,

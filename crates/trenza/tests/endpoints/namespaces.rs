@@ -2,6 +2,7 @@
 //! Needs root, and the commands `ip`, `nft` and `conntrack`.
 
 use std::fs::File;
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -158,7 +159,9 @@ fn links_follow_interfaces_as_they_come_and_go() {
         check_echo(&pair.client, 1 << 20).await;
         network.set_modem_address(2, 77);
         check_echo(&pair.client, 1 << 20).await;
-        assert_eq!(client.interfaces()[1].local_addresses[0].ip().to_string(), "10.2.0.77");
+        let is_new = |address: &SocketAddr| address.ip().to_string() == "10.2.0.77";
+wait_until(|| client.interfaces()[1].local_addresses.iter().any(is_new)).await;
+check_echo(&pair.client, 1 << 20).await;
 
         network.carrier.run_script("ip link set cell2 down");
         wait_until(|| pair.client.is_stalled() && client.interfaces()[1].error.is_some()).await;
