@@ -27,6 +27,9 @@ pub(super) fn align_ack(shared: &mut Shared, path: &mut Path, is_isolated: bool)
         return;
     };
     let link = &mut shared.links[id];
+    if link.members.len() == 1 {
+        return;
+    }
     if link.next_ack_time <= shared.now {
         // Distinct times keep each link's acknowledgments together in the timer queue.
         link.next_ack_time =
