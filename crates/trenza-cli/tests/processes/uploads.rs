@@ -1,10 +1,10 @@
 //! `trenza send` with a local store: resumption, durability and failures.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
 
 use rustix::process::Signal;
 use toml::toml;
@@ -132,12 +132,6 @@ fn a_killed_sender_frees_its_upload_and_another_resumes_it() {
     testbed.start().unwrap();
     let mut upload = Upload::start(&testbed, 0, "scan.dcm", 16 * MIB).unwrap();
     wait_for_parts(&testbed, 6);
-    // Replies that it leaves unread turn its exit into a reset instead of an end of file.
-    testbed.gateways[0].send_signal(Signal::STOP).unwrap();
-    std::thread::sleep(Duration::from_millis(300));
-    upload.process.send_signal(Signal::STOP).unwrap();
-    testbed.gateways[0].send_signal(Signal::CONT).unwrap();
-    std::thread::sleep(Duration::from_secs(1));
     upload.process.send_signal(Signal::KILL).unwrap();
     for node in [&testbed.agents[0], &testbed.gateways[0]] {
         wait_for_status(node, "/uploads/active_count", 0);
@@ -148,6 +142,24 @@ fn a_killed_sender_frees_its_upload_and_another_resumes_it() {
     upload.process = Process::spawn(command.arg(&upload.source_path)).unwrap();
     upload.verify().unwrap();
     assert!(get_received_bytes(&testbed.gateways[0]) - earlier_bytes < 14 * MIB);
+}
+
+#[test]
+fn a_sender_that_resets_its_connection_frees_its_upload() {
+    let testbed = start_clean_testbed(1, 1);
+    let mut socket =
+        UnixStream::connect(testbed.agents[0].state_directory().join("control.sock")).unwrap();
+    let request = serde_json::json!({"type": "upload", "name": "a", "size": 2 * MIB, "sha256": "0".repeat(64)}).to_string();
+    socket
+        .write_all(&(request.len() as u32).to_be_bytes())
+        .unwrap();
+    socket.write_all(request.as_bytes()).unwrap();
+    // Closing with the rest of the reply unread is a reset instead of an end of file.
+    socket.read_exact(&mut [0]).unwrap();
+    drop(socket);
+    for node in [&testbed.agents[0], &testbed.gateways[0]] {
+        wait_for_status(node, "/uploads/failed_attempt_count", 1);
+    }
 }
 
 #[test]
