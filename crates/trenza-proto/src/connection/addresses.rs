@@ -280,11 +280,21 @@ impl Connection {
             return false;
         };
         // An observer can forward a challenge too, so a validated copier does not replace a working address.
-        if checks.is_raced
-            && path
-                .link_id()
-                .is_some_and(|link| is_answering(shared, link))
+        if let Some(link) = path
+            .link_id()
+            .filter(|link| checks.is_raced && is_answering(shared, *link))
         {
+            if checks
+                .candidates
+                .iter()
+                .any(|candidate| candidate.is_target)
+            {
+                // An idle link stays healthy until something is sent on it.
+                shared.links[link]
+                    .health
+                    .request_probe(shared.now - REVIEW_INTERVAL);
+                shared.links.mark_ready(link);
+            }
             return false;
         }
         let is_adoptable = |candidate: &Candidate| {
@@ -338,7 +348,7 @@ impl Connection {
         };
         let rebound = self.paths[index]
             .link_id()
-            .filter(|_| !candidate.needs_own_id);
+            .filter(|_| !candidate.needs_own_id && shared.side == Side::Server);
         let link = match (existing, rebound) {
             (Some(link), _) => link,
             _ if shared.side == Side::Client => return None,

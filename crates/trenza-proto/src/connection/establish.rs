@@ -331,6 +331,9 @@ impl Connection {
             self.registration.is_held = true;
             shared.events.push_back(Event::Accepted(self.handle));
         }
+        if self.peer.is_draining {
+            self.emit_event(shared, crate::ConnectionEvent::Draining);
+        }
         for path in self
             .paths
             .iter()

@@ -109,6 +109,7 @@ impl Connection {
             }
             Frame::Drain => {
                 shared.notices.push_back((self.handle, Notice::Draining));
+                self.peer.is_draining = true;
                 self.emit_event(shared, ConnectionEvent::Draining);
             }
             _ => self.handle_path_frame(shared, frame)?,

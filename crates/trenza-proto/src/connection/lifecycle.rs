@@ -163,7 +163,7 @@ impl Connection {
             }
         }
         for link in migration_targets {
-            self.start_migration(shared, link);
+            self.start_migration(shared, link, has_working_path);
         }
     }
 
@@ -209,7 +209,7 @@ impl Connection {
     }
 
     /// RFC 9000 sections 9.1 and 9.2: probe from the other link with a new connection ID, then move.
-    fn start_migration(&mut self, shared: &mut Shared, link: LinkId) {
+    fn start_migration(&mut self, shared: &mut Shared, link: LinkId, has_working_path: bool) {
         let route = shared.links[link].route;
         if self
             .paths
@@ -223,14 +223,22 @@ impl Connection {
                 .get(path.id)
                 .is_some_and(|slot| slot.has_spare_remote())
         };
+        // With no spare left and no path to ask for one, the path keeps its connection ID, as in a NAT
+        // rebinding. RFC 9000 section 9.5 forbids that because an observer of both addresses could link
+        // them, but the alternative is to lose the connection.
+        let is_movable =
+            |path: &Path| has_spare_id(path) || (!has_working_path && path.remote_id.is_some());
         let movable = self
             .paths
             .iter()
             .enumerate()
-            .filter(|(_, path)| has_spare_id(path));
-        let Some((index, _)) = movable.min_by_key(|(_, path)| path.membership.is_some()) else {
+            .filter(|(_, path)| is_movable(path));
+        let Some((index, path)) =
+            movable.min_by_key(|(_, path)| (!has_spare_id(path), path.membership.is_some()))
+        else {
             return;
         };
+        let needs_own_id = has_spare_id(path);
         let validation = Validation::new(
             1,
             3 * INITIAL_RTT,
@@ -241,7 +249,7 @@ impl Connection {
             validation: Some(validation),
             credit: u64::MAX,
             is_target: true,
-            ..Candidate::new(shared.now, route, true)
+            ..Candidate::new(shared.now, route, needs_own_id)
         };
         self.add_candidate(index, candidate);
     }

@@ -136,7 +136,10 @@ impl ConnectionTable {
         }
         for (_, member) in &shared.links.peers[peer].members {
             if let Some(other) = self.modify(*member).filter(|other| {
-                other.registration.is_held && other.registration.instance != Some(instance)
+                other
+                    .registration
+                    .instance
+                    .is_some_and(|known| known != instance)
             }) {
                 other.check_peer_alive(shared);
             }

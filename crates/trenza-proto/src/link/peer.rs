@@ -40,7 +40,7 @@ impl Peer {
         }
     }
 
-    /// Counts a connection of the process `instance`. Returns true if that process is new.
+    /// Counts a connection of the process `instance`. Returns true if that process is new beside others.
     pub(crate) fn add_instance(&mut self, instance: u64) -> bool {
         if let Some((_, count)) = self
             .instances
@@ -54,7 +54,7 @@ impl Peer {
         if known_count < MAX_TRACKED_INSTANCES {
             self.instances.push((instance, 1));
         }
-        known_count < MAX_TRACKED_INSTANCES
+        (1..MAX_TRACKED_INSTANCES).contains(&known_count)
     }
 
     pub(crate) fn remove_instance(&mut self, instance: u64) {

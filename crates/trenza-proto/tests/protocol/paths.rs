@@ -135,7 +135,7 @@ fn the_only_interface_may_restart_many_times_during_an_outage() {
     let mut network = Setup::new([build_link(10_000, 30, 0.0)], 1, 1).start();
     let mut feeds = start_two_way_feed(&mut network, Class::Standard);
     network.set_black_hole(0, true);
-    for is_up in [false, true].repeat(25) {
+    for is_up in [false, true].repeat(60) {
         network.set_link_up(0, is_up);
         run_feeds(&mut network, &mut feeds, Duration::from_secs(1));
     }
