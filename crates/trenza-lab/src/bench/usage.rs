@@ -1,8 +1,9 @@
 //! CPU time and memory of a process.
 
 use anyhow::Result;
-use procfs::WithCurrentSystemInfo;
 use serde::{Deserialize, Serialize};
+
+use crate::real::system::ProcessUsage;
 
 #[derive(Clone, Copy, Default, Deserialize, Serialize)]
 pub struct Usage {
@@ -14,11 +15,10 @@ pub struct Usage {
 impl Usage {
     /// Reads the usage of the given process, or of this one.
     pub fn read(process_id: Option<u32>) -> Result<Self> {
-        let process_id = process_id.unwrap_or_else(std::process::id);
-        let stat = procfs::process::Process::new(process_id.try_into()?)?.stat()?;
+        let usage = ProcessUsage::read(process_id.unwrap_or_else(std::process::id))?;
         Ok(Self {
-            cpu_seconds: (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
-            resident_bytes: stat.rss_bytes().get() as f64,
+            cpu_seconds: usage.user + usage.kernel,
+            resident_bytes: usage.resident_bytes as f64,
         })
     }
 }

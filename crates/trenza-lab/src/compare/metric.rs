@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::case::Case;
-use super::workload::FRAME_DEADLINE;
+use crate::stack::FRAME_DEADLINE;
 use crate::stack::table::compute_percentile;
 
 /// What the receiver saw. Times are seconds from the end of the warm-up.

@@ -15,8 +15,8 @@ use trenza_emulator::{
 use trenza_proto::Class;
 
 use super::case::{Case, Fault, LinkSpec, Transfer};
-use super::workload::{self, FRAME_DEADLINE, Receiver, SAMPLE_INTERVAL, WARM_UP};
-use crate::stack::{Client, ClientOptions, Connection, Pki, Stack, StreamHandler};
+use super::workload::{self, Receiver, SAMPLE_INTERVAL, WARM_UP};
+use crate::stack::{Client, ClientOptions, Connection, FRAME_DEADLINE, Pki, Stack, StreamHandler};
 
 /// Time for handshakes and paths. The links lose nothing yet, so every stack starts with all paths.
 const SETUP_TIME: Duration = Duration::from_secs(3);

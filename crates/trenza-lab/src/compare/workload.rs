@@ -9,7 +9,7 @@ use tokio::time::sleep_until;
 
 use super::metric::Recording;
 use crate::stack::message::{Header, IntegrityError, Progress, receive_messages, send_bulk};
-use crate::stack::{Connection, Stream};
+use crate::stack::{Connection, FRAME_DEADLINE, Stream};
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 const SAMPLE_BYTES: u32 = 200;
@@ -18,7 +18,6 @@ const FRAME_INTERVAL: Duration = Duration::from_millis(40);
 const FRAME_BYTES: u32 = 2_778;
 const KEYFRAME_BYTES: u32 = 5 * FRAME_BYTES;
 const FRAMES_PER_KEYFRAME: u32 = 50;
-pub const FRAME_DEADLINE: Duration = Duration::from_millis(800);
 /// Traffic runs for this long before the measurement starts.
 pub const WARM_UP: Duration = Duration::from_secs(3);
 

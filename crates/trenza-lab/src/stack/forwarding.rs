@@ -1,18 +1,18 @@
-//! Trenza as unmodified programs use it: TCP through `trenza agent` and `trenza gateway`.
+//! Trenza as unmodified programs use it: TCP and UDP through `trenza agent` and `trenza gateway`.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio_util::task::AbortOnDropHandle;
 use trenza_cli::testbed::Node;
 use trenza_proto::Class;
 
 use super::credentials::SERVER_NAME;
 use super::tcp::{Dialer, TcpClient, spawn_acceptor};
-use super::{Client, ClientOptions, Pki, Server, StreamHandler};
+use super::{Client, ClientOptions, FRAME_DEADLINE, Pki, Server, StreamHandler};
 
 const CLASS_NAMES: [&str; 4] = ["realtime", "standard", "video", "bulk"];
 /// These ports are below the ephemeral range, on an IP address that only this process uses.
@@ -55,10 +55,10 @@ fn get_process_id(node: &Node) -> Option<u32> {
 
 struct Gateway {
     node: Node,
-    _acceptor: AbortOnDropHandle<()>,
+    _tasks: [AbortOnDropHandle<()>; 2],
 }
 
-pub fn start_server(
+pub async fn start_server(
     pki: &Pki,
     worker_count: usize,
     handler: StreamHandler,
@@ -66,7 +66,12 @@ pub fn start_server(
     let socket = TcpSocket::new_v4()?;
     socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
     let service = socket.local_addr()?.to_string();
-    let acceptor = spawn_acceptor(socket.listen(8192)?, handler);
+    let acceptor = spawn_acceptor(socket.listen(8192)?, handler.clone());
+    let frame_socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let frame_service =
+        toml::toml! { name = "frames" udp = (frame_socket.local_addr()?.to_string()) };
+    let frame_receiver =
+        AbortOnDropHandle::new(tokio::spawn(receive_frames(frame_socket, handler)));
     let address = build_private_address(GATEWAY_PORT);
     let (listen, workers) = (address.to_string(), worker_count as i64);
     let mut config = toml::toml! {
@@ -75,12 +80,23 @@ pub fn start_server(
         workers = workers
     };
     let services = CLASS_NAMES.map(|name| toml::toml! { name = name tcp = (service.clone()) });
-    config.insert("services".into(), Vec::from(services).into());
+    config.insert(
+        "services".into(),
+        [&services[..], &[frame_service]].concat().into(),
+    );
     let node = start_node("gateway", config, pki, SERVER_NAME)?;
     Ok(Box::new(Gateway {
         node,
-        _acceptor: acceptor,
+        _tasks: [acceptor, frame_receiver],
     }))
+}
+
+/// Passes each datagram to `handler` as a stream of its own.
+async fn receive_frames(socket: UdpSocket, handler: StreamHandler) {
+    let mut buffer = vec![0; u16::MAX.into()];
+    while let Ok(length) = socket.recv(&mut buffer).await {
+        handler(Box::new(std::io::Cursor::new(buffer[..length].to_vec())));
+    }
 }
 
 impl Server for Gateway {
@@ -93,10 +109,13 @@ impl Server for Gateway {
     }
 }
 
-struct Agent(Node);
+struct Agent {
+    node: Node,
+    frame_socket: UdpSocket,
+}
 
 /// A process can run one agent at a time.
-pub fn start_client(pki: &Pki, options: ClientOptions) -> Result<Box<dyn Client>> {
+pub async fn start_client(pki: &Pki, options: ClientOptions) -> Result<Box<dyn Client>> {
     let mut config = toml::toml! {
         gateways = [(options.server.to_string())]
         server_name = SERVER_NAME
@@ -119,10 +138,22 @@ pub fn start_client(pki: &Pki, options: ClientOptions) -> Result<Box<dyn Client>
             tcp_listen = (build_forward_address(class).to_string())
         }
     });
-    config.insert("forwards".into(), Vec::from(forwards).into());
+    let frame_address = build_forward_address(Class::Video);
+    let frame_forward = toml::toml! {
+        service = "frames"
+        class = "video"
+        udp_listen = (frame_address.to_string())
+        deadline_ms = (FRAME_DEADLINE.as_millis() as i64)
+    };
+    config.insert(
+        "forwards".into(),
+        [&forwards[..], &[frame_forward]].concat().into(),
+    );
+    let frame_socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    frame_socket.connect(frame_address).await?;
     let name = Pki::format_vehicle_name(options.vehicle_index);
     let node = start_node("agent", config, pki, &name)?;
-    Ok(Box::new(TcpClient(Arc::new(Agent(node)))))
+    Ok(Box::new(TcpClient(Arc::new(Agent { node, frame_socket }))))
 }
 
 #[async_trait]
@@ -131,7 +162,11 @@ impl Dialer for Agent {
         Ok(TcpStream::connect(build_forward_address(class)).await?)
     }
 
+    fn frame_socket(&self) -> Option<&UdpSocket> {
+        Some(&self.frame_socket)
+    }
+
     fn process_id(&self) -> Option<u32> {
-        get_process_id(&self.0)
+        get_process_id(&self.node)
     }
 }

@@ -6,7 +6,7 @@
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use trenza_emulator::derive_seed;
 
-use super::payload::{fill_payload, verify_payload};
+use crate::workload::content::{fill_content, find_mismatch};
 
 /// Bytes of a [`Header`], and the length of the shortest message.
 pub const HEADER_LENGTH: usize = 12;
@@ -34,7 +34,7 @@ impl Header {
                 .map(u32::to_le_bytes)
                 .as_flattened(),
         );
-        fill_payload(self.derive_key(), body);
+        fill_content(self.derive_key(), 0, body);
     }
 
     fn decode(bytes: [[u8; 4]; 3]) -> Self {
@@ -120,7 +120,7 @@ pub async fn receive_messages(
             let Ok(length @ 1..) = stream.read(&mut buffer[..limit]).await else {
                 return Ok(());
             };
-            if !verify_payload(key, offset as u64, &buffer[..length]) {
+            if find_mismatch(key, offset as u64, &buffer[..length]).is_some() {
                 return Err(IntegrityError { header, offset });
             }
             offset += length;

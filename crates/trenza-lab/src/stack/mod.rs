@@ -9,7 +9,6 @@ pub mod message;
 mod mptcp;
 #[cfg(feature = "noq")]
 mod noq;
-mod payload;
 pub mod table;
 mod tcp;
 #[cfg(feature = "tquic")]
@@ -18,7 +17,7 @@ mod tquic;
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
@@ -29,6 +28,9 @@ use tokio::process::Command;
 use trenza_proto::Class;
 
 pub use self::credentials::Pki;
+
+/// A video frame that arrives later than this after its generation is useless.
+pub const FRAME_DEADLINE: Duration = Duration::from_millis(800);
 
 /// A reliable byte stream in both directions.
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -115,7 +117,7 @@ impl ClientOptions {
 pub enum Stack {
     /// Trenza's library with its defaults.
     Library,
-    /// TCP through `trenza agent` and `trenza gateway` with their defaults.
+    /// TCP, and UDP for video frames, through `trenza agent` and `trenza gateway` with their defaults.
     Forwarding,
     /// noq, which speaks the same multipath draft.
     #[cfg(feature = "noq")]
@@ -170,7 +172,7 @@ impl Stack {
     ) -> Result<Box<dyn Server>> {
         match self {
             Self::Library => library::start_server(pki, worker_count, handler),
-            Self::Forwarding => forwarding::start_server(pki, worker_count, handler),
+            Self::Forwarding => forwarding::start_server(pki, worker_count, handler).await,
             #[cfg(feature = "noq")]
             Self::Noq(settings) => noq::start_server(settings, pki, worker_count, handler),
             #[cfg(feature = "tquic")]
@@ -184,7 +186,7 @@ impl Stack {
     pub async fn start_client(self, pki: &Pki, options: ClientOptions) -> Result<Box<dyn Client>> {
         match self {
             Self::Library => library::start_client(pki, options),
-            Self::Forwarding => forwarding::start_client(pki, options),
+            Self::Forwarding => forwarding::start_client(pki, options).await,
             #[cfg(feature = "noq")]
             Self::Noq(settings) => noq::start_client(settings, pki, options),
             #[cfg(feature = "tquic")]

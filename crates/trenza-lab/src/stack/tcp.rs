@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::Result;
 use async_trait::async_trait;
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 use trenza_proto::Class;
@@ -17,6 +17,11 @@ use super::{Client, Connection, Stream, StreamHandler};
 #[async_trait]
 pub trait Dialer: Send + Sync {
     async fn dial(&self, class: Class) -> Result<TcpStream>;
+
+    /// A connected socket that takes each video frame as a datagram, if the stack has one.
+    fn frame_socket(&self) -> Option<&UdpSocket> {
+        None
+    }
 
     /// The process that runs the transport, unless it is this one.
     fn process_id(&self) -> Option<u32> {
@@ -54,8 +59,11 @@ impl Connection for TcpConnections {
         Ok(Box::new(stream))
     }
 
-    /// All frames share one stream, and a frame that has been written cannot be withdrawn.
     async fn send_frame(&self, frame: Vec<u8>, _deadline: Instant) -> Result<()> {
+        if let Some(socket) = self.dialer.frame_socket() {
+            return Ok(socket.send(&frame).await.map(drop)?);
+        }
+        // All frames share one stream, and a frame that has been written cannot be withdrawn.
         let mut video = self.video.lock().await;
         let stream = match &mut *video {
             Some(stream) => stream,

@@ -4,7 +4,7 @@
 //! control stream carries a flow's messages one way and its receipts the other way. Each video
 //! frame and each file has a unidirectional stream of its own, which also starts with a header.
 
-mod content;
+pub(crate) mod content;
 mod framing;
 mod receiver;
 mod sender;

@@ -1,0 +1,69 @@
+# Comparing with peers fairly
+
+The targets are ratios to noq, tquic and kernel MPTCP. A ratio means something only if the peer is tuned as
+well as a careful user would tune it, and if nothing but the transport differs between the runs.
+
+## One workload
+
+Each stack implements a small interface (connect, open a stream of a class, send a frame with a deadline).
+The senders, the verifying receiver and the metrics are written once. Each run is a process with client,
+emulator and server, so both ends share a clock, and a peer's panic costs one run. The links lose nothing
+during the first 3 s, so that a lost handshake packet does not decide a result.
+
+## MPTCP on the same emulator
+
+A second emulator driver for IP packets would have meant a second implementation of timing and NAT. A plain
+IP-in-UDP tunnel would have cost MPTCP 28 bytes a packet and hidden it from the NAT. The tunnel instead drops
+the IP header and the TCP ports, checksum and urgent pointer, which are exactly 28 bytes, and rebuilds them from
+the outer addresses. MPTCP reaches 89% of two 20 Mbit/s links at 3% loss through it. After a rebinding it never
+recovers, since neither kernel opens a new subflow.
+
+## Choosing settings
+
+No setting of a peer is good in every case, so each case searches all of them: 12 for noq, 12 for tquic and 8
+for MPTCP. Every setting gets one shorter run, the best three for each metric get three more, and the winners
+run on seeds that the search did not see. Choosing the best of the reported runs would have rewarded luck.
+Where two metrics have different winners, both are reported. The search is noisy where a metric rests on one
+sample, so the winner is a good setting and not provably the best.
+
+noq's failover (F1, worst age, median of three runs) depended on details of the application:
+
+| Application | Best setting's worst age |
+| --- | --- |
+| No path timeout (the default) | never recovers |
+| Path timeout, pings from both sides, path reopened at once | 499 ms |
+| The same with a 2 ms maximum ACK delay | 546 ms |
+| The same, reopening after 500 ms | 291 ms |
+
+The timeout cannot be below three probe timeouts, and the data in flight is resent after three more, so the
+ACK delay looked like the cause. Alone it gained nothing. The second guess was that a new path's long initial
+probe timeout lengthens the drain period. The source shows that this timer uses only the abandoned path's RTT,
+so the reason why waiting helps is unknown. The comparison uses the last row.
+
+## tquic stalls beside a 650 ms link
+
+In T1 every tquic setting fell to almost nothing. To rule out our event loop, `tquic_client` and `tquic_server`
+1.6.0 downloaded 30 MB through `trenza emulate` with `--enable-multipath`:
+
+| Links | Result |
+| --- | --- |
+| 20 Mbit/s at 30 ms | 13.1 s |
+| The same, and 2 Mbit/s at 60 ms | 12.1 s |
+| The same, and 2 Mbit/s at 650 ms | 15 MB after 38 s, with no packet lost |
+
+So tquic's own tools also slow down severely, though less than with our loop and its 8 MiB windows.
+
+## Timing on a busy machine
+
+A run at 40 Mbit/s costs a quarter of a core on the test machine, nearly all of it in context switches. With
+compilers running beside 80 parallel runs, the emulator was over 10 ms late in nearly every run, and F3 read
+38.9 ms instead of 32.8. `nice -n -10` did not prevent that, because the kernel groups processes by session. Real-time
+priority (`chrt -r 1`) made it worse: F3 read 70 ms. A session of its own with `/proc/self/autogroup` at -20
+removed the lag. The report names every row in which more than 0.1% of a run's packets were late.
+
+## Benchmarks
+
+noq gets an endpoint, a port and a single-threaded runtime for each worker, so that it shares no lock between
+cores. With four workers it fell behind in S1 (83,000 of 100,000 records a second), and its backlog counted as
+memory (139 KiB a connection against 101), so both stacks get six. That costs Trenza too: the fewer packets
+a worker gets, the more of its time goes to waking up.
