@@ -83,3 +83,10 @@ fn forward_whose_class_no_link_carries_is_refused() {
     let message = format!("{:#}", load_text(directory.path(), &text).unwrap_err());
     assert!(message.contains("forwards[0].class: no link carries \"realtime\""));
 }
+
+#[test]
+fn packaged_examples_are_valid() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("packaging");
+    AgentConfig::load(&directory.join("agent.toml")).unwrap();
+    GatewayConfig::load(&directory.join("gateway.toml")).unwrap();
+}

@@ -114,3 +114,38 @@ fn a_rotated_gateway_certificate_takes_over_from_a_revoked_one() {
         testbed.connect(0, Service::Monitor).is_ok()
     });
 }
+
+#[test]
+fn cluster_secrets_are_validated_and_tls_secrets_are_logged_only_on_request() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let [secret, key_log] = ["ticket-secret", "keys"].map(|name| testbed.directory().join(name));
+    let secrets = toml! {
+        ticket_secret_file = "ticket-secret"
+        load_balancer_key = "000102030405060708090a0b0c0d0e0f"
+    };
+    testbed.gateways[0].merge_config(secrets).unwrap();
+    std::fs::write(&secret, "short").unwrap();
+    assert_failure(
+        &mut testbed.gateways[0].create_command("gateway"),
+        "has 5 bytes, expected 32",
+    );
+    std::fs::write(&secret, generate_bytes(32)).unwrap();
+    testbed.gateways[0].start().unwrap();
+
+    let agent = &mut testbed.agents[0];
+    for options in [&[][..], &["--key-log"]] {
+        agent.kill();
+        let mut command = agent.create_command("agent");
+        command.args(options).env("SSLKEYLOGFILE", &key_log);
+        let log_length = agent.read_log().len();
+        agent.process = Some(agent.spawn_logged(&mut command).unwrap());
+        wait_until("a connection", || {
+            agent.read_log()[log_length..].contains("connected")
+        });
+        let keys = std::fs::read_to_string(&key_log).unwrap_or_default();
+        assert_eq!(
+            keys.contains("CLIENT_TRAFFIC_SECRET_0"),
+            !options.is_empty()
+        );
+    }
+}
