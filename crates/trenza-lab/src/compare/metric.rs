@@ -114,14 +114,14 @@ impl Recording {
             .fold(0.0, f64::max)
     }
 
-    /// From the fault to the first read after which each of the next 20, 100 and 500 ms has 90% of
-    /// the rate that the second before the fault had.
+    /// From the fault to the first read after which every 100 ms of the next second has 90% of the
+    /// rate that the second before the fault had. A shorter look ahead would miss the stall that
+    /// follows once a full queue has drained.
     fn find_recovery_time(&self) -> f64 {
         let threshold = 0.9 * self.compute_rate(self.fault_time - 1.0..self.fault_time);
         let has_recovered = |time: &f64| {
-            [0.02, 0.1, 0.5]
-                .iter()
-                .all(|span| self.compute_rate(*time..time + span) > threshold)
+            let mut starts = (0..=90).map(|step| time + 0.01 * f64::from(step));
+            starts.all(|start| self.compute_rate(start..start + 0.1) > threshold)
         };
         let mut times = self
             .select_reads(self.fault_time..f64::INFINITY)
@@ -173,6 +173,12 @@ mod tests {
             evaluate_transfer(Metric::RecoveryTime, 2016..2075, 0.0).round(),
             75.0
         );
+    }
+
+    #[test]
+    fn pause_after_a_queue_has_drained_delays_the_recovery() {
+        let recovery_time = evaluate_transfer(Metric::RecoveryTime, 2600..2640, 0.0);
+        assert!((630.0..=641.0).contains(&recovery_time), "{recovery_time}");
     }
 
     #[test]
