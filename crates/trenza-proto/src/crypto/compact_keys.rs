@@ -10,6 +10,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::LocalKey;
 
+use aes::Aes128Enc;
+use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aws_lc_rs::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
 use rustls::crypto::CipherSuiteCommon;
 use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
@@ -39,7 +41,7 @@ type Cache<T> = RefCell<[Option<(u64, T)>; CACHE_LENGTH]>;
 
 thread_local! {
     static PACKET_KEYS: Cache<LessSafeKey> = const { RefCell::new([const { None }; CACHE_LENGTH]) };
-    static HEADER_KEYS: Cache<aead::quic::HeaderProtectionKey> = const { RefCell::new([const { None }; CACHE_LENGTH]) };
+    static HEADER_KEYS: Cache<Aes128Enc> = const { RefCell::new([const { None }; CACHE_LENGTH]) };
 }
 
 struct RawKey {
@@ -193,14 +195,11 @@ impl CompactHeaderKey {
         number: &mut [u8],
         is_protected: bool,
     ) -> Result<(), Error> {
-        let expand = |bytes: &[u8]| {
-            aead::quic::HeaderProtectionKey::new(&aead::quic::AES_128, bytes)
-                .expect("a 16-byte key")
-        };
-        let mask = self
-            .0
-            .with_expanded(&HEADER_KEYS, expand, |key| key.new_mask(sample))
-            .map_err(|_| Error::DecryptError)?;
+        // Unlike aws-lc's header key, this one needs no allocation and no decryption schedule.
+        let expand = |bytes: &[u8]| Aes128Enc::new_from_slice(bytes).expect("a 16-byte key");
+        let mut mask = aes::Block::try_from(sample).map_err(|_| Error::DecryptError)?;
+        self.0
+            .with_expanded(&HEADER_KEYS, expand, |key| key.encrypt_block(&mut mask));
         let original = *first_byte;
         *first_byte ^= mask[0]
             & if original & LONG_HEADER_BIT == 0 {
