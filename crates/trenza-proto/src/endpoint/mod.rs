@@ -237,7 +237,7 @@ impl Endpoint {
                 self.handle_notice(handle, notice);
             } else if let Some(link) = self.core.shared.links.pop_changed() {
                 self.handle_link_change(link);
-            } else if let Some(handle) = self.core.connections.pop_dirty() {
+            } else if let Some(handle) = self.core.pop_dirty_connection() {
                 self.update_connection(handle, true);
             } else if let Role::Client(client) = &mut self.role
                 && client.next_deadline() <= self.core.shared.now

@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::{Core, Endpoint};
+use crate::ConnectionHandle;
 use crate::connection::Connection;
 use crate::connection_id::LOCAL_ID_LENGTH;
 use crate::prefetch::prefetch_value;
@@ -26,6 +27,15 @@ impl Endpoint {
 }
 
 impl Core {
+    /// The next connection to update. A long queue has left the cache, and is loaded batch by batch.
+    pub(super) fn pop_dirty_connection(&mut self) -> Option<ConnectionHandle> {
+        let dirty = &self.connections.dirty;
+        if !dirty.is_empty() && dirty.len().is_multiple_of(PREFETCH_BATCH) {
+            self.prefetch_connections(dirty.iter().take(PREFETCH_BATCH).map(|handle| handle.slot));
+        }
+        self.connections.dirty.pop_front()
+    }
+
     pub(super) fn prefetch_connections(&self, slots: impl Iterator<Item = u32>) {
         if self.connections.len() < MIN_CONNECTION_COUNT {
             return;

@@ -15,7 +15,7 @@ pub(super) struct ConnectionTable {
     /// The serial is beside the pointer, so that a foreign connection ID costs no second cache miss.
     slots: Slab<(u64, Box<Connection>)>,
     /// Connections that had input since their last update.
-    dirty: VecDeque<ConnectionHandle>,
+    pub(super) dirty: VecDeque<ConnectionHandle>,
     /// Connections with a packet that waits for no link.
     pub(super) urgent: VecDeque<ConnectionHandle>,
 }
@@ -88,10 +88,6 @@ impl ConnectionTable {
                 slot,
                 serial: *serial,
             })
-    }
-
-    pub(super) fn pop_dirty(&mut self) -> Option<ConnectionHandle> {
-        self.dirty.pop_front()
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Connection> {
