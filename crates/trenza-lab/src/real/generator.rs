@@ -21,9 +21,9 @@ use crate::fleet::{Datagram, Fleet};
 use crate::plan::Plan;
 use crate::time::{MILLISECOND, Time};
 
-/// The thread sleeps and never waits on its sockets, because the backend would pay for waking it.
-const MAX_SLEEP: Time = MILLISECOND / 2;
-const MIN_SLEEP: Time = MILLISECOND / 10;
+/// A thread with nothing due sleeps until this long after it last woke. It never waits on its
+/// sockets, because the backend would pay for waking it.
+const TICK: Time = MILLISECOND / 2;
 /// Vehicles run for this long at most before the sockets are served.
 const MAX_BUSY_TIME: Time = MILLISECOND / 4;
 const RECEIVE_BATCH_SIZE: usize = 32;
@@ -76,7 +76,9 @@ impl<'a> Generator<'a> {
         let mut incoming = ReceiveBatch::new(RECEIVE_BATCH_SIZE);
         let (mut outgoing, mut output) = (SendBatch::default(), Vec::new());
         clock.sleep_until(0);
+        let mut wake_time = 0;
         while clock.now() < end && !is_aborted.load(Ordering::Relaxed) {
+            let pass_start = clock.now();
             match self.poll.poll(&mut events, Some(Duration::ZERO)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
@@ -86,9 +88,9 @@ impl<'a> Generator<'a> {
             }
             self.advance_vehicles(clock, end, &mut output)?;
             self.send_datagrams(&mut output, &mut outgoing);
-            let (now, timeout) = (clock.now(), self.fleet.next_timeout());
-            if timeout > now {
-                clock.sleep_until(timeout.clamp(now + MIN_SLEEP, now + MAX_SLEEP));
+            if self.fleet.next_timeout() > pass_start {
+                clock.sleep_until(wake_time + TICK);
+                wake_time = clock.now();
             }
         }
         Ok(())
