@@ -204,6 +204,19 @@ fn a_dead_gateway_resets_both_ends_and_new_connections_reach_another() {
 }
 
 #[test]
+fn an_agent_that_restarts_on_another_gateway_resets_the_previous_one() {
+    let mut testbed = start_testbed(3, LOSS_PROBABILITY);
+    let first = reconnect(&testbed);
+    testbed.gateways[first.gateway_index].kill();
+    assert_socket_reset(&first.client);
+    let second = reconnect(&testbed);
+    testbed.gateways[first.gateway_index].start().unwrap();
+    testbed.agents[0].start().unwrap();
+    assert_socket_reset(&second.client);
+    assert_socket_reset(&second.server);
+}
+
+#[test]
 fn a_short_pause_of_either_side_closes_nothing() {
     let mut testbed = start_testbed(3, LOSS_PROBABILITY);
     let workload = Workload::start(&testbed);
