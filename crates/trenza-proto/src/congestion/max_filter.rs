@@ -76,6 +76,7 @@ impl MaxFilter {
     }
 
     fn select_phase(&self, feedback: &Feedback, is_app_limited: bool) -> Phase {
+        let has_queue = feedback.bytes_in_flight > self.window() / 2.0;
         match self.phase {
             Phase::Startup { .. } if is_app_limited => self.phase,
             Phase::Startup { plateau_rate, .. } if self.rate() > plateau_rate * STARTUP_GROWTH => {
@@ -92,8 +93,9 @@ impl MaxFilter {
                 round_count: round_count + 1,
             },
             Phase::Startup { .. } => Phase::Drain,
-            Phase::Drain if feedback.bytes_in_flight > self.window() / 2.0 => Phase::Drain,
+            Phase::Drain if has_queue => Phase::Drain,
             Phase::Drain => Phase::Cycle { index: 2 },
+            Phase::Cycle { index: 1 } if has_queue => self.phase,
             Phase::Cycle { index } => Phase::Cycle {
                 index: (index + 1) % CYCLE_GAINS.len(),
             },

@@ -25,10 +25,14 @@ const MEASUREMENT_GAIN: f32 = 0.3;
 /// A mean needs one more sample for each this much noise.
 const NOISE_PER_SAMPLE: f32 = 0.0007;
 const MAX_MEAN_SAMPLES: f32 = 5.0;
+/// An erratic link changes before a longer mean is complete.
+const ERRATIC_MEAN_SAMPLES: f32 = 2.0;
 /// Two samples are enough to measure an elevation of this size.
 const OBVIOUS_ELEVATION: Margin = Margin(0.0, 10.0);
-/// Measurements that differ by more than this share of their distance from the minimum are erratic.
+/// Measurements that differ by more than this share of their distance from the minimum disagree.
 const MAX_SMOOTH_CHANGE: f32 = 0.25;
+/// More noise than this comes from a radio link that stalls, not from jitter.
+const ERRATIC_NOISE: f32 = 0.007;
 
 /// A threshold: seconds, plus a multiple of the noise.
 #[derive(Clone, Copy, Debug)]
@@ -67,6 +71,8 @@ pub enum Finding {
     Lowered,
     /// Another measurement has to confirm it.
     Higher,
+    /// Far higher, on a link whose delay is too noisy to tell why.
+    Erratic,
     /// What looked like this sender's queue was not.
     Raised,
 }
@@ -126,9 +132,18 @@ impl Baseline {
         self.noise
     }
 
+    pub fn is_erratic(&self) -> bool {
+        self.noise > ERRATIC_NOISE
+    }
+
     /// Whether the mean of `count` samples is accurate enough to act on.
     pub fn is_enough_samples(&self, count: u8) -> bool {
-        f32::from(count) >= (1.0 + self.noise / NOISE_PER_SAMPLE).min(MAX_MEAN_SAMPLES)
+        let max_count = if self.is_erratic() {
+            ERRATIC_MEAN_SAMPLES
+        } else {
+            MAX_MEAN_SAMPLES
+        };
+        f32::from(count) >= (1.0 + self.noise / NOISE_PER_SAMPLE).min(max_count)
     }
 
     /// The part of `sample` that is queueing delay or noise.
@@ -222,12 +237,14 @@ impl Baseline {
             self.delay.move_toward(measured, MEASUREMENT_GAIN);
             return Finding::Unchanged;
         }
-        // The delay of a radio link that stalls is erratic. That of a new route or of another
-        // sender's queue is smooth.
+        let is_elevated = self.compute_elevation(measured, rate) > 0.0;
+        if is_elevated && self.is_erratic() {
+            return Finding::Erratic;
+        }
+        // The delay of a new route or of another sender's queue is smooth.
         let smooth_limit = tolerance + MAX_SMOOTH_CHANGE * (measured.rtt - self.get_minimum());
-        let is_erratic = self.compute_elevation(measured, rate) > 0.0
-            && (measured.rtt - previous.rtt).abs() > smooth_limit;
-        if is_erratic || self.compute_queue(previous, rate) <= tolerance {
+        let is_abrupt = is_elevated && (measured.rtt - previous.rtt).abs() > smooth_limit;
+        if is_abrupt || self.compute_queue(previous, rate) <= tolerance {
             return Finding::Higher;
         }
         let is_previous_lower = previous.subtract(measured, rate) < 0.0;

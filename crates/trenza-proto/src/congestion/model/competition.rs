@@ -50,8 +50,8 @@ impl Competition {
             (Finding::Raised, true) => 1.0,
             (Finding::Higher, true) => WEAK_EVIDENCE,
             (Finding::Raised | Finding::Higher, false) => 0.0,
-            (Finding::Unchanged | Finding::Lowered, true) => -WEAK_EVIDENCE,
-            (Finding::Unchanged | Finding::Lowered, false) => -1.0,
+            (Finding::Unchanged | Finding::Lowered | Finding::Erratic, true) => -WEAK_EVIDENCE,
+            (Finding::Unchanged | Finding::Lowered | Finding::Erratic, false) => -1.0,
         };
         self.score = self.score.min(SCORE_LIMIT);
         if self.score <= 0.0 {

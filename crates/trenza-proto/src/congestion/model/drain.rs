@@ -84,7 +84,7 @@ impl Drain {
         let elevation = baseline.compute_elevation(baseline.delay(), rate);
         let mut margin = MARGIN.compute(baseline.noise()) + ELEVATION_SHARE * elevation;
         match finding {
-            Finding::Unchanged | Finding::Raised => self.postpone(now, baseline),
+            Finding::Unchanged | Finding::Raised | Finding::Erratic => self.postpone(now, baseline),
             Finding::Higher => self.restart(self.start.min(now)),
             Finding::Lowered => {
                 margin = margin.max(2.0 * self.margin);

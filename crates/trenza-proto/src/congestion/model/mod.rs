@@ -159,6 +159,10 @@ impl Model {
             size: packet.size.into(),
         };
         let is_competing = self.competition.get_active_cubic().is_some();
+        if self.competition.is_suspected() && self.baseline.compute_elevation(delay, rate) == 0.0 {
+            // No flow is keeping the queue full.
+            self.competition = Competition::default();
+        }
         if !is_competing {
             let keeps_minimum = self.competition.is_suspected();
             self.baseline

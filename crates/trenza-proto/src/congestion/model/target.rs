@@ -7,8 +7,9 @@ use crate::Instant;
 
 /// The target on a link without noise. It bridges a late timer.
 pub const MIN_QUEUE: f32 = 0.0025;
-/// The target grows by the noise, up to this.
-const MAX_NOISE_QUEUE: f32 = 0.008;
+/// The target grows by the noise, up to this. A radio link that transmits in bursts needs that queue
+/// to fill them.
+const MAX_NOISE_QUEUE: f32 = 0.04;
 /// A probe adds at most `PROBE_RTT_SHARE` of the RTT, within these bounds, plus `PROBE_NOISE`. That
 /// bounds the overshoot, at start-up too.
 const PROBE_BOUNDS: (f32, f32) = (0.016, 0.1);
@@ -16,6 +17,7 @@ const PROBE_RTT_SHARE: f32 = 0.25;
 const PROBE_NOISE: Margin = Margin(0.0, 1.6);
 /// The first probe adds this share of the base target. Each further one doubles.
 const FIRST_PROBE_SHARE: f32 = 0.5;
+const ERRATIC_FIRST_PROBE_SHARE: f32 = 2.0;
 /// If a round measures less than the first share of the predicted queue, the probe grows. If it
 /// measures more than the second, the probe ends.
 const SPARE_SHARE: f32 = 0.25;
@@ -119,7 +121,12 @@ impl Target {
         if baseline.is_enough_samples(self.sample_count) {
             let share = self.measured_sum / self.predicted_sum;
             if share < SPARE_SHARE && has_headroom {
-                self.probe = (2.0 * self.probe + FIRST_PROBE_SHARE * base).min(max_probe);
+                let first_share = if baseline.is_erratic() {
+                    ERRATIC_FIRST_PROBE_SHARE
+                } else {
+                    FIRST_PROBE_SHARE
+                };
+                self.probe = (2.0 * self.probe + first_share * base).min(max_probe);
             } else if share > FULL_SHARE {
                 self.probe = 0.0;
             }
