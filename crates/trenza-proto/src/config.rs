@@ -5,12 +5,13 @@ use std::time::Duration;
 /// Which congestion controller each link runs.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub enum CongestionAlgorithm {
-    /// Tracks delivery rate and queueing delay, and ignores random loss.
+    /// Holds the bottleneck queue to a few milliseconds, and ignores random loss.
     #[default]
     Model,
-    /// Paces at the highest recent delivery rate, like BBR. It gains throughput on links whose
-    /// rate swings, and is off because it queues several times as long as `Model`. Use it where no
-    /// realtime traffic shares the link (`journal/congestion-control.md`).
+    /// Paces at the highest recent delivery rate, like BBR. It starts faster and gains 2 to 3% on
+    /// very shallow buffers. It is off because it queues ten times as long as `Model` and is unfair
+    /// to CUBIC. Use it for short transfers on links that carry nothing else
+    /// (`journal/congestion-control.md`).
     MaxFilter,
     /// RFC 9438. It is off because it fills deep queues and collapses under random loss. Use it
     /// where policy demands a standard controller (`journal/congestion-control.md`).

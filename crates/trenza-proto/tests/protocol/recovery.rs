@@ -167,3 +167,52 @@ fn read_on_a_quiet_connection_wakes_the_blocked_sender_despite_loss() {
         network.run_for(2 * SECOND);
     }
 }
+
+/// Milliseconds from a rebinding to the first read after which the next 1, 2, 3 and 4 RTTs each have
+/// 90% of the earlier rate.
+fn measure_rate_recovery(rtt: u64, mode: RebindMode, seed: u8) -> usize {
+    let mut network = Setup {
+        seed,
+        ..Setup::new([build_link(20_000, rtt, 0.0)], 1, 1)
+    }
+    .start();
+    let pair = network.connect(Class::Bulk);
+    let mut feeds = [Feed::start_transfer(&mut network, pair, false)];
+    run_feeds(
+        &mut network,
+        &mut feeds,
+        milliseconds(2000 + 20 * rtt + 137 * u64::from(seed)),
+    );
+    let bytes_per_ms = measure_rate(&mut network, &mut feeds[0], SECOND) / 8;
+    network.links[0].rebind(network.now, mode);
+    let rtt = rtt as usize;
+    let reads: Vec<_> = (0..2000 + 20 * rtt)
+        .map(|_| {
+            run_feeds(&mut network, &mut feeds, milliseconds(1));
+            feeds[0].read
+        })
+        .collect();
+    let has_recovered = |reads: &[u64]| {
+        reads[1] > reads[0]
+            && (1..=4).all(|count| {
+                (reads[count * rtt] - reads[0]) * 10 >= 9 * bytes_per_ms * (count * rtt) as u64
+            })
+    };
+    reads
+        .windows(4 * rtt + 1)
+        .position(has_recovered)
+        .unwrap_or(usize::MAX)
+}
+
+#[test]
+fn download_regains_its_rate_within_three_round_trips_of_a_rebinding() {
+    for (rtt, seed) in [(30, 0), (60, 1), (120, 2)] {
+        for mode in [RebindMode::Port, RebindMode::AddressAndPort] {
+            let duration_ms = measure_rate_recovery(rtt, mode, seed) as u64;
+            assert!(
+                duration_ms <= 3 * rtt,
+                "RTT {rtt} ms, {mode:?}: {duration_ms} ms"
+            );
+        }
+    }
+}

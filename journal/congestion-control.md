@@ -1,0 +1,108 @@
+# Congestion control
+
+## Problem
+
+A link must run near 100% at 5% random loss, while a monitor feed in the same modem queue waits only a few
+milliseconds. CUBIC gets 7% of such a link, and fills a lossless one's 2 s queue. Three things make it harder than usual:
+
+- The peer acknowledges every tenth packet, or after 25 ms. A window that covers that delay also allows 25 ms of queue.
+- Jitter of up to 30 ms is ten times the queue that we want to detect.
+- Most links are application-limited, and the scheduler still needs their capacity.
+
+Figures are medians of five seeds from `examples/compare_congestion.rs`, unless marked "full stack"
+(`trenza-lab run --simulate`). `j30` means 30 ms of jitter. The current tables are in `docs/congestion-control.md`.
+
+## Designs
+
+| Design | 10 Mbit/s, 60 ms, 3% loss: rate; queue p50, p99.9 | Traces: mean rate | Beside CUBIC, worst share |
+| --- | --- | --- | --- |
+| CUBIC | 10%; 0.5, 2 ms | 68% | 31% |
+| `MaxFilter`, first version | 100%; 198, 446 ms | 78% | 1% |
+| `MaxFilter`, draining until the flight is one BDP | 100%; 35, 88 ms | 76% | 1% |
+| `Model` | 99.8%; 3.3, 5.0 ms | 85% | 35% |
+
+`MaxFilter` is a small controller in the style of BBR, not BBRv3: it has no loss response and no ProbeRTT, whose pause
+alone would break the 60 ms gap limit. A maximum of noisy samples is too high, and more so after scaling it up for loss.
+The surplus piles up until the window stops it. It starts faster (80% against 66% of the first second at 50 Mbit/s), so it
+stays as a switch.
+
+`Model` uses neither a window nor a rate as its control. It keeps a simulated queue and sends when that is short. An RTT
+sample tells the queue one round trip ago; the bytes sent since then give the queue now (a Smith predictor). Thinned ACKs,
+lost ACKs and lost packets do not enter this at all. The first run gave 99.8% with 5.6 ms at p99.9 on every link without
+jitter. All further work went into the cases below.
+
+## What each mechanism gains and costs
+
+Each row switches off one mechanism. The rows were measured before the changes for bursty links.
+
+| Mechanism | Case | Without | With | Cost |
+| --- | --- | --- | --- | --- |
+| Mean baseline in place of the minimum RTT | j30 | 34% | 99.4% | At j10 the median queue is 4.4 ms, not 1.7 |
+| | RTT rises from 30 to 45 ms | 78% | 98% | |
+| Periodic drain | RTT falls from 130 to 30 ms | 27 ms of standing queue | 3.8 ms | 0.1 to 0.5% of the rate |
+| Receive times in ACKs | j30, queue p50 and p99.9 | 8.5, 17 ms | 6.0, 11 ms | 8 bytes for each ACK |
+| | Uploads both ways, full stack | 8.0 Mbit/s, p95 age 84 ms | 9.2 Mbit/s, 29 ms | |
+| Growing target (probe) | Rate rises from 2 to 10 Mbit/s | 38% | 89% | 18 ms of overshoot |
+| Jumps of the capacity estimate | First 10 s at 650 ms | 12% | 70% | 107 ms of overshoot |
+| | Verizon trace, p95 delay | 668 ms | 133 ms | |
+| Loss ceiling | Policer | 99.9% dropped | 2.5% | 5% of the rate at a 3 ms buffer |
+| CUBIC during competition | 200 ms queue | 24% | 58% | False alarms on traces, see below |
+| Deeper drains when elevated | Two `Model` flows, median queue | 12.7 ms | 8.6 ms | 3% for 10 s after a longer route. Barely worth it |
+| Confirming a spike | 10% of packets raced by a copy, full stack | 7.5 Mbit/s | 8.5 Mbit/s | A fall from 10 to 2 Mbit/s peaks at 266 ms, not 189 |
+
+## Constants
+
+About 60 constants interact, so an evolution strategy tuned them: 58 generations of 12 mirrored pairs, fresh seeds for
+each pair, on a score over all cases. The score fell from 183 to 141, most of it in ten generations. At j30 the p99.9 queue
+went from 28 to 15 ms and the rate from 96 to 99%. The main lessons were to jump only at six times the noise, to average
+over five intervals otherwise, and to drain every 1.5 s, not 0.5 s. The values were then rounded. The search wanted a
+target of 1.85 ms; 2.5 ms was kept because real timers are later than the simulated ones.
+
+The search saw the same five traces that the tables report, and the later changes for bursty links were chosen on them
+too. Those figures are therefore not from held-out data.
+
+## What failed
+
+- **Telling a competitor from a new route by three level measurements.** A step of 15 ms passed for competition, and CUBIC
+  then filled the queue (p95 344 ms). Now every confirmed rise moves the baseline, and only repeated rises are competition.
+- **Competing by holding the rate.** We hoped that following the baseline would be enough. CUBIC's queue rises nearly all
+  the time, the baseline lags, and the share was 3 to 5%.
+- **False competition on traces.** A radio link that stalls also raises the RTT again and again. With a larger target,
+  late frames rose from 7.7 to 11.3% (full stack). A sample near the minimum RTT now clears all evidence, and a link with
+  more than 7 ms of noise gives none.
+- **A collapsed estimate never recovered.** Below the feed's own rate the simulated queue never emptied, so the baseline was
+  never measured. A drain now times out, and the estimate has a floor.
+- **Subtracting the transmission time at the estimated rate.** With the estimate ten times too low, that invented 100 ms of
+  queue. The correction is now bounded by the minimum RTT.
+- **Using the RTT for the queue.** With uploads in both directions each side took the other's queue for its own, and a
+  draining return queue for capacity: the estimate reached 17 Mbit/s on a 10 Mbit/s link. Receive times removed the cause.
+  With a peer that sends none, this weakness remains.
+- **Counting every sent byte as capacity.** At 256 kbit/s the queue holds four packets. A realtime backlog, which ignored
+  the queue, overflowed it; the dropped bytes doubled the estimate; retransmissions were dropped for seconds, which broke
+  the recovery promise in random fault schedules. Behind a long queue only acknowledged bytes count now, and realtime data
+  may pass the queue at half the rate only.
+- **Learning the random loss rate from all intervals.** A policer's own drops became "random", and 8.6% were dropped for
+  good. It is now learned only below the suspected limit.
+- **A ceiling that grew with each 48 packets.** At 300 kbit/s it took over 10 s to lift. It now grows with time too, and is
+  dropped when cuts did not cure the loss and the loss then stops.
+- **Blaming the controller for T2.** One stream on two links got 53 to 91%, and we suspected timing noise, then the receive
+  window. The second link had no RTT samples: below 2 Mbit/s its ACKs counted as sparse and took the faster link.
+  With that fixed, T2 is 92% (full stack).
+
+## Bursty links
+
+The recorded links transmit in bursts and stall for up to seconds. The settings that suit jitter used 76% of them.
+
+| Change, by itself | Mean rate on the traces |
+| --- | --- |
+| None | 75.7% |
+| Target follows the noise up to 40 ms, not 8 | 78.1% |
+| Downward jumps go 30% of the way, not 70% (50% was kept) | 81.0% |
+| Upward jumps of 8 times, not 2 (4 was kept) | 80.1% |
+| First probe of twice the target, not half | 79.7% |
+| Decisions after two samples, not five | 81.4% |
+| A larger window, or shorter or shallower drains | 75 to 77% |
+
+With the probe and sample changes, the p99.9 queue at j30 rose from 11 to 19 ms, so those two apply only above 7 ms of
+noise. Together the changes give 85%. On the two ATT uplinks with a feed, 600 kbit/s of video and an upload (full stack),
+late frames fell from 9.0 to 5.7% and goodput rose by 21%. The median age of the feed rose from 42 to 52 ms.
