@@ -61,6 +61,10 @@ target of 1.85 ms; 2.5 ms was kept because real timers are later than the simula
 The search saw the same five traces that the tables report, and the later changes for bursty links were chosen on them
 too. Those figures are therefore not from held-out data.
 
+As a check on new data, the final controller ran once on 800 random constant links (256 kbit/s to 50 Mbit/s, 30 to 650 ms,
+0 to 5% loss, 0 to 30 ms of jitter). 790 reached 97%, and the worst 95.7%. Of the 501 links of 2 Mbit/s or more, 478 kept
+the p99.9 queue within one packet plus 15 ms. On slower links a second packet is often in the queue.
+
 ## What failed
 
 - **Telling a competitor from a new route by three level measurements.** A step of 15 ms passed for competition, and CUBIC
