@@ -26,7 +26,7 @@ const MIN_AGE_MS: f64 = 10.0;
 /// A longer series is reduced to this many maxima.
 const MAX_POINT_COUNT: usize = 600;
 /// Seconds shown before and after a fault.
-const FAULT_WINDOW: Range<f64> = -1.0..2.0;
+const FAULT_WINDOW: Range<f64> = -1.0..6.0;
 
 type Series = (String, Vec<(f64, f64)>);
 
@@ -95,8 +95,9 @@ fn list_ages(run: &Outcome) -> impl Iterator<Item = f64> {
     })
 }
 
+/// Leaves room for the legend above the highest age.
 fn find_age_range(ages: impl Iterator<Item = f64>) -> Range<f64> {
-    MIN_AGE_MS..1.5 * ages.fold(100.0, f64::max)
+    MIN_AGE_MS..3.0 * ages.fold(100.0, f64::max)
 }
 
 fn list_timeline(run: &Outcome, times: &Range<f64>) -> Vec<(f64, f64)> {
@@ -175,6 +176,10 @@ where
         .y_label_formatter(&format_log_tick)
         .label_style(("sans-serif", 16))
         .draw()?;
+    let first_points = series
+        .first()
+        .map(|series| series.1.clone())
+        .unwrap_or_default();
     for ((label, points), color) in series.into_iter().zip(COLORS) {
         let style = color.stroke_width(2);
         let draw_legend = move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style);
@@ -183,6 +188,8 @@ where
             .label(label)
             .legend(draw_legend);
     }
+    // Trenza comes first in the legend, and would otherwise be hidden by the other lines.
+    chart.draw_series(LineSeries::new(first_points, COLORS[0].stroke_width(3)))?;
     chart
         .configure_series_labels()
         .position(SeriesLabelPosition::UpperRight)
