@@ -160,15 +160,33 @@ fn explore_schedules(arguments: &ExploreArguments) -> Result<bool> {
         |failure| {
             progress.inc(1);
             if let Some((path, failure)) = failure {
-                progress.suspend(|| println!("{}\n{}", path.display(), failure.description));
+                // A closed pipe is reported with the summary; the files are still written.
+                let _ = progress.suspend(|| {
+                    writeln!(
+                        std::io::stdout(),
+                        "{}\n{}",
+                        path.display(),
+                        failure.description
+                    )
+                });
             }
         },
     )?;
     progress.finish_and_clear();
     let failure_count: usize = findings.seeds.values().map(Vec::len).sum();
-    println!("{failure_count} of {} schedules failed", arguments.count);
+    let mut output = std::io::stdout();
+    writeln!(
+        output,
+        "{failure_count} of {} schedules failed",
+        arguments.count
+    )?;
     for (kind, seeds) in &findings.seeds {
-        println!("  {kind}: {}, first at seed {}", seeds.len(), seeds[0]);
+        writeln!(
+            output,
+            "  {kind}: {}, first at seed {}",
+            seeds.len(),
+            seeds[0]
+        )?;
     }
     Ok(failure_count == 0)
 }

@@ -38,9 +38,12 @@ impl FlowChecker<'_, '_, '_> {
                     });
             }
         }
-        let stalls = history.list_stalls(self.vehicle_crash.unwrap_or(self.vehicle.plan.duration));
+        let end = self.vehicle_crash.unwrap_or(self.vehicle.plan.duration);
+        let stalls = history.list_stalls(end);
         self.check_recovery(&stalls);
-        let final_stall = stalls.last().filter(|stall| !stall.is_empty());
+        let final_stall = stalls
+            .last()
+            .filter(|stall| Some(stall.start) >= history.list_read_times().last());
         for mut selection in self.select(Metric::DeliveryGapMs) {
             add_gaps(&mut selection, history.list_read_times(), final_stall);
         }
@@ -53,7 +56,7 @@ impl FlowChecker<'_, '_, '_> {
             self.check_messages(&saved_unread);
         }
         self.check_goodput();
-        self.check_reconnects();
+        self.check_reconnects(final_stall.is_some());
     }
 
     fn select(&mut self, metric: Metric) -> impl Iterator<Item = Selection<'_>> {
@@ -266,7 +269,7 @@ impl FlowChecker<'_, '_, '_> {
 
     /// After a node's crash, the first new byte on a later connection. After the vehicle's crash,
     /// the first byte of the flow that replaces the one that ended.
-    fn check_reconnects(&mut self) {
+    fn check_reconnects(&mut self, is_stalled_at_end: bool) {
         let history = self.history;
         let find_delivery = |time: Time| {
             let index = history
@@ -285,10 +288,7 @@ impl FlowChecker<'_, '_, '_> {
             .values()
             .zip(successors)
             .filter_map(|(connection, replaced)| Some((connection.node_crash?, replaced)));
-        let is_complete =
-            history.find_generation_time(history.read.last().map_or(0, |range| range.end)) == NEVER;
-        let is_waiting =
-            self.vehicle_crash.is_none() && (!is_complete || history.flow.is_unlimited());
+        let is_waiting = is_stalled_at_end && self.vehicle_crash.is_none();
         for (crash, replaced) in
             node_crashes.chain(self.vehicle.previous_crash.map(|crash| (crash, 0)))
         {

@@ -6,7 +6,7 @@ use rangemap::RangeSet;
 
 use crate::plan::Flow;
 use crate::recording::{Event, EventKind};
-use crate::time::{NEVER, Period, Time, find_current_or_next, intersect, measure};
+use crate::time::{NEVER, Period, Time, intersect, measure, merge_periods};
 
 pub struct History<'a> {
     pub flow: &'a Flow,
@@ -110,14 +110,22 @@ impl<'a> History<'a> {
         self.writes.get(index).map_or(NEVER, |(time, _)| *time)
     }
 
-    /// From when data is waiting, after a read at `time` that leaves `offset` as the first byte missing.
-    fn find_waiting_start(&self, time: Time, offset: u64) -> Time {
-        let active = find_current_or_next(&self.flow.active_periods, time)
-            .filter(|_| self.flow.is_unlimited());
-        let generated = self.find_generation_time(offset);
-        generated
-            .min(active.map_or(NEVER, |period| period.start))
-            .max(time)
+    /// Adds the parts of a `gap` between reads in which data was waiting. An upload without a rate
+    /// limit also has data waiting throughout its active periods.
+    fn add_stalls(&self, gap: Period, settled: &RangeSet<u64>, stalls: &mut Vec<Period>) {
+        let first_missing = settled.get(&0).map_or(0, |prefix| prefix.end);
+        let waiting = intersect(&gap, &(self.find_generation_time(first_missing)..NEVER));
+        let is_nonempty = |period: &Period| !period.is_empty();
+        if self.flow.is_unlimited() {
+            let active = self
+                .flow
+                .active_periods
+                .iter()
+                .map(|period| intersect(period, &gap));
+            stalls.extend(merge_periods(active.chain([waiting]).filter(is_nonempty)));
+        } else {
+            stalls.extend(Some(waiting).filter(is_nonempty));
+        }
     }
 
     /// The periods, up to `end`, in which generated data was waiting and nothing was read. A frame
@@ -132,19 +140,15 @@ impl<'a> History<'a> {
                     .map(|(frame, _)| self.flow.get_bytes(frame)),
             );
         }
-        let find_start = |time, settled: &RangeSet<u64>| {
-            self.find_waiting_start(time, settled.get(&0).map_or(0, |prefix| prefix.end))
-        };
-        let mut start = find_start(0, &settled);
-        let mut stalls = Vec::new();
+        let (mut stalls, mut previous_read) = (Vec::new(), 0);
         for event in self.events {
             if let EventKind::Read(range) = &event.kind {
-                stalls.push(start..event.time.min(end));
+                self.add_stalls(previous_read..event.time.min(end), &settled, &mut stalls);
                 settled.insert(range.clone());
-                start = find_start(event.time, &settled);
+                previous_read = event.time;
             }
         }
-        stalls.push(start..end);
+        self.add_stalls(previous_read..end, &settled, &mut stalls);
         stalls
     }
 

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::RngExt;
 use trenza_emulator as emulator;
-use trenza_emulator::{Bursts, Capacity, Cell, ChannelConfig, LinkConfig, Rebinding, Spoofing};
+use trenza_emulator::{Cell, LinkConfig, Spoofing};
 
 use super::{Concern, Plan, get_sink_address};
 use crate::scenario::{
@@ -219,46 +218,22 @@ impl Plan {
         let mut profile = base.clone();
         profile.override_with(&changes);
         let [low, high] = profile.rate_factor_range.unwrap_or([1.0; 2]);
-        let get_factor = |is_overridden: bool| {
-            if is_overridden {
+        let trace = profile.uplink_trace.as_ref().map(|name| &self.traces[name]);
+        let trace = trace.map(|trace| (Arc::clone(trace), trace.period().mul_f64(trace_draw)));
+        let build_config = |is_overridden: bool| {
+            let factor = if is_overridden {
                 1.0
             } else {
                 low + (high - low) * factor_draw
-            }
+            };
+            profile
+                .build_config(trace.clone(), factor)
+                .expect("the scenario has been validated")
         };
-        let scale_rate = |kbit_s: Option<f64>, factor: f64| {
-            Capacity::Rate(to_bit_rate(kbit_s.unwrap_or(0.0) * factor))
-        };
-        let uplink = match &profile.uplink_trace {
-            Some(name) => Capacity::Trace {
-                trace: Arc::clone(&self.traces[name]),
-                offset: self.traces[name].period().mul_f64(trace_draw),
-                scale: get_factor(changes.uplink_trace.is_some()),
-            },
-            None => scale_rate(
-                profile.uplink_kbit_s,
-                get_factor(changes.uplink_kbit_s.is_some()),
-            ),
-        };
-        let downlink = scale_rate(
-            profile.downlink_kbit_s,
-            get_factor(changes.downlink_kbit_s.is_some()),
-        );
         LinkConfig {
-            uplink: build_channel_config(&profile, uplink, profile.uplink_queue_bytes),
-            downlink: build_channel_config(&profile, downlink, profile.downlink_queue_bytes),
-            bursts: profile.burst_interval_s.map(|interval| Bursts {
-                mean_interval: Duration::from_secs_f64(interval),
-                mean_duration: convert_milliseconds(profile.burst_duration_ms),
-            }),
-            nat_idle_timeout: Duration::from_secs_f64(profile.nat_idle_timeout_s.unwrap_or(120.0)),
-            rebinding: profile.nat_rebind_interval_s.map(|interval| Rebinding {
-                mean_interval: Duration::from_secs_f64(interval),
-                mode: profile
-                    .nat_rebind_mode
-                    .and_then(convert_mode)
-                    .unwrap_or(emulator::RebindMode::Port),
-            }),
+            uplink: build_config(changes.uplink_kbit_s.is_some() || changes.uplink_trace.is_some())
+                .uplink,
+            ..build_config(changes.downlink_kbit_s.is_some())
         }
     }
 
@@ -303,29 +278,5 @@ impl Plan {
             link_count: names.filter(|other| *other == name).count(),
             rates,
         })
-    }
-}
-
-fn convert_milliseconds(milliseconds: Option<f64>) -> Duration {
-    Duration::from_secs_f64(milliseconds.unwrap_or(0.0) / 1e3)
-}
-
-fn build_channel_config(
-    profile: &LinkProfile,
-    capacity: Capacity,
-    queue_bytes: Option<u64>,
-) -> ChannelConfig {
-    let convert_percent = |percent: Option<f64>| percent.unwrap_or(0.0) / 100.0;
-    let defaults = ChannelConfig::new(capacity, convert_milliseconds(profile.rtt_ms) / 2);
-    ChannelConfig {
-        queue_bytes: queue_bytes.unwrap_or(defaults.queue_bytes),
-        mtu: profile.mtu_bytes.map_or(defaults.mtu, u64::from),
-        jitter: convert_milliseconds(profile.jitter_ms) / 2,
-        loss_probability: convert_percent(profile.random_loss_percent),
-        reorder_probability: convert_percent(profile.reorder_percent),
-        reorder_delay: convert_milliseconds(profile.reorder_delay_ms),
-        duplicate_probability: convert_percent(profile.duplicate_percent),
-        corrupt_probability: convert_percent(profile.corrupt_percent),
-        ..defaults
     }
 }

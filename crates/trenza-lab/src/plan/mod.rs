@@ -124,6 +124,7 @@ pub enum NodeTransition {
 impl Plan {
     /// Draws the schedule. Traces are read from `trace_directory`.
     pub fn new(scenario: Scenario, scale: f64, trace_directory: Option<&Path>) -> Result<Self> {
+        scenario.validate()?;
         ensure!(
             scale > 0.0 && scale.is_finite(),
             "scale is {scale}, expected a positive number"

@@ -164,7 +164,7 @@ impl Fault {
                     values.shared_uplink_kbit_s.is_none(),
                     "values cannot hold shared_uplink_kbit_s; use the kind set_cell_rate"
                 );
-                values.check_ranges()
+                values.validate_overrides()
             }
             FaultKind::SetCellRate {
                 link_profile,

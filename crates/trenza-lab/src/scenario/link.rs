@@ -1,10 +1,14 @@
 //! `link_profiles`.
 
-use anyhow::{Result, ensure};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use strum::Display;
+use trenza_emulator::{LinkConfig, Trace};
 
-use super::{MAX_DURATION_S, RebindMode, check_range};
+use super::{RebindMode, check_range};
 
 pub(super) const MAX_RATE_KBIT_S: f64 = 1e8;
 
@@ -94,68 +98,56 @@ define_link_profile! {
 }
 
 impl LinkProfile {
-    pub(super) fn validate(&self) -> Result<()> {
-        let has_uplink = self.uplink_kbit_s.is_some() || self.uplink_trace.is_some();
-        ensure!(has_uplink, "uplink_kbit_s or uplink_trace is required");
-        ensure!(
-            self.downlink_kbit_s.is_some(),
-            "downlink_kbit_s is required"
-        );
-        ensure!(self.rtt_ms.is_some(), "rtt_ms is required");
-        self.check_ranges()
+    /// The parameters of the link model, with both capacities multiplied by `rate_factor`. `trace`
+    /// is the content of `uplink_trace`, with the position to start from.
+    pub fn build_config(
+        &self,
+        trace: Option<(Arc<Trace>, Duration)>,
+        rate_factor: f64,
+    ) -> Result<LinkConfig> {
+        let model_fields = Self {
+            rate_factor_range: None,
+            shared_uplink_kbit_s: None,
+            metered: None,
+            backup: None,
+            ..self.clone()
+        };
+        let profile: trenza_emulator::LinkProfile =
+            toml::Value::try_from(model_fields)?.try_into()?;
+        Ok(profile.build_config(trace, rate_factor)?)
     }
 
-    pub(super) fn check_ranges(&self) -> Result<()> {
-        for (key, value, max) in [
-            ("uplink_kbit_s", self.uplink_kbit_s, MAX_RATE_KBIT_S),
-            ("downlink_kbit_s", self.downlink_kbit_s, MAX_RATE_KBIT_S),
-            (
-                "shared_uplink_kbit_s",
-                self.shared_uplink_kbit_s,
-                MAX_RATE_KBIT_S,
-            ),
-            ("rtt_ms", self.rtt_ms, 60_000.0),
-            ("jitter_ms", self.jitter_ms, 60_000.0),
-            ("reorder_delay_ms", self.reorder_delay_ms, 60_000.0),
-            ("random_loss_percent", self.random_loss_percent, 100.0),
-            ("reorder_percent", self.reorder_percent, 100.0),
-            ("duplicate_percent", self.duplicate_percent, 100.0),
-            ("corrupt_percent", self.corrupt_percent, 100.0),
-            (
-                "burst_duration_ms",
-                self.burst_duration_ms,
-                MAX_DURATION_S * 1e3,
-            ),
-            (
-                "nat_idle_timeout_s",
-                self.nat_idle_timeout_s,
-                MAX_DURATION_S,
-            ),
-        ] {
-            check_range(key, value, 0.0..=max)?;
-        }
-        for (key, value) in [
-            ("burst_interval_s", self.burst_interval_s),
-            ("nat_rebind_interval_s", self.nat_rebind_interval_s),
-        ] {
-            let enabled = value.filter(|interval| *interval != 0.0);
-            check_range(key, enabled, 0.01..=MAX_DURATION_S)?;
-        }
+    pub(super) fn validate(&self) -> Result<()> {
+        check_range(
+            "shared_uplink_kbit_s",
+            self.shared_uplink_kbit_s,
+            0.0..=MAX_RATE_KBIT_S,
+        )?;
         if let Some([low, high]) = self.rate_factor_range {
             check_range("the start of rate_factor_range", low, 0.0..=1000.0)?;
             check_range("the end of rate_factor_range", high, low..=1000.0)?;
         }
-        check_range("uplink_queue_bytes", self.uplink_queue_bytes, 0..=1 << 32)?;
-        check_range(
-            "downlink_queue_bytes",
-            self.downlink_queue_bytes,
-            0..=1 << 32,
-        )?;
-        check_range("mtu_bytes", self.mtu_bytes, 68..=u16::MAX)?;
-        ensure!(
-            self.nat_rebind_mode != Some(RebindMode::Reassign),
-            "nat_rebind_mode is \"reassign\", expected \"port\" or \"address_and_port\""
-        );
-        Ok(())
+        // The trace is not loaded yet, so any rate stands in for it.
+        let uplink_kbit_s = self
+            .uplink_kbit_s
+            .or(self.uplink_trace.as_ref().map(|_| 0.0));
+        Self {
+            uplink_kbit_s,
+            ..self.clone()
+        }
+        .build_config(None, 1.0)
+        .map(drop)
+    }
+
+    /// Validates the `values` of a `set_link` fault, in which no field is required.
+    pub(super) fn validate_overrides(&self) -> Result<()> {
+        let mut profile = Self {
+            uplink_kbit_s: Some(0.0),
+            downlink_kbit_s: Some(0.0),
+            rtt_ms: Some(0.0),
+            ..Self::default()
+        };
+        profile.override_with(self);
+        profile.validate()
     }
 }

@@ -36,8 +36,8 @@ fn errors_name_the_key_or_value() {
             "schema_version is 2",
         ),
         ("rtt_ms = 30", "rtt = 30", "rtt"),
-        ("rtt_ms = 30", "", "rtt_ms is required"),
-        ("rtt_ms = 30", "rtt_ms = nan", "rtt_ms is NaN"),
+        ("rtt_ms = 30", "", "missing key `rtt_ms`"),
+        ("rtt_ms = 30", "rtt_ms = nan", "`rtt_ms` = NaN"),
         (
             "interval_ms = 20",
             "interval_ms = 20\nfile_bytes = 1",

@@ -1,7 +1,7 @@
 //! Promises 2 and 3, and the metrics of age and goodput, on constructed recordings.
 
 use super::*;
-use crate::scenario::FlowClass;
+use crate::scenario::{FlowClass, Pattern, Upload};
 use crate::time::{MILLISECOND, Period, SECOND};
 
 const CELL_OUTAGE: &str = "[[faults]]\nat_s = 10\nduration_s = 10\nkind = 'black_hole'\nlinks = ['cellular_a']\ndirection = 'downlink'";
@@ -321,4 +321,35 @@ fn receipt_from_a_crashed_node_counts_as_saved_unread() {
         measure_metric(&plan, &recording, Metric::UndeliveredMessageCount),
         undelivered_count - 2.0
     );
+}
+
+#[test]
+fn unlimited_upload_waits_while_it_is_active_or_has_unread_bytes() {
+    let mut scenario = create_plan("").scenario;
+    let upload = scenario.traffic_profiles.get_mut("upload").unwrap();
+    upload.pattern = Pattern::Upload(Upload {
+        file_bytes: 1000,
+        rate_kbit_s: 0.0,
+    });
+    upload.active_s = Some(vec![[5.0, 7.0]]);
+    let plan = Plan::new(scenario, 1.0, None).unwrap();
+    for (read_ms, read_bytes, expected) in [(6000, 100, 0.0), (5800, 100, 1.0), (6000, 99, 1.0)] {
+        let mut recording = Recording::new(&plan);
+        add_event(&mut recording, 5 * SECOND, UPLOAD, EventKind::Wrote(0..100));
+        add_event(
+            &mut recording,
+            read_ms * MILLISECOND,
+            UPLOAD,
+            EventKind::Read(0..read_bytes),
+        );
+        let check = Check {
+            classes: Some(vec![FlowClass::Upload]),
+            ..Check::new(Level::Promise, Metric::RecoveryViolationCount)
+        };
+        assert_eq!(
+            measure_check(&plan, &recording, check),
+            expected,
+            "{read_bytes} bytes at {read_ms} ms"
+        );
+    }
 }

@@ -1,0 +1,81 @@
+//! The promises in virtual time: random schedules, past failures, and the smaller scenarios.
+
+use std::path::{Path, PathBuf};
+
+use rayon::prelude::*;
+use trenza_lab::explore::{find_failure, generate_scenario};
+use trenza_lab::scenario::Scenario;
+
+fn locate_scenarios(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../scenarios")
+        .join(name)
+}
+
+fn load_directory(name: &str) -> Vec<Scenario> {
+    let paths = std::fs::read_dir(locate_scenarios(name))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    paths
+        .filter(|path| path.is_file())
+        .map(|path| Scenario::load(&path).unwrap())
+        .collect()
+}
+
+fn assert_promises(scenarios: &[Scenario]) {
+    assert!(!scenarios.is_empty());
+    let describe_failure = |scenario: &Scenario| {
+        Some(format!(
+            "{}\n{}\n",
+            scenario.name,
+            find_failure(scenario)?.description
+        ))
+    };
+    let failures: String = scenarios.par_iter().filter_map(describe_failure).collect();
+    assert!(failures.is_empty(), "{failures}");
+}
+
+#[test]
+fn every_scenario_file_is_valid() {
+    assert!(load_directory(".").len() >= 10 && load_directory("cases").len() >= 13);
+}
+
+#[test]
+fn generated_scenarios_are_valid_and_replay_from_their_files() {
+    for scenario in (0..1000).map(generate_scenario) {
+        assert_eq!(
+            Scenario::parse(&toml::to_string(&scenario).unwrap()).unwrap(),
+            scenario
+        );
+    }
+}
+
+#[test]
+fn promises_hold_in_random_schedules() {
+    assert_promises(&(0..40).map(generate_scenario).collect::<Vec<_>>());
+}
+
+#[test]
+fn promises_hold_in_schedules_that_once_failed() {
+    assert_promises(&load_directory("regressions"));
+}
+
+#[test]
+fn promises_hold_for_a_few_vehicles_of_each_fault_scenario() {
+    let names = [
+        "crashes",
+        "no_coverage",
+        "path_churn",
+        "slow_satellite",
+        "spoofed_copy",
+    ];
+    let mut scenarios =
+        names.map(|name| Scenario::load(&locate_scenarios(name).with_extension("toml")).unwrap());
+    for group in scenarios
+        .iter_mut()
+        .flat_map(|scenario| &mut scenario.vehicle_groups)
+    {
+        group.vehicle_count = 1;
+    }
+    assert_promises(&scenarios);
+}
