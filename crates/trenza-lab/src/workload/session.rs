@@ -1,0 +1,279 @@
+//! The flows of one connection, and the streams that have not named their flow yet.
+
+use smallvec::SmallVec;
+
+use super::framing::{Header, Input, Output};
+use super::receiver::Receiver;
+use super::sender::Sender;
+use super::{Context, FlowEnd, Progress, Role, StreamError, Transport};
+use crate::plan::{FlowId, Plan};
+use crate::recording::EventKind;
+use crate::time::{NEVER, Time};
+
+/// No run reaches this offset, so a header with a larger one is corrupt.
+const MAX_OFFSET: u64 = 1 << 56;
+
+/// The application's end of one connection. `S` and `R` are the transport's stream halves.
+pub struct Session<S, R> {
+    is_backend: bool,
+    attempt: u32,
+    flows: SmallVec<[FlowEnd<S, R>; 1]>,
+    /// Control streams that the backend has yet to accept; unknown until the first header.
+    missing_control_count: usize,
+    /// Control streams whose header is incomplete.
+    new_controls: Vec<(S, Input<R>)>,
+    /// Streams of frames or files whose header is incomplete, or whose flow is not known yet.
+    new_items: Vec<(Input<R>, Option<Header>)>,
+}
+
+impl<S, R> Session<S, R> {
+    /// The backend's end of a connection that it has accepted.
+    pub fn accept() -> Self {
+        Self {
+            is_backend: true,
+            attempt: 0,
+            flows: SmallVec::new(),
+            missing_control_count: 1,
+            new_controls: Vec::new(),
+            new_items: Vec::new(),
+        }
+    }
+
+    /// The vehicle's end of a new connection, which resumes each flow from its progress.
+    pub fn open(
+        plan: &Plan,
+        transport: &mut impl Transport<S, R>,
+        attempt: u32,
+        flows: impl IntoIterator<Item = (FlowId, Progress)>,
+    ) -> Result<Self, StreamError> {
+        let mut session = Self {
+            is_backend: false,
+            attempt,
+            missing_control_count: 0,
+            ..Self::accept()
+        };
+        for (flow, progress) in flows {
+            let (send, receive) = transport.open_bidirectional()?;
+            let header = Header {
+                flow,
+                attempt,
+                offset: progress.find_resume_offset(),
+            };
+            let end = session.add_flow(
+                plan,
+                transport,
+                header,
+                (send, Input::new(receive)),
+                progress,
+            );
+            end.output.queue_record(header.encode());
+        }
+        Ok(session)
+    }
+
+    fn add_flow(
+        &mut self,
+        plan: &Plan,
+        transport: &mut impl Transport<S, R>,
+        header: Header,
+        (mut send, input): (S, Input<R>),
+        progress: Progress,
+    ) -> &mut FlowEnd<S, R> {
+        let flow = plan.get_flow(header.flow);
+        transport.set_class(&mut send, flow.transport_class());
+        let role = match flow.is_uplink() == self.is_backend {
+            true => Role::Receiver(Receiver::new(plan, &flow, header.offset, progress)),
+            false => Role::Sender(Box::new(Sender::new(progress))),
+        };
+        let index = self.flows.len();
+        self.flows.push(FlowEnd {
+            flow,
+            output: Output::new(send),
+            input,
+            role,
+            has_failed: false,
+        });
+        &mut self.flows[index]
+    }
+
+    /// The progress of each flow, for the next connection.
+    pub fn into_progress(self) -> Vec<Progress> {
+        let take_progress = |end: FlowEnd<S, R>| match end.role {
+            Role::Sender(sender) => sender.progress,
+            Role::Receiver(receiver) => receiver.progress,
+        };
+        self.flows.into_iter().map(take_progress).collect()
+    }
+
+    /// Records an event of the whole connection, unless no header has identified it.
+    pub fn record_event(&self, context: &mut Context, kind: EventKind) {
+        if let Some(end) = self.flows.first() {
+            context.record_event(end.flow.connection, self.attempt, kind);
+        }
+    }
+
+    /// Does all that the transport allows. Returns the time at which to poll again at the latest,
+    /// or `None` once the connection has ended.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        transport: &mut impl Transport<S, R>,
+    ) -> Option<Time> {
+        let reason = match self.poll_streams(context, transport) {
+            Ok(timeout) => return Some(timeout),
+            Err(reason) => reason,
+        };
+        let create_event = if self.is_backend {
+            EventKind::ClosedAtBackend
+        } else {
+            EventKind::ClosedAtVehicle
+        };
+        self.record_event(context, create_event(reason));
+        None
+    }
+
+    fn poll_streams(
+        &mut self,
+        context: &mut Context,
+        transport: &mut impl Transport<S, R>,
+    ) -> Result<Time, Box<str>> {
+        if let Err(StreamError::Closed(reason)) = self.accept_controls(context, transport) {
+            return Err(reason);
+        }
+        let expects_items =
+            |end: &FlowEnd<S, R>| matches!(end.role, Role::Receiver(_)) && !end.flow.has_messages();
+        if self.flows.iter().any(expects_items) {
+            self.accept_items(context, transport);
+        }
+        // Every flow reads what has arrived, even after another has seen the connection's error.
+        let results = self
+            .flows
+            .iter_mut()
+            .map(|end| end.poll(context, self.attempt, transport));
+        results
+            .reduce(|first, second| Ok(first?.min(second?)))
+            .unwrap_or(Ok(NEVER))
+    }
+
+    fn accept_controls(
+        &mut self,
+        context: &mut Context,
+        transport: &mut impl Transport<S, R>,
+    ) -> Result<(), StreamError> {
+        let mut index = 0;
+        loop {
+            let Some((_, input)) = self.new_controls.get_mut(index) else {
+                if self.missing_control_count == 0 {
+                    self.new_controls.shrink_to_fit();
+                    return Ok(());
+                }
+                let (send, receive) = transport.accept_bidirectional()?;
+                self.missing_control_count -= 1;
+                self.new_controls.push((send, Input::new(receive)));
+                continue;
+            };
+            match read_header(context, transport, input) {
+                Ok(Some(header)) => {
+                    let streams = self.new_controls.remove(index);
+                    self.attach_flow(context, transport, header, streams);
+                }
+                Ok(None) | Err(StreamError::Reset) => {
+                    self.new_controls.remove(index);
+                    self.report_invalid_header(context);
+                }
+                Err(StreamError::Blocked) => index += 1,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn attach_flow(
+        &mut self,
+        context: &mut Context,
+        transport: &mut impl Transport<S, R>,
+        header: Header,
+        streams: (S, Input<R>),
+    ) {
+        let mut progress = Progress::default();
+        let is_uplink = context.plan.get_flow(header.flow).is_uplink();
+        if !is_uplink && header.offset > 0 {
+            // The header of a downlink flow is a receipt for all that came on earlier connections.
+            progress.confirmed.insert(0..header.offset);
+            progress.written = header.offset;
+            context.record_event(
+                header.flow,
+                header.attempt,
+                EventKind::Saved(0..header.offset),
+            );
+        }
+        let vehicle = self
+            .add_flow(context.plan, transport, header, streams, progress)
+            .flow
+            .vehicle;
+        if self.flows.len() == 1 {
+            let flow_count = context.plan.count_connection_flows(vehicle as usize);
+            self.flows.reserve_exact(flow_count - 1);
+            self.missing_control_count = flow_count - 1;
+            self.attempt = header.attempt;
+            self.record_event(context, EventKind::Accepted);
+        }
+        let classes = self.flows.iter().map(|end| end.flow.transport_class());
+        transport.set_default_class(classes.min().unwrap_or_default());
+    }
+
+    /// Hands each new stream to its flow. A connection error shows on the control streams.
+    fn accept_items(&mut self, context: &mut Context, transport: &mut impl Transport<S, R>) {
+        while let Ok(stream) = transport.accept_unidirectional() {
+            self.new_items.push((Input::new(stream), None));
+        }
+        let mut index = 0;
+        while let Some((input, header)) = self.new_items.get_mut(index) {
+            let result = header.map_or_else(
+                || read_header(context, transport, input),
+                |header| Ok(Some(header)),
+            );
+            *header = result.clone().ok().flatten();
+            let end = header
+                .and_then(|header| self.flows.iter_mut().find(|end| end.flow.id == header.flow));
+            match (result, end) {
+                (
+                    Ok(Some(header)),
+                    Some(FlowEnd {
+                        flow,
+                        role: Role::Receiver(receiver),
+                        ..
+                    }),
+                ) => {
+                    receiver.add_item(flow, self.new_items.remove(index).0.stream, header.offset);
+                }
+                (Ok(Some(_)), None) | (Err(StreamError::Blocked), _) => index += 1,
+                (result, _) => {
+                    self.new_items.remove(index);
+                    if result.is_ok() {
+                        self.report_invalid_header(context);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Before the first valid header the flow is unknown, and the error counts for flow 0.
+    fn report_invalid_header(&self, context: &mut Context) {
+        let flow = self.flows.first().map_or(0, |end| end.flow.id);
+        context.record_event(
+            flow,
+            self.attempt,
+            EventKind::IntegrityError("invalid stream header".into()),
+        );
+    }
+}
+
+/// The stream's header, or `None` if it is truncated or invalid.
+fn read_header<S, R>(
+    context: &Context,
+    transport: &mut impl Transport<S, R>,
+    input: &mut Input<R>,
+) -> Result<Option<Header>, StreamError> {
+    let header = input.read_record(transport)?.map(Header::decode);
+    Ok(header.filter(|header| header.flow < context.plan.flow_count && header.offset < MAX_OFFSET))
+}
