@@ -28,7 +28,6 @@ use crate::time::{Time, find_current_or_next};
 /// The size of [`Context::buffer`].
 pub const BUFFER_BYTES: usize = 64 << 10;
 
-
 /// What a session borrows while it runs.
 pub struct Context<'a> {
     /// The current time.
