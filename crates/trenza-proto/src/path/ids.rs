@@ -49,8 +49,8 @@ pub(crate) struct IdSlot {
     /// The peer's active IDs, each with whether it has been taken for an address.
     remote: Vec<(RemoteId, bool)>,
     /// Lower sequence numbers are retired, unless they are in `remote`.
-    retire_prior_to: u64,
-    /// Sequence numbers from `retire_prior_to` on that we retired ourselves.
+    retired_below: u64,
+    /// Sequence numbers from `retired_below` on that we retired ourselves.
     retired: SmallVec<[u64; 1]>,
     unacknowledged_retirements: SmallVec<[u64; 1]>,
     next_remote: u64,
@@ -68,7 +68,7 @@ impl IdSlot {
             next_issued: 0,
             is_issue_acknowledged: false,
             remote: Vec::new(),
-            retire_prior_to: 0,
+            retired_below: 0,
             retired: SmallVec::new(),
             unacknowledged_retirements: SmallVec::new(),
             next_remote: 0,
@@ -147,9 +147,9 @@ impl IdSlot {
         {
             self.retire_remote(old.sequence, control);
         }
-        self.retire_prior_to = self.retire_prior_to.max(retire_prior_to);
+        self.retired_below = self.retired_below.max(retire_prior_to);
         self.compact_retired();
-        if is_new && new.sequence < self.retire_prior_to {
+        if is_new && new.sequence < self.retired_below {
             self.queue_retirement(new.sequence, control);
         } else if is_new {
             self.remote.reserve_exact(1);
@@ -198,12 +198,15 @@ impl IdSlot {
         }
     }
 
+    /// Passes active IDs too, since a path may keep its first while any number of later ones are retired.
     fn compact_retired(&mut self) {
-        while self.retired.contains(&self.retire_prior_to) {
-            self.retire_prior_to += 1;
+        while self.retired.contains(&self.retired_below)
+            || self.is_remote_active(self.retired_below)
+        {
+            self.retired_below += 1;
         }
         self.retired
-            .retain(|sequence| *sequence >= self.retire_prior_to);
+            .retain(|sequence| *sequence >= self.retired_below);
     }
 
     fn queue_retirement(&mut self, sequence: u64, control: &mut ControlQueue) {
