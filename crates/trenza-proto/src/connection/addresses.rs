@@ -8,7 +8,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::receive::Arrival;
-use super::{Connection, Control, Shared};
+use super::{Connection, Shared};
 use crate::link::{INITIAL_RTT, LinkHealth, LinkId};
 use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation};
 use crate::wire::{Frame, Frames};
@@ -86,9 +86,13 @@ impl Connection {
         let checks = self.paths[index].get_checks_mut();
         if checks.find_candidate(arrival.route).is_none() {
             if let Some(evicted) = checks.select_eviction(arrival.is_duplicate) {
-                self.remove_candidate(index, evicted);
+                self.remove_candidate(shared, index, evicted);
             }
-            self.add_candidate(index, Candidate::new(now, arrival.route, needs_own_id));
+            self.add_candidate(
+                shared,
+                index,
+                Candidate::new(now, arrival.route, needs_own_id),
+            );
         }
         let Some(candidate) = self.paths[index].find_candidate_mut(arrival.route) else {
             return;
@@ -104,28 +108,6 @@ impl Connection {
                 .get_or_insert_with(|| Validation::new(2, probe_timeout, timeout, timeout));
             validation
                 .on_packet_received(now, super::challenges::get_challenge_spacing(probe_timeout));
-        }
-    }
-
-    pub(super) fn add_candidate(&mut self, index: usize, mut candidate: Candidate) {
-        let path = &mut self.paths[index];
-        if candidate.needs_own_id {
-            candidate.own_id = self
-                .ids
-                .get_mut(path.id)
-                .and_then(|slot| slot.take_remote());
-            if candidate.own_id.is_none() {
-                self.control.push(Control::IdsBlocked(path.id));
-            }
-        }
-        path.get_checks_mut().candidates.push(candidate);
-    }
-
-    pub(super) fn remove_candidate(&mut self, index: usize, candidate_index: usize) {
-        let path = &mut self.paths[index];
-        let candidate = path.get_checks_mut().candidates.remove(candidate_index);
-        if let (Some(own_id), Some(slot)) = (candidate.own_id, self.ids.get_mut(path.id)) {
-            slot.retire_remote(own_id.sequence, &mut self.control);
         }
     }
 
@@ -310,16 +292,14 @@ impl Connection {
         let Some(position) = checks.candidates.iter().rposition(is_ready) else {
             return false;
         };
+        let Some(link) = self.find_target_link(shared, index, &checks.candidates[position]) else {
+            return false;
+        };
         let candidate = self.paths[index]
             .get_checks_mut()
             .candidates
             .remove(position);
-        let Some(link) = self.find_target_link(shared, index, &candidate) else {
-            return false;
-        };
-        while !self.paths[index].get_checks_mut().candidates.is_empty() {
-            self.remove_candidate(index, 0);
-        }
+        self.remove_candidates(shared, index, |_| true);
         let checks = self.paths[index].get_checks_mut();
         checks.validation = None;
         checks.is_raced = false;
@@ -407,14 +387,8 @@ impl Connection {
             let is_stale = |candidate: &Candidate| {
                 !candidate.is_target && now - candidate.last_received > VALIDATION_TIMEOUT
             };
-            while let Some(stale) = self.paths[index]
-                .get_checks_mut()
-                .candidates
-                .iter()
-                .position(is_stale)
-            {
-                self.remove_candidate(index, stale);
-            }
+            self.remove_candidates(shared, index, is_stale);
+            self.share_id_when_unreachable(shared, index);
         }
         self.paths[index].checks.take_if(|checks| checks.is_empty());
     }

@@ -117,7 +117,7 @@ impl Connection {
         let targets = self.select_close_targets(shared);
         for index in 0..self.paths.len() {
             self.detach_path(shared, index);
-            self.paths[index].checks = None;
+            self.clear_checks(shared, index);
         }
         self.tls = None;
         self.flush_stream_events(shared);
@@ -230,11 +230,14 @@ impl Connection {
 
     /// A stateless reset from `source` ends the connection, or its closing period's sending.
     pub(crate) fn handle_stateless_reset(&mut self, shared: &mut Shared, source: Route) {
-        if self
-            .paths
-            .iter()
-            .any(|path| path.route.remote == source.remote)
-        {
+        let is_source = |route: Route| route.remote == source.remote;
+        if self.paths.iter().any(|path| {
+            is_source(path.route)
+                || path
+                    .candidates()
+                    .iter()
+                    .any(|candidate| is_source(candidate.route))
+        }) {
             self.close(shared, ConnectionError::StatelessReset);
             if let Phase::Closed(closing) = &mut self.phase {
                 closing.frame = None;

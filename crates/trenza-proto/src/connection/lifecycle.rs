@@ -11,8 +11,8 @@ use tracing::debug;
 use super::addresses::VALIDATION_TIMEOUT;
 use super::{Connection, Control, Shared};
 use crate::link::{INITIAL_RTT, LinkId, ProbeRole};
-use crate::path::{Candidate, IdState, Path, PathState, RemoteId, Validation};
-use crate::{ConnectionEvent, InterfaceConfig, PathEvent, PathId, Side};
+use crate::path::{Candidate, IdState, Path, PathState, Validation};
+use crate::{ConnectionEvent, InterfaceConfig, PathEvent, PathId, Route, Side};
 
 /// PATH_ABANDON error codes (multipath section 4.2.1).
 const APPLICATION_ABANDON_PATH: u64 = 0x3e;
@@ -33,7 +33,11 @@ impl Connection {
                 .is_some_and(|link| shared.links[link].is_down)
             {
                 self.detach_path(shared, index);
-                self.paths[index].checks = None;
+                // Probes from other links go on.
+                if let Some(checks) = &mut self.paths[index].checks {
+                    checks.validation = None;
+                    checks.responses = Default::default();
+                }
             }
             self.review_broken_path(shared, index);
             self.review_addresses(shared, index);
@@ -148,20 +152,11 @@ impl Connection {
                 migration_targets.push(link_id);
             }
         }
-        for index in 0..self.paths.len() {
-            let is_obsolete = |candidate: &Candidate| {
-                migration_targets
-                    .iter()
-                    .all(|link| shared.links[*link].route != candidate.route)
-            };
-            while let Some(obsolete) = self.paths[index]
-                .checks
-                .as_ref()
-                .and_then(|checks| checks.candidates.iter().position(is_obsolete))
-            {
-                self.remove_candidate(index, obsolete);
-            }
-        }
+        let routes: SmallVec<[Route; 4]> = migration_targets
+            .iter()
+            .map(|link| shared.links[*link].route)
+            .collect();
+        self.cancel_migrations(shared, |route| !routes.contains(&route));
         for link in migration_targets {
             self.start_migration(shared, link, has_working_path);
         }
@@ -251,7 +246,7 @@ impl Connection {
             is_target: true,
             ..Candidate::new(shared.now, route, needs_own_id)
         };
-        self.add_candidate(index, candidate);
+        self.add_candidate(shared, index, candidate);
     }
 
     pub(super) fn add_path(&mut self, shared: &mut Shared, path: Path) -> usize {
@@ -337,8 +332,8 @@ impl Connection {
         };
         self.detach_path(shared, index);
         self.replace_remote_id(shared, index, None);
+        self.clear_checks(shared, index);
         let path = &mut self.paths[index];
-        path.checks = None;
         if std::mem::replace(&mut path.state, PathState::Abandoned) == PathState::Open {
             let event = PathEvent::Closed {
                 path: id,
@@ -354,68 +349,6 @@ impl Connection {
             self.needs_path_review = true;
         }
         self.timers.path_release = self.ids.next_release_time();
-    }
-
-    pub(super) fn take_remote_id(&mut self, shared: &mut Shared, index: usize) {
-        let id = self.paths[index].id;
-        let spare = self.ids.get_mut(id).and_then(|slot| slot.take_remote());
-        if spare.is_none() {
-            self.control.push(Control::IdsBlocked(id));
-        }
-        self.replace_remote_id(shared, index, spare);
-    }
-
-    pub(super) fn replace_remote_id(
-        &mut self,
-        shared: &mut Shared,
-        index: usize,
-        new: Option<RemoteId>,
-    ) {
-        let path = &mut self.paths[index];
-        if let Some(old) = std::mem::replace(&mut path.remote_id, new) {
-            if let Some(token) = old
-                .token
-                .filter(|token| shared.reset_tokens.get(token) == Some(&self.handle))
-            {
-                shared.reset_tokens.remove(&token);
-            }
-            if let Some(slot) = self.ids.get_mut(path.id) {
-                slot.retire_remote(old.sequence, &mut self.control);
-            }
-        }
-        if let Some(token) = new.and_then(|new| new.token) {
-            shared.reset_tokens.entry(token).or_insert(self.handle);
-        }
-    }
-
-    /// Replaces the IDs that the peer has retired, and supplies those that were missing.
-    pub(super) fn refresh_remote_ids(&mut self, shared: &mut Shared, id: PathId) {
-        self.needs_path_review = true;
-        let (Some(index), Some(slot)) = (self.find_live_path(id), self.ids.get(id)) else {
-            return;
-        };
-        if !self.paths[index]
-            .remote_id
-            .is_some_and(|remote| slot.is_remote_active(remote.sequence))
-        {
-            self.take_remote_id(shared, index);
-        }
-        let (Some(checks), Some(slot)) = (&mut self.paths[index].checks, self.ids.get_mut(id))
-        else {
-            return;
-        };
-        for candidate in checks
-            .candidates
-            .iter_mut()
-            .filter(|candidate| candidate.needs_own_id)
-        {
-            if !candidate
-                .own_id
-                .is_some_and(|own| slot.is_remote_active(own.sequence))
-            {
-                candidate.own_id = slot.take_remote();
-            }
-        }
     }
 
     pub(super) fn refresh_policy(&mut self, shared: &mut Shared, id: PathId) {

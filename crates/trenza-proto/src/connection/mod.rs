@@ -16,6 +16,7 @@ mod memory;
 mod packet;
 mod receive;
 mod redundancy;
+mod remote_ids;
 mod rescue;
 mod schedule;
 mod shared;

@@ -137,8 +137,8 @@ impl Connection {
         if is_own_address {
             self.paths[index].local_sequence = local.sequence as u32;
         } else if shared.side == Side::Server && self.paths[index].state != PathState::Abandoned {
-            let needs_own_id = self.paths[index].membership.is_some()
-                && self.paths[index].local_sequence != local.sequence as u32;
+            let needs_own_id =
+                self.paths[index].needs_other_id(arrival.route, local.sequence as u32);
             self.credit_candidate(shared, &arrival, packet.len(), needs_own_id);
         }
 

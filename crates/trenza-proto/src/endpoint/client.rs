@@ -135,6 +135,7 @@ impl Client {
                 continue;
             };
             connection.request_path_review();
+            connection.cancel_migrations(shared, is_obsolete);
             if connection
                 .handshake()
                 .is_some_and(|handshake| is_obsolete(handshake.route))

@@ -113,6 +113,21 @@ impl Path {
         self.membership.is_some() && self.route == route
     }
 
+    /// Server: whether a packet on `route` with our connection ID `sequence` has to be answered with
+    /// another of the peer's IDs. Only a NAT rebinding keeps the ID (RFC 9000 section 9.5).
+    pub(crate) fn needs_other_id(&self, route: Route, sequence: u32) -> bool {
+        let is_rebinding = sequence == self.local_sequence
+            && (route.interface, route.local_ip) == (self.route.interface, self.route.local_ip);
+        let has_empty_id = self.remote_id.is_some_and(|remote| remote.id.is_empty());
+        route != self.route && !is_rebinding && !has_empty_id
+    }
+
+    pub(crate) fn candidates(&self) -> &[Candidate] {
+        self.checks
+            .as_ref()
+            .map_or(&[], |checks| &checks.candidates)
+    }
+
     pub(crate) fn find_candidate_mut(&mut self, route: Route) -> Option<&mut Candidate> {
         self.checks
             .as_mut()?
@@ -156,5 +171,30 @@ impl Path {
     pub(crate) fn announce(&mut self, count: u8) {
         self.announcement.is_unacknowledged = true;
         self.announcement.unsent_count = count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::InterfaceId;
+    use crate::wire::ConnectionId;
+
+    #[test]
+    fn peer_with_a_zero_length_id_migrates_without_another() {
+        let [old, new] = [1, 2].map(|port| Route {
+            interface: InterfaceId(0),
+            local_ip: None,
+            remote: ([127, 0, 0, 1], port).into(),
+        });
+        for length in [0, 8] {
+            let mut path = Path::new(PathId(0), old);
+            path.remote_id = Some(RemoteId {
+                sequence: 0,
+                id: ConnectionId::new(&vec![0; length]).unwrap(),
+                token: None,
+            });
+            assert_eq!(path.needs_other_id(new, 1), length > 0);
+        }
     }
 }

@@ -133,6 +133,7 @@ pub(crate) struct Candidate {
     pub(crate) needs_own_id: bool,
     pub(crate) own_id: Option<RemoteId>,
     pub(crate) is_ack_due: bool,
+    pub(crate) start_time: Instant,
     pub(crate) last_received: Instant,
     pub(crate) packet_count: u32,
     /// Whether anything but duplicates came from the address.
@@ -151,6 +152,7 @@ impl Candidate {
             needs_own_id,
             own_id: None,
             is_ack_due: false,
+            start_time: now,
             last_received: now,
             packet_count: 0,
             has_new_packet: false,
