@@ -101,8 +101,11 @@ impl Connection {
         control: Control,
         packet: &mut Packet<'_>,
     ) -> bool {
-        let token = match (control, self.paths.first()) {
-            (Control::NewToken, Some(path)) => shared.issue_address_token(path.route.remote.ip()),
+        let token = match control {
+            // The client files a token under the interface on which it arrives.
+            Control::NewToken => self
+                .find_control_path(shared)
+                .and_then(|index| shared.issue_address_token(self.paths[index].route.remote.ip())),
             _ => None,
         };
         let Some(frame) = token

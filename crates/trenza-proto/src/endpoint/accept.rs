@@ -109,7 +109,6 @@ impl Server {
                 };
                 true
             }
-            TokenStatus::Address => true,
             TokenStatus::Unknown
                 if load >= limits.retry_threshold && input.origin != Origin::HandshakeQueue =>
             {
@@ -128,7 +127,9 @@ impl Server {
                 shared.stats.retries += 1;
                 return Err(Outcome::Consumed);
             }
-            TokenStatus::Unknown => false,
+            // RFC 9000 section 8.1.4: any observer can replay a token from NEW_TOKEN for its whole
+            // lifetime, so it saves the Retry but does not lift the amplification limit.
+            TokenStatus::Address | TokenStatus::Unknown => false,
         };
         if input.origin == Origin::HandshakeQueue {
             return self
