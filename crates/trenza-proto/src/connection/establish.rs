@@ -324,6 +324,16 @@ impl Connection {
         }
     }
 
+    /// Server: closes instead of establishing. The handshake is confirmed by now, so the close goes
+    /// in a 1-RTT packet too (RFC 9000 section 10.2.3).
+    pub(crate) fn refuse(&mut self, shared: &mut Shared, reason: String) {
+        self.attach_first_path(shared);
+        self.close(
+            shared,
+            ErrorCode::CONNECTION_REFUSED.with_reason(reason).into(),
+        );
+    }
+
     /// Reports the established connection and its open paths to the application.
     pub(super) fn announce(&mut self, shared: &mut Shared) {
         if shared.side == Side::Server {

@@ -88,7 +88,7 @@ impl Connection {
         let mut deadline = match &self.handshake {
             Some(handshake) => handshake.get_deadline().min(handshake.get_probe_deadline()),
             None => self
-                .get_idle_deadline()
+                .get_idle_deadline(shared)
                 .min(self.get_keep_alive_time(shared.side)),
         };
         for path in &self.paths {
@@ -111,13 +111,13 @@ impl Connection {
         .fold(deadline, Instant::min)
     }
 
-    fn get_idle_deadline(&self) -> Instant {
-        // RFC 9000 section 10.1: at least three PTOs, each of which is at most three RTTs.
-        self.timers.idle_start
-            + self
-                .peer
-                .idle_timeout
-                .max(3 * (3 * self.window_rtt + self.peer.max_ack_delay))
+    fn get_idle_deadline(&self, shared: &Shared) -> Instant {
+        let deadline = self.timers.idle_start + self.peer.idle_timeout;
+        if deadline > shared.now {
+            return deadline;
+        }
+        // RFC 9000 section 10.1.
+        deadline.max(self.timers.idle_start + 3 * self.get_largest_probe_timeout(shared))
     }
 
     /// A third of the idle timeout leaves the other two for a loss of coverage.
@@ -137,7 +137,7 @@ impl Connection {
             }
             return;
         }
-        if let Some(error) = self.find_fatal_timeout(now, shared.side) {
+        if let Some(error) = self.find_fatal_timeout(shared) {
             return self.close(shared, error);
         }
         if let Some(handshake) = self
@@ -171,16 +171,17 @@ impl Connection {
         self.drop_finished_tls(shared);
     }
 
-    fn find_fatal_timeout(&self, now: Instant, side: Side) -> Option<ConnectionError> {
+    fn find_fatal_timeout(&self, shared: &Shared) -> Option<ConnectionError> {
+        let now = shared.now;
         match &self.handshake {
             Some(handshake) => {
                 (handshake.get_deadline() <= now).then_some(ConnectionError::ConnectTimeout)
             }
-            None if self.timers.restart_verdict <= now => Some(match side {
+            None if self.timers.restart_verdict <= now => Some(match shared.side {
                 Side::Client => ConnectionError::GatewayFailed,
                 Side::Server => ConnectionError::ClientRestarted,
             }),
-            None => (self.get_idle_deadline() <= now).then_some(ConnectionError::IdleTimeout),
+            None => (self.get_idle_deadline(shared) <= now).then_some(ConnectionError::IdleTimeout),
         }
     }
 

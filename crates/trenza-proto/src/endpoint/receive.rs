@@ -96,7 +96,13 @@ impl Endpoint {
             }) {
                 Outcome::Accepted => is_recognized = true,
                 Outcome::Dropped => {}
-                Outcome::Consumed => return,
+                Outcome::Consumed => {
+                    // RFC 9000 section 10.3: a stateless reset may look like any packet.
+                    if let Some(token) = token.filter(|_| !is_recognized) {
+                        self.core.handle_reset_token(route, token);
+                    }
+                    return;
+                }
             }
             offset += length;
             if offset >= datagram_length {

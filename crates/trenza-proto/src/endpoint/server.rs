@@ -16,7 +16,7 @@ use crate::connection_id::LocalId;
 use crate::link::{Peer, PeerId};
 use crate::rate_limit::RateLimit;
 use crate::wire::{ConnectionId, Header, ResetToken};
-use crate::{ConnectionHandle, ErrorCode, Instant, PathId, PeerIdentity, Route, Steering};
+use crate::{ConnectionHandle, Instant, PathId, PeerIdentity, Route, Steering};
 
 /// A stateless reset has a random connection ID, so every worker has to see it. This bounds the cost
 /// of undecryptable datagrams.
@@ -217,10 +217,7 @@ impl Server {
                 "max_connections_per_identity = {} or max_connections = {} is reached",
                 limits.max_connections_per_identity, limits.max_connections
             );
-            return connection.close(
-                shared,
-                ErrorCode::CONNECTION_REFUSED.with_reason(reason).into(),
-            );
+            return connection.refuse(shared, reason);
         }
 
         connection.establish(shared, identity);
