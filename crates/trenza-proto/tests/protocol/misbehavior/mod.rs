@@ -4,7 +4,10 @@ mod addresses;
 mod connection_ids;
 mod floods;
 mod handshakes;
+mod migration_ids;
 mod path_lifecycle;
+mod termination;
+mod tokens;
 mod violations;
 
 use trenza_proto::wire::{Frame, StreamFrame};

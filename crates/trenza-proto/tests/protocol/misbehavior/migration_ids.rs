@@ -1,0 +1,148 @@
+//! The connection IDs that probes and migrations use (RFC 9000 sections 5.1.2, 9.5 and 10.3.1).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use trenza_proto::wire::Frame;
+use trenza_proto::{ConnectionError, InterfaceId, Route, Side};
+
+use super::start_download;
+use crate::network::IPV4;
+use crate::scripted::*;
+
+fn build_new_id(sequence: u64) -> Frame<'static> {
+    let id = build_id(0, 0, sequence);
+    Frame::NewConnectionId {
+        path: None,
+        sequence,
+        retire_prior_to: 0,
+        id,
+        token: build_token(&id),
+    }
+}
+
+/// A session without multipath, in which each side has all the connection IDs that it may have.
+fn start_single_path(side: Side) -> Session {
+    let mut session = Session::new(side, build_setup());
+    session.parameters.initial_max_path_id = None;
+    session.parameters.active_connection_id_limit = 4;
+    let mut session = session.connect();
+    let limit = if side == Side::Client { 4 } else { 2 };
+    session.send(&Vec::from_iter((1..limit).map(build_new_id)));
+    session
+}
+
+/// A client whose first link has failed, and which probes its second link without an answer.
+fn start_probing_client() -> Session {
+    let mut session = start_single_path(Side::Client);
+    session.reachable.clear();
+    set_interface_up(&mut session, 1, true);
+    session.run_for(Duration::from_secs(2));
+    assert_eq!(list_used_ids(&session, session.get_route(1)), [1]);
+    session
+}
+
+fn set_interface_up(session: &mut Session, index: u16, is_up: bool) {
+    let state = is_up.then_some(IPV4);
+    session
+        .endpoint
+        .set_interface(session.now, InterfaceId(index), state);
+}
+
+/// The sequence numbers of the connection IDs in the logged packets to `route`.
+fn list_used_ids(session: &Session, route: Route) -> Vec<u64> {
+    let packets = session.received.iter();
+    let sequences = packets.filter_map(|packet| (packet.route == route).then_some(packet.sequence));
+    Vec::from_iter(BTreeSet::from_iter(sequences))
+}
+
+/// Sends a padded challenge from `route` with the server's connection ID `sequence`.
+fn send_probe(session: &mut Session, route: Route, sequence: u64) {
+    let ids = session.peers[0].ids.clone();
+    session.peers[0].ids.retain(|key, _| *key == (0, sequence));
+    let mut payload = encode_frames(&[Frame::PathChallenge(1)]);
+    payload.resize(1200, 0);
+    session.send_payload(0, route, &payload);
+    session.peers[0].ids = ids;
+}
+
+#[test]
+fn many_probes_beside_an_unchanged_path_close_nothing() {
+    let mut session = start_single_path(Side::Server);
+    for round in 1..100 {
+        let route = session.get_route(round as u16);
+        send_probe(&mut session, route, 1);
+        assert_eq!(list_used_ids(&session, route), [round]);
+        session.run_for(Duration::from_secs(4));
+        session.send(&[build_new_id(round + 1)]);
+        assert_eq!(session.connection().close_reason(), None, "round {round}");
+    }
+}
+
+#[test]
+fn id_of_a_probe_is_not_lost_when_the_old_interface_goes_down() {
+    let mut session = start_probing_client();
+    set_interface_up(&mut session, 0, false);
+    session.reachable.insert(session.get_route(1));
+    session.run_for(Duration::from_secs(2));
+    let mut accounted = session.collect(|_, frame| match frame {
+        Frame::RetireConnectionId { sequence, .. } => Some(sequence),
+        _ => None,
+    });
+    accounted.push(session.received.last().unwrap().sequence);
+    assert!(accounted.contains(&1), "{accounted:?}");
+}
+
+#[test]
+fn restarted_interface_probes_with_a_new_id() {
+    let mut session = start_probing_client();
+    set_interface_up(&mut session, 1, true);
+    session.take_received();
+    session.run_for(Duration::from_secs(1));
+    assert_eq!(list_used_ids(&session, session.get_route(1)), [2]);
+}
+
+#[test]
+fn stateless_reset_of_a_probe_ends_the_connection() {
+    let mut session = start_probing_client();
+    let reset = [&[0x40; 24][..], &build_token(&build_id(0, 0, 1)).0].concat();
+    session.deliver(session.get_route(1), &reset);
+    assert_eq!(
+        session.connection().close_reason(),
+        Some(&ConnectionError::StatelessReset)
+    );
+}
+
+#[test]
+fn server_without_a_spare_id_answers_once_no_path_is_heard() {
+    for is_path_heard in [false, true] {
+        let mut session = start_single_path(Side::Server);
+        let [uplink_only, working] = [1, 2].map(|index| session.get_route(index));
+        for _ in 0..3 {
+            send_probe(&mut session, uplink_only, 1);
+            send_probe(&mut session, working, 2);
+            session.run_for(RTT);
+            if is_path_heard {
+                session.send(&[Frame::Ping]);
+            }
+            session.run_for(10 * RTT);
+        }
+        assert_eq!(list_used_ids(&session, uplink_only), [1]);
+        assert_eq!(session.count_sent_bytes(working) == 0, is_path_heard);
+    }
+}
+
+#[test]
+fn server_uses_a_new_id_from_another_local_address() {
+    let mut session = start_single_path(Side::Server);
+    let route = Route {
+        local_ip: Some([127, 0, 0, 9].into()),
+        ..session.get_route(0)
+    };
+    session.reachable = [route].into();
+    session.send_on(0, route, &[Frame::Datagram(&[0; 1200])]);
+    let id = start_download(&mut session, 10_000);
+    session.run_for(10 * RTT);
+    assert_eq!(session.connection().acknowledged_offset(id), Some(10_000));
+    assert_eq!(list_used_ids(&session, route), [1]);
+}
