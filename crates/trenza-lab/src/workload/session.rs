@@ -1,6 +1,7 @@
 //! The flows of one connection, and the streams that have not named their flow yet.
 
 use smallvec::SmallVec;
+use trenza_proto::Class;
 
 use super::framing::{Header, Input, Output};
 use super::receiver::Receiver;
@@ -80,7 +81,13 @@ impl<S, R> Session<S, R> {
         progress: Progress,
     ) -> &mut FlowEnd<S, R> {
         let flow = plan.get_flow(header.flow);
-        transport.set_class(&mut send, flow.transport_class());
+        // A sender of files waits for receipts, so they must not queue behind bulk data.
+        let lowest_class = if flow.has_messages() {
+            Class::Bulk
+        } else {
+            Class::Standard
+        };
+        transport.set_class(&mut send, flow.transport_class().min(lowest_class));
         let role = match flow.is_uplink() == self.is_backend {
             true => Role::Receiver(Receiver::new(plan, &flow, header.offset, progress)),
             false => Role::Sender(Box::new(Sender::new(progress))),
