@@ -1,8 +1,8 @@
 //! `trenza demo`, as a user runs it.
 
-use std::io::{BufRead, BufReader, Lines, Read, Write};
+use std::io::{BufRead, BufReader, Lines, PipeReader, Read, Write};
 use std::net::TcpStream;
-use std::process::{ChildStdout, Command, Stdio};
+use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -12,7 +12,7 @@ use crate::support::PROGRAM;
 
 struct Demo {
     process: Process,
-    output: Lines<BufReader<ChildStdout>>,
+    output: Lines<BufReader<PipeReader>>,
     /// Its working and temporary directory.
     directory: TempDir,
 }
@@ -20,15 +20,17 @@ struct Demo {
 impl Demo {
     fn start(duration_s: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
+        let (reader, writer) = std::io::pipe().unwrap();
         let mut command = Command::new(PROGRAM);
         command
             .args(["demo", "--duration-s", duration_s])
-            .stdout(Stdio::piped());
+            .stdout(writer.try_clone().unwrap())
+            .stderr(writer);
         command
             .current_dir(&directory)
             .env("TMPDIR", directory.path());
-        let mut process = Process::spawn(&mut command).unwrap();
-        let output = BufReader::new(process.0.stdout.take().unwrap()).lines();
+        let process = Process::spawn(&mut command).unwrap();
+        let output = BufReader::new(reader).lines();
         Self {
             process,
             output,

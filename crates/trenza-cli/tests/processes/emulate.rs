@@ -29,6 +29,7 @@ fn commands_on_standard_input_change_a_running_link() {
         command
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
             .spawn()
             .unwrap(),
     );
@@ -64,6 +65,8 @@ fn commands_on_standard_input_change_a_running_link() {
         "{summary}"
     );
     assert!(process.wait_for_exit().unwrap().success());
+    let errors = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+    assert!(errors.contains("`rtt_ms` = -1"), "{errors}");
 }
 
 #[test]
