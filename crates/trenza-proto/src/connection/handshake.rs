@@ -24,6 +24,8 @@ const MAX_TOKEN_LENGTH: usize = 900;
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A client starts afresh after this long without an answer, since its NAT may have rebound it.
 const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this silence an unvalidated address is probably forged, and a server waits for its next packet.
+const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(6);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The connection IDs that the transport parameters authenticate (RFC 9000 section 7.3).
@@ -378,7 +380,12 @@ impl Handshake {
             .iter()
             .flatten()
             .any(|space| !space.in_flight.is_empty());
-        if !self.has_credit() || !(has_packets_in_flight || self.side == Side::Client) {
+        let silence = self.last_ack_eliciting - self.last_progress.unwrap_or(self.start_time);
+        let is_unanswered = self.credit.is_some() && silence > SERVER_PROBE_PERIOD;
+        if !self.has_credit()
+            || is_unanswered
+            || !(has_packets_in_flight || self.side == Side::Client)
+        {
             return Instant::NEVER;
         }
         let timeout = compute_probe_timeout(&self.rtt);

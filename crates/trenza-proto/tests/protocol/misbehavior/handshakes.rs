@@ -230,3 +230,17 @@ proptest! {
         session.assert_usable();
     }
 }
+
+#[test]
+fn server_stops_repeating_its_handshake_to_a_silent_address() {
+    let mut session = Session::new(Side::Server, build_setup());
+    let forged = session.get_route(1);
+    for datagram in session.create_client() {
+        (0..20).for_each(|_| session.deliver(forged, &datagram));
+    }
+    session.run_for(Duration::from_secs(8));
+    let sent_bytes = session.count_sent_bytes(forged);
+    session.run_for(Duration::from_secs(20));
+    assert!(sent_bytes > 0);
+    assert_eq!(session.count_sent_bytes(forged), sent_bytes);
+}
