@@ -10,7 +10,7 @@ use crate::link::BASE_MTU;
 use crate::path::PathState;
 use crate::wire::Frame;
 use crate::{
-    ConnectionError, ConnectionEvent, ErrorCode, Instant, Route, Transmit, TransportError,
+    ConnectionError, ConnectionEvent, ErrorCode, Instant, Route, Side, Transmit, TransportError,
 };
 
 /// Longer reason phrases are cut, in both directions.
@@ -145,11 +145,12 @@ impl Connection {
                 && path.sending_link_id().is_some()
                 && !(has_regular && path.policy.backup)
         });
-        self.handshake
-            .iter()
-            .map(|_| Target::Handshake)
-            .chain(usable.map(|(index, _)| Target::Path(index)))
-            .collect()
+        let mut targets: SmallVec<_> = usable.map(|(index, _)| Target::Path(index)).collect();
+        // RFC 9000 section 10.2.3: a server that has a path has confirmed the handshake.
+        if self.handshake.is_some() && (shared.side == Side::Client || targets.is_empty()) {
+            targets.insert(0, Target::Handshake);
+        }
+        targets
     }
 
     /// Repeats the close, less often with each packet (RFC 9000 section 10.2.1).

@@ -92,9 +92,9 @@ impl Connection {
         true
     }
 
-    /// Whether a long-header datagram from `route` is for this handshake; if so, it earns credit.
-    /// A copy from a forged address is dropped unread, so the original is not a duplicate of it.
-    pub(crate) fn admit_long_packet(&mut self, route: Route, credited_length: usize) -> bool {
+    /// Whether a datagram is from the `route` of this handshake; if so, it earns credit (RFC 9000 section 8.1).
+    /// A long-header copy from a forged address is dropped unread, so the original is not a duplicate of it.
+    pub(crate) fn credit_handshake(&mut self, route: Route, credited_length: usize) -> bool {
         let handshake = self
             .handshake
             .as_mut()
@@ -325,7 +325,7 @@ impl Connection {
     }
 
     /// Server: closes instead of establishing. The handshake is confirmed by now, so the close goes
-    /// in a 1-RTT packet too (RFC 9000 section 10.2.3).
+    /// in a 1-RTT packet (RFC 9000 section 10.2.3).
     pub(crate) fn refuse(&mut self, shared: &mut Shared, reason: String) {
         self.attach_first_path(shared);
         self.close(

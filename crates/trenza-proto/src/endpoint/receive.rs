@@ -193,11 +193,12 @@ impl Core {
             &mut input.rest[..input.parsed.length],
             input.parsed.packet_number_offset,
         );
+        let is_handshake_route = connection.credit_handshake(route, credited_length);
         match &input.parsed.header {
             Header::Short { .. } => {
                 connection.handle_short_packet(shared, route, local, packet, number_offset)
             }
-            _ if !connection.admit_long_packet(route, credited_length) => false,
+            _ if !is_handshake_route => false,
             // RFC 9000 section 17.2.2: a server's Initial packet has no token.
             Header::Initial { token, .. } if shared.side == Side::Client && !token.is_empty() => {
                 false

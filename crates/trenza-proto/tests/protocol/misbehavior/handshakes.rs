@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use trenza_proto::crypto::{HandshakeKeys, Level};
 use trenza_proto::pki::{Authority, Role};
 use trenza_proto::tls::{Credentials, build_client_tls, build_server_tls};
-use trenza_proto::wire::{ConnectionId, Frame, TransportParameters};
+use trenza_proto::wire::{ConnectionId, Frame, Header, TransportParameters, parse_packet};
 use trenza_proto::{Class, ConnectionError, Side};
 
 use crate::feed::{Feed, run_feeds};
@@ -243,4 +243,35 @@ fn server_stops_repeating_its_handshake_to_a_silent_address() {
     session.run_for(Duration::from_secs(20));
     assert!(sent_bytes > 0);
     assert_eq!(session.count_sent_bytes(forged), sent_bytes);
+}
+
+#[test]
+fn undecryptable_1_rtt_datagram_raises_the_amplification_limit() {
+    let mut session = Session::new(Side::Server, build_setup());
+    let (route, mut buffer) = (session.get_route(1), [0; 1500]);
+    for mut datagram in session.create_client() {
+        session
+            .endpoint
+            .handle_datagram(session.now, route, &mut datagram);
+    }
+    session
+        .endpoint
+        .poll_transmit(session.now, &mut buffer, 1)
+        .unwrap();
+    let Header::Initial { source, .. } = parse_packet(&buffer, 0).unwrap().header else {
+        panic!("the server's first packet is not an Initial packet");
+    };
+    // Uses up the credit of the ClientHello.
+    for _ in 0..30 {
+        session.now = session.now + milliseconds(100);
+        session.endpoint.handle_timeout(session.now);
+        while session
+            .endpoint
+            .poll_transmit(session.now, &mut buffer, 1)
+            .is_some()
+        {}
+    }
+    session.deliver(route, &[&[0x40][..], &source, &[0; 1200]].concat());
+    session.run_for(Duration::from_secs(2));
+    assert!(session.count_sent_bytes(route) > 0);
 }
