@@ -1,0 +1,171 @@
+# Conformance review
+
+Every MUST and MUST NOT of the multipath draft and of RFC 9000 sections 5, 8, 9 and 10, compared with `trenza-proto`.
+The verdicts are model-labelled. "Met" comes from reading the code; "Fixed" has a test that failed before the fix.
+Deviations are numbered as in [docs/conformance.md](../docs/conformance.md). Files are under `crates/trenza-proto/src`.
+
+## What the review found
+
+| Defect | Effect | Test in `tests/protocol/misbehavior` |
+| --- | --- | --- |
+| Retired sequence numbers were only forgotten below the oldest active ID | The 33rd probe beside an unchanged path closed the connection | `migration_ids.rs` |
+| A server without a spare ID never answered a probe | A link that worked only upwards took the one spare, and a working link then stayed unusable | `migration_ids.rs` |
+| A probe's ID was dropped unretired when the old interface went down | The pool of four shrank for good | `migration_ids.rs` |
+| A probe's ID had no reset token registered | A gateway's restart went unnoticed during a migration | `migration_ids.rs` |
+| An ID was kept when an interface restarted, or the server's own address changed | Linkable addresses although spares existed | `migration_ids.rs` |
+| A peer with a zero-length ID was expected to supply another | Its migration was never answered | unit test in `path/mod.rs`, written with the fix |
+| A NEW_TOKEN token lifted the amplification limit, any number of times for 24 hours | Reflection by replay | `tokens.rs` |
+| NEW_TOKEN named the first path's address | A useless token, or one for an unvalidated address | `tokens.rs` |
+| A server repeated its handshake to a silent, unvalidated address for 15 s | Packets to a forged source long after the last copy | `handshakes.rs` |
+| Datagrams with 1-RTT packets earned no credit during the handshake | A later retransmission than necessary | `handshakes.rs` |
+| The idle timeout's floor ignored backup paths; a late refusal was not in a 1-RTT packet; a reset with a long header was missed | Corner cases of section 10 | `termination.rs` |
+
+`trenza-lab explore --count 600` failed 9 schedules before the first nine fixes and 4 after them. The four
+amplification failures went with the token fix.
+
+For token replay, a set of used tokens was the alternative. It needs memory, and holds only for one worker and until a
+restart. Keeping the limit needs no state, and costs a round trip only if the server's flight exceeds three datagrams
+for each of the client's.
+
+No reachable panic was found. Links are removed only with their last member, timers and queues look them up with
+`get_mut`, and a path never moves to the link that it is on.
+
+## Multipath draft
+
+| Section | Requirement | Verdict | File |
+| --- | --- | --- | --- |
+| 2 | No multipath frame or mechanism unless both sides offer it | Met | `connection/frames.rs`, `connection/mod.rs` |
+| 2.1 | `initial_max_path_id` is at most 2^32-1 | Met | `connection/establish.rs` |
+| 2.1 | A larger one is a TRANSPORT_PARAMETER_ERROR | Met | `wire/parameters.rs` |
+| 2.1 | Non-empty connection IDs when offering it | Met | `connection/establish.rs` |
+| 2.1 | An offer with an empty ID is a PROTOCOL_VIOLATION | Met | `connection/establish.rs` |
+| 2.1 | Abort with a nonce under 12 bytes | Not applicable: every TLS 1.3 suite has 12 | |
+| 2.1 | The parameter is not remembered | Met: no 0-RTT | `connection/establish.rs` |
+| 2.3 | Plain ACK frames are still processed | Met | `connection/loss.rs` |
+| 3.1 | A new path uses a new ID of an unused path ID | Met | `connection/lifecycle.rs` |
+| 3.1 | Replies use an ID of the same path ID | Met | `connection/remote_ids.rs` |
+| 3.1 | The client validates a new 4-tuple | Met, once for each link | `connection/lifecycle.rs` |
+| 3.1 | The server validates it before sending data | Met, once for each link | `connection/addresses.rs` |
+| 3.1 | PATH_RESPONSE goes on the challenge's path | Met | `connection/challenges.rs` |
+| 3.1 | An MTU of 1,200 bytes is validated | Met | `connection/addresses.rs` |
+| 3.1 | A path that fails validation is not used | Met | `path/mod.rs` |
+| 3.1 | It is closed explicitly | Met; validation goes on while no path could carry the frame | `connection/lifecycle.rs` |
+| 3.1.2 | A new 4-tuple on an active path ID is a migration | Met | `connection/receive.rs` |
+| 3.1.2 | A migration uses that path's IDs | Met | `connection/remote_ids.rs` |
+| 3.2.1 | No IDs above the peer's maximum path ID | Met | `path/ids.rs` |
+| 3.2.2 | Rotation stays within the path ID | Met | `connection/remote_ids.rs` |
+| 3.4 | Abandoning sends PATH_ABANDON | Met | `path/ids.rs` |
+| 3.4 | The sender retires the path's IDs at once | Met | `connection/lifecycle.rs` |
+| 3.4 | The receiver answers, and retires them | Met | `connection/frames.rs` |
+| 3.4 | Path IDs are not reused | Met | `path/ids.rs` |
+| 3.4.3 | Unacknowledged packets of a deleted path are lost | Met, already when it is abandoned | `connection/loss.rs` |
+| 4 | The frames are sent only in 1-RTT packets | Met | `connection/handshake.rs` |
+| 4 | Elsewhere they are a PROTOCOL_VIOLATION | Met | `connection/establish.rs` |
+| 4 | So is a path ID above the maximum | Met | `path/ids.rs` |
+| 4 | Frames for a released path ID are ignored | Met | `connection/frames.rs`, `connection/loss.rs` |
+| 4.3 | Status sequence numbers increase | Met; a repetition keeps its number | `connection/lifecycle.rs` |
+| 4.3 | A stale status is ignored | Met | `connection/frames.rs` |
+| 4.6 | MAX_PATH_ID is at most 2^32-1 | Met | `path/ids.rs` |
+| 4.6 | It is not below `initial_max_path_id` | Met | `path/ids.rs` |
+| 4.6 | An invalid one is a PROTOCOL_VIOLATION | Met | `connection/frames.rs`, `wire/decode.rs` |
+| 4.6 | One that raises nothing is ignored | Met | `connection/frames.rs` |
+| 4.7 | A blocked frame above the local maximum is a PROTOCOL_VIOLATION | Met | `connection/frames.rs` |
+| 4.7 | So is a Next Sequence Number that is too high | Met | `connection/frames.rs` |
+
+## RFC 9000
+
+| Section | Requirement | Verdict | File |
+| --- | --- | --- | --- |
+| 5.1 | IDs cannot be correlated | Met: encrypted | `connection_id/mod.rs` |
+| 5.1 | No ID is issued twice | Met | `path/ids.rs` |
+| 5.1 | Zero-length IDs share no port | Not applicable: IDs have 18 bytes | |
+| 5.1.1 | Sequence numbers increase by 1 | Met | `path/ids.rs` |
+| 5.1.1 | Issued IDs are accepted until retired | Met, also after a move to another worker | `endpoint/receive.rs`, `endpoint/server.rs` |
+| 5.1.1 | No more IDs than the peer's limit | Met | `path/ids.rs` |
+| 5.1.1 | Too many are a CONNECTION_ID_LIMIT_ERROR | Fixed: it was also raised wrongly | `path/ids.rs` |
+| 5.1.2 | Retire Prior To is applied first | Met; long headers keep the handshake's ID | `path/ids.rs`, `connection/remote_ids.rs` |
+| 5.1.2 | No ID is forgotten without retirement | Fixed | `connection/remote_ids.rs` |
+| 5.2 | An error in a partly processed Initial closes the connection | Met | `connection/establish.rs` |
+| 5.2.1 | A client discards other versions | Met | `endpoint/receive.rs` |
+| 5.2.2 | Small packets of unknown versions are dropped | Met | `endpoint/receive.rs` |
+| 5.2.2 | Other unmatched packets are dropped | Met | `endpoint/accept.rs` |
+| 5.2.3 | No stateless reset oracle | Met: a key for each node, and the token covers the steering byte | `connection_id/mod.rs` |
+| 8 | At most three times the bytes to an unvalidated address | Met | `connection/challenges.rs` |
+| 8.1 | The same during the handshake | Met | `connection/handshake.rs` |
+| 8.1 | All received bytes count | Fixed for 1-RTT packets; undersized Initial and 0-RTT packets are dropped before they are attributed | `endpoint/receive.rs` |
+| 8.1 | A client's Initial datagrams have 1,200 bytes | Met | `connection/handshake.rs` |
+| 8.1 | A client sends a packet on PTO | Met | `connection/handshake.rs` |
+| 8.1 | It is a Handshake packet if there are keys, else an Initial | Met | `connection/handshake.rs` |
+| 8.1.1 | Retry and NEW_TOKEN tokens are distinguishable | Met | `crypto/token.rs` |
+| 8.1.2 | A Retry token is in every later Initial | Met | `connection/handshake.rs` |
+| 8.1.3 | So is a NEW_TOKEN token | Met | `connection/handshake.rs` |
+| 8.1.3 | A Retry token is not used for later connections | Met | `endpoint/client.rs` |
+| 8.1.3 | Tokens cannot be linked to their connection | Met | `crypto/token.rs` |
+| 8.1.3 | Each is unique | Met | `crypto/token.rs` |
+| 8.1.3 | A token goes only to its server | Met | `endpoint/dial.rs` |
+| 8.1.3 | A Retry token is used at once | Met | `connection/handshake.rs` |
+| 8.1.3 | The server tries to validate a token | Met | `endpoint/accept.rs` |
+| 8.1.4 | Tokens are hard to guess | Met | `crypto/token.rs` |
+| 8.1.4 | They have integrity protection | Met | `crypto/token.rs` |
+| 8.1.4 | They bind the client's IP address | Fixed: it could be another path's | `connection/control.rs` |
+| 8.1.4 | The limit applies if that address changed | Met | `endpoint/accept.rs` |
+| 8.1.4 | Replay is prevented or limited | Fixed | `endpoint/accept.rs` |
+| 8.2.1 | Challenge data is unpredictable | Met | `connection/challenges.rs` |
+| 8.2.1 | Challenges are padded if the limit allows | Met | `connection/challenges.rs` |
+| 8.2.1 | A padded challenge follows an unpadded one | Met | `connection/addresses.rs` |
+| 8.2.1 | Small challenges and responses are not discarded | Met | `connection/receive.rs` |
+| 8.2.2 | Each challenge is echoed | Deviation 7 | `path/validation.rs` |
+| 8.2.2 | The response is not delayed | Met | `connection/timers.rs` |
+| 8.2.2 | It goes on the challenge's network path | Met | `connection/challenges.rs` |
+| 8.2.2 | The initiator does not enforce that | Met | `connection/addresses.rs` |
+| 8.2.2 | Responses are padded | Met | `connection/challenges.rs` |
+| 8.2.2 | But not beyond the limit | Met | `connection/challenges.rs` |
+| 8.2.2 | One response for each challenge | Deviation 1 | `connection/addresses.rs` |
+| 8.2.3 | An unpadded validation is repeated with padding | Met | `connection/addresses.rs` |
+| 9 | No migration before the handshake is confirmed | Met | `connection/lifecycle.rs` |
+| 9 | `disable_active_migration` is obeyed | Met | `connection/lifecycle.rs` |
+| 9 | A peer that disobeys it is dropped or validated | Not applicable: never sent | |
+| 9 | A changed peer address is validated | Met, once for each link | `connection/addresses.rs` |
+| 9 | A client discards packets from unknown addresses | Met | `connection/receive.rs` |
+| 9.3 | Subsequent packets go to the new address | Deviation 2 | `connection/addresses.rs` |
+| 9.3 | Validation of it starts | Fixed for peers with a zero-length ID | `path/mod.rs` |
+| 9.3 | Spoofing is guarded against | Met | `connection/addresses.rs` |
+| 9.3.2 | Failed validation reverts to the last validated address | Met: the path has not left it | `connection/addresses.rs` |
+| 9.3.2 | Without one, the connection closes silently | Not applicable: it is always kept | |
+| 9.3.3 | The old path is challenged | Deviation 5 | `connection/addresses.rs` |
+| 9.4 | Old packets do not affect the new path's estimates | Met | `connection/lifecycle.rs` |
+| 9.4 | Controller and RTT are reset unless only the port changed | Deviation 6 | `link/mod.rs` |
+| 9.4 | The challenge timer is no more aggressive than PTO | Deviation 4 | `path/validation.rs` |
+| 9.5 | No ID from two local addresses | Fixed, except for deviation 3 | `endpoint/client.rs`, `path/mod.rs` |
+| 9.5 | No ID to two destinations, except after a rebinding | Deviation 3 | `connection/remote_ids.rs` |
+| 9.6.1 | A client stays if the preferred address fails | Met: it always stays | `connection/establish.rs` |
+| 9.6.2 | It validates the preferred address first | Not applicable: not used | |
+| 9.6.2 | The server sends from its original address until then | Not applicable: not offered | |
+| 9.6.2 | The server probes from the preferred address | Not applicable: not offered | |
+| 9.6.2 | The address is not used for other connections | Met: it is not stored | `wire/parameters.rs` |
+| 9.6.3 | The client moves once it is validated | Not applicable: not used | |
+| 9.6.3 | The server guards against spoofing there | Not applicable: not offered | |
+| 9.7 | Flow labels are unlinkable | Not applicable: left to the kernel | |
+| 10.1 | The idle timeout is at least three PTOs | Fixed | `connection/timers.rs` |
+| 10.2.1 | Without keys, closing obeys the amplification limit | Not applicable: keys are kept | |
+| 10.2.1 | Closing does not amplify to unvalidated addresses | Met | `connection/close.rs` |
+| 10.2.2 | Nothing is sent while draining | Met | `connection/close.rs` |
+| 10.2.2 | Nothing follows a received close | Met; frames are not read while closing | `connection/close.rs` |
+| 10.2.3 | After confirmation, a close is in a 1-RTT packet | Fixed for refusals | `connection/establish.rs`, `connection/close.rs` |
+| 10.2.3 | An application close is converted in long headers | Met | `connection/close.rs` |
+| 10.2.3 | Its reason is cleared | Met | `connection/close.rs` |
+| 10.3 | Errors use CONNECTION_CLOSE, not a reset | Met | `connection/close.rs` |
+| 10.3 | A reset is under three times its trigger | Met | `endpoint/receive.rs` |
+| 10.3 | Packets that are too small are discarded | Met | `wire/header.rs`, `crypto/protection.rs` |
+| 10.3 | Resets have a short header | Met | `endpoint/receive.rs` |
+| 10.3 | Any packet that ends in a token is a reset | Fixed | `endpoint/receive.rs` |
+| 10.3.1 | Unmatched and undecryptable datagrams are compared | Fixed for probes; deviation 8 | `connection/remote_ids.rs`, `endpoint/server.rs` |
+| 10.3.1 | Unused and retired IDs' tokens are not | Met | `connection/remote_ids.rs` |
+| 10.3.1 | The comparison leaks nothing | Met: keyed hash and constant time | `wire/identifiers.rs` |
+| 10.3.1 | A match starts draining | Met | `connection/close.rs` |
+| 10.3.2 | Reset tokens are hard to guess | Met: HMAC | `connection_id/mod.rs` |
+| 10.3.2 | The ID's length is recoverable | Met: fixed | `connection_id/mod.rs` |
+| 10.3.2 | An ID and key serve one connection | Met: 40 random bits for each use of a slot | `endpoint/table.rs` |
+| 10.3.2 | A reset ID is not reused | Met likewise | `endpoint/table.rs` |
+| 10.3.2 | No token serves two IDs | Met | `connection_id/mod.rs` |
+| 10.3.3 | A reset is smaller than its trigger | Met | `endpoint/receive.rs` |
