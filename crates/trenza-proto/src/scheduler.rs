@@ -170,7 +170,12 @@ fn predict_arrival(path: &Path, link: &Link, class: Class) -> Duration {
             u64::from(link.mtu.current()) * 1_000_000_000 / link.congestion.rate(),
         );
     }
-    if link.health.state() == LinkHealth::Suspect || path.timeout_count > 1 {
+    // Another connection's packet may have been the last to get through, so the link's health lags.
+    let has_overdue_packet = path
+        .sent
+        .oldest()
+        .is_some_and(|packet| path.sent.is_overdue(packet) && !packet.is_mtu_probe);
+    if link.health.state() == LinkHealth::Suspect || has_overdue_packet {
         arrival += 2 * rtt + SUSPECT_PENALTY;
     }
     arrival + path.get_backoff(rtt)

@@ -44,6 +44,11 @@ impl Connection {
             self.detect_losses(shared, index);
         }
         self.refresh_window_rtt(shared);
+        let regular = self.paths.iter().filter(|path| !path.policy.backup);
+        self.has_single_link = regular
+            .filter_map(|path| path.get_working_link(&shared.links))
+            .count()
+            <= 1;
         if !self.is_established() {
             return;
         }

@@ -70,6 +70,16 @@ impl Connection {
                 .rtt
                 .add_receive_time(shared.now, newest.info.time, time);
         }
+        if self.has_single_link
+            && packets
+                .last()
+                .is_some_and(|newest| self.paths[index].sent.is_overdue(newest))
+        {
+            // The link was only slow, so the packets behind this one are still on their way too.
+            for chunk in self.paths[index].sent.revive_overdue(ack.largest) {
+                self.streams.cancel_retransmission(chunk);
+            }
+        }
         for packet in packets.drain(..) {
             self.on_packet_acknowledged(shared, index, link_id, packet);
         }
@@ -122,7 +132,7 @@ impl Connection {
             if proves_link {
                 health.on_round_trip(now, sent_time)
             } else {
-                health.on_delivered(sent_time)
+                health.on_delivered(now, sent_time)
             }
         });
         has_sample
@@ -193,6 +203,14 @@ impl Connection {
         match path.sent.oldest_pending() {
             None => Instant::NEVER,
             Some(_) if link.health.state() == LinkHealth::Failed => Instant::ZERO,
+            // While the only link works through its queue in order, sending the rest again would
+            // fill that queue with duplicates.
+            Some(packet)
+                if self.has_single_link && !link.health.has_delivered_since(packet.info.time) =>
+            {
+                packet.info.time.max(link.health.last_progress())
+                    + self.get_ack_timeout(path, link, packet)
+            }
             Some(packet) => packet.info.time + self.get_ack_timeout(path, link, packet),
         }
     }

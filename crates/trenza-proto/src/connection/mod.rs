@@ -152,6 +152,8 @@ pub(crate) struct Connection {
     /// A link's health or address changed, or a path ID became usable.
     needs_path_review: bool,
     is_stalled: bool,
+    /// Overdue data has no other link to go to, short of a backup.
+    has_single_link: bool,
     observation_sequence: u32,
     stats: ConnectionStats,
 }
@@ -190,6 +192,7 @@ impl Connection {
             timers: timers::Timers::new(shared.now),
             needs_path_review: false,
             is_stalled: false,
+            has_single_link: true,
             observation_sequence: 0,
             stats: ConnectionStats::default(),
         }

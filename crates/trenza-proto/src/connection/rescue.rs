@@ -25,7 +25,7 @@ const OVERLOAD_RESCUE_COUNT: usize = 2;
 const RECORD_LENGTH: u64 = 256;
 const SHORT_LENGTH: u64 = 48;
 const FEW_STALLED_COUNT: usize = 4;
-const PACKET_SIZE: usize = 512;
+const PACKET_SIZE: usize = 600;
 
 pub(super) struct Rescue {
     /// `NEVER` while every stream is acknowledged.
@@ -157,11 +157,23 @@ impl Connection {
                     if *path != id || packet.writer.remaining() < length as usize {
                         return true;
                     }
-                    if let Some(written) =
-                        connection
-                            .streams
-                            .write_head(*stream, length, &mut packet.writer)
-                    {
+                    // If only the acknowledgments are held up, the reader waits for the first unsent byte.
+                    let parts =
+                        [false, true]
+                            .into_iter()
+                            .take(if stalled_count <= FEW_STALLED_COUNT {
+                                2
+                            } else {
+                                1
+                            });
+                    for written in parts.filter_map(|is_unsent| {
+                        connection.streams.write_head(
+                            *stream,
+                            is_unsent,
+                            length,
+                            &mut packet.writer,
+                        )
+                    }) {
                         packet
                             .frames
                             .push(SentFrame::Stream(SentStreamFrame::Data(written.chunk)));

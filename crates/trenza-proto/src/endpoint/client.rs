@@ -9,8 +9,9 @@ use super::dial::Dials;
 use super::failover::Watch;
 use super::greeting::Greeting;
 use super::{ClientConfig, Core, Endpoint, Role};
-use crate::connection::{Notice, Shared};
+use crate::connection::{Connection, Control, Notice, Shared};
 use crate::link::{Link, LinkHealth, PeerId, ProbeRole};
+use crate::rate_limit::RateLimit;
 use crate::{ConnectionError, ConnectionHandle, Families, Instant, InterfaceId, Route};
 
 /// How long a gateway that failed or is draining is dialled last.
@@ -28,6 +29,7 @@ pub(super) struct Gateway {
     /// Present while no regular link to the gateway works.
     pub(super) watch: Option<Watch>,
     pub(super) greeting: Option<Greeting>,
+    reset_check_limit: RateLimit<0>,
 }
 
 pub(super) struct Client {
@@ -182,6 +184,29 @@ impl Client {
         }
     }
 
+    /// A gateway that resets one connection has probably forgotten all. An idle one would find out
+    /// only with its next packet.
+    fn spread_reset(&mut self, core: &mut Core, handle: ConnectionHandle, gateway: PeerId) {
+        let error = core
+            .connections
+            .get(handle)
+            .and_then(Connection::close_reason);
+        let limit = &mut self.gateways[gateway].reset_check_limit;
+        if error != Some(&ConnectionError::StatelessReset) || !limit.is_available(core.shared.now) {
+            return;
+        }
+        limit.spend(core.shared.now, 1, 1);
+        for (_, member) in &core.shared.links.peers[gateway].members {
+            if let Some(connection) = core
+                .connections
+                .modify(*member)
+                .filter(|connection| connection.is_established())
+            {
+                connection.queue_control(Control::Ping);
+            }
+        }
+    }
+
     pub(super) fn handle_notice(
         &mut self,
         core: &mut Core,
@@ -199,6 +224,7 @@ impl Client {
             Notice::Confirmed => self.complete_dial(core, handle, gateway),
             Notice::Closed => {
                 self.on_attempt_closed(core, handle, gateway);
+                self.spread_reset(core, handle, gateway);
                 core.connections.leave_peer(&mut core.shared, handle);
                 if core.shared.links.peers[gateway].members.is_empty() {
                     self.synchronize_links(core, gateway, None);

@@ -55,6 +55,8 @@ pub(crate) struct Health {
     latest_round_trip: Instant,
     /// From the end of an outage until a packet sent after it has been acknowledged.
     recovery_time: Option<Instant>,
+    /// When `latest_delivered` last advanced.
+    last_progress: Instant,
     last_probe: Instant,
     last_received: Instant,
     /// Packets received since the last probe or round trip.
@@ -72,6 +74,7 @@ impl Health {
             latest_delivered: Instant::ZERO,
             latest_round_trip: Instant::ZERO,
             recovery_time: None,
+            last_progress: Instant::ZERO,
             last_probe: now,
             last_received: Instant::ZERO,
             received_count: 0,
@@ -125,13 +128,20 @@ impl Health {
         self.recovery_time.is_none()
     }
 
-    pub(crate) fn on_delivered(&mut self, sent_time: Instant) {
-        self.latest_delivered = self.latest_delivered.max(sent_time);
+    pub(crate) fn last_progress(&self) -> Instant {
+        self.last_progress
+    }
+
+    pub(crate) fn on_delivered(&mut self, now: Instant, sent_time: Instant) {
+        if sent_time >= self.latest_delivered {
+            self.latest_delivered = sent_time;
+            self.last_progress = now;
+        }
     }
 
     /// A packet sent at `sent_time` was answered on this link.
     pub(crate) fn on_round_trip(&mut self, now: Instant, sent_time: Instant) {
-        self.on_delivered(sent_time);
+        self.on_delivered(now, sent_time);
         self.latest_round_trip = self.latest_round_trip.max(sent_time);
         self.received_count = 0;
         if !self.is_working() {

@@ -52,6 +52,15 @@ impl SentPacket {
     }
 }
 
+impl SentPacket {
+    fn list_chunks(&self) -> impl Iterator<Item = Chunk> {
+        self.frames.iter().filter_map(|frame| match frame {
+            SentFrame::Stream(SentStreamFrame::Data(chunk)) => Some(*chunk),
+            _ => None,
+        })
+    }
+}
+
 /// The ack-eliciting packets of one path, in the order of sending.
 #[derive(Default)]
 pub(crate) struct SentPackets {
@@ -161,11 +170,8 @@ impl SentPackets {
         {
             return;
         }
-        for frame in &packet.frames {
-            if let SentFrame::Stream(SentStreamFrame::Data(chunk)) = frame {
-                self.stranded.push((packet.number, *chunk));
-            }
-        }
+        self.stranded
+            .extend(packet.list_chunks().map(|chunk| (packet.number, chunk)));
     }
 
     /// The stranded chunks that `ack` covers. Those that it passes over are forgotten.
@@ -204,6 +210,15 @@ impl SentPackets {
         let packet = self.packets.get(self.find_index(self.overdue_below))?;
         self.overdue_below = packet.number + 1;
         Some(packet)
+    }
+
+    /// Takes back the overdue mark of the packets after `number`, and returns their chunks.
+    pub(crate) fn revive_overdue(&mut self, number: u64) -> impl Iterator<Item = Chunk> {
+        let end = self.find_index(self.overdue_below);
+        self.overdue_below = self.overdue_below.min(number + 1);
+        self.packets
+            .range(self.find_index(self.overdue_below)..end)
+            .flat_map(SentPacket::list_chunks)
     }
 
     /// Index of the first packet whose number is at least `number`.

@@ -11,6 +11,9 @@ use crate::{Class, StreamId};
 const RESERVE_DIVISOR: u64 = 32;
 const MAX_CREDIT_RESERVE: u64 = 256 << 10;
 const MIN_SEND_WINDOW: u64 = 64 << 10;
+/// Most unsent bytes of a stream whose class is full. Without this limit, a writer of many small
+/// files would have hundreds of them taking turns, and none finishing.
+const SHARED_SEND_WINDOW: u64 = 16 << 10;
 
 /// Credit is taken when the application writes, so everything that is buffered may be sent.
 #[derive(Debug)]
@@ -20,6 +23,8 @@ pub(super) struct SendBudget {
     pub has_memory_pressure: bool,
     /// Most unsent bytes of one stream.
     send_window: u64,
+    /// Bit `n` is set while the streams of `Class::ALL[n]` together fill twice the send window.
+    full_classes: u8,
     buffer_limit: u64,
     credit_reserve: u64,
     /// Writers that wait for the connection's credit or buffer, in order of arrival.
@@ -34,6 +39,7 @@ impl SendBudget {
             buffered_bytes: 0,
             has_memory_pressure: false,
             send_window: MIN_SEND_WINDOW,
+            full_classes: 0,
             buffer_limit,
             credit_reserve: 0,
             waiting: BTreeSet::new(),
@@ -50,12 +56,26 @@ impl SendBudget {
         self.send_window = bytes.max(MIN_SEND_WINDOW);
     }
 
+    pub fn record_backlog(&mut self, class: Class, backlog: u64) {
+        self.full_classes &= !(1 << class.index());
+        self.full_classes |= u8::from(backlog >= 2 * self.send_window) << class.index();
+    }
+
+    fn get_send_window(&self, class: Class) -> u64 {
+        if self.full_classes & (1 << class.index()) == 0 {
+            self.send_window
+        } else {
+            SHARED_SEND_WINDOW
+        }
+    }
+
     /// Bytes that the stream's own credit and the send window allow.
     pub fn stream_room(&self, half: &SendHalf) -> u64 {
         let window_room = if self.has_memory_pressure {
             PRESSURE_STREAM_BYTES.saturating_sub(half.buffered_bytes())
         } else {
-            self.send_window.saturating_sub(half.buffer.unsent_count())
+            self.get_send_window(half.class)
+                .saturating_sub(half.buffer.unsent_count())
         };
         window_room.min(half.credit.available())
     }
@@ -77,7 +97,7 @@ impl SendBudget {
     pub fn resume_stream_writer(&self, half: &mut SendHalf) -> bool {
         let can_resume = half.waiting == Some(Waiting::Stream)
             && self.stream_room(half) > 0
-            && half.buffer.unsent_count() <= self.send_window / 2;
+            && half.buffer.unsent_count() <= self.get_send_window(half.class) / 2;
         half.waiting.take_if(|_| can_resume).is_some()
     }
 

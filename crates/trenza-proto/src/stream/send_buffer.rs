@@ -109,6 +109,10 @@ impl SendBuffer {
         self.pending_count
     }
 
+    pub(super) fn first_unsent(&self) -> Option<u64> {
+        Some(self.unsent.first()?.start)
+    }
+
     pub(super) fn unsent_count(&self) -> u64 {
         self.unsent_count
     }

@@ -118,14 +118,19 @@ impl SendHalf {
         })
     }
 
-    /// Writes up to `max_length` bytes from the acknowledged offset, whether or not they are pending.
+    /// Writes up to `max_length` bytes from the acknowledged offset, or else the first that were never sent.
     pub fn write_head(
         &mut self,
         id: StreamId,
+        is_unsent: bool,
         max_length: u64,
         writer: &mut Writer<'_>,
     ) -> Option<WrittenChunk> {
-        let start = self.buffer.acknowledged_offset();
+        let start = if is_unsent {
+            self.buffer.first_unsent()?
+        } else {
+            self.buffer.acknowledged_offset()
+        };
         let range = self
             .buffer
             .trim_acknowledged(start..self.buffer.length().min(start + max_length))?;

@@ -30,6 +30,8 @@ impl Streams {
         let half = &mut self.table.streams.get_mut(&id)?.send;
         let written = half.write_pending(id, ChunkRequest { skip, ..request }, writer)?;
         self.queue.end_turn(id, half);
+        self.budget
+            .record_backlog(half.class, self.queue.backlog(half.class));
         if self.budget.resume_stream_writer(half) {
             self.events.push_back(StreamEvent::Writable(id));
         }
@@ -63,15 +65,16 @@ impl Streams {
         list
     }
 
-    /// Writes up to `max_length` bytes from the stream's acknowledged offset.
+    /// Writes up to `max_length` bytes from the stream's acknowledged offset, or from its first unsent byte.
     pub fn write_head(
         &mut self,
         id: StreamId,
+        is_unsent: bool,
         max_length: u64,
         writer: &mut Writer<'_>,
     ) -> Option<WrittenChunk> {
         let half = self.table.get_open_sender(id)?;
-        let written = half.write_head(id, max_length, writer)?;
+        let written = half.write_head(id, is_unsent, max_length, writer)?;
         self.queue.update(id, half);
         if self.budget.resume_stream_writer(half) {
             self.events.push_back(StreamEvent::Writable(id));
@@ -104,6 +107,14 @@ impl Streams {
             SentStreamFrame::Data(chunk) => self.on_chunk_acknowledged(now, chunk),
             SentStreamFrame::Control(Control::Reset(id), _) => self.close_sender(id),
             SentStreamFrame::Control(..) => {}
+        }
+    }
+
+    /// Undoes `on_lost` for a chunk that turns out to be in flight.
+    pub fn cancel_retransmission(&mut self, chunk: Chunk) {
+        if let Some(half) = self.table.get_open_sender(chunk.id) {
+            half.buffer.mark_sent(chunk.range());
+            self.queue.update(chunk.id, half);
         }
     }
 

@@ -14,6 +14,7 @@ impl Streams {
             return Ok(0);
         }
         let budget = &mut self.budget;
+        budget.record_backlog(half.class, self.queue.backlog(half.class));
         let stream_room = budget.stream_room(half);
         if stream_room == 0 {
             budget.remove_waiter(id, half);
