@@ -285,6 +285,13 @@ impl Connection {
             });
             let is_signal =
                 link.is_working() && oldest.info.time >= link.health.outage_end() && !is_moving;
+            if is_moving {
+                // The packets that overtook it went to another address, so this one may be dead.
+                let (now, sent_time) = (shared.now, oldest.info.time);
+                shared
+                    .links
+                    .update_health(now, link_id, |health| health.on_overdue(now, sent_time));
+            }
             self.remove_oldest_packet(shared, index, link_id, is_signal);
             has_losses = true;
         }
