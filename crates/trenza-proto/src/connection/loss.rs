@@ -357,11 +357,6 @@ impl Connection {
 
     fn handle_overdue_packet(&mut self, shared: &mut Shared, index: usize, link_id: LinkId) {
         let (now, path) = (shared.now, &mut self.paths[index]);
-        if !self.has_single_link {
-            path.sent
-                .list_earlier_chunks()
-                .for_each(|chunk| self.streams.on_lost(SentStreamFrame::Data(chunk)));
-        }
         let Some(packet) = path.sent.mark_overdue() else {
             return;
         };

@@ -212,23 +212,6 @@ impl SentPackets {
         Some(packet)
     }
 
-    /// When the first packet is about to be overdue: the retransmissions sent after it. The reader
-    /// needs them first, so they should not wait for their own timeouts.
-    pub(crate) fn list_earlier_chunks(&self) -> impl Iterator<Item = Chunk> {
-        let first = self
-            .oldest()
-            .filter(|packet| !self.is_overdue(packet))
-            .and_then(|packet| packet.list_chunks().last());
-        first.into_iter().flat_map(|first| {
-            let chunks = self
-                .packets
-                .iter()
-                .skip(1)
-                .flat_map(SentPacket::list_chunks);
-            chunks.filter(move |chunk| chunk.id == first.id && chunk.offset < first.offset)
-        })
-    }
-
     /// Takes back the overdue mark of the packets after `number`, and returns their chunks.
     pub(crate) fn revive_overdue(&mut self, number: u64) -> impl Iterator<Item = Chunk> {
         let end = self.find_index(self.overdue_below);
