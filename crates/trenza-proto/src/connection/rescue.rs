@@ -14,7 +14,8 @@ use crate::scheduler::Ranking;
 use crate::stream::SentStreamFrame;
 use crate::{Class, Instant, PathId, StreamId, Transmit};
 
-/// With one RTT, how long a stream may stand still. It leaves the bound time for several attempts.
+/// How long a stream may stand still, plus one RTT if its next bytes are in flight.
+/// It leaves the bound time for several attempts.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 const BACKUP_STALL_TIMEOUT: Duration = Duration::from_millis(450);
 const SCAN_INTERVAL: Duration = Duration::from_millis(150);
@@ -83,7 +84,8 @@ impl Connection {
             is_waiting(*path) && stalled.iter().any(|(_, id, _)| id == stream)
         });
         for (since, stream, class) in stalled {
-            let Some((index, link)) = self.select_rescue_path(shared, class, now - since) else {
+            let Some((index, link)) = self.select_rescue_path(shared, stream, class, now - since)
+            else {
                 continue;
             };
             let path = &mut self.paths[index];
@@ -98,6 +100,7 @@ impl Connection {
     fn select_rescue_path(
         &self,
         shared: &Shared,
+        stream: StreamId,
         class: Class,
         stall: Duration,
     ) -> Option<(usize, LinkId)> {
@@ -106,6 +109,7 @@ impl Connection {
             .choices()
             .iter()
             .all(|choice| self.paths[choice.path_index].policy.backup);
+        let is_in_flight = !self.streams.is_head_pending(stream);
         let choice = ranking.choices().iter().find(|choice| {
             let link = &shared.links[choice.link];
             let timeout = if self.paths[choice.path_index].policy.backup && !is_sole {
@@ -113,7 +117,12 @@ impl Connection {
             } else {
                 STALL_TIMEOUT
             };
-            stall >= timeout + link.rtt.min() && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
+            let round_trip = if is_in_flight {
+                link.rtt.min()
+            } else {
+                Duration::ZERO
+            };
+            stall >= timeout + round_trip && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
         })?;
         Some((choice.path_index, choice.link))
     }

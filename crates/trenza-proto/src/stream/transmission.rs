@@ -65,6 +65,16 @@ impl Streams {
         list
     }
 
+    /// Whether the stream's first unacknowledged byte waits to be sent.
+    pub fn is_head_pending(&self, id: StreamId) -> bool {
+        self.table.streams.get(&id).is_some_and(|stream| {
+            let buffer = &stream.send.buffer;
+            buffer
+                .first_pending()
+                .is_some_and(|pending| pending.start == buffer.acknowledged_offset())
+        })
+    }
+
     /// Writes up to `max_length` bytes from the stream's acknowledged offset, or from its first unsent byte.
     pub fn write_head(
         &mut self,
