@@ -20,8 +20,13 @@ Deviations are numbered as in [docs/conformance.md](../docs/conformance.md). Fil
 | Datagrams with 1-RTT packets earned no credit during the handshake | A later retransmission than necessary | `handshakes.rs` |
 | The idle timeout's floor ignored backup paths; a late refusal was not in a 1-RTT packet; a reset with a long header was missed | Corner cases of section 10 | `termination.rs` |
 
-`trenza-lab explore --count 600` failed 9 schedules before the first nine fixes and 4 after them. The four
-amplification failures went with the token fix.
+`trenza-lab explore --count 600` failed 9 schedules before the review and 3 after it, with other changes in between.
+The four amplification failures went with the first group of fixes, which had the token fix. The one packet to a forged
+address came from a repeated handshake; the first guess, a candidate that was never removed, was wrong.
+
+The explored schedules rarely use up connection IDs. `any_one_link_resumes_delivery_after_random_faults` does, with and
+without multipath. On 1,800 seeds, 136 connections did not resume within 30 s while the server waited for a spare ID;
+with deviation 3 on the server too, all resumed within the bound.
 
 For token replay, a set of used tokens was the alternative. It needs memory, and holds only for one worker and until a
 restart. Keeping the limit needs no state, and costs a round trip only if the server's flight exceeds three datagrams

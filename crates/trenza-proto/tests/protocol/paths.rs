@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use trenza_emulator::{Direction, RebindMode};
 use trenza_proto::{Class, ClassSet, InterfaceConfig, TransportConfig};
 
@@ -178,4 +180,57 @@ fn one_stream_uses_two_lossy_links() {
     run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
     let kbit_s = (feeds[0].read - before) * 8 / 5000;
     assert!(kbit_s > 34_000, "{kbit_s} kbit/s");
+}
+
+/// Changes one link at random, in a way that may use up path IDs or connection IDs.
+fn inject_random_fault(network: &mut Network, rng: &mut StdRng) {
+    let (link, now) = (rng.random_range(0..network.links.len()), network.now);
+    match rng.random_range(0..6) {
+        0 | 1 => network.set_link_up(link, rng.random_bool(0.7)),
+        2 => network.links[link].rebind(now, RebindMode::AddressAndPort),
+        _ => {
+            let direction = Direction::BOTH[rng.random_range(0..2)];
+            network.links[link].set_black_hole(now, direction, rng.random_bool(0.75));
+        }
+    }
+}
+
+#[test]
+fn any_one_link_resumes_delivery_after_random_faults() {
+    for seed in 0..120 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut setup = Setup::new([30, 40, 60].map(|rtt| build_link(10_000, rtt, 0.0)), 1, 1);
+        setup.servers[0].transport = Arc::new(TransportConfig {
+            multipath: seed % 2 == 0,
+            ..TransportConfig::default()
+        });
+        let mut network = setup.start();
+        let pair = network.connect(Class::Standard);
+        // In two of three runs, one direction of every link stays dead, so that no ID is replaced.
+        let dead_direction = Direction::BOTH.get(seed as usize % 3);
+        for _ in 0..rng.random_range(10..200) {
+            inject_random_fault(&mut network, &mut rng);
+            for (link, direction) in network
+                .links
+                .iter_mut()
+                .zip(dead_direction.into_iter().cycle())
+            {
+                link.set_black_hole(network.now, *direction, true);
+            }
+            network.run_for(milliseconds(rng.random_range(0..800)));
+        }
+        let link = rng.random_range(0..3);
+        network.set_link_up(link, true);
+        network.run_for(milliseconds(rng.random_range(0..2000)));
+        network.set_black_hole(link, false);
+        let mut connection = network.borrow_server(pair.server);
+        let id = connection
+            .open_stream(trenza_proto::Direction::Unidirectional)
+            .unwrap();
+        connection.write(id, b"data").unwrap();
+        let is_delivered = network.run_until(get_recovery_bound(60), |network| {
+            network.borrow_server(pair.server).acknowledged_offset(id) == Some(4)
+        });
+        assert!(is_delivered, "seed {seed}");
+    }
 }
