@@ -81,7 +81,11 @@ impl Ranking {
             };
             let link = &links[link_id];
             if !path.policy.backup && is_slow_and_silent(now, link) {
-                backup_rtt_limit = backup_rtt_limit.max(link.rtt.min());
+                backup_rtt_limit = backup_rtt_limit.max(
+                    link.rtt
+                        .smoothed()
+                        .min(2 * link.rtt.min() + SLOW_VERDICT_RTT),
+                );
             }
             // An unresponsive path gets one packet for each timeout.
             let is_backing_off =
@@ -185,6 +189,6 @@ fn is_slow_and_silent(now: Instant, link: &Link) -> bool {
     matches!(
         link.health.state(),
         LinkHealth::Suspect | LinkHealth::Failed
-    ) && link.rtt.min() > SLOW_VERDICT_RTT
+    ) && link.rtt.smoothed() > SLOW_VERDICT_RTT
         && now - link.health.unhealthy_since() < SLOW_VERDICT_PERIOD
 }

@@ -17,7 +17,8 @@ use crate::{Class, Instant, PathId, StreamId, Transmit};
 /// How long a stream may stand still, plus one RTT if its next bytes are in flight.
 /// It leaves the bound time for several attempts.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
-const BACKUP_STALL_TIMEOUT: Duration = Duration::from_millis(450);
+/// Less the time that news of the stall takes on the regular links.
+const BACKUP_STALL_TIMEOUT: Duration = Duration::from_millis(600);
 const SCAN_INTERVAL: Duration = Duration::from_millis(150);
 /// With more streams or connections waiting, the link is overloaded, and small packets only waste it.
 const MAX_FLOW_COUNT: usize = 256;
@@ -114,6 +115,8 @@ impl Connection {
             let link = &shared.links[choice.link];
             let timeout = if self.paths[choice.path_index].policy.backup && !is_sole {
                 BACKUP_STALL_TIMEOUT
+                    .saturating_sub(self.window_rtt / 2)
+                    .max(STALL_TIMEOUT)
             } else {
                 STALL_TIMEOUT
             };
@@ -167,22 +170,22 @@ impl Connection {
                         return true;
                     }
                     // If only the acknowledgments are held up, the reader waits for the first unsent byte.
-                    let parts =
-                        [false, true]
-                            .into_iter()
-                            .take(if stalled_count <= FEW_STALLED_COUNT {
-                                2
-                            } else {
-                                1
-                            });
-                    for written in parts.filter_map(|is_unsent| {
-                        connection.streams.write_head(
+                    let is_one_of_few = stalled_count <= FEW_STALLED_COUNT;
+                    for is_unsent in [false, true]
+                        .into_iter()
+                        .take(1 + usize::from(is_one_of_few))
+                    {
+                        let Some(written) = connection.streams.write_head(
                             *stream,
                             is_unsent,
                             length,
                             &mut packet.writer,
-                        )
-                    }) {
+                        ) else {
+                            continue;
+                        };
+                        if is_one_of_few {
+                            connection.streams.continue_rescue(written.chunk);
+                        }
                         packet
                             .frames
                             .push(SentFrame::Stream(SentStreamFrame::Data(written.chunk)));

@@ -12,7 +12,9 @@ use super::{ClientConfig, Core, Endpoint, Role};
 use crate::connection::{Connection, Control, Notice, Shared};
 use crate::link::{Link, LinkHealth, PeerId, ProbeRole};
 use crate::rate_limit::RateLimit;
-use crate::{ConnectionError, ConnectionHandle, Families, Instant, InterfaceId, Route};
+use crate::{
+    ConnectionError, ConnectionHandle, Families, Instant, InterfaceConfig, InterfaceId, Route,
+};
 
 /// How long a gateway that failed or is draining is dialled last.
 pub(super) const AVOIDANCE_PERIOD: Duration = Duration::from_secs(30);
@@ -156,6 +158,13 @@ impl Client {
             .map(|id| &shared.links[*id])
             .filter(|link| !link.policy.backup && link.is_working());
         let regular_rtt = regular.map(|link| link.rtt.min()).min();
+        let is_primary = |link: &Link| {
+            link.policy == InterfaceConfig::default() && link.health.state() == LinkHealth::Healthy
+        };
+        let candidates = ids.iter().filter(|id| is_primary(&shared.links[**id]));
+        let primary = candidates
+            .map(|id| (shared.links[*id].rtt.min(), *id))
+            .min();
         for id in ids {
             let link = &mut shared.links[id];
             let is_covered = |rtt: Duration| {
@@ -164,6 +173,8 @@ impl Client {
             };
             let role = if link.policy.backup && regular_rtt.is_some_and(is_covered) {
                 ProbeRole::Standby
+            } else if primary.is_some_and(|primary| primary < (link.rtt.min(), id)) {
+                ProbeRole::Secondary
             } else {
                 ProbeRole::Client
             };

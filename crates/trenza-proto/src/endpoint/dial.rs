@@ -244,7 +244,10 @@ impl Client {
         let best = healthy.min_by_key(|link| (link.policy.backup, link.rtt.min()));
         // Handshakes are not congestion controlled, so the window does not grow with them.
         best.map_or(1, |link| {
-            (link.congestion.window() / HANDSHAKE_BYTES).clamp(2, MAX_CONCURRENT_DIALS) as usize
+            let min_count = 2 + link.rtt.min().as_millis() as u64 / 150;
+            (link.congestion.window() / HANDSHAKE_BYTES)
+                .max(min_count)
+                .min(MAX_CONCURRENT_DIALS) as usize
         })
     }
 

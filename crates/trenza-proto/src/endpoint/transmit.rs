@@ -100,7 +100,8 @@ impl Core {
         let link = &mut shared.links[id];
         let has_members = !link.members.is_empty() && !link.is_down;
         let probe_time = if has_members {
-            link.health.next_probe_time(link.probe_role, probe_timeout)
+            link.health
+                .next_probe_time(link.probe_role, link.members.len(), probe_timeout)
         } else {
             Instant::NEVER
         };

@@ -6,7 +6,11 @@ use crate::Instant;
 
 /// A NAT rebinding on a silent link is found by the next probe, and the promise leaves one second
 /// for that probe and for repeating the packets that follow it.
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(600);
+/// Many connections take longer to announce themselves, and share the cost of a probe.
+const SHARED_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+const SHARED_MEMBER_COUNT: usize = 8;
+const SECONDARY_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Below the 30 s after which NATs may drop a mapping (RFC 9000 section 10.1.2).
 const STANDBY_PROBE_INTERVAL: Duration = Duration::from_secs(25);
 /// Longest interval between the probes of a link that does not answer.
@@ -34,6 +38,8 @@ pub enum LinkHealth {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum ProbeRole {
     Client,
+    /// A client's link while a faster one is healthy. It is probed at once when that one is not.
+    Secondary,
     /// A client's backup link while a regular one works: only its NAT mapping is kept.
     Standby,
     /// A server whose client probes its links.
@@ -218,21 +224,32 @@ impl Health {
         }
     }
 
-    pub(crate) fn next_probe_time(&self, role: ProbeRole, probe_timeout: Duration) -> Instant {
+    pub(crate) fn next_probe_time(
+        &self,
+        role: ProbeRole,
+        member_count: usize,
+        probe_timeout: Duration,
+    ) -> Instant {
         use {LinkHealth::*, ProbeRole::*};
         if self.probe_requested {
             return Instant::ZERO;
         }
         let last_evidence = self.last_probe.max(self.latest_round_trip);
         let silence = self.last_probe - self.unhealthy_since;
+        let idle_time = last_evidence
+            + match role {
+                Secondary => SECONDARY_PROBE_INTERVAL,
+                _ if member_count > SHARED_MEMBER_COUNT => SHARED_PROBE_INTERVAL,
+                _ => IDLE_PROBE_INTERVAL,
+            };
         match (self.state, role) {
             (Healthy, Server | ServerAlone) => Instant::NEVER,
             (Healthy | Failed | Unproven, Standby) => last_evidence + STANDBY_PROBE_INTERVAL,
             // A flow that stops may have lost its NAT mapping together with our last acknowledgments.
-            (Healthy, Client) if self.received_count >= FLOW_PACKET_COUNT => {
-                (last_evidence + IDLE_PROBE_INTERVAL).min(self.last_received + probe_timeout)
+            (Healthy, Client | Secondary) if self.received_count >= FLOW_PACKET_COUNT => {
+                idle_time.min(self.last_received + probe_timeout)
             }
-            (Healthy, Client) => last_evidence + IDLE_PROBE_INTERVAL,
+            (Healthy, Client | Secondary) => idle_time,
             (Failed, Server) if silence > SERVER_PROBE_PERIOD => Instant::NEVER,
             (Failed, ServerAlone) if silence > SERVER_PROBE_PERIOD => {
                 self.last_probe + SERVER_SAMPLE_INTERVAL

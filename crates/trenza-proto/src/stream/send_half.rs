@@ -54,6 +54,8 @@ pub(super) struct SendHalf {
     pub queue_entry: QueueEntry,
     /// When the acknowledged offset last advanced, or the byte at it was written.
     pub progress_time: Instant,
+    /// An advance up to here is the work of a rescue, and the stream is still stalled.
+    pub rescued_end: u64,
     /// New bytes of the latest frames that extended the stream, latest first.
     recent_lengths: [u16; 4],
 }

@@ -65,6 +65,17 @@ impl Streams {
         list
     }
 
+    /// Keeps the stream stalled if `chunk` is all that arrives, so that it is rescued again at once.
+    pub fn continue_rescue(&mut self, chunk: Chunk) {
+        if let Some(half) = self
+            .table
+            .get_open_sender(chunk.id)
+            .filter(|half| half.buffer.acknowledged_offset() == chunk.offset)
+        {
+            half.rescued_end = chunk.range().end;
+        }
+    }
+
     /// Whether the stream's first unacknowledged byte waits to be sent.
     pub fn is_head_pending(&self, id: StreamId) -> bool {
         self.table.streams.get(&id).is_some_and(|stream| {
@@ -174,7 +185,9 @@ impl Streams {
         self.queue.update(id, half);
         let freed_bytes = previously_buffered - half.buffered_bytes();
         if freed_bytes > 0 {
-            half.progress_time = now;
+            if half.buffer.acknowledged_offset() > half.rescued_end {
+                half.progress_time = now;
+            }
             self.budget.buffered_bytes -= freed_bytes;
             if self.budget.resume_stream_writer(half) {
                 self.events.push_back(StreamEvent::Writable(id));
