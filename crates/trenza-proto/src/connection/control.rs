@@ -94,6 +94,13 @@ impl Connection {
         }
     }
 
+    /// The peer must not get stream data without knowing whose crash would end it.
+    pub(super) fn write_pending_instance(&mut self, shared: &mut Shared, packet: &mut Packet<'_>) {
+        if self.control.0.contains(&Control::Instance) {
+            self.write_control_frame(shared, Control::Instance, packet);
+        }
+    }
+
     /// Returns false if the frame is still needed and does not fit.
     pub(super) fn write_control_frame(
         &mut self,

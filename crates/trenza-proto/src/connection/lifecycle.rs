@@ -288,6 +288,7 @@ impl Connection {
         let path = &mut self.paths[index];
         path.received.rearm_repeats();
         path.is_rescue_queued = false;
+        path.first_overtaken = None;
         path.queued = crate::ClassSet::EMPTY;
         if let Some(membership) = path.membership.take() {
             shared.links.leave(membership);

@@ -62,9 +62,10 @@ impl Connection {
         if !packets.is_empty() && !is_refusing {
             path.timeout_count = 0;
         }
-        let has_sample = packets
+        let newest = packets
             .last()
-            .is_some_and(|newest| self.measure_link(shared, index, link_id, source, ack, newest));
+            .map(|newest| (newest.number, newest.info.time));
+        let has_sample = self.measure_link(shared, index, link_id, source, ack, newest);
         if let (true, Some(newest), Some(time)) = (has_sample, packets.last(), receive_time) {
             shared.links[link_id]
                 .rtt
@@ -103,17 +104,27 @@ impl Connection {
         link_id: LinkId,
         source: Route,
         ack: &Ack<'_>,
-        newest: &SentPacket,
+        newest: Option<(u64, Instant)>,
     ) -> bool {
-        let (now, sent_time, path) = (shared.now, newest.info.time, &self.paths[index]);
+        let (now, path) = (shared.now, &mut self.paths[index]);
         // If every packet is raced, the copies are the only measurements of the link.
         let is_raced_copy = path
             .checks
             .as_ref()
             .is_some_and(|checks| checks.is_raced && checks.find_candidate(source).is_some());
         let is_own_link = source == path.route || is_raced_copy;
+        // A faster link may deliver every acknowledgment first. The late one still proves this link.
+        let overtaken = path
+            .first_overtaken
+            .take_if(|(number, _)| is_own_link && ack.largest >= *number);
+        let Some((number, sent_time)) = newest.or(overtaken) else {
+            return false;
+        };
+        if !is_own_link {
+            path.first_overtaken.get_or_insert((number, sent_time));
+        }
         let link = &mut shared.links[link_id];
-        let has_sample = newest.number == ack.largest
+        let has_sample = number == ack.largest
             && (is_own_link
                 || (!self.peer.fleet_extension
                     && now - link.health.latest_round_trip() > OWN_SAMPLE_LIFETIME))

@@ -165,6 +165,7 @@ impl Connection {
             &mut buffer[..PACKET_SIZE],
             |connection, shared, packet| {
                 connection.write_announcement(shared, index, packet);
+                connection.write_pending_instance(shared, packet);
                 connection.rescue.pending.retain(|(path, stream)| {
                     if *path != id || packet.writer.remaining() < length as usize {
                         return true;

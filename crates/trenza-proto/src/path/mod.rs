@@ -74,6 +74,8 @@ pub(crate) struct Path {
     /// An IMMEDIATE_ACK is answered on its own path, so that it measures a round trip of the link.
     pub(crate) is_ack_pinned: bool,
     pub(crate) sent: SentPackets,
+    /// Number and send time of the first packet that only other links have acknowledged.
+    pub(crate) first_overtaken: Option<(u64, Instant)>,
     /// Rounds of packets that went unanswered on this path while its link worked.
     pub(crate) timeout_count: u8,
     pub(crate) last_timeout: Instant,
@@ -97,6 +99,7 @@ impl Path {
             next_non_probing: 0,
             is_ack_pinned: false,
             sent: SentPackets::default(),
+            first_overtaken: None,
             timeout_count: 0,
             last_timeout: Instant::ZERO,
             announcement: Announcement::default(),
