@@ -4,6 +4,7 @@ mod budget;
 mod control;
 mod credit;
 mod frames;
+mod map;
 mod pages;
 mod queue;
 mod reading;
@@ -111,8 +112,8 @@ impl Streams {
 
     /// Starts loading the newest stream, which is the likeliest to be used, into the CPU cache.
     pub fn prefetch(&self) {
-        if let Some((_, stream)) = self.table.streams.last_key_value() {
-            prefetch_value(&**stream);
+        if let Some(stream) = self.table.streams.newest() {
+            prefetch_value(stream);
         }
         prefetch_bytes(self.events.as_slices().0, size_of::<StreamEvent>());
     }

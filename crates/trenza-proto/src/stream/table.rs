@@ -1,8 +1,7 @@
 //! Which streams exist (RFC 9000 sections 2.1 and 4.6).
 
-use std::collections::BTreeMap;
-
 use super::credit::{ReceiveCredit, SendCredit};
+use super::map::StreamMap;
 use super::receive_half::{ReceiveHalf, ReceiveState};
 use super::send_half::{SendHalf, SendState};
 use crate::range_set::RangeSet;
@@ -39,8 +38,7 @@ pub(super) struct StreamCounts {
 pub(super) struct StreamTable {
     pub side: Side,
     pub default_class: Class,
-    /// A tree, since the peer chooses the keys and most connections have one stream.
-    pub streams: BTreeMap<StreamId, Box<Stream>>,
+    pub streams: StreamMap,
     /// Indexed by [`Direction`].
     pub counts: [StreamCounts; 2],
     receive_window: u64,
@@ -57,7 +55,7 @@ impl StreamTable {
         Self {
             side,
             default_class,
-            streams: BTreeMap::new(),
+            streams: StreamMap::default(),
             counts: limits.map(|limit| StreamCounts {
                 remote: ReceiveCredit::new(limit),
                 ..StreamCounts::default()
@@ -86,7 +84,7 @@ impl StreamTable {
             unused.remove(id.index()..id.index() + 1);
             self.insert(id);
         }
-        self.streams.get_mut(&id).map(Box::as_mut)
+        self.streams.get_mut(&id)
     }
 
     pub fn is_unused(&self, id: StreamId) -> bool {
@@ -109,6 +107,6 @@ impl StreamTable {
             (false, Direction::Bidirectional) => (create_sender(2), receiver),
             (false, Direction::Unidirectional) => (SendHalf::default(), receiver),
         };
-        self.streams.insert(id, Box::new(Stream { send, receive }));
+        self.streams.insert(id, Stream { send, receive });
     }
 }

@@ -150,7 +150,17 @@ fn streams_that_pause_after_their_window_shrinks_leave_credit_for_others() {
     for _ in 0..14 {
         let id = client.open(Class::Bulk);
         transfer_rounds(&mut client, &mut server, id, 7);
-        let get_window = |server: &Peer| server.streams.table.streams[&id].receive.credit.window;
+        let get_window = |server: &Peer| {
+            server
+                .streams
+                .table
+                .streams
+                .get(&id)
+                .unwrap()
+                .receive
+                .credit
+                .window
+        };
         let window = get_window(&server);
         while window > 1 << 20 && get_window(&server) == window {
             transfer_until_blocked(&mut client, &mut server, id);

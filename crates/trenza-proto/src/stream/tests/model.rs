@@ -220,7 +220,7 @@ impl Application {
         assert_eq!(self.opened_count, STREAM_COUNT);
         assert!(self.writers.is_empty(), "{:?}", self.writers);
         assert!(self.readers.is_empty(), "{:?}", self.readers);
-        assert!(streams.table.streams.is_empty() && streams.deadlines.is_empty());
+        assert!(streams.table.streams.len() == 0 && streams.deadlines.is_empty());
         assert!(streams.pending_classes().is_empty() && !streams.has_control_frames());
         assert_eq!(streams.memory_usage(), 0);
         assert_eq!(streams.budget.credit.used, receiver.receive_credit.used);
