@@ -240,20 +240,20 @@ impl Connection {
         }
     }
 
-    pub(crate) fn prefetch_paths_and_keys(&self) {
+    pub(crate) fn prefetch_parts(&self, is_receiving: bool) {
         prefetch_value(&*self.paths);
         if let Some(keys) = &self.keys {
-            keys.prefetch();
+            keys.prefetch(is_receiving);
+        }
+        if is_receiving {
+            self.streams.prefetch();
         }
     }
 
-    pub(crate) fn prefetch_streams_and_links(&self, shared: &Shared) {
-        self.streams.prefetch();
-        for link in self
-            .paths
-            .iter()
-            .filter(|path| !path.policy.backup)
-            .filter_map(Path::link_id)
+    pub(crate) fn prefetch_link(&self, shared: &Shared, id: PathId) {
+        if let Some(link) = self
+            .find_path(id)
+            .and_then(|index| self.paths[index].link_id())
         {
             prefetch_value(&shared.links[link]);
         }

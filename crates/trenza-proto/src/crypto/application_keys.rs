@@ -64,12 +64,15 @@ impl ApplicationKeys {
         }
     }
 
-    /// Starts loading the current keys into the CPU cache.
-    pub fn prefetch(&self) {
-        prefetch_value(&*self.remote_header);
-        prefetch_value(&*self.current.remote);
-        prefetch_value(&*self.local_header);
-        prefetch_value(&*self.current.local);
+    /// Starts loading one direction's keys into the CPU cache.
+    pub fn prefetch(&self, is_receiving: bool) {
+        if is_receiving {
+            prefetch_value(&*self.remote_header);
+            prefetch_value(&*self.current.remote);
+        } else {
+            prefetch_value(&*self.local_header);
+            prefetch_value(&*self.current.local);
+        }
     }
 
     /// The Key Phase bit of the next packet.

@@ -3,11 +3,11 @@
 use smallvec::SmallVec;
 
 use super::{Core, Endpoint};
-use crate::ConnectionHandle;
 use crate::connection::Connection;
 use crate::connection_id::LOCAL_ID_LENGTH;
 use crate::prefetch::prefetch_value;
 use crate::wire::ConnectionId;
+use crate::{ConnectionHandle, PathId};
 
 /// Connections whose state fits the second-level cache with room to spare.
 pub(super) const PREFETCH_BATCH: usize = 64;
@@ -22,7 +22,7 @@ impl Endpoint {
             datagrams.filter_map(|datagram| ConnectionId::new(datagram.get(1..=LOCAL_ID_LENGTH)?));
         let locals = ids.filter_map(|id| self.core.shared.codec.decode(&id));
         self.core
-            .prefetch_connections(locals.map(|local| local.handle.slot));
+            .prefetch_batch(locals.map(|local| (local.handle.slot, Some(local.path))));
     }
 }
 
@@ -36,23 +36,31 @@ impl Core {
         self.connections.dirty.pop_front()
     }
 
+    /// Loads the connections in `slots` for sending.
     pub(super) fn prefetch_connections(&self, slots: impl Iterator<Item = u32>) {
+        self.prefetch_batch(slots.map(|slot| (slot, None)));
+    }
+
+    /// Each target is a connection's slot, and the path on which it is about to receive, if any.
+    fn prefetch_batch(&self, targets: impl Iterator<Item = (u32, Option<PathId>)>) {
         if self.connections.len() < MIN_CONNECTION_COUNT {
             return;
         }
-        let slots: SmallVec<[u32; PREFETCH_BATCH]> = slots.collect();
-        let connections: SmallVec<[&Connection; PREFETCH_BATCH]> = slots
+        let targets: SmallVec<[_; PREFETCH_BATCH]> = targets.collect();
+        let batch: SmallVec<[(&Connection, _); PREFETCH_BATCH]> = targets
             .iter()
-            .filter_map(|slot| self.connections.find_by_slot(*slot))
+            .filter_map(|&(slot, path)| Some((self.connections.find_by_slot(slot)?, path)))
             .collect();
-        connections
-            .iter()
-            .for_each(|connection| prefetch_value(*connection));
-        connections
-            .iter()
-            .for_each(|connection| connection.prefetch_paths_and_keys());
-        connections
-            .iter()
-            .for_each(|connection| connection.prefetch_streams_and_links(&self.shared));
+        for (connection, _) in &batch {
+            prefetch_value(*connection);
+        }
+        for (connection, path) in &batch {
+            connection.prefetch_parts(path.is_some());
+        }
+        for &(connection, path) in &batch {
+            if let Some(path) = path {
+                connection.prefetch_link(&self.shared, path);
+            }
+        }
     }
 }
