@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// The shortest time between wake-ups, and so the most latency that a pause adds.
+/// The shortest time between wake-ups. Twice this is the most latency that a pause adds.
 const INTERVAL: Duration = Duration::from_millis(1);
+/// Below this many messages in a batch, the interval is doubled.
+const EFFICIENT_MESSAGES: u32 = 128;
 /// A pause that collects fewer messages has only delayed them, as in a request-response exchange.
 const MIN_USEFUL_MESSAGES: u32 = 3;
 const MAX_BACKOFF: u32 = 4096;
@@ -45,7 +47,12 @@ impl Policy {
             self.skip_count -= 1;
             return None;
         }
-        let pause = (self.last_wake? + INTERVAL).checked_duration_since(now);
+        let factor = if message_count < EFFICIENT_MESSAGES {
+            2
+        } else {
+            1
+        };
+        let pause = (self.last_wake? + factor * INTERVAL).checked_duration_since(now);
         self.has_paused = pause.is_some();
         pause
     }
@@ -93,7 +100,7 @@ mod tests {
     #[test]
     fn only_a_steady_flow_with_idle_time_pauses() {
         assert_eq!(count_pauses(INTERVAL / 10, 10), 100_000);
-        assert_eq!(count_pauses(2 * INTERVAL, 10), 0);
+        assert_eq!(count_pauses(3 * INTERVAL, 10), 0);
         assert!(count_pauses(INTERVAL / 10, 1) < 50);
     }
 }
