@@ -21,6 +21,10 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
+/// Its huge pages make the cold state of many connections cheaper to reach.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Threads for file reads and DNS in a process that otherwise runs on its main thread.
 const BLOCKING_THREAD_COUNT: usize = 4;
 
