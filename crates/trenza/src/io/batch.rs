@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use memmap2::MmapMut;
+
 use super::Addresses;
 
 /// Most datagrams in one sent message (`UDP_MAX_SEGMENTS` of Linux 4.18).
@@ -42,7 +44,8 @@ impl Message {
 
 /// The result of one [`DatagramIo::receive`](super::DatagramIo::receive).
 pub struct ReceiveBatch {
-    pub(super) buffer: Vec<u8>,
+    /// Mapped directly: an allocator with huge pages would make all of this sparse buffer resident.
+    pub(super) buffer: MmapMut,
     /// Message `n` lies in slot `n` of the buffer.
     pub(super) messages: Vec<Message>,
     /// Slots that the next receive may fill.
@@ -53,7 +56,8 @@ impl ReceiveBatch {
     /// A batch of up to `message_capacity` messages. Only the pages that datagrams fill use memory.
     pub fn new(message_capacity: usize) -> Self {
         Self {
-            buffer: vec![0; message_capacity * RECEIVE_SLOT_LENGTH],
+            buffer: MmapMut::map_anon(message_capacity * RECEIVE_SLOT_LENGTH)
+                .expect("out of memory"),
             messages: Vec::with_capacity(message_capacity),
             slot_count: message_capacity,
         }
