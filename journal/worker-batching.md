@@ -1,0 +1,64 @@
+# CPU for each packet at a server worker
+
+## Problem
+
+The first version needed 22 µs for each received packet with 10,000 connections that each send a record
+every 100 ms (S2; 4 workers), and carried 5 Gbit/s for each core (S3). `perf` showed half of S2 in the
+kernel, nearly all of it sending one ACK for each packet, and the other half spread over the first
+instruction that touches each object: cache misses.
+
+Single changes were timed with a copy of these loads that does not verify payload, old and new
+alternately, on a busy 32-vCPU EPYC virtual machine. The same binary varied by 8% between runs.
+
+## Each change by itself
+
+| Change | Load | Before | After |
+| --- | --- | --- | --- |
+| P-256 certificates; rcgen's default turned out to be P-384 | Handshakes/s for each core, one run | 974 | 2,042 |
+| Pause so that wake-ups are 1 ms apart | S2, 4 workers, µs | 20.0, 22.2 | 21.3, 20.8 |
+| The same | S2, 32 workers, µs, one run | 36.2 | 32.9 |
+| The same, in an equivalent experiment | Half of the fleet's peak, 15 workers, cores | 9.6, 8.6 | 7.3 |
+| Prefetch a batch's connections, one pointer level at a time | S2, user µs | 13.6, 11.7 | 9.0, 8.7 |
+| A link's ACKs in one segmented message | S2, kernel µs | 9.4, 9.9, 8.7 | 3.1, 3.1, 4.3 |
+| Receive at most 256 KiB before the application reads | S3, Gbit/s for each core | 6.4, 4.2, 4.4 | 8.8, 9.7, 9.1 |
+| Header keys without allocation, prefetch of long update queues, append path of range sets | S2, µs | 10.6, 12.3, 12.4 | 12.1, 12.5, 11.7 |
+| Newest stream outside the tree, narrower prefetch, 2 ms pause for small batches | S2, µs | 10.5, 12.8, 11.8 | 10.8, 11.4, 9.5 |
+
+The last two rows are within or near the noise, and their parts were not timed apart. The rows from the
+pause to the header keys together, with `trenza-lab bench` on a quiet machine and glibc's allocator:
+
+| Case | Before | After | noq in the same runs |
+| --- | --- | --- | --- |
+| S1, KiB | | 9.2, 9.1, 9.2 | 98 |
+| S2, µs | 25.9, 23.4, 23.9 | 12.6, 10.7, 12.9 | 43.3, 37.3, 40.8 |
+| S3, Gbit/s for each core | 5.8, 9.4, 6.0 | 9.0, 8.9, 7.9 | 4.7, 5.0, 5.2 |
+| S4, handshakes/s for each core | | 2,178, 2,519, 2,677 | 1,527, 1,402, 1,432 |
+
+## Notes
+
+- **Pausing.** The guess was that wake-ups dominate S2. They did not: its clients send on 1 ms timer
+  ticks, so their packets already came in batches. The fleet's arrivals are spread out, and there it pays.
+  The pause is a sleep in the runtime's park hook, because a thread in `epoll_wait` is woken by every
+  packet even if no task wants it. A pause that collects fewer than 3 messages backs off exponentially,
+  so that a request-response exchange does not wait.
+- **Merged ACKs.** Rounding every ACK deadline to a grid would make more ACKs for a 20 ms feed, which now
+  gets one for two packets. Only a packet that follows 50 ms of silence moves its ACK forward to the
+  link's next one, so their number stays the same. S2 is the best case, with 19 ACKs on a link in 25 ms;
+  most of the fleet's ACKs belong to a few busy connections and gain little.
+- **Batch size.** 64 coalesced messages are 4 MiB, which left the second-level cache three times over, and
+  made glibc trim and regrow its heap for each batch.
+
+## Allocator
+
+| Allocator | S2, µs | KiB at 10,000 connections | Half of the peak, cores |
+| --- | --- | --- | --- |
+| glibc | 10.9, 12.1 | 8.2 (`bench`: 8.9 to 9.2) | 10.2 |
+| glibc with `glibc.malloc.hugetlb=1` and a 4 MiB `top_pad` | 9.9, 10.4 | 9.0 | |
+| mimalloc with huge pages | about 10% below glibc | `bench`: 12.6 to 14 | 9.6, 8.6 |
+| mimalloc with `MIMALLOC_ALLOW_THP=0` | | `bench`: 9.6 to 10.0 | |
+
+## What is left
+
+In S2 about a fifth of the time is still spent waiting for prefetches: a connection is visited cold twice,
+for its packet and for its ACK. In S3 the cipher takes 30%, the kernel 28% and the two copies in user space
+5%. In S4, P-256 and X25519 take about 40%, and `malloc` 10%.
