@@ -86,11 +86,16 @@ impl FlowChecker<'_, '_, '_> {
             excluded.extend(pauses.map(|pause| intersect(pause, &connection.period())));
             excluded.extend(connection.node_crash.map(|crash| crash..replaced));
             // What a node wrote without a schedule is lost in its crash, and not generated again.
+            // What its replacement wrote still waits.
             if let Some(crash) = connection
                 .node_crash
                 .filter(|_| flow.is_unlimited() && !flow.is_uplink())
             {
-                excluded.extend(subtract_periods(crash..NEVER, &flow.active_periods));
+                let inactive = subtract_periods(crash..NEVER, &flow.active_periods);
+                excluded.extend(inactive.into_iter().map(|period| {
+                    let read = self.history.find_completion_time(&(crash..period.end));
+                    period.start.max(read)..period.end
+                }));
             }
         }
         // Without a connection, the flow may be dialing any node.
@@ -288,7 +293,11 @@ impl FlowChecker<'_, '_, '_> {
             .values()
             .zip(successors)
             .filter_map(|(connection, replaced)| Some((connection.node_crash?, replaced)));
-        let is_waiting = is_stalled_at_end && self.vehicle_crash.is_none();
+        // Unread frames are no stall, but a flow that delivers none of them has not reconnected.
+        let read_bytes = history.read.last().map_or(0, |range| range.end);
+        let has_unread_frames =
+            history.flow.deadline().is_some() && history.find_generation_time(read_bytes) != NEVER;
+        let is_waiting = (is_stalled_at_end || has_unread_frames) && self.vehicle_crash.is_none();
         for (crash, replaced) in
             node_crashes.chain(self.vehicle.previous_crash.map(|crash| (crash, 0)))
         {

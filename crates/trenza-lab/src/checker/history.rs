@@ -110,6 +110,20 @@ impl<'a> History<'a> {
         self.writes.get(index).map_or(NEVER, |(time, _)| *time)
     }
 
+    /// When the last byte that was written in `period` was first read: 0 if none was written, and
+    /// [`NEVER`] if it was not read.
+    pub fn find_completion_time(&self, period: &Period) -> Time {
+        let last_written = self.events.iter().filter_map(|event| match &event.kind {
+            EventKind::Wrote(range) if period.contains(&event.time) => Some(range.end - 1),
+            _ => None,
+        });
+        last_written.max().map_or(0, |offset| {
+            let mut reads = self.first_reads.iter();
+            let read = reads.find(|(_, range)| range.contains(&offset));
+            read.map_or(NEVER, |(time, _)| *time)
+        })
+    }
+
     /// Adds the parts of a `gap` between reads in which data was waiting. An upload without a rate
     /// limit also has data waiting throughout its active periods.
     fn add_stalls(&self, gap: Period, settled: &RangeSet<u64>, stalls: &mut Vec<Period>) {

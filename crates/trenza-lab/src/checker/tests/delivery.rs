@@ -1,7 +1,7 @@
 //! Promises 2 and 3, and the metrics of age and goodput, on constructed recordings.
 
 use super::*;
-use crate::scenario::{FlowClass, Pattern, Upload};
+use crate::scenario::{FlowClass, FlowDirection, Pattern, Upload};
 use crate::time::{MILLISECOND, Period, SECOND};
 
 const CELL_OUTAGE: &str = "[[faults]]\nat_s = 10\nduration_s = 10\nkind = 'black_hole'\nlinks = ['cellular_a']\ndirection = 'downlink'";
@@ -350,6 +350,58 @@ fn unlimited_upload_waits_while_it_is_active_or_has_unread_bytes() {
             measure_check(&plan, &recording, check),
             expected,
             "{read_bytes} bytes at {read_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn video_that_never_resumes_after_a_crash_has_an_infinite_reconnect_time() {
+    let plan = create_plan(NODE_CRASH);
+    let check = Check {
+        classes: Some(vec![FlowClass::Video]),
+        ..Check::new(Level::Goal, Metric::ReconnectMs)
+    };
+    assert_eq!(
+        measure_check(&plan, &record_reported_crash(&plan), check),
+        f64::INFINITY
+    );
+}
+
+#[test]
+fn unlimited_download_waits_for_the_bytes_of_the_replacement_node_only() {
+    let mut scenario = create_plan(NODE_CRASH).scenario;
+    let download = scenario.traffic_profiles.get_mut("upload").unwrap();
+    download.pattern = Pattern::Upload(Upload {
+        file_bytes: 1000,
+        rate_kbit_s: 0.0,
+    });
+    download.direction = FlowDirection::Downlink;
+    download.active_s = Some(vec![[9.5, 16.0]]);
+    let plan = Plan::new(scenario, 1.0, None).unwrap();
+    for (read_bytes, expected) in [(300, 0.0), (299, 1.0)] {
+        let mut recording = Recording::new(&plan);
+        let events = [
+            (9500, 0, EventKind::Connected(0)),
+            (9600, 0, EventKind::Wrote(0..900)),
+            (12_000, 0, EventKind::ClosedAtVehicle("reset".into())),
+            (15_500, 1, EventKind::Connected(0)),
+            (15_600, 1, EventKind::Wrote(0..300)),
+            (15_700, 1, EventKind::Read(0..read_bytes)),
+        ];
+        recording.add_events(events.map(|(time_ms, attempt, kind)| Event {
+            time: time_ms * MILLISECOND,
+            flow: UPLOAD,
+            attempt,
+            kind,
+        }));
+        let check = Check {
+            classes: Some(vec![FlowClass::Upload]),
+            ..Check::new(Level::Promise, Metric::RecoveryViolationCount)
+        };
+        assert_eq!(
+            measure_check(&plan, &recording, check),
+            expected,
+            "{read_bytes} bytes read"
         );
     }
 }
