@@ -17,7 +17,7 @@ use self::upload::UploadRelay;
 use crate::check::{Role, warn_about_credentials};
 use crate::config::{AgentConfig, ClassName, Config, LinkConfig};
 use crate::control::{ControlHandler, ControlListener};
-use crate::daemon::{DaemonArguments, Signals};
+use crate::daemon::{DaemonArguments, Signals, build_transport_config};
 use crate::status::{
     AgentLinkStatus, AgentStatus, LinkState, LinkStatus, Status, StatusSource, http,
 };
@@ -38,7 +38,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let mut signals = Signals::register()?;
     let control = ControlListener::bind(&config.state_directory)?;
     let http_listener = http::bind(&mut config.metrics_listen).await?;
-    let endpoint = Endpoint::client(build_client_config(&config, arguments.key_log))?;
+    let endpoint = Endpoint::client(build_client_config(&config, arguments.key_log)?)?;
     warn_about_credentials(&config.tls, Role::Vehicle);
     let dial = |purpose, class| Dialer::spawn(&endpoint, &config.gateways, purpose, class);
 
@@ -73,14 +73,15 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     Ok(())
 }
 
-fn build_client_config(config: &AgentConfig, key_log: bool) -> ClientConfig {
+fn build_client_config(config: &AgentConfig, key_log: bool) -> Result<ClientConfig> {
     let credentials = config.tls.to_credential_files();
-    ClientConfig {
+    Ok(ClientConfig {
         links: config.links.iter().map(build_link_config).collect(),
         state_directory: Some(config.state_directory.clone()),
         key_log,
+        transport: build_transport_config(config.qlog_directory.as_deref())?,
         ..ClientConfig::new(&config.gateways, &config.server_name, credentials)
-    }
+    })
 }
 
 fn build_link_config(link: &LinkConfig) -> trenza::LinkConfig {

@@ -1,14 +1,17 @@
 //! Process set-up that the agent and the gateway share.
 
 use std::io::{self, IsTerminal};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing::warn;
+use tracing::{info, warn};
 use tracing_subscriber::EnvFilter;
+use trenza::{QlogDirectory, QlogLimits, TransportConfig};
 
 /// Pause after a failed `accept`, whose usual cause (no free descriptor) persists for a while.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -32,6 +35,19 @@ pub struct DaemonArguments {
     /// Append TLS secrets to the file that SSLKEYLOGFILE names, to decrypt a packet capture.
     #[arg(long)]
     pub key_log: bool,
+}
+
+/// The default transport, with qlog if `QLOGDIR` or else `qlog_directory` names a directory.
+pub fn build_transport_config(qlog_directory: Option<&Path>) -> Result<TransportConfig> {
+    let mut transport = TransportConfig::default();
+    let variable = std::env::var_os("QLOGDIR").filter(|value| !value.is_empty());
+    if let Some(path) = variable.as_deref().map(Path::new).or(qlog_directory) {
+        let sink = QlogDirectory::open(path, QlogLimits::default())
+            .context("cannot open the qlog directory")?;
+        transport.qlog = Some(Arc::new(sink));
+        info!(?path, "writing qlog traces");
+    }
+    Ok(transport)
 }
 
 #[derive(Clone, Copy, ValueEnum)]

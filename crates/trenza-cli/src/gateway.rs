@@ -23,7 +23,7 @@ use self::service::Services;
 use crate::check::{Role, warn_about_credentials};
 use crate::config::{Config, GatewayConfig};
 use crate::control::{ControlHandler, ControlListener};
-use crate::daemon::{DaemonArguments, Signals};
+use crate::daemon::{DaemonArguments, Signals, build_transport_config};
 use crate::status::{GatewayStatus, Status, StatusSource, http};
 use crate::upload::{Manifest, UploadReceiver};
 
@@ -113,6 +113,7 @@ fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerCo
         state_directory: Some(config.state_directory.clone()),
         worker_count: (config.workers).map_or(defaults.worker_count, |count| count.get().into()),
         key_log,
+        transport: build_transport_config(config.qlog_directory.as_deref())?,
         ticket_secret: config.load_ticket_secret()?,
         load_balancer_key: config.load_balancer_key.map(|key| key.0),
         ..defaults

@@ -1,6 +1,9 @@
 //! Settings that both sides of a connection have.
 
+use std::sync::Arc;
 use std::time::Duration;
+
+use crate::QlogSink;
 
 /// Which congestion controller each link runs.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -43,6 +46,9 @@ pub struct TransportConfig {
     pub multipath: bool,
     /// The congestion controller.
     pub congestion: CongestionAlgorithm,
+    /// Records every packet of each connection. It is off because that takes more CPU time than the
+    /// packet itself. Set it to debug loss recovery or scheduling (`journal/qlog.md`).
+    pub qlog: Option<Arc<dyn QlogSink>>,
 }
 
 impl Default for TransportConfig {
@@ -59,6 +65,7 @@ impl Default for TransportConfig {
             max_udp_payload: 1472,
             multipath: true,
             congestion: CongestionAlgorithm::default(),
+            qlog: None,
         }
     }
 }

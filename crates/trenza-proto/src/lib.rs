@@ -24,6 +24,7 @@ mod path;
 pub mod pki;
 #[doc(hidden)]
 pub mod prefetch;
+mod qlog;
 mod range_set;
 mod rate_limit;
 mod recovery;
@@ -49,6 +50,7 @@ pub use gateway_ranking::rank_gateways;
 pub use identity::PeerIdentity;
 pub use ids::{ConnectionHandle, DialId, Direction, InterfaceId, PathId, Side, StreamId};
 pub use link::LinkHealth;
+pub use qlog::QlogSink;
 pub use route::{Families, Route, Transmit};
 pub use stats::{ConnectionStats, EndpointStats, LinkStats, PathStats};
 pub use stream::{ReadError, StreamEvent, WriteError};

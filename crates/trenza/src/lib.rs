@@ -25,7 +25,8 @@ mod error;
 mod events;
 pub mod io;
 mod network;
-pub mod receipt;
+pub mod qlog;
+mod receipt;
 mod secret;
 mod stream;
 mod worker;
@@ -37,6 +38,7 @@ pub use endpoint::Endpoint;
 pub use error::EndpointError;
 pub use events::{ConnectionEvent, Events};
 pub use network::InterfaceStatus;
+pub use qlog::{QlogDirectory, QlogLimits};
 pub use receipt::ReceiptError;
 pub use stream::{
     ReadExactError, ReadToEndError, ReceiptReader, ReceiptSender, RecvStream, SendStream,
@@ -48,6 +50,6 @@ pub use trenza_proto::tls::Credentials;
 pub use trenza_proto::{
     Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
     ErrorCode, InterfaceId, LinkHealth, LinkStats, PathEvent, PathId, PathStats, PeerIdentity,
-    ReadError, Route, SendDatagramError, ServerLimits, StreamId, TransportConfig, TransportError,
-    WriteError,
+    QlogSink, ReadError, Route, SendDatagramError, ServerLimits, StreamId, TransportConfig,
+    TransportError, WriteError,
 };

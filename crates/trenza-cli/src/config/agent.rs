@@ -26,6 +26,7 @@ pub struct AgentConfig {
     pub state_directory: PathBuf,
     pub spool_directory: Option<PathBuf>,
     pub metrics_listen: Option<SocketAddr>,
+    pub qlog_directory: Option<PathBuf>,
     pub tls: TlsFiles,
     pub links: Vec<LinkConfig>,
     #[serde(default)]
@@ -56,6 +57,7 @@ impl Config for AgentConfig {
         self.validate_forwards()?;
         self.state_directory = directory.join(&self.state_directory);
         self.spool_directory = self.spool_directory.take().map(|path| directory.join(path));
+        self.qlog_directory = self.qlog_directory.take().map(|path| directory.join(path));
         self.tls.resolve(directory);
         Ok(())
     }

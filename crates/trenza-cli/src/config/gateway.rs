@@ -18,6 +18,7 @@ pub struct GatewayConfig {
     pub state_directory: PathBuf,
     pub workers: Option<NonZeroU8>,
     pub metrics_listen: Option<SocketAddr>,
+    pub qlog_directory: Option<PathBuf>,
     pub upload_store: Option<StoreLocation>,
     #[serde(default = "get_default_drain_timeout")]
     pub drain_timeout_s: u32,
@@ -62,6 +63,7 @@ impl Config for GatewayConfig {
             .ticket_secret_file
             .take()
             .map(|path| directory.join(path));
+        self.qlog_directory = self.qlog_directory.take().map(|path| directory.join(path));
         self.tls.resolve(directory);
         Ok(())
     }

@@ -8,6 +8,7 @@ mod link_faults;
 mod monitoring;
 mod operations;
 mod power_loss;
+mod qlog;
 mod resources;
 mod s3;
 mod spool;

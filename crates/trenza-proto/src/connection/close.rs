@@ -210,7 +210,7 @@ impl Connection {
                 let handshake = self.handshake.as_mut()?;
                 Some((
                     handshake.route,
-                    handshake.write_datagram(shared.now, buffer, Some(frame)),
+                    handshake.write_datagram(shared.now, buffer, Some(frame), &mut self.trace),
                 ))
             }
             Target::Path(index) => {

@@ -10,6 +10,7 @@ use super::{Connection, Control, HandshakeIds, Notice, PeerSettings, Phase, Shar
 use crate::crypto::{Level, OpenError, TlsOutput};
 use crate::link::{Link, ProbeRole};
 use crate::path::{PATH_ID_COUNT, Path, PathState, RemoteId};
+use crate::qlog::PacketId;
 use crate::recovery::MAX_ACK_DELAY;
 use crate::stream::Streams;
 use crate::wire::{ConnectionId, Frame, Frames, TransportParameters};
@@ -83,6 +84,9 @@ impl Connection {
             }
             Err(OpenError::Fatal(error)) => Err(error.into()),
             Ok((number, payload)) => {
+                let id = PacketId(level, PathId::default(), number);
+                self.trace
+                    .record_received(shared.now, id, packet.len(), &packet[payload.clone()]);
                 self.handle_long_frames(shared, level, number, &packet[payload])
             }
         };
@@ -342,20 +346,18 @@ impl Connection {
             shared.events.push_back(Event::Accepted(self.handle));
         }
         if self.peer.is_draining {
-            self.emit_event(shared, crate::ConnectionEvent::Draining);
+            self.queue_event(shared, crate::ConnectionEvent::Draining);
         }
         for path in self
             .paths
             .iter()
             .filter(|path| path.state == PathState::Open)
         {
-            self.emit_path_event(
-                shared,
-                PathEvent::Opened {
-                    path: path.id,
-                    route: path.route,
-                },
-            );
+            let event = PathEvent::Opened {
+                path: path.id,
+                route: path.route,
+            };
+            self.queue_event(shared, crate::ConnectionEvent::Path(event));
         }
     }
 

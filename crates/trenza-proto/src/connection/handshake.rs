@@ -9,6 +9,7 @@ use crate::congestion::RttEstimator;
 use crate::crypto::{HandshakeKeys, Level, OpenError, TAG_LENGTH, verify_retry};
 use crate::link::{BASE_MTU, INITIAL_RTT, compute_probe_timeout};
 use crate::path::AMPLIFICATION_FACTOR;
+use crate::qlog::{PacketId, Trace};
 use crate::recovery::{AckPolicy, ReceivedPackets};
 use crate::stream::{ReceiveBuffer, SendBuffer};
 use crate::wire::{Ack, ConnectionId, Frame, Writer, write_long_header};
@@ -311,6 +312,7 @@ impl Handshake {
         now: Instant,
         buffer: &mut [u8],
         close: Option<&Frame<'_>>,
+        trace: &mut Trace,
     ) -> usize {
         if !self.has_credit() {
             return 0;
@@ -357,6 +359,17 @@ impl Handshake {
                 writer.pad(writer.remaining());
             }
             let packet_length = layout.length + writer.position() + TAG_LENGTH;
+            let id = PacketId(
+                [Level::Initial, Level::Handshake][index],
+                crate::PathId::default(),
+                space.next_number,
+            );
+            trace.record_sent(
+                now,
+                id,
+                packet_length,
+                &packet[layout.length..packet_length - TAG_LENGTH],
+            );
             space
                 .keys
                 .seal(&mut packet[..packet_length], layout, space.next_number);
@@ -463,5 +476,5 @@ pub(crate) fn write_initial_close(
         frame_type: Some(error.frame_type),
         reason: error.reason.as_bytes(),
     };
-    handshake.write_datagram(now, buffer, Some(&frame))
+    handshake.write_datagram(now, buffer, Some(&frame), &mut Trace::default())
 }

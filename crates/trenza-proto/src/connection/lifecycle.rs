@@ -381,7 +381,7 @@ impl Connection {
         }
     }
 
-    pub(super) fn emit_path_event(&self, shared: &mut Shared, event: PathEvent) {
+    pub(super) fn emit_path_event(&mut self, shared: &mut Shared, event: PathEvent) {
         debug!(connection = self.handle.slot, side = ?shared.side, ?event, "path changed");
         self.emit_event(shared, ConnectionEvent::Path(event));
     }

@@ -89,6 +89,7 @@ impl Connection {
         let link = &mut shared.links[link_id];
         link.congestion
             .on_ack_end(shared.now, &link.rtt, has_sample);
+        self.trace.record_metrics(shared.now, id, link);
         shared.links.mark_ready(link_id);
         if has_sample {
             self.refresh_window_rtt(shared);
@@ -328,6 +329,8 @@ impl Connection {
         let was_overdue = sent.is_overdue(&packet);
         sent.record_loss(now, &packet);
         sent.strand_chunks(&packet);
+        self.trace
+            .record_lost(now, self.paths[index].id, packet.number);
         trace!(
             connection = self.handle.slot,
             path = self.paths[index].id.0,

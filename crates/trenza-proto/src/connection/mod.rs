@@ -37,6 +37,7 @@ use crate::datagram::Datagrams;
 use crate::link::PeerId;
 use crate::path::{IdTable, Path, PathState};
 use crate::prefetch::prefetch_value;
+use crate::qlog::Trace;
 use crate::recovery::{AckPolicy, MAX_ACK_DELAY};
 use crate::stream::{ReceiveBuffer, SendBuffer, Streams};
 use crate::timer::Armed;
@@ -156,6 +157,7 @@ pub(crate) struct Connection {
     has_single_link: bool,
     observation_sequence: u32,
     stats: ConnectionStats,
+    trace: Trace,
 }
 
 impl Connection {
@@ -176,6 +178,7 @@ impl Connection {
             handle,
             registration: Registration::default(),
             phase: Phase::Handshaking,
+            trace: Trace::start(shared, &handshake),
             handshake: Some(Box::new(handshake)),
             tls: Some(Box::new(tls)),
             keys: None,
@@ -265,7 +268,12 @@ impl Connection {
         }
     }
 
-    fn emit_event(&self, shared: &mut Shared, event: ConnectionEvent) {
+    fn emit_event(&mut self, shared: &mut Shared, event: ConnectionEvent) {
+        self.trace.record_event(shared.now, &event);
+        self.queue_event(shared, event);
+    }
+
+    fn queue_event(&self, shared: &mut Shared, event: ConnectionEvent) {
         if self.registration.is_held {
             shared
                 .events

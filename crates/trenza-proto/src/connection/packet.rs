@@ -2,7 +2,8 @@
 
 use super::{Connection, Shared};
 use crate::congestion::SentInfo;
-use crate::crypto::TAG_LENGTH;
+use crate::crypto::{Level, TAG_LENGTH};
+use crate::qlog::PacketId;
 use crate::recovery::{SentFrames, SentPacket};
 use crate::wire::{ConnectionId, Frame, Writer, write_short_header};
 
@@ -74,6 +75,13 @@ impl Connection {
         writer.pad(MIN_NUMBER_AND_PAYLOAD.saturating_sub(number_length + writer.position()));
         let length = layout.length + writer.position() + TAG_LENGTH;
         let path = &mut self.paths[index];
+        let id = PacketId(Level::Application, path.id, number);
+        self.trace.record_sent(
+            shared.now,
+            id,
+            length,
+            &buffer[layout.length..length - TAG_LENGTH],
+        );
         self.keys
             .as_mut()?
             .seal(&mut buffer[..length], layout, path.id, number);

@@ -3,8 +3,9 @@
 use super::acknowledgments::align_ack;
 use super::{Connection, Phase, Shared};
 use crate::connection_id::LocalId;
-use crate::crypto::{OpenError, Opened};
+use crate::crypto::{Level, OpenError, Opened};
 use crate::path::{IdState, Path, PathState};
+use crate::qlog::PacketId;
 use crate::wire::Frames;
 use crate::{ConnectionError, Route, Side};
 
@@ -132,6 +133,8 @@ impl Connection {
             self.handle_duplicate(shared, &arrival, packet.len(), payload);
             return Ok(());
         }
+        let id = PacketId(Level::Application, local.path, opened.number);
+        self.trace.record_received(now, id, packet.len(), payload);
         self.timers.on_packet_received(now);
         let is_own_address = self.paths[index].is_at(arrival.route);
         if is_own_address {

@@ -43,7 +43,7 @@ impl Connection {
         {
             return Some(Transmit::from_datagram(
                 handshake.route,
-                handshake.write_datagram(shared.now, buffer, None),
+                handshake.write_datagram(shared.now, buffer, None, &mut self.trace),
             ));
         }
         (0..self.paths.len()).find_map(|index| {
