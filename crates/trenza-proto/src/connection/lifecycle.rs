@@ -40,6 +40,7 @@ impl Connection {
                 }
             }
             self.review_broken_path(shared, index);
+            self.open_if_validated(shared, index);
             self.review_addresses(shared, index);
             self.detect_losses(shared, index);
         }
@@ -73,6 +74,21 @@ impl Connection {
                     ConnectionEvent::Stalled
                 },
             );
+        }
+    }
+
+    /// Client: a handshake may have validated the link while this path's challenges were lost.
+    fn open_if_validated(&mut self, shared: &mut Shared, index: usize) {
+        let path = &mut self.paths[index];
+        if shared.side == Side::Client
+            && path.state == PathState::Opening
+            && path
+                .link_id()
+                .is_some_and(|link| shared.links[link].is_validated)
+        {
+            path.get_checks_mut().validation = None;
+            path.announce(1);
+            self.mark_path_open(shared, index);
         }
     }
 

@@ -130,9 +130,16 @@ impl Connection {
         Some((choice.path_index, choice.link))
     }
 
-    fn queue_rescue(&mut self, shared: &mut Shared, index: usize, link: LinkId) {
+    pub(super) fn queue_rescue(&mut self, shared: &mut Shared, index: usize, link: LinkId) {
         if !std::mem::replace(&mut self.paths[index].is_rescue_queued, true) {
-            shared.links[link].rescues.push_back(self.handle);
+            let rescues = &mut shared.links[link].rescues;
+            if self.streams.default_class() == Class::Realtime
+                && self.rescue.last_rescue + SCAN_INTERVAL <= shared.now
+            {
+                rescues.push_front(self.handle);
+            } else {
+                rescues.push_back(self.handle);
+            }
             shared.links.mark_ready(link);
         }
     }
@@ -151,7 +158,9 @@ impl Connection {
         let path = &mut self.paths[index];
         path.is_rescue_queued = false;
         let (id, route) = (path.id, path.route);
-        path.get_working_link(&shared.links)?;
+        let is_needed = path.announcement.unsent_count > 0
+            || self.rescue.pending.iter().any(|(path, _)| *path == id);
+        path.get_working_link(&shared.links).filter(|_| is_needed)?;
         let stalled_count = self.rescue.pending.len() + shared.links[link].rescues.len();
         let length = if stalled_count <= FEW_STALLED_COUNT {
             RECORD_LENGTH

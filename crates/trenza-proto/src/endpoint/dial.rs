@@ -188,6 +188,14 @@ impl Client {
     pub(super) fn advance_dials(&mut self, core: &mut Core) -> Instant {
         let now = core.shared.now;
         let mut deadline = Instant::NEVER;
+        for dial in self
+            .dials
+            .active
+            .iter_mut()
+            .filter(|dial| matches!(dial.purpose, Purpose::Witness(_)))
+        {
+            dial.deadline = dial.deadline.max(dial.get_progress_deadline(core));
+        }
         self.dials
             .active
             .extract_if(.., |dial| dial.deadline <= now)

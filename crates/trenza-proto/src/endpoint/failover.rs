@@ -23,8 +23,10 @@ const WITNESS_FRESHNESS: Duration = Duration::from_millis(700);
 /// After a verdict the witness stays, so that the new connections find its links measured.
 const WITNESS_RETENTION: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Wait before another witness is dialled after one was refused or lost.
-const REDIAL_DELAY: Duration = Duration::from_secs(1);
+/// How long one round of witness handshakes goes on without an answer, and the wait after it. A modem
+/// without coverage may queue the Initial packets, which would delay the data once it returns.
+const DIAL_DURATION: Duration = Duration::from_secs(3);
+const REDIAL_DELAY: Duration = Duration::from_secs(4);
 
 /// The investigation of one silent gateway.
 pub(super) struct Watch {
@@ -106,7 +108,7 @@ impl Client {
             None if watch.next_dial_time <= now => {
                 watch.dial = Some(self.dials.add(
                     Class::Realtime,
-                    Instant::NEVER,
+                    now + DIAL_DURATION,
                     Purpose::Witness(gateway),
                 ))
             }
