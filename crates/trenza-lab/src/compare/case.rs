@@ -110,6 +110,10 @@ fn build_observation(metric: Metric) -> Check {
 }
 
 impl Case {
+    pub fn has_traces(&self) -> bool {
+        self.links.iter().any(|link| link.uplink_trace.is_some())
+    }
+
     fn derive(&self, name: &str, description: &str, checks: Vec<Check>) -> Self {
         Self {
             name: name.into(),

@@ -52,12 +52,14 @@ impl Runner {
     }
 
     /// The best setting for each metric that has a target, or for the first if none has. Every
-    /// setting gets one shorter run, and the best few get several more, which are returned too.
+    /// setting gets one run, and the best few get several more, which are returned too.
     async fn find_best_settings(&self, case: &Case, settings: &[Stack]) -> (Vec<Stack>, Vec<Row>) {
         if settings.len() == 1 {
             return (settings.to_vec(), Vec::new());
         }
-        let duration_s = (case.duration_s / 4.0)
+        // A short piece of a trace may hold no outage, and then says little about a setting.
+        let share = if case.has_traces() { 1.0 } else { 0.25 };
+        let duration_s = (share * case.duration_s)
             .max(MIN_TUNING_DURATION_S)
             .min(case.duration_s);
         let case = Case {
@@ -90,8 +92,7 @@ impl Runner {
     }
 
     async fn run_trial(&self, case: &Case, stack: Stack, seed: u64) -> Outcome {
-        let is_fast =
-            case.transfer.is_some() && case.links.iter().any(|link| link.uplink_trace.is_none());
+        let is_fast = case.transfer.is_some() && !case.has_traces();
         let _slots = self
             .job_slots
             .acquire_many(if is_fast { SLOTS_PER_JOB } else { 1 })

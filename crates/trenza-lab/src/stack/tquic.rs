@@ -168,9 +168,9 @@ impl Connection for TquicConnection {
     }
 
     async fn send_frame(&self, frame: Vec<u8>, deadline: Instant) -> Result<()> {
-        Ok(self
-            .open_pipe(Class::Video, Some(deadline))?
-            .write_all(&frame)
-            .await?)
+        let mut pipe = self.open_pipe(Class::Video, Some(deadline))?;
+        // At the stream limit the driver drops the pipe, which loses this frame and no later one.
+        pipe.write_all(&frame).await.ok();
+        Ok(())
     }
 }

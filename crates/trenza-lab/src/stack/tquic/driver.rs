@@ -217,7 +217,6 @@ impl Driver {
             return self.bridges.clear();
         };
         while let Poll::Ready(Some(request)) = self.requests.poll_recv(context) {
-            // At the stream limit the pipe is dropped, which loses a video frame.
             if let Ok(id) = connection.stream_bidi_new(request.class.index() as u8, false) {
                 self.bridges
                     .insert(id, Bridge::new(request.pipe, request.deadline));
