@@ -112,6 +112,7 @@ fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerCo
         node_id: config.node_id,
         state_directory: Some(config.state_directory.clone()),
         worker_count: (config.workers).map_or(defaults.worker_count, |count| count.get().into()),
+        limits: config.limits,
         key_log,
         transport: build_transport_config(config.qlog_directory.as_deref())?,
         ticket_secret: config.load_ticket_secret()?,

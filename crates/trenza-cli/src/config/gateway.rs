@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Deserialize;
+use trenza::ServerLimits;
 
 use super::{Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, select_protocol};
 
@@ -24,9 +25,55 @@ pub struct GatewayConfig {
     pub drain_timeout_s: u32,
     pub ticket_secret_file: Option<PathBuf>,
     pub load_balancer_key: Option<LoadBalancerKey>,
+    #[serde(default, with = "LimitsTable")]
+    pub limits: ServerLimits,
     pub tls: TlsFiles,
     #[serde(default)]
     pub services: Vec<ServiceConfig>,
+}
+
+/// The `[limits]` table.
+#[derive(Deserialize)]
+#[serde(
+    remote = "ServerLimits",
+    default = "ServerLimits::default",
+    deny_unknown_fields
+)]
+struct LimitsTable {
+    max_connections: usize,
+    max_connections_per_identity: usize,
+    max_handshakes: usize,
+    retry_threshold: usize,
+    max_buffered_bytes: u64,
+    max_buffered_bytes_per_identity: u64,
+}
+
+fn validate_limits(limits: &ServerLimits) -> Result<()> {
+    for (key, value) in [
+        ("max_connections", limits.max_connections as u64),
+        (
+            "max_connections_per_identity",
+            limits.max_connections_per_identity as u64,
+        ),
+        ("max_buffered_bytes", limits.max_buffered_bytes),
+        (
+            "max_buffered_bytes_per_identity",
+            limits.max_buffered_bytes_per_identity,
+        ),
+    ] {
+        ensure!(
+            value > 0,
+            "key limits.{key}: 0 is invalid, expected at least 1"
+        );
+    }
+    // Otherwise Initial packets from forged addresses could use up every handshake.
+    ensure!(
+        limits.retry_threshold < limits.max_handshakes,
+        "key limits.max_handshakes: {} must exceed limits.retry_threshold, which is {}",
+        limits.max_handshakes,
+        limits.retry_threshold
+    );
+    Ok(())
 }
 
 /// The QUIC-LB key, as 32 hexadecimal digits.
@@ -55,6 +102,7 @@ impl Config for GatewayConfig {
     fn resolve(&mut self, directory: &Path) -> Result<()> {
         let names = self.services.iter().map(|service| &service.name);
         ensure_unique("services.name", names)?;
+        validate_limits(&self.limits)?;
         self.state_directory = directory.join(&self.state_directory);
         if let Some(StoreLocation::Directory(path)) = &mut self.upload_store {
             *path = directory.join(&path);

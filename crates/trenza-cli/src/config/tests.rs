@@ -85,6 +85,36 @@ fn forward_whose_class_no_link_carries_is_refused() {
 }
 
 #[test]
+fn limits_are_validated_and_default_to_those_of_the_library() {
+    let directory = tempfile::tempdir().unwrap();
+    let load_limits =
+        |line: &str| load_text(directory.path(), &format!("{GATEWAY}[limits]\n{line}\n"));
+    let AnyConfig::Gateway(config) = load_limits("retry_threshold = 0").unwrap() else {
+        panic!("expected a gateway configuration");
+    };
+    let expected = trenza::ServerLimits {
+        retry_threshold: 0,
+        ..Default::default()
+    };
+    assert_eq!(config.limits, expected);
+    for (key, value) in [
+        ("max_connections", "0"),
+        ("max_handshakes", "100"),
+        ("max_buffered_bytes", "-1"),
+        ("max_vehicles", "5"),
+    ] {
+        let message = format!(
+            "{:#}",
+            load_limits(&format!("{key} = {value}")).unwrap_err()
+        );
+        assert!(
+            message.contains(key) && message.contains(value),
+            "{message}"
+        );
+    }
+}
+
+#[test]
 fn packaged_examples_are_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("packaging");
     AgentConfig::load(&directory.join("agent.toml")).unwrap();

@@ -149,3 +149,16 @@ fn cluster_secrets_are_validated_and_tls_secrets_are_logged_only_on_request() {
         );
     }
 }
+
+#[test]
+fn configured_limit_refuses_further_connections_of_a_vehicle() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    testbed.gateways[0]
+        .merge_config(toml::toml! { limits = { max_connections_per_identity = 1 } })
+        .unwrap();
+    testbed.start().unwrap();
+    wait_until("a refusal", || {
+        testbed.agents[0].read_log().contains("CONNECTION_REFUSED")
+    });
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/connection_count", 1);
+}

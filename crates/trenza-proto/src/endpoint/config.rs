@@ -67,7 +67,7 @@ impl ClientConfig {
 }
 
 /// What one worker of a server accepts.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct ServerLimits {
     /// Further clients are refused.
     pub max_connections: usize,
