@@ -50,12 +50,12 @@ the small turns, the quantum and the stall copies, with less code: **32 to 12 of
 
 Both were tried for the upload's gap in case F2, which is about 82 ms or about 136 ms depending on the seed.
 
-- Copying the retransmission that a reader waits for to the second link: 6 of 16 seeds above 125 ms before, 7 after.
+- Copying the retransmission that a reader waits for to the second link: 7 of 16 seeds above 125 ms before and after.
 - Moving a failing path's retransmissions together with its first overdue packet: 7 of 16 before and after.
 
 A trace showed the cause: the surviving link loses one of the first packets that it carries, which costs another 55 ms.
 Only sending those twice would remove it. What did help was to charge a path, not only its link, for an overdue packet:
-with 75 connections another connection's acknowledgment made the dead link look healthy (10 of 12 seeds to 7 of 16).
+with 75 connections another connection's acknowledgment made the dead link look healthy (9 of 12 seeds to 7 of 16).
 
 ## What is left
 
