@@ -13,7 +13,7 @@ stream, and a slab for everything else. Handlers run on the worker's thread, so 
 
 | Considered, not built | Why not |
 | --- | --- |
-| A task and a channel for each connection | A task, a timer and a channel block are 2 to 3 KiB, and every packet pays a second wake-up |
+| A task and a channel for each connection | A task, a timer and a channel block are an estimated 2 to 3 KiB, and every packet pays a second wake-up |
 | `RefCell` and handles that are not `Send` | Saves one uncontended lock for each call; rules out `accept()` on another runtime |
 | One waker slot for each kind of wait | Two tasks that await `closed()` would displace each other for ever |
 | Waiting for a full socket to drain | It holds up the other links. Dropping is what any full queue does, and congestion control sees it |

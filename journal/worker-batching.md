@@ -57,6 +57,12 @@ pause to the header keys together, with `trenza-lab bench` on a quiet machine an
 | mimalloc with huge pages | about 10% below glibc | `bench`: 12.6 to 14 | 9.6, 8.6 |
 | mimalloc with `MIMALLOC_ALLOW_THP=0` | | `bench`: 9.6 to 10.0 | |
 
+The programs use mimalloc with huge pages, because the fleet's CPU matters more than memory there. It
+costs each worker about 10 MB of partly used pages, so that S1 misses its 10 KiB unless
+`MIMALLOC_ALLOW_THP=0` is set. Mapping the receive buffers outside the allocator gave no gain that showed
+through the noise. Giving mimalloc only allocations up to 8 KiB left about 1 KiB more for each connection
+than glibc, which is still too much for S1, and was dropped.
+
 ## What is left
 
 In S2 about a fifth of the time is still spent waiting for prefetches: a connection is visited cold twice,
