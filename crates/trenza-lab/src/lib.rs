@@ -8,9 +8,11 @@ pub mod bench;
 pub mod compare;
 
 pub mod checker;
+mod credentials;
 pub mod explore;
 mod fleet;
 mod host;
+mod percentile;
 pub mod plan;
 pub mod real;
 pub mod recording;

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use serde::Serialize;
 
+use crate::percentile::select_percentile;
 use crate::plan::{Flow, Plan};
 use crate::scenario::{Check, FlowClass, Metric, is_selected};
 use crate::time::{Period, Time, to_seconds};
@@ -68,19 +69,9 @@ impl Tally {
 
     /// The nearest-rank percentile, or the maximum for `None`.
     pub fn find_percentile(&mut self, percentile: Option<f64>) -> Option<f64> {
-        let Some(percentile) = percentile.filter(|_| !self.samples.is_empty()) else {
-            return self.max;
-        };
-        // The margin keeps a product such as 99.9% of 1,000 from rounding up to the next rank.
-        let rank = (percentile / 100.0 * self.samples.len() as f64 - 1e-6)
-            .ceil()
-            .max(1.0) as usize;
-        Some(f64::from(
-            *self
-                .samples
-                .select_nth_unstable_by(rank - 1, f32::total_cmp)
-                .1,
-        ))
+        percentile
+            .and_then(|percent| select_percentile(&mut self.samples, percent))
+            .or(self.max)
     }
 }
 

@@ -6,8 +6,8 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::case::Case;
+use crate::percentile::compute_percentile;
 use crate::stack::FRAME_DEADLINE;
-use crate::stack::table::compute_percentile;
 
 /// What the receiver saw. Times are seconds from the end of the warm-up.
 #[derive(Debug, Default)]

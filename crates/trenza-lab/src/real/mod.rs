@@ -7,9 +7,7 @@ mod node;
 mod supervisor;
 pub(crate) mod system;
 
-use std::io::Write;
 use std::net::Ipv4Addr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,11 +24,12 @@ pub use node::run_node;
 
 use self::clock::Clock;
 use self::generator::Generator;
-use self::node::{NodeSettings, locate_credentials, read_events};
+use self::node::{NodeSettings, read_events};
 use self::supervisor::{NodeRecord, Supervisor};
 use self::system::{
     ProcessUsage, count_backlog_drops, count_socket_drops, list_sample_times, read_machine_time,
 };
+use crate::credentials::{locate_credentials, write_credentials};
 use crate::fleet::{Backend, Fleet, GATEWAY_NAME};
 use crate::plan::Plan;
 use crate::recording::{CpuTimes, Recording, ResourceSample};
@@ -136,15 +135,11 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
 fn create_authority(directory: &Path) -> Result<Authority> {
     let authority = Authority::generate()?;
     let gateway = authority.issue(Role::Gateway, GATEWAY_NAME, CERTIFICATE_VALIDITY)?;
-    let files = locate_credentials(directory);
-    std::fs::write(files.ca, authority.certificate_pem())?;
-    std::fs::write(files.certificate, gateway.certificate_pem)?;
-    let key_file = std::fs::File::options()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(files.private_key);
-    key_file?.write_all(gateway.private_key_pem.as_bytes())?;
+    write_credentials(
+        &locate_credentials(directory, GATEWAY_NAME),
+        &authority,
+        &gateway,
+    )?;
     Ok(authority)
 }
 

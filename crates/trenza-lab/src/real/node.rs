@@ -17,10 +17,12 @@ use nix::sys::signal::{Signal, raise};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use thread_local::ThreadLocal;
-use trenza::{Connection, ConnectionEvent, CredentialFiles, Endpoint, PathEvent, ServerConfig};
+use trenza::{Connection, ConnectionEvent, Endpoint, PathEvent, ServerConfig};
 
 use super::clock::Clock;
 use super::library::{LibraryTransport, PendingCalls};
+use crate::credentials::locate_credentials;
+use crate::fleet::GATEWAY_NAME;
 use crate::plan::Plan;
 use crate::recording::Event;
 use crate::scenario::{FaultKind, Scenario};
@@ -47,16 +49,6 @@ impl NodeSettings {
     /// The file to which each process of this node appends its events.
     pub fn get_events_path(&self) -> PathBuf {
         self.directory.join(format!("node-{}.events", self.index))
-    }
-}
-
-/// Where the nodes' credentials are.
-pub fn locate_credentials(directory: &Path) -> CredentialFiles {
-    CredentialFiles {
-        ca: directory.join("ca.pem"),
-        certificate: directory.join("gateway.pem"),
-        private_key: directory.join("gateway.key"),
-        revocation_list: None,
     }
 }
 
@@ -185,7 +177,10 @@ pub fn run_node() -> Result<()> {
         worker_count: settings.worker_count,
         transport: node.plan.build_transport_config(),
         ticket_secret: Some(settings.ticket_secret),
-        ..ServerConfig::new(settings.listen, locate_credentials(&settings.directory))
+        ..ServerConfig::new(
+            settings.listen,
+            locate_credentials(&settings.directory, GATEWAY_NAME),
+        )
     };
     let has_spoofing = node
         .plan

@@ -1,8 +1,6 @@
 //! Certificates for one run: P-256, from one authority, for mutual TLS.
 
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,7 +10,9 @@ use trenza::CredentialFiles;
 use trenza_proto::pki::{Authority, Role};
 use trenza_proto::tls::Credentials;
 
-pub const SERVER_NAME: &str = "gateway.test";
+use crate::credentials::{locate_credentials, write_credentials};
+pub use crate::fleet::GATEWAY_NAME as SERVER_NAME;
+
 const VALIDITY: Duration = Duration::from_secs(86_400);
 
 /// A directory of PEM files, which every process of a run reads.
@@ -30,24 +30,14 @@ impl Pki {
         };
         fs::create_dir(directory.join("pki"))?;
         let authority = Authority::generate()?;
-        fs::write(
-            pki.locate_files(SERVER_NAME).ca,
-            authority.certificate_pem(),
-        )?;
         let vehicles =
             (0..vehicle_count).map(|index| (Role::Vehicle, Self::format_vehicle_name(index)));
         for (role, name) in vehicles.chain([(Role::Gateway, SERVER_NAME.into())]) {
-            let (issued, files) = (
-                authority.issue(role, &name, VALIDITY)?,
-                pki.locate_files(&name),
-            );
-            fs::write(files.certificate, issued.certificate_pem)?;
-            let mut key_file = File::options()
-                .write(true)
-                .create_new(true)
-                .mode(0o600)
-                .open(files.private_key)?;
-            key_file.write_all(issued.private_key_pem.as_bytes())?;
+            write_credentials(
+                &pki.locate_files(&name),
+                &authority,
+                &authority.issue(role, &name, VALIDITY)?,
+            )?;
         }
         Ok(pki)
     }
@@ -57,12 +47,7 @@ impl Pki {
     }
 
     pub(super) fn locate_files(&self, name: &str) -> CredentialFiles {
-        CredentialFiles {
-            ca: self.directory.join("pki/ca.pem"),
-            certificate: self.directory.join(format!("pki/{name}.pem")),
-            private_key: self.directory.join(format!("pki/{name}.key")),
-            revocation_list: None,
-        }
+        locate_credentials(&self.directory.join("pki"), name)
     }
 
     pub(super) fn load_credentials(&self, name: &str) -> Result<Credentials> {

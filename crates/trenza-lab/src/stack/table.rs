@@ -4,6 +4,8 @@ use std::fmt;
 
 use comfy_table::{Table, presets::ASCII_MARKDOWN};
 use itertools::Itertools;
+
+use crate::percentile::compute_percentile;
 use serde::Serialize;
 
 /// A figure over several runs.
@@ -37,14 +39,6 @@ impl fmt::Display for Summary {
     }
 }
 
-/// The nearest-rank percentile; NaN if `values` is empty.
-pub fn compute_percentile(values: &[f64], percent: f64) -> f64 {
-    // The subtraction keeps a rounding error in the product from raising the rank.
-    let rank = (values.len() as f64 * percent / 100.0 - 1e-9).ceil() as usize;
-    let mut sorted = values.iter().copied().sorted_by(f64::total_cmp);
-    sorted.nth(rank.saturating_sub(1)).unwrap_or(f64::NAN)
-}
-
 /// Rounds to about three significant digits.
 pub fn format_figure(value: f64) -> String {
     match value {
@@ -66,20 +60,4 @@ pub fn build_table(
         .set_header(Vec::from_iter(header))
         .add_rows(rows);
     table
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn percentile_uses_the_nearest_rank() {
-        let values: Vec<f64> = (1..=5000).rev().map(f64::from).collect();
-        assert_eq!(compute_percentile(&values, 99.9), 4995.0);
-        assert_eq!(compute_percentile(&[3.0, f64::INFINITY, 1.0], 50.0), 3.0);
-        assert_eq!(
-            compute_percentile(&[3.0, f64::INFINITY, 1.0], 100.0),
-            f64::INFINITY
-        );
-    }
 }
