@@ -102,18 +102,16 @@ pub fn get_http(address: SocketAddr, path: &str) -> (u16, String) {
     )
 }
 
+#[track_caller]
+pub fn assert_successful_exit(node: &mut Node) {
+    let status = node.process.as_mut().unwrap().wait_for_exit().unwrap();
+    assert!(status.success(), "{} ended with {status}", node.name);
+}
+
 /// Asserts that a gateway exits with success, and not because `drain_timeout_s` has passed.
 #[track_caller]
 pub fn assert_complete_drain(gateway: &mut Node) {
-    assert!(
-        gateway
-            .process
-            .as_mut()
-            .unwrap()
-            .wait_for_exit()
-            .unwrap()
-            .success()
-    );
+    assert_successful_exit(gateway);
     assert!(gateway.read_log().contains("connection_count=0"));
 }
 

@@ -11,7 +11,7 @@ use toml::toml;
 use trenza_cli::testbed::Service;
 use trenza_emulator::Direction;
 
-use crate::operations::{wait_for_status, wait_until};
+use crate::operations::{assert_successful_exit, wait_for_status, wait_until};
 use crate::support::{ALL_LINKS, create_testbed, set_outages};
 
 const PAYLOAD: &[u8] = b"confidential";
@@ -90,9 +90,8 @@ fn traces_of_both_sides_agree_and_hold_no_payload() {
     connection.server.read_exact(&mut received).unwrap();
     assert_eq!(received, expected);
     wait_for_event(&agent_directory, "recovery:packet_lost");
-    let agent = testbed.agents[0].process.as_mut().unwrap();
-    agent.send_signal(Signal::TERM).unwrap();
-    assert!(agent.wait_for_exit().unwrap().success());
+    testbed.agents[0].send_signal(Signal::TERM).unwrap();
+    assert_successful_exit(&mut testbed.agents[0]);
     wait_for_event(&gateway_directory, "the agent is stopping");
 
     // The agent has exited, so it has recorded whatever the gateway has received.

@@ -185,15 +185,7 @@ fn sigterm_resets_what_is_still_open_and_exits_with_success() {
             &mut testbed.agents
         };
         nodes[0].send_signal(Signal::TERM).unwrap();
-        assert!(
-            nodes[0]
-                .process
-                .as_mut()
-                .unwrap()
-                .wait_for_exit()
-                .unwrap()
-                .success()
-        );
+        assert_successful_exit(&mut nodes[0]);
         assert_read_reset(&connection.client);
         assert_read_reset(&connection.server);
     }
