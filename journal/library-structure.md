@@ -23,7 +23,7 @@ stream, and a slab for everything else. Handlers run on the worker's thread, so 
 
 - **Losers of a handshake race reached the application.** A dial over two links completed two handshakes,
   and `accept()` returned a connection that closed at once. The server now reports a connection of one of
-  our clients at its first CLIENT_INSTANCE, STREAM or DATAGRAM frame. That delays nothing that the client
+  our clients at its first INSTANCE, STREAM or DATAGRAM frame. That delays nothing that the client
   sends first, and a server's first message by one round trip.
 - **`SO_REUSEPORT` lets a second gateway join the first one's port** without an error, and the socket
   filter then gives it nothing or a share of the packets. The first socket therefore binds exclusively and

@@ -36,7 +36,7 @@ protocol code, with no function above 5% except the kernel's wake-up of the rece
 
 ## Outcome
 
-Full size is not reached on this machine. The generator takes 22 vCPUs and the backend 10 at 1.04
+Full size is not reached on one 32-vCPU machine. The generator takes 22 vCPUs and the backend 10 at 1.04
 million packets a second, and the run is invalid with a lag of 25 ms. `nat_reboot.toml` at full size is
 invalid too (lag 270 ms, measured before mimalloc). What is left to try: a cheaper client send path,
 injecting packets without the UDP stack, or a generator on a second machine.

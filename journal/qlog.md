@@ -13,6 +13,9 @@ record of every packet, from a core that has no I/O, and at no cost to a gateway
 | Output | A trait in `trenza-proto`; unbuffered files in `trenza` | A buffer loses the last events of a killed process, which are the ones that explain it |
 | Size | Stop at a limit for the file, the directory or the number of files | Rotation drops the handshake, and lets any sender of Initial packets evict the traces of real vehicles |
 
+qvis's own JSON-SEQ parser and loader, run under Node.js on both sides' traces of the demo, returned their events with
+the right categories. Its diagrams were not checked in a browser.
+
 ## Cost
 
 When it is off, a connection holds one null pointer, and each hook tests it.

@@ -1,4 +1,4 @@
-//! What the agent and the gateway say on a stream before its payload (docs/tunnel-protocol.md).
+//! What the agent and the gateway say on a stream before its payload (docs/forwarding.md).
 
 use std::time::Duration;
 
