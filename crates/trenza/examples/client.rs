@@ -29,6 +29,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     send.finish()?;
+    send.finished().await?;
     ReceiptReader::new(receive)
         .wait_until_saved(send.written_offset())
         .await?;
