@@ -131,6 +131,31 @@ impl Ranking {
             .copied()
     }
 
+    /// Predicted time until the next `byte_count` bytes have arrived over all paths; zero without one.
+    pub(crate) fn predict_completion(
+        &self,
+        now: Instant,
+        links: &Links,
+        byte_count: u64,
+    ) -> Duration {
+        // Solves `sum(rate * (seconds - arrival)) = byte_count` over the paths with `arrival < seconds`.
+        let (mut total_rate, mut total_bytes) = (0.0, byte_count as f32);
+        let mut seconds = f32::INFINITY;
+        for choice in &self.choices {
+            let (link, arrival) = (&links[choice.link], choice.arrival.as_secs_f32());
+            if arrival >= seconds {
+                break;
+            }
+            let rate = link
+                .queue
+                .compute_available_rate(now, self.class, link.congestion.rate());
+            total_rate += rate;
+            total_bytes += rate * arrival;
+            seconds = total_bytes / total_rate;
+        }
+        Duration::try_from_secs_f32(seconds).unwrap_or_default()
+    }
+
     /// The bytes of one connection that the paths before `rank` deliver before that path delivers one.
     pub(crate) fn compute_skip(&self, now: Instant, links: &Links, rank: usize) -> u64 {
         // Twice the difference lets a bulk packet that the slower path loses be repaired in time.
@@ -168,6 +193,10 @@ fn predict_arrival(path: &Path, link: &Link, class: Class) -> Duration {
     let repair_share = compute_repair_share(link, class);
     let mut arrival =
         link.one_way_delay() + Duration::from_nanos((rtt.as_nanos() as f32 * repair_share) as u64);
+    if class == Class::Video {
+        // The smoothed RTT remembers a stall for many samples, while frames expire.
+        arrival = arrival.saturating_sub(rtt.saturating_sub(link.rtt.latest()));
+    }
     if class != Class::Realtime {
         // The RTT of an idle link comes from small probes.
         arrival += Duration::from_nanos(

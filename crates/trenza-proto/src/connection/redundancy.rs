@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::packet::Packet;
 use super::{Connection, Shared};
+use crate::link::{Link, LinkHealth, LinkId};
 use crate::rate_limit::RateLimit;
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
@@ -17,10 +18,13 @@ use crate::{Class, ConnectionStats, Instant, PathId};
 const BUDGET_BYTES_PER_SECOND: u64 = 64 << 10;
 
 const MAX_QUEUED_COPIES: usize = 32;
+/// Consecutive copies that wait for one path are merged up to this length, which fits any packet.
+const MAX_MERGED_LENGTH: u16 = 1000;
 /// Above this probability that both copies are lost, a chunk is also repeated.
 const REPEAT_PROBABILITY: f32 = 1.5e-4;
-/// A single link with this loss and rate repeats two chunks.
-const DOUBLE_REPEAT_LOSS: f32 = 0.005;
+/// A single link with this loss and rate repeats two chunks. With less loss, video that waits for
+/// the link takes precedence over any repetition.
+const LOSSY_LINK_LOSS: f32 = 0.005;
 const DOUBLE_REPEAT_RATE: u64 = 100_000;
 
 #[derive(Default)]
@@ -35,6 +39,15 @@ impl Redundancy {
     }
 
     fn queue_copy(&mut self, path: PathId, chunk: Chunk) {
+        let is_predecessor = |(other, previous): &&mut (PathId, Chunk)| {
+            (*other, previous.id, previous.range().end) == (path, chunk.id, chunk.offset)
+                && previous.length.saturating_add(chunk.length) <= MAX_MERGED_LENGTH
+        };
+        if let Some((_, previous)) = self.copies.iter_mut().rfind(is_predecessor) {
+            previous.length += chunk.length;
+            previous.fin = chunk.fin;
+            return;
+        }
         if self.copies.len() == MAX_QUEUED_COPIES {
             self.copies.remove(0);
         }
@@ -60,7 +73,12 @@ impl Connection {
         else {
             return 0;
         };
-        let congestion = &shared.links[best.link].congestion;
+        let Link {
+            congestion, queue, ..
+        } = &shared.links[best.link];
+        if congestion.loss_rate() < LOSSY_LINK_LOSS && queue.waiter_count(Class::Video) > 0 {
+            return 0;
+        }
         // A copy that arrives much later than the next packet would does not replace the repetition.
         match ranking
             .find_alternative(best.link)
@@ -72,7 +90,7 @@ impl Connection {
             ),
             None => {
                 1 + u8::from(
-                    congestion.loss_rate() > DOUBLE_REPEAT_LOSS
+                    congestion.loss_rate() > LOSSY_LINK_LOSS
                         && congestion.rate() > DOUBLE_REPEAT_RATE,
                 )
             }
@@ -92,26 +110,37 @@ impl Connection {
             return;
         }
         let mut byte_count = u64::from(written.repeated_bytes);
-        if let Some(second) = ranking.find_alternative(ranking.choices()[rank].link) {
+        let link = ranking.choices()[rank].link;
+        let second = ranking
+            .find_alternative(link)
+            .map(|second| self.paths[second.path_index].id);
+        if let Some(path) = second.or_else(|| self.find_failed_path(shared, link)) {
             byte_count += u64::from(chunk.length);
-            self.redundancy
-                .queue_copy(self.paths[second.path_index].id, chunk);
+            self.redundancy.queue_copy(path, chunk);
         }
         self.redundancy
             .budget
             .spend(now, byte_count, BUDGET_BYTES_PER_SECOND);
     }
 
-    /// Forgets the copies that are acknowledged, or whose path no longer works.
-    pub(super) fn drop_useless_copies(&mut self, shared: &Shared) {
-        let is_working = |id| {
-            self.paths
-                .iter()
-                .any(|path| path.id == id && path.get_working_link(&shared.links).is_some())
+    /// A regular path for realtime data whose link has failed. It may return before `link` delivers.
+    fn find_failed_path(&self, shared: &Shared, link: LinkId) -> Option<PathId> {
+        let is_failed = |other: LinkId| {
+            other != link && shared.links[other].health.state() == LinkHealth::Failed
         };
-        self.redundancy
-            .copies
-            .retain(|(path, chunk)| is_working(*path) && self.streams.is_unacknowledged(*chunk));
+        let path = self.paths.iter().find(|path| {
+            !path.policy.backup
+                && path.policy.classes.contains(Class::Realtime)
+                && path.link_id().is_some_and(is_failed)
+        })?;
+        Some(path.id)
+    }
+
+    /// Forgets the copies that are acknowledged, or about to be sent again anyway.
+    pub(super) fn drop_useless_copies(&mut self) {
+        self.redundancy.copies.retain(|(_, chunk)| {
+            self.streams.is_unacknowledged(*chunk) && !self.streams.is_pending(*chunk)
+        });
     }
 
     /// Writes the copies that wait for the path at `index`.

@@ -55,6 +55,9 @@ impl Connection {
         );
         for class in pending.iter() {
             let ranking = Ranking::for_data(shared.now, &self.paths, &shared.links, class);
+            self.streams.defer_late_streams(class, |byte_count| {
+                shared.now + ranking.predict_completion(shared.now, &shared.links, byte_count)
+            });
             for (rank, choice) in ranking.choices().iter().enumerate() {
                 let Some(skip) = self.find_skip(shared, &ranking, rank, class) else {
                     break;
@@ -68,10 +71,12 @@ impl Connection {
             }
         }
         if !self.redundancy.copies().is_empty() {
-            self.drop_useless_copies(shared);
+            self.drop_useless_copies();
             for position in 0..self.redundancy.copies().len() {
                 let (path, chunk) = self.redundancy.copies()[position];
-                if let Some(index) = self.find_path(path) {
+                if let Some(index) = self.find_path(path)
+                    && self.paths[index].get_working_link(&shared.links).is_some()
+                {
                     self.enqueue(shared, index, chunk.class, chunk.length.into());
                 }
             }

@@ -9,7 +9,7 @@ use crate::{Class, ClassSet, StreamId};
 enum Group {
     /// Streams with lost data, in turn and before all others.
     Retransmission,
-    /// Streams with a deadline, earliest first.
+    /// Streams with a deadline, earliest first, and then the late ones, latest first.
     Deadline,
     /// The other streams, in turn.
     RoundRobin,
@@ -28,6 +28,8 @@ struct Position {
 pub(super) struct QueueEntry {
     position: Option<Position>,
     pending_count: u64,
+    /// The stream was predicted to miss its deadline.
+    pub is_late: bool,
 }
 
 /// The streams that have something to send.
@@ -58,11 +60,9 @@ impl SendQueue {
         if self.served_deadline & (1 << class.index()) != 0 {
             groups.swap(1, 2);
         }
-        groups.into_iter().flat_map(move |group| {
-            let bound = |rank| (Position { class, group, rank }, StreamId(rank));
-            let entries = self.streams.range(bound(0)..=bound(u64::MAX));
-            entries.map(|(_, id)| *id)
-        })
+        groups
+            .into_iter()
+            .flat_map(move |group| self.iter_group(class, group))
     }
 
     /// The first of [`SendQueue::iter`], without a search if only one stream is queued.
@@ -71,6 +71,17 @@ impl SendQueue {
             (position, id) if self.streams.len() == 1 => (position.class == class).then_some(*id),
             _ => self.iter(class).next(),
         }
+    }
+
+    /// The stream with a deadline that sends next in `class`, apart from retransmissions.
+    pub fn find_most_urgent(&self, class: Class) -> Option<StreamId> {
+        self.iter_group(class, Group::Deadline).next()
+    }
+
+    fn iter_group(&self, class: Class, group: Group) -> impl DoubleEndedIterator<Item = StreamId> {
+        let bound = |rank| (Position { class, group, rank }, StreamId(rank));
+        let entries = self.streams.range(bound(0)..=bound(u64::MAX));
+        entries.map(|(_, id)| *id)
     }
 
     /// Follows a change of the stream's pending data, class or deadline.
@@ -101,19 +112,20 @@ impl SendQueue {
             }
             self.streams.extend(position.map(|position| (position, id)));
         }
-        half.queue_entry = QueueEntry {
-            position,
-            pending_count,
-        };
+        half.queue_entry.position = position;
+        half.queue_entry.pending_count = pending_count;
     }
 
     fn select_position(&mut self, half: &SendHalf, previous: Option<Position>) -> Position {
+        let is_late = half.queue_entry.is_late;
         let group = match half.deadline {
+            Some(_) if is_late => Group::Deadline,
             _ if half.buffer.pending_count() > half.buffer.unsent_count() => Group::Retransmission,
             Some(_) => Group::Deadline,
             None => Group::RoundRobin,
         };
         let rank = match (half.deadline, previous) {
+            (Some((deadline, _)), _) if is_late => u64::MAX - deadline.as_nanos(),
             (Some((deadline, _)), _) if group == Group::Deadline => deadline.as_nanos(),
             (_, Some(previous)) if previous.group == group => previous.rank,
             _ => {

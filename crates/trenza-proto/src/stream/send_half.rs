@@ -1,6 +1,7 @@
 //! The sending part of one stream (RFC 9000 section 3.1).
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::credit::SendCredit;
 use super::queue::QueueEntry;
@@ -81,6 +82,15 @@ impl SendHalf {
             Some(ResetCause::Expired) => Err(WriteError::Expired),
             _ if self.is_open() && !self.buffer.has_fin() => Ok(()),
             _ => Err(WriteError::ClosedStream),
+        }
+    }
+
+    /// The time that a stream must have to spare before `deadline` to be started: an eighth of its
+    /// lifetime. Under overload, streams started at the last moment would miss it by a few bytes.
+    pub fn compute_start_margin(&self, deadline: Instant) -> Duration {
+        match self.buffer.sent_offset() {
+            0 => (deadline - self.progress_time) / 8,
+            _ => Duration::ZERO,
         }
     }
 

@@ -122,6 +122,12 @@ impl Streams {
         })
     }
 
+    /// Whether all that the peer still needs of `chunk` waits to be sent again.
+    pub fn is_pending(&self, chunk: Chunk) -> bool {
+        let stream = self.table.streams.get(&chunk.id);
+        stream.is_some_and(|stream| stream.send.buffer.is_pending(chunk.range()))
+    }
+
     /// Handles the acknowledgment of a frame, also a repeated one or one after its loss.
     pub fn on_acknowledged(&mut self, now: Instant, frame: SentStreamFrame) {
         match frame {

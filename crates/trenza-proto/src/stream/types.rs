@@ -100,7 +100,7 @@ pub struct Chunk {
 
 impl Chunk {
     /// The chunk's offsets in its send buffer, where the FIN has one too.
-    pub(super) fn range(self) -> Range<u64> {
+    pub(crate) fn range(self) -> Range<u64> {
         self.offset..self.offset + u64::from(self.length) + u64::from(self.fin)
     }
 }

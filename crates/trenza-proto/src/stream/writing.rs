@@ -106,6 +106,7 @@ impl Streams {
             self.deadlines.remove(&(previous, id));
         }
         self.deadlines.insert((deadline, id), reset_code);
+        half.queue_entry.is_late = false;
         self.queue.update(id, half);
     }
 
@@ -118,6 +119,22 @@ impl Streams {
     pub fn next_deadline(&self) -> Instant {
         let first = self.deadlines.first_key_value();
         first.map_or(Instant::NEVER, |((deadline, _), _)| *deadline)
+    }
+
+    /// Moves the next streams of `class` behind the others with a deadline, as long as they would
+    /// miss their own. `predict_arrival` maps a count of pending bytes to when the last one arrives.
+    pub fn defer_late_streams(&mut self, class: Class, predict_arrival: impl Fn(u64) -> Instant) {
+        while !self.deadlines.is_empty()
+            && let Some(id) = self.queue.find_most_urgent(class)
+            && let Some(half) = self.table.get_open_sender(id)
+            && let Some((deadline, _)) = half.deadline
+            && !half.queue_entry.is_late
+            && predict_arrival(half.buffer.pending_count()) + half.compute_start_margin(deadline)
+                > deadline
+        {
+            half.queue_entry.is_late = true;
+            self.queue.update(id, half);
+        }
     }
 
     /// Resets the streams whose deadline has passed.

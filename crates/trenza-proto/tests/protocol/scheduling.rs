@@ -1,9 +1,10 @@
 //! What a second path adds, and what classes get of one link.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trenza_proto::{Class, TransportConfig};
+use trenza_proto::{Class, Direction, ReadError, TransportConfig};
 
 use crate::feed::{Feed, run_feeds};
 use crate::network::{Network, Setup, build_link, milliseconds};
@@ -117,4 +118,62 @@ fn uploads_on_other_connections_do_not_delay_a_feed() {
         "{:?}",
         feeds[8].worst_age
     );
+}
+
+#[test]
+fn video_above_the_link_rate_still_delivers_most_frames() {
+    const FRAME_COUNT: usize = 500;
+    let mut network = Setup::new([build_link(500, 60, 0.0)], 1, 1).start();
+    let pair = network.connect(Class::Video);
+    let mut buffer = [0; 3000];
+    let (mut open_streams, mut deadlines) = (Vec::new(), BTreeMap::new());
+    let mut on_time_count = 0;
+    // 600 kbit/s.
+    for _ in 0..FRAME_COUNT {
+        let deadline = network.instant() + milliseconds(800);
+        let mut client = network.borrow_client(pair.client);
+        let stream = client.open_stream(Direction::Unidirectional).unwrap();
+        client.set_stream_deadline(stream, deadline, 0);
+        assert_eq!(client.write(stream, &buffer), Ok(buffer.len()));
+        client.finish(stream).unwrap();
+        deadlines.insert(stream, deadline);
+        network.run_for(milliseconds(40));
+        let now = network.instant();
+        let mut server = network.borrow_server(pair.server);
+        while let Some(accepted) = server.accept_stream(Direction::Unidirectional) {
+            open_streams.push(accepted);
+        }
+        open_streams.retain(|stream| {
+            loop {
+                match server.read(*stream, &mut buffer) {
+                    Ok(Some(_)) => {}
+                    Ok(None) => {
+                        on_time_count += usize::from(now <= deadlines[stream]);
+                        break false;
+                    }
+                    Err(error) => break error == ReadError::Blocked,
+                }
+            }
+        });
+    }
+    assert!(
+        on_time_count > FRAME_COUNT * 7 / 10,
+        "{on_time_count} frames on time"
+    );
+}
+
+#[test]
+fn a_link_that_returns_carries_the_samples_still_in_flight_on_a_slow_one() {
+    let links = [build_link(2000, 30, 0.0), build_link(2000, 1600, 0.0)];
+    let mut network = Setup::new(links, 1, 1).start();
+    let pair = network.connect(Class::Realtime);
+    let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(10));
+    network.set_black_hole(0, true);
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(10));
+    network.set_black_hole(0, false);
+    // One probe interval and a few round trips.
+    run_feeds(&mut network, &mut feeds, milliseconds(350));
+    let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(2));
+    assert!(age < milliseconds(60), "{age:?}");
 }

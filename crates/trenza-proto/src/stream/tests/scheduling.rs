@@ -59,6 +59,24 @@ fn streams_with_deadlines_go_in_order_and_starve_no_other() {
 }
 
 #[test]
+fn late_streams_go_last_until_their_deadline_is_extended() {
+    let list_order = |is_extended: bool| {
+        let mut client = create_sender(3, 1000);
+        let streams = &mut client.streams;
+        for (index, nanoseconds) in [(0, 10), (1, 20), (2, 2000)] {
+            streams.set_stream_deadline(get_id(index), Instant::from_nanos(nanoseconds), 0);
+        }
+        streams.defer_late_streams(Class::Video, Instant::from_nanos);
+        if is_extended {
+            streams.set_stream_deadline(get_id(0), Instant::from_nanos(1500), 0);
+        }
+        list_senders(&mut client)
+    };
+    assert_eq!(list_order(false), [2, 1, 0]);
+    assert_eq!(list_order(true), [0, 2, 1]);
+}
+
+#[test]
 fn skipped_bytes_stay_pending() {
     let mut client = create_sender(2, 5000);
     let ahead = write_chunk(&mut client, 8000, 0).chunk;

@@ -1,0 +1,83 @@
+# Video and the monitor on recorded cellular traces
+
+## Problem
+
+Cases C1 to C4 of `trenza-lab compare` run a monitor, 600 kbit/s of video with an 800 ms deadline, and an upload on two
+recorded uplinks. The target is half of the best peer's late frames and p99 sample age. Trenza had 3.4%, 18.7% and 1.4%
+late frames in C1 to C3, against 6.1%, 7.7% and 2.4% for tquic's redundant scheduler.
+
+`scenarios/traces/` has the same cases for `trenza-lab run --simulate --trace-directory`. The figures below are from
+simulations of one vehicle at the trace offsets that `compare` derives from seeds 1 to 40: the mean share of late frames,
+and the geometric mean of the p99 age. Differences under 0.2 points or 5% are noise. C4 was not used for tuning.
+
+## The physical limit
+
+An ideal sender knows both traces in advance, pools their delivery opportunities at 1,400 bytes each, sends every sample
+once, sends no upload, and starts only frames that will arrive in time.
+
+| | C1 | C2 | C3 |
+| --- | --- | --- | --- |
+| Late frames, %: limit | 1.85 | 2.77 | 0.03 |
+| Before | 5.55 | 10.32 | 0.60 |
+| After | 4.35 | 6.23 | 0.41 |
+| p99 age, ms: limit | 184 | 127 | 45 |
+| Before | 513 | 302 | 151 |
+| After | 495 | 303 | 154 |
+
+The offset matters more than the sender. In C2, the limits for seeds 1 to 5 are 0, 2.7, 0, 8.1 and 16.8% late frames,
+and 63, 190, 51, 783 and 1,704 ms. The median of five runs is therefore the single run of seed 2, in which one link is
+dead for 10 s and the other offers little more than the video's rate.
+
+## What was kept
+
+The wrong guess was that frames are late because they are stuck in a stalled modem. Most are late because the capacity
+stays a little below the video's rate for seconds. Earliest deadline first then starts every frame just too late.
+
+Each row is that change alone, with 5.48, 10.12 and 0.81% and 498, 299 and 170 ms as its baseline.
+
+| Change | Late frames, % | p99 age, ms | Cost |
+| --- | --- | --- | --- |
+| A frame that is predicted to be late goes last | 4.87, 7.28, 0.40 | 508, 300, 145 | Large frames are deferred first |
+| No realtime repetition while video waits for a link with under 0.5% loss | 5.06, 8.36, 0.44 | 494, 287, 155 | A sample lost at that time waits for its retransmission |
+| Video's predicted arrival follows a falling RTT at once (measured for all classes) | 5.56, 9.47, 0.62 | 514, 297, 155 | None found |
+| Realtime copies wait for a failed link, and are merged so that 32 entries cover seconds | 5.55, 10.05, 0.64 | 487, 291, 150 | One burst of copies when the link returns |
+
+Repetition took up to 160 kbit/s of a single link that lost nothing. The waiting copies matter when one link returns just
+as the other slows down: the p99 age of seed 5 in C1 fell from 874 to 439 ms with all changes.
+
+A frame that has sent nothing must also have an eighth of its lifetime to spare. That changes nothing on the traces. With
+600 kbit/s of video on a constant 500 kbit/s link, where about 79% of the frames fit, it raises those on time from 56% to
+73%; without any deferral it is 12%. The same margin for frames that have started gained nothing, and at 250 ms it cost 0.3 points.
+
+The upload's rate on the traces rose by 1 to 3%. The results of `scenarios/cases/` were identical. `scenarios/peak.toml`
+at scale 0.01 sent 0.02% more bytes. Of 2,500 random schedules, 12 failed before and 13 after, 10 of them the same.
+
+## What was rejected
+
+These ran on top of the first two changes, from 4.31, 6.28 and 0.29% and 497, 288 and 158 ms, unless marked with an
+asterisk: those ran on top of all four, from about 4.18, 6.18 and 0.29% and 471, 280 and 151 ms.
+
+| Option | Late frames, % | p99 age, ms | Why not |
+| --- | --- | --- | --- |
+| Resend video that is unacknowledged after 250 ms | 4.31, 6.31, 0.30 | 501, 292, 154 | It is overdue by then anyway |
+| No video or bulk on a suspect link | 4.20, 6.10, 0.29 | 485, 281, 149 | Noise |
+| Predict arrival from the age of the oldest unacknowledged packet | 4.28, 6.26, 0.35 | 509, 289, 148 | Noise |
+| No video on a path that is over 400 ms away | 4.33, 6.45, 0.34 | 486, 295, 152 | Noise |
+| Keep sending realtime into a stalled link: four times the window overdraft | 4.63, 6.38, 0.32 | 515, 307, 154 | Duplicates delay what follows the stall |
+| Fail a link 1 s later, so that no probe's round trip is needed after a stall | 4.42, 6.49, 0.33 | 471, 284, 156 | Slower failover to a backup |
+| Limit the overdue timeout to 300 ms above the minimum RTT | 4.51, 6.31, 0.29 | 472, 282, 149 | Spurious resends in deep queues |
+| Let a video backlog queue 50 ms above the controller's target | 4.01, 5.50, 0.24 | 523, 321, 163 | Delays the monitor for the video |
+| No bulk at all while video waits* | 4.00, 5.75, 0.24 | 462, 267, 145 | Breaks the 5% share; 7 to 10% less upload |
+| Limit bytes in flight for bulk to 100 ms above the minimum RTT* | 4.14, 6.08, 0.32 | 475, 279, 150 | Noise |
+
+With 80 seeds, sending the newest frame first raised C2 from 5.7 to 8.1%, and delaying the resend of overdue video until
+300 ms changed nothing.
+
+## What remains
+
+The target is still missed. Without any upload the figures are 3.56, 5.64 and 0.11% and 357, 225 and 72 ms, so no
+treatment of bulk can close the gap to the limit in C1 and C2. The worst sample ages that were examined have one cause: a
+link that holds 10 to 15 kB slows to a tenth of its rate while the other is stalled, and the samples wait behind those
+bytes in the modem. Only a shorter queue on every link avoids that, at the cost of rate. The timelines also show the rate
+estimate at half of the capacity or less for seconds after a stall, which is a matter of
+[congestion control](congestion-control.md).
