@@ -67,3 +67,12 @@ noq gets an endpoint, a port and a single-threaded runtime for each worker, so t
 cores. With four workers it fell behind in S1 (83,000 of 100,000 records a second), and its backlog counted as
 memory (139 KiB a connection against 101), so both stacks get six. That costs Trenza too: the fewer packets
 a worker gets, the more of its time goes to waking up.
+
+## Mistakes in the harness
+
+- The search first used 15 s pieces of the traces, which often held no outage. tquic's p99 age in C1 was 1,113 ms after
+  one search and 2,109 ms after the next. Trace cases now search on whole runs (1,150 ms), but in C3 it still ranged from
+  720 to 1,416 ms over the three searches. Against the best peer figure of any search, C4's p99 age and the agent's late
+  frames in C1 are borderline or missed.
+- At tquic's stream limit the video sender stopped for good, which made one run 100% late. It now loses one frame.
+- The first recovery metric credited a full queue with an instant recovery; see `baseline.md`.
