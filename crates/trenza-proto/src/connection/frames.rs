@@ -11,7 +11,7 @@ use super::{AUXILIARY_FLAG, Connection, Notice, Shared};
 use crate::path::{IdState, RemoteId};
 use crate::recovery::AckPolicy;
 use crate::stream::Accepted;
-use crate::wire::Frame;
+use crate::wire::{Frame, StreamFrame};
 use crate::{ConnectionError, ConnectionEvent, ErrorCode, PathId, Side, TransportError};
 
 /// Values of `max_ack_delay` from here on are invalid (RFC 9000 section 18.2).
@@ -47,6 +47,10 @@ impl Connection {
                 let accepted = self.streams.handle_frame(frame)?;
                 arrival.is_stored &= accepted != Accepted::No;
                 if accepted == Accepted::Stale {
+                    if let (StreamFrame::Data { id, .. }, true) = (frame, self.peer.fleet_extension)
+                    {
+                        self.streams.report_received_offset(id);
+                    }
                     self.paths
                         .iter_mut()
                         .for_each(|path| path.received.rearm_repeats());
@@ -119,6 +123,7 @@ impl Connection {
 
     fn check_frame_allowed(&self, side: Side, frame: &Frame<'_>) -> Result<(), TransportError> {
         let (is_negotiated, receiver) = match frame {
+            Frame::Stream(StreamFrame::Received { .. }) => (self.peer.fleet_extension, side),
             Frame::Stream(_) => return Ok(()),
             Frame::HandshakeDone | Frame::NewToken(_) | Frame::ObservedAddress { .. } => {
                 (true, Side::Client)

@@ -193,8 +193,9 @@ impl Connection {
                         ) else {
                             continue;
                         };
-                        if is_one_of_few {
-                            connection.streams.continue_rescue(written.chunk);
+                        tracing::trace!(stream = ?stream, offset = written.chunk.offset, is_unsent, "stream rescued");
+ if is_one_of_few {
+ connection.streams.continue_rescue(written.chunk);
                         }
                         packet
                             .frames

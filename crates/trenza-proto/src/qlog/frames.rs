@@ -128,6 +128,11 @@ fn convert_stream_frame(frame: StreamFrame<'_>) -> QuicFrame {
             stream_type: convert_direction(direction),
             maximum: limit,
         },
+        StreamFrame::Received { .. } => QuicFrame::Unknown {
+            raw_frame_type: Frame::Stream(frame).frame_type(),
+            frame_type_value: None,
+            raw: None,
+        },
         StreamFrame::DataBlocked(limit) => QuicFrame::DataBlocked { limit },
         StreamFrame::StreamDataBlocked { id, limit } => QuicFrame::StreamDataBlocked {
             stream_id: id.0,

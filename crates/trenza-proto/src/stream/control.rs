@@ -17,16 +17,18 @@ pub enum Control {
     Reset(StreamId),
     StopSending(StreamId),
     StreamDataBlocked(StreamId),
+    Received(StreamId),
 }
 
 impl Control {
     /// Every frame that concerns only the stream `id`.
-    pub(super) fn list_for_stream(id: StreamId) -> [Self; 4] {
+    pub(super) fn list_for_stream(id: StreamId) -> [Self; 5] {
         [
             Self::MaxStreamData(id),
             Self::Reset(id),
             Self::StopSending(id),
             Self::StreamDataBlocked(id),
+            Self::Received(id),
         ]
     }
 }
@@ -53,6 +55,11 @@ impl Streams {
             }
             self.controls.pop_first();
         }
+    }
+
+    /// Tells a peer that resends old data how much of the stream has arrived.
+    pub fn report_received_offset(&mut self, id: StreamId) {
+        self.controls.insert(Control::Received(id));
     }
 
     /// Queues a lost frame again, unless a later one with another value has replaced it.
@@ -88,6 +95,12 @@ impl Streams {
                 let half = &get_stream(id)?.receive;
                 let limit = half.needs_credit().then_some(half.credit.limit)?;
                 (StreamFrame::MaxStreamData { id, limit }, limit)
+            }
+            Control::Received(id) => {
+                let half = &get_stream(id)?.receive;
+                let offset = half.buffer.read_offset() + half.buffer.readable_bytes();
+                (half.state == ReceiveState::Open)
+                    .then_some((StreamFrame::Received { id, offset }, offset))?
             }
             Control::Reset(id) => {
                 let half = &get_stream(id)?.send;

@@ -18,9 +18,9 @@ fn find_target(frame: StreamFrame<'_>) -> Option<(StreamId, Part)> {
         StreamFrame::Data { id, .. }
         | StreamFrame::Reset { id, .. }
         | StreamFrame::StreamDataBlocked { id, .. } => Some((id, Part::Receiving)),
-        StreamFrame::StopSending { id, .. } | StreamFrame::MaxStreamData { id, .. } => {
-            Some((id, Part::Sending))
-        }
+        StreamFrame::StopSending { id, .. }
+        | StreamFrame::MaxStreamData { id, .. }
+        | StreamFrame::Received { id, .. } => Some((id, Part::Sending)),
         _ => None,
     }
 }
@@ -55,6 +55,7 @@ impl Streams {
             StreamFrame::StopSending { id, code } => {
                 self.reset_sender(id, code, ResetCause::Stopped(code));
             }
+            StreamFrame::Received { id, offset } => self.handle_received_offset(id, offset),
             StreamFrame::MaxData(limit) => {
                 self.budget.credit.raise_limit(limit);
                 self.resume_writers();

@@ -1,5 +1,7 @@
 //! STREAM frames from packet assembly to acknowledgment or loss.
 
+use std::ops::Range;
+
 use super::control::Control;
 use super::send_half::{SendHalf, SendState};
 use super::{Chunk, ChunkRequest, SentStreamFrame, StreamEvent, Streams, WrittenChunk};
@@ -131,7 +133,9 @@ impl Streams {
     /// Handles the acknowledgment of a frame, also a repeated one or one after its loss.
     pub fn on_acknowledged(&mut self, now: Instant, frame: SentStreamFrame) {
         match frame {
-            SentStreamFrame::Data(chunk) => self.on_chunk_acknowledged(now, chunk),
+            SentStreamFrame::Data(chunk) => {
+                self.acknowledge_range(chunk.id, chunk.range(), Some(now))
+            }
             SentStreamFrame::Control(Control::Reset(id), _) => self.close_sender(id),
             SentStreamFrame::Control(..) => {}
         }
@@ -181,17 +185,36 @@ impl Streams {
         Some((id, count_pending(id)?.saturating_sub(room as u64 / 2)))
     }
 
-    fn on_chunk_acknowledged(&mut self, now: Instant, chunk: Chunk) {
-        let id = chunk.id;
+    /// The reader has been waiting at `offset` for an unknown time, so the stream stays stalled.
+    pub(super) fn handle_received_offset(&mut self, id: StreamId, offset: u64) {
+        let Some(half) = self.table.get_open_sender(id) else {
+            return;
+        };
+        let sent_end = half
+            .buffer
+            .first_unsent()
+            .unwrap_or(u64::MAX)
+            .min(half.buffer.length());
+        self.acknowledge_range(id, 0..offset.min(sent_end), None);
+    }
+
+    fn acknowledge_range(
+        &mut self,
+        id: StreamId,
+        range: Range<u64>,
+        progress_time: Option<Instant>,
+    ) {
         let Some(half) = self.table.get_open_sender(id) else {
             return;
         };
         let previously_buffered = half.buffered_bytes();
-        half.buffer.on_acknowledged(chunk.range());
+        half.buffer.on_acknowledged(range);
         self.queue.update(id, half);
         let freed_bytes = previously_buffered - half.buffered_bytes();
         if freed_bytes > 0 {
-            if half.buffer.acknowledged_offset() > half.rescued_end {
+            if let Some(now) =
+                progress_time.filter(|_| half.buffer.acknowledged_offset() > half.rescued_end)
+            {
                 half.progress_time = now;
             }
             self.budget.buffered_bytes -= freed_bytes;

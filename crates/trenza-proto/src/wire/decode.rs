@@ -102,7 +102,7 @@ impl<'a> Frames<'a> {
                 [] => return Err(reject_encoding("empty token")),
                 token => Frame::NewToken(token),
             },
-            RESET_STREAM | STOP_SENDING | STREAM..=STREAMS_BLOCKED_UNI => {
+            RESET_STREAM | STOP_SENDING | STREAM..=STREAMS_BLOCKED_UNI | STREAM_RECEIVED => {
                 Frame::Stream(self.read_stream_frame(kind)?)
             }
             NEW_CONNECTION_ID | PATH_NEW_CONNECTION_ID => self.read_new_connection_id(kind)?,
@@ -200,6 +200,10 @@ impl<'a> Frames<'a> {
             STOP_SENDING => StreamFrame::StopSending {
                 id,
                 code: self.read_varint()?,
+            },
+            STREAM_RECEIVED => StreamFrame::Received {
+                id,
+                offset: self.read_varint()?,
             },
             MAX_DATA => StreamFrame::MaxData(limit),
             MAX_STREAM_DATA => StreamFrame::MaxStreamData {

@@ -158,6 +158,7 @@ impl Writer<'_> {
             } => self.put_fields(&[kind, id.0, code, final_size], &[]),
             StreamFrame::StopSending { id, code: value }
             | StreamFrame::MaxStreamData { id, limit: value }
+            | StreamFrame::Received { id, offset: value }
             | StreamFrame::StreamDataBlocked { id, limit: value } => {
                 self.put_fields(&[kind, id.0, value], &[])
             }

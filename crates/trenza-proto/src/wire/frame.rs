@@ -109,6 +109,11 @@ pub enum StreamFrame<'a> {
         direction: Direction,
         limit: u64,
     },
+    /// Fleet extension: every byte of the stream before `offset` has arrived.
+    Received {
+        id: StreamId,
+        offset: u64,
+    },
     DataBlocked(u64),
     StreamDataBlocked {
         id: StreamId,
@@ -200,6 +205,7 @@ impl StreamFrame<'_> {
             Self::MaxData(_) => MAX_DATA,
             Self::MaxStreamData { .. } => MAX_STREAM_DATA,
             Self::MaxStreams { direction, .. } => MAX_STREAMS_BIDI + direction as u64,
+            Self::Received { .. } => STREAM_RECEIVED,
             Self::DataBlocked(_) => DATA_BLOCKED,
             Self::StreamDataBlocked { .. } => STREAM_DATA_BLOCKED,
             Self::StreamsBlocked { direction, .. } => STREAMS_BLOCKED_BIDI + direction as u64,

@@ -58,6 +58,10 @@ fn list_frames<'a>(
             direction,
             limit: a / 4,
         },
+        StreamFrame::Received {
+            id: stream,
+            offset: b,
+        },
         StreamFrame::DataBlocked(a),
         StreamFrame::StreamDataBlocked {
             id: stream,
