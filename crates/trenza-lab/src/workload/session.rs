@@ -19,7 +19,8 @@ pub struct Session<S, R> {
     is_backend: bool,
     attempt: u32,
     flows: SmallVec<[FlowEnd<S, R>; 1]>,
-    /// Control streams that the backend has yet to accept; unknown until the first header.
+    /// Control streams that the backend has yet to accept. Until the first header it accepts all,
+    /// since the first stream may be of a class that no working link carries.
     missing_control_count: usize,
     /// Control streams whose header is incomplete.
     new_controls: Vec<(S, Input<R>)>,
@@ -34,7 +35,7 @@ impl<S, R> Session<S, R> {
             is_backend: true,
             attempt: 0,
             flows: SmallVec::new(),
-            missing_control_count: 1,
+            missing_control_count: usize::MAX,
             new_controls: Vec::new(),
             new_items: Vec::new(),
         }
@@ -220,7 +221,7 @@ impl<S, R> Session<S, R> {
         if self.flows.len() == 1 {
             let flow_count = context.plan.count_connection_flows(vehicle as usize);
             self.flows.reserve_exact(flow_count - 1);
-            self.missing_control_count = flow_count - 1;
+            self.missing_control_count = (flow_count - 1).saturating_sub(self.new_controls.len());
             self.attempt = header.attempt;
             self.record_event(context, EventKind::Accepted);
         }

@@ -11,6 +11,7 @@ use crate::{Instant, Route};
 pub(crate) const AMPLIFICATION_FACTOR: u64 = 3;
 /// Challenges whose responses are still accepted: more than one round trip's worth.
 const MAX_OUTSTANDING_CHALLENGES: usize = 12;
+const MAX_GROWN_SPACING: Duration = Duration::from_millis(200);
 const MAX_QUEUED_RESPONSES: usize = 4;
 const MAX_CANDIDATES: usize = 4;
 
@@ -76,7 +77,13 @@ impl Validation {
     }
 
     /// A packet from the address shows that a challenge could succeed now, if the last is `min_age` old.
+    /// The spacing grows, or on a path whose RTT has risen each challenge would be forgotten before its response.
     pub(crate) fn on_packet_received(&mut self, now: Instant, min_age: Duration) {
+        let elapsed = self
+            .outstanding
+            .first()
+            .map_or(Duration::ZERO, |first| now - first.time);
+        let min_age = min_age.max((elapsed / 3).min(MAX_GROWN_SPACING));
         if self
             .outstanding
             .last()
