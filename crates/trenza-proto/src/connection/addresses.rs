@@ -20,6 +20,8 @@ pub(super) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 /// One challenge of a link's old address serves all the migrations that appear within this time.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Enough for one challenge without padding.
+const REVIVAL_CREDIT: u64 = 120;
 /// A link that has been silent for longer is validated again before it gets a new path.
 const VALIDATION_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -356,6 +358,41 @@ impl Connection {
         Some(link)
     }
 
+    /// Server: challenges a target again once other connections show that the peer is there. An idle
+    /// peer whose announcement was acknowledged sends nothing that would restart the validation.
+    fn revive_targets(&mut self, shared: &Shared, index: usize) {
+        let probe_timeout = self.get_path_probe_timeout(shared, index);
+        let path = &mut self.paths[index];
+        let is_reachable = path
+            .link_id()
+            .is_some_and(|link| shared.links[link].health.state() == LinkHealth::Healthy);
+        let (Some((peer, _)), Some(checks), false) =
+            (self.registration.peer, &mut path.checks, is_reachable)
+        else {
+            return;
+        };
+        for candidate in &mut checks.candidates {
+            let is_active = |link: LinkId| {
+                let link = &shared.links[link];
+                link.is_working() && shared.now - link.health.last_received() < RECHECK_INTERVAL
+            };
+            if candidate.is_target
+                && candidate.proof.is_none()
+                && shared
+                    .links
+                    .find(peer, candidate.route)
+                    .is_some_and(is_active)
+            {
+                // The amplification limit does not apply to an address that this peer has validated.
+                candidate.credit = candidate.credit.max(REVIVAL_CREDIT);
+                candidate.last_received = shared.now;
+                candidate.validation.get_or_insert_with(|| {
+                    Validation::new(1, probe_timeout, VALIDATION_TIMEOUT, VALIDATION_TIMEOUT)
+                });
+            }
+        }
+    }
+
     /// Ends the validations that have timed out, and settles the candidates that others have validated.
     pub(super) fn review_addresses(&mut self, shared: &mut Shared, index: usize) {
         let now = shared.now;
@@ -388,6 +425,7 @@ impl Connection {
                 !candidate.is_target && now - candidate.last_received > VALIDATION_TIMEOUT
             };
             self.remove_candidates(shared, index, is_stale);
+            self.revive_targets(shared, index);
             self.share_id_when_unreachable(shared, index);
         }
         self.paths[index].checks.take_if(|checks| checks.is_empty());
