@@ -30,7 +30,8 @@ const REDIAL_DELAY: Duration = Duration::from_secs(4);
 
 /// The investigation of one silent gateway.
 pub(super) struct Watch {
-    /// When a packet last came from the gateway.
+    /// When the gateway sent the latest packet that has arrived. A satellite link still delivers
+    /// packets after the others have fallen silent.
     last_heard: Instant,
     /// From when the silent gateway is dialled too. Shorter outages then cost it no handshakes.
     pub(super) self_dial_time: Instant,
@@ -63,7 +64,7 @@ impl Client {
     fn advance_watch(&mut self, core: &mut Core, gateway: PeerId) {
         let (now, links) = (core.shared.now, &core.shared.links);
         let last_heard = list_links(links, gateway)
-            .map(|link| link.health.last_received())
+            .map(|link| link.health.last_received() - link.rtt.min() / 2)
             .max()
             .unwrap_or_default();
         let is_silent = is_gateway_silent(core, gateway, last_heard);
