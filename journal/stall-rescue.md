@@ -57,6 +57,27 @@ A trace showed the cause: the surviving link loses one of the first packets that
 Only sending those twice would remove it. What did help was to charge a path, not only its link, for an overdue packet:
 with 75 connections another connection's acknowledgment made the dead link look healthy (9 of 12 seeds to 7 of 16).
 
+## What 100,000 schedules found
+
+Seeds 200,000 to 299,999 first gave 379 failures. Sorted by how far they passed the bound, the worst had four causes:
+
+| Cause | Worst stall past the bound | Change |
+| --- | --- | --- |
+| An idle connection's announcement was acknowledged, but the challenge of its new address was lost in an outage. Nothing restarted the validation | 36 s | The gateway challenges again once the vehicle's other connections are at that address. The schedule still fails: it overloads a 256 kbit/s link, and the first announcement is missing because the vehicle never learned the address before |
+| The lab's backend read the first stream's header before it accepted another, and that stream was `bulk` with only a metered link left | 12 s | A fault of the workload, fixed there |
+| A rebinding and a tenfold RTT together: challenges went out every 20 ms, so the 12 remembered ones were gone before any response | 9 s | The spacing grows to 200 ms |
+| The rate falls with a full queue | 8 s | None |
+
+Before that run, seed 33 showed a rescue that sent bytes which the reader already had: the sender's acknowledged offset lagged
+by 11 KB after a rebinding, and 256 bytes a time could not catch up. The receiver now answers old data with its contiguous
+offset (STREAM_RECEIVED): 50 to 43 failures of 10,000, which is within noise, but it removes that kind.
+
+Seed 87556 is not fixed. After the RTT returns from 100 to 474 ms at 5% loss, the congestion controller's baseline falls
+back to 114 ms, and the rate stays at its floor of 12 kB/s on a 32 kB/s link. Why the baseline returns is not known.
+
+A monitor took 4.8 s to move after a node crash when a satellite packet, sent before the crash, arrived after the other links
+had failed and counted as a sign of life. Silence is now timed from when the last packet was sent: 2.6 s in that run.
+
 ## What is left
 
 `docs/promises.md` has the current count. The remaining schedules are of three kinds:
