@@ -72,8 +72,9 @@ Before that run, seed 33 showed a rescue that sent bytes which the reader alread
 by 11 KB after a rebinding, and 256 bytes a time could not catch up. The receiver now answers old data with its contiguous
 offset (STREAM_RECEIVED): 50 to 43 failures of 10,000, which is within noise, but it removes that kind.
 
-Seed 87556 is not fixed. After the RTT returns from 100 to 474 ms at 5% loss, the congestion controller's baseline falls
-back to 114 ms, and the rate stays at its floor of 12 kB/s on a 32 kB/s link. Why the baseline returns is not known.
+Seed 87556 is not fixed. The RTT rises from 100 to 474 ms at 5% loss, and the congestion controller takes the rise for a
+competitor's queue, so it keeps the old minimum. When the competition ends 25 s later, the baseline is reset to that minimum,
+and the rate stays at its floor of 12 kB/s on a 32 kB/s link for the remaining 16 s of the run.
 
 A monitor took 4.8 s to move after a node crash when a satellite packet, sent before the crash, arrived after the other links
 had failed and counted as a sign of life. Silence is now timed from when the last packet was sent: 2.6 s in that run.
