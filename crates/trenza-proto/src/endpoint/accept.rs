@@ -13,6 +13,8 @@ use crate::{Class, ErrorCode, Instant, PathId, Route, Side, TransportError};
 
 /// Handshakes that start between two rounds of input. One takes about as long as 100 packets.
 const HANDSHAKES_PER_ROUND: u32 = 4;
+/// While input waits, this many rounds pass between two handshakes.
+const BACKLOG_SKIPPED_ROUNDS: u32 = 3;
 /// RFC 9000 section 7.2.
 const MIN_INITIAL_ID_LENGTH: usize = 8;
 const RETRY_ID_LENGTH: usize = 16;
@@ -24,15 +26,20 @@ impl Server {
 
     /// The next Initial datagram, unless this round's share is used up.
     pub(super) fn pop_waiting_handshake(&mut self) -> Option<(Route, Vec<u8>)> {
-        let next = (self.started_count < HANDSHAKES_PER_ROUND)
-            .then(|| self.waiting.pop_front())
-            .flatten();
-        self.started_count = if next.is_some() {
-            self.started_count + 1
+        let limit = if self.has_input_backlog {
+            u32::from(self.skipped_round_count >= BACKLOG_SKIPPED_ROUNDS)
         } else {
-            0
+            HANDSHAKES_PER_ROUND
         };
-        next
+        if self.started_count < limit && !self.waiting.is_empty() {
+            self.started_count += 1;
+            return self.waiting.pop_front();
+        }
+        self.skipped_round_count = match std::mem::take(&mut self.started_count) {
+            0 => self.skipped_round_count.saturating_add(1),
+            _ => 0,
+        };
+        None
     }
 
     /// Handles an Initial packet that belongs to no connection. Returns the new connection, if there is one.

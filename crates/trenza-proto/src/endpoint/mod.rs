@@ -109,6 +109,13 @@ impl Endpoint {
         self.core.shared.events.pop_front()
     }
 
+    /// Server: whether more datagrams wait in the socket. New handshakes then get only a small share of the time.
+    pub fn set_input_backlog(&mut self, has_backlog: bool) {
+        if let Role::Server(server) = &mut self.role {
+            server.has_input_backlog = has_backlog;
+        }
+    }
+
     /// When to call [`handle_timeout`](Self::handle_timeout). The time may already have passed.
     pub fn next_timeout(&self) -> Option<Instant> {
         let role_deadline = match &self.role {

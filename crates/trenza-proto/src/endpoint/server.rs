@@ -40,6 +40,8 @@ pub(super) struct Server {
     /// Initial datagrams whose handshakes have not started.
     pub(super) waiting: VecDeque<(Route, Vec<u8>)>,
     pub(super) started_count: u32,
+    pub(super) skipped_round_count: u32,
+    pub(super) has_input_backlog: bool,
     /// Unfinished handshakes. The address is part of the key, so a copy of an Initial packet from
     /// a forged source cannot capture the original's handshake.
     pub(super) handshakes: HashMap<(ConnectionId, SocketAddr), ConnectionHandle>,
@@ -62,6 +64,8 @@ impl Server {
             is_draining: false,
             waiting: VecDeque::new(),
             started_count: 0,
+            skipped_round_count: 0,
+            has_input_backlog: false,
             handshakes: HashMap::new(),
             identities: HashMap::new(),
             adopted: HashMap::new(),

@@ -181,3 +181,19 @@ fn handshakes_beyond_the_limit_are_dropped() {
     assert_eq!(session.endpoint.stats().connection_count, 10);
     assert_eq!(session.count_sent_bytes(session.get_route(11)), 0);
 }
+
+#[test]
+fn waiting_input_slows_handshakes_without_stopping_them() {
+    let mut session = Session::new(Side::Server, build_setup());
+    session.endpoint.set_input_backlog(true);
+    // Each delivery is one round of input and output.
+    for index in 1..=40 {
+        let datagram = session.create_client().remove(0);
+        session.deliver(session.get_route(index), &datagram);
+    }
+    let started_count = session.endpoint.stats().connection_count;
+    assert!((5..=10).contains(&started_count), "{started_count}");
+    session.endpoint.set_input_backlog(false);
+    session.run_for(milliseconds(1));
+    assert_eq!(session.endpoint.stats().connection_count, 40);
+}

@@ -95,7 +95,7 @@ impl Driver {
     /// Does a bounded amount of each kind of work. `Continue` means that some is left.
     fn poll_step(&mut self, context: &mut Context) -> Poll<ControlFlow<()>> {
         let worker = self.worker.clone();
-        let mut is_busy = false;
+        let (mut is_busy, mut has_input_backlog) = (false, false);
         for interface in self.sockets.interface_ids() {
             let Poll::Ready(has_more) =
                 self.sockets
@@ -103,7 +103,7 @@ impl Driver {
             else {
                 continue;
             };
-            is_busy |= has_more;
+            has_input_backlog |= has_more;
             if let Some(server) = &self.server {
                 server
                     .moderator
@@ -127,7 +127,8 @@ impl Driver {
         }
 
         let (mut state, now) = worker.lock();
-        is_busy |= self.handle_commands(context, &mut state, now);
+        state.endpoint.set_input_backlog(has_input_backlog);
+        is_busy |= has_input_backlog | self.handle_commands(context, &mut state, now);
         if state.phase == Phase::Detached && state.entry_count == 0 {
             state.stop(now, 0, "");
         }
