@@ -68,3 +68,18 @@ than glibc, which is still too much for S1, and was dropped.
 In S2 about a fifth of the time is still spent waiting for prefetches: a connection is visited cold twice,
 for its packet and for its ACK. In S3 the cipher takes 30%, the kernel 28% and the two copies in user space
 5%. In S4, P-256 and X25519 take about 40%, and `malloc` 10%.
+
+## Handshakes during a reconnect storm
+
+At half of `peak.toml`, a node crash stalled established flows on the other nodes. A round read at most 64 datagrams and then
+started four handshakes, which cost more than the datagrams, so the sockets overflowed. A worker whose socket has a backlog now
+starts one handshake in four rounds. One real run each:
+
+| | Before | After |
+| --- | --- | --- |
+| Stalls past the bound | 473 (99 in an earlier run) | 0 |
+| Datagrams dropped by the nodes' sockets | 352,000 | 36,000 |
+| Monitor age p99.9 with one node down | 192 ms | 89 ms |
+| Slowest reconnect: monitors, all flows | 3.7 s, 15.8 s | 4.1 s, 13.7 s |
+
+The waiting handshakes are served in order of arrival. A server that knew which are `realtime` could put those first.
