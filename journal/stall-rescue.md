@@ -63,7 +63,7 @@ Seeds 200,000 to 299,999 first gave 379 failures. Sorted by how far they passed 
 
 | Cause | Worst stall past the bound | Change |
 | --- | --- | --- |
-| An idle connection's announcement was acknowledged, but the challenge of its new address was lost in an outage. Nothing restarted the validation | 36 s | The gateway challenges again once the vehicle's other connections are at that address. The schedule still fails: it overloads a 256 kbit/s link, and the first announcement is missing because the vehicle never learned the address before |
+| An idle connection's announcement was acknowledged, but the challenge of its new address was lost in an outage. Nothing restarted the validation | 36 s | The gateway challenges again once the vehicle's other connections are at that address. The schedule, on an overloaded 256 kbit/s link, still stalls 20 s past the bound; why the path does not move earlier is not known |
 | The lab's backend read the first stream's header before it accepted another, and that stream was `bulk` with only a metered link left | 12 s | A fault of the workload, fixed there |
 | A rebinding and a tenfold RTT together: challenges went out every 20 ms, so the 12 remembered ones were gone before any response | 9 s | The spacing grows to 200 ms |
 | The rate falls with a full queue | 8 s | None |
