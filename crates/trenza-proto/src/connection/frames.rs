@@ -123,14 +123,14 @@ impl Connection {
 
     fn check_frame_allowed(&self, side: Side, frame: &Frame<'_>) -> Result<(), TransportError> {
         let (is_negotiated, receiver) = match frame {
-            Frame::Stream(StreamFrame::Received { .. }) => (self.peer.fleet_extension, side),
+            Frame::Stream(StreamFrame::Received { .. })
+            | Frame::ReceiveTime(_)
+            | Frame::Instance(_) => (self.peer.fleet_extension, side),
             Frame::Stream(_) => return Ok(()),
             Frame::HandshakeDone | Frame::NewToken(_) | Frame::ObservedAddress { .. } => {
                 (true, Side::Client)
             }
-            Frame::ReceiveTime(_) => (self.peer.fleet_extension, side),
             Frame::Drain => (self.peer.fleet_extension, Side::Client),
-            Frame::Instance(_) => (self.peer.fleet_extension, side),
             Frame::PathClasses { .. } => (
                 self.peer.fleet_extension && self.peer.multipath,
                 Side::Server,

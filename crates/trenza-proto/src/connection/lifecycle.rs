@@ -10,7 +10,7 @@ use tracing::debug;
 
 use super::addresses::VALIDATION_TIMEOUT;
 use super::{Connection, Control, Shared};
-use crate::link::{INITIAL_RTT, LinkId, ProbeRole};
+use crate::link::{INITIAL_RTT, Link, LinkId, ProbeRole};
 use crate::path::{Candidate, IdState, Path, PathState, Validation};
 use crate::{ConnectionEvent, InterfaceConfig, PathEvent, PathId, Route, Side};
 
@@ -24,6 +24,10 @@ const BACKUP_OPENING_TIMEOUT: Duration = Duration::from_secs(120);
 const MIGRATION_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
 /// On a slower link an announcement is sent twice, since repeating it later would take too long.
 const DOUBLE_ANNOUNCEMENT_RTT: Duration = Duration::from_millis(150);
+
+fn get_announcement_count(link: &Link) -> u8 {
+    1 + u8::from(link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT)
+}
 
 impl Connection {
     pub(super) fn review_paths(&mut self, shared: &mut Shared) {
@@ -137,7 +141,7 @@ impl Connection {
                 && link.probe_role != ProbeRole::Standby
             {
                 path.announcement.epoch = link.address_epoch;
-                path.announce(1 + u8::from(link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT));
+                path.announce(get_announcement_count(link));
             }
         }
     }
@@ -208,7 +212,7 @@ impl Connection {
         self.attach_path(shared, index, link_id);
         let link = &mut shared.links[link_id];
         if link.is_validated {
-            self.paths[index].announce(1 + u8::from(link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT));
+            self.paths[index].announce(get_announcement_count(link));
             self.mark_path_open(shared, index);
         } else {
             link.validator = Some(self.handle);

@@ -98,7 +98,7 @@ impl Streams {
             }
             Control::Received(id) => {
                 let half = &get_stream(id)?.receive;
-                let offset = half.buffer.read_offset() + half.buffer.readable_bytes();
+                let offset = half.buffer.contiguous_end();
                 (half.state == ReceiveState::Open)
                     .then_some((StreamFrame::Received { id, offset }, offset))?
             }

@@ -101,8 +101,7 @@ impl Streams {
         let half = &mut stream.receive;
         let end = offset + data.len() as u64;
         let new_bytes = half.check_end(id, end, fin)?;
-        let is_stale =
-            end + STALE_DISTANCE < half.buffer.read_offset() + half.buffer.readable_bytes();
+        let is_stale = end + STALE_DISTANCE < half.buffer.contiguous_end();
         check_connection_limit(&self.receive_credit, new_bytes)?;
         let exceeds_memory = self.budget.has_memory_pressure
             && new_bytes > 0

@@ -71,6 +71,11 @@ impl ReceiveBuffer {
         self.contiguous_end - self.read_offset
     }
 
+    /// The offset of the first byte that has not arrived.
+    pub fn contiguous_end(&self) -> u64 {
+        self.contiguous_end
+    }
+
     fn data_end(&self) -> u64 {
         let last = self.fragments.last();
         last.map_or(self.contiguous_end, |range| range.end)

@@ -61,8 +61,7 @@ impl ReceiveHalf {
 
     /// Whether every byte up to the final size has arrived.
     pub fn is_complete(&self) -> bool {
-        let contiguous_end = self.buffer.read_offset() + self.buffer.readable_bytes();
-        self.is_size_known && contiguous_end == self.credit.used
+        self.is_size_known && self.buffer.contiguous_end() == self.credit.used
     }
 
     /// Checks a frame that ends at offset `end` (RFC 9000 sections 4.1 and 4.5), and returns how
