@@ -25,6 +25,8 @@ pub enum Notice {
     Dialed(DialId, Option<ConnectionHandle>),
     /// The connection with this tag has ended, with this progress of its flows.
     Closed(usize, Vec<Progress>),
+    /// The node of the connection with this tag is about to stop.
+    Draining(usize),
 }
 
 struct Slot {
@@ -67,6 +69,19 @@ impl Host {
             is_ready: false,
         }));
         self.mark_ready(index);
+    }
+
+    /// Closes a connection that another has replaced, and returns the progress of its flows.
+    pub fn retire_session(
+        &mut self,
+        context: &mut Context,
+        handle: ConnectionHandle,
+    ) -> Option<Vec<Progress>> {
+        let slot = self.slots.get_mut(handle.index())?.take()?;
+        slot.session.record_event(context, EventKind::Retired);
+        self.endpoint
+            .release_connection(Instant::from_nanos(context.now), handle);
+        Some(slot.session.into_progress())
     }
 
     pub fn next_timeout(&self) -> Time {
@@ -154,6 +169,10 @@ impl Host {
             }
             Event::Connection(handle, ConnectionEvent::Path(event)) => {
                 self.handle_path_event(context, handle, event)
+            }
+            Event::Connection(handle, ConnectionEvent::Draining) => {
+                let slot = self.slots.get(handle.index())?.as_ref()?;
+                return (slot.handle == handle).then_some(Notice::Draining(slot.tag));
             }
             Event::Connection(handle, _) => self.mark_ready(handle.index()),
         }

@@ -30,6 +30,9 @@ enum Command {
     Run(RunArguments),
     #[command(hide = true)]
     Node,
+    /// Runs a scenario on several hosts, one process at a time.
+    #[command(subcommand)]
+    Hosts(real::hosts::HostsCommand),
     /// Simulates random fault schedules on all cores. Exits with 0 only if every promise held.
     Explore(ExploreArguments),
     /// Compares Trenza with other multipath transports on the same emulated links.
@@ -100,6 +103,7 @@ fn main() -> Result<ExitCode> {
     match Arguments::parse().command {
         Command::Run(arguments) => run_scenario(&arguments).map(to_exit_code),
         Command::Node => real::run_node().map(|()| ExitCode::FAILURE),
+        Command::Hosts(command) => command.run().map(to_exit_code),
         Command::Explore(arguments) => explore_schedules(&arguments).map(to_exit_code),
         Command::Compare(arguments) => compare::run_comparison(arguments),
         Command::CompareTrial { json } => compare::run_trial(&json),

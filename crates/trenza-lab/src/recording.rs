@@ -44,10 +44,12 @@ pub enum EventKind {
     PathClosed(u16),
     /// The backend's transport reported the address of the vehicle's sink as validated.
     SinkValidated,
+    /// The vehicle closed the connection to a draining node, after it had connected to the next.
+    Retired,
 }
 
 /// Counters of one vehicle's links between two window boundaries.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct WireCounters {
     /// Bytes of IP packets that the endpoints sent.
     pub bytes: u64,
@@ -60,7 +62,7 @@ pub struct WireCounters {
 }
 
 /// A new highest ratio of bytes sent to and received from an unvalidated address.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct Amplification {
     /// When the backend's packet appeared.
     pub time: Time,
@@ -80,7 +82,7 @@ impl Amplification {
 }
 
 /// What crossed one vehicle's links.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct WireRecord {
     /// Entry `i` starts at [`Plan::window_boundaries`]`[i]`.
     pub counters: Vec<WireCounters>,
@@ -91,7 +93,7 @@ pub struct WireRecord {
 }
 
 /// The resource use of all backend processes together.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct ResourceSample {
     /// When it was sampled.
     pub time: Time,
@@ -102,7 +104,7 @@ pub struct ResourceSample {
 }
 
 /// Accumulated CPU time in seconds.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct CpuTimes {
     /// The backend's user time.
     pub user: f64,
@@ -115,7 +117,7 @@ pub struct CpuTimes {
 }
 
 /// The observations of a whole run.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Recording {
     /// The events of each flow, in any order.
     pub events: Vec<Vec<Event>>,

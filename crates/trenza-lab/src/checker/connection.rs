@@ -13,6 +13,9 @@ const OUTAGE_MARGIN: Time = 3 * SECOND;
 /// A path is healthy once its link has been usable for this long.
 const HEALTHY_AFTER: Time = 3 * SECOND;
 
+/// The backend's clock may be behind the vehicle's by this much when they are on separate hosts.
+const CLOCK_MARGIN: Time = SECOND / 10;
+
 /// One connection, as its two applications saw it.
 #[derive(Default)]
 pub struct Connection<'a> {
@@ -21,6 +24,8 @@ pub struct Connection<'a> {
     accepted: Option<Time>,
     vehicle_close: Option<(Time, &'a str)>,
     backend_close: Option<(Time, &'a str)>,
+    /// When the vehicle left a draining node for the next.
+    retired: Option<Time>,
     closed_paths: Vec<(Time, usize)>,
     /// When its node crashed, if that was while the vehicle held it.
     pub node_crash: Option<Time>,
@@ -31,7 +36,11 @@ pub struct Connection<'a> {
 impl Connection<'_> {
     /// The time for which the vehicle held it.
     pub fn period(&self) -> Period {
-        self.opened..self.vehicle_close.map_or(NEVER, |(time, _)| time)
+        self.opened..self.find_vehicle_end().unwrap_or(NEVER)
+    }
+
+    fn find_vehicle_end(&self) -> Option<Time> {
+        self.vehicle_close.map(|(time, _)| time).or(self.retired)
     }
 
     /// When either end first crashed.
@@ -68,6 +77,7 @@ pub fn list_connections<'a>(
             (Some(connection), EventKind::ClosedAtBackend(reason)) => {
                 connection.backend_close = Some((event.time, reason))
             }
+            (Some(connection), EventKind::Retired) => connection.retired = Some(event.time),
             (Some(connection), EventKind::PathClosed(link)) => connection
                 .closed_paths
                 .push((event.time, usize::from(*link))),
@@ -76,6 +86,11 @@ pub fn list_connections<'a>(
     }
     for connection in connections.values_mut() {
         let end = connection.period().end;
+        if connection.retired.is_some() {
+            connection
+                .backend_close
+                .take_if(|(time, _)| *time + CLOCK_MARGIN >= end);
+        }
         let downtime = find_current_or_next(
             &plan.nodes[connection.node].downtimes,
             connection.accepted.unwrap_or(connection.opened),
@@ -156,8 +171,7 @@ impl VehicleChecker<'_, '_> {
         // Only an application that has the connection, and outlives the crash, can report it.
         let report = match connection.node_crash == Some(crash) {
             true => connection
-                .vehicle_close
-                .map(|(time, _)| time)
+                .find_vehicle_end()
                 .or(connection.vehicle_crash.is_none().then_some(NEVER)),
             false => connection
                 .backend_close

@@ -13,7 +13,7 @@ use super::{Backend, GATEWAY_NAME, get_vehicle_name};
 use crate::host::{Host, Notice, Session};
 use crate::plan::{Concern, FlowId, LinkPlan, Plan};
 use crate::recording::EventKind;
-use crate::time::{MILLISECOND, Time, Timers};
+use crate::time::{MILLISECOND, NEVER, Time, Timers};
 use crate::workload::{Context, Progress};
 
 /// The wait after a failed dial, and the least time between two dials of one connection.
@@ -29,8 +29,18 @@ struct Connection {
     flows: Range<FlowId>,
     progress: Vec<Progress>,
     attempt: u32,
+    /// The open connection. On a draining node it stays open until the dial succeeds.
+    handle: Option<ConnectionHandle>,
     dial: Option<DialId>,
     last_dial: Time,
+}
+
+impl Connection {
+    fn end_attempt(&mut self, progress: Vec<Progress>) {
+        self.progress = progress;
+        self.attempt += 1;
+        self.handle = None;
+    }
 }
 
 pub struct Client {
@@ -98,6 +108,7 @@ impl Client {
                 flows,
                 progress,
                 attempt: 0,
+                handle: None,
                 dial: None,
                 last_dial: 0,
             });
@@ -121,15 +132,18 @@ impl Client {
                 Notice::Dialed(dial, handle) => self.finish_dial(context, dial, handle),
                 Notice::Closed(index, progress) => {
                     let connection = &mut self.connections[index];
-                    connection.progress = progress;
-                    connection.attempt += 1;
+                    connection.end_attempt(progress);
                     self.dial_timers
                         .set(index, connection.last_dial + REDIAL_DELAY);
                 }
+                Notice::Draining(index) => self.dial_timers.set(index, context.now),
             }
         }
         while let Some(index) = self.dial_timers.pop_expired(context.now) {
             let connection = &mut self.connections[index];
+            if connection.dial.is_some() {
+                continue;
+            }
             let classes = connection
                 .flows
                 .clone()
@@ -157,6 +171,8 @@ impl Client {
         else {
             return;
         };
+        self.connections[index].dial = None;
+        self.dial_timers.set(index, NEVER);
         if handle.is_none_or(|handle| !self.open_session(context, index, handle)) {
             self.dial_timers.set(index, context.now + REDIAL_DELAY);
         }
@@ -170,7 +186,12 @@ impl Client {
         handle: ConnectionHandle,
     ) -> bool {
         let now = Instant::from_nanos(context.now);
-        let connection = &self.connections[index];
+        let connection = &mut self.connections[index];
+        if let Some(previous) = connection.handle
+            && let Some(progress) = self.host.retire_session(context, previous)
+        {
+            connection.end_attempt(progress);
+        }
         let Some(mut transport) = self.host.endpoint.connection(now, handle) else {
             return false;
         };
@@ -186,6 +207,7 @@ impl Client {
         };
         session.record_event(context, EventKind::Connected(node as u16));
         self.host.add_session(handle, index, session);
+        connection.handle = Some(handle);
         true
     }
 }

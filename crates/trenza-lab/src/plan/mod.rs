@@ -187,6 +187,11 @@ impl Plan {
         }
     }
 
+    /// The file names of the traces that the scenario uses.
+    pub fn list_trace_names(&self) -> impl Iterator<Item = &String> {
+        self.traces.keys()
+    }
+
     /// The group of `vehicle`.
     pub fn get_group(&self, vehicle: usize) -> &VehicleGroup {
         &self.scenario.vehicle_groups[self.vehicles[vehicle].group]

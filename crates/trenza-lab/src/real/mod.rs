@@ -2,6 +2,7 @@
 
 mod clock;
 mod generator;
+pub mod hosts;
 mod library;
 mod node;
 mod supervisor;

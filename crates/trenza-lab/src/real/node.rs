@@ -14,6 +14,7 @@ use std::task::Poll;
 
 use anyhow::{Context as _, Result};
 use nix::sys::signal::{Signal, raise};
+use postcard::{DecodeError, DeserializerError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use thread_local::ThreadLocal;
@@ -58,9 +59,11 @@ struct Recorder {
     buffer: Vec<u8>,
 }
 
-struct Node {
-    plan: Plan,
-    clock: OnceLock<Clock>,
+pub struct Node {
+    pub plan: Plan,
+    pub clock: OnceLock<Clock>,
+    /// A worker writes its events to the file once it has this many.
+    batch_event_count: usize,
     recorders: ThreadLocal<Mutex<Recorder>>,
     file: Mutex<File>,
 }
@@ -70,6 +73,38 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Node {
+    /// The process's node, which appends its events to `events_path`.
+    pub fn new(plan: Plan, events_path: &Path, batch_event_count: usize) -> Result<&'static Self> {
+        // A worker that has panicked must not leave a node that half works.
+        let print_panic = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |information| {
+            print_panic(information);
+            std::process::abort();
+        }));
+        let file = File::options().create(true).append(true).open(events_path);
+        let file = file.with_context(|| format!("cannot open {}", events_path.display()))?;
+        Ok(Box::leak(Box::new(Self {
+            plan,
+            clock: OnceLock::new(),
+            batch_event_count,
+            recorders: ThreadLocal::new(),
+            file: file.into(),
+        })))
+    }
+
+    /// Serves the workload with `config` and the plan's transport settings.
+    pub fn start_endpoint(&'static self, mut config: ServerConfig) -> Result<Endpoint> {
+        config.transport = self.plan.build_transport_config();
+        let mut faults = self.plan.scenario.faults.iter();
+        let has_spoofing = faults.any(|fault| matches!(fault.kind, FaultKind::SpoofedCopy { .. }));
+        Ok(Endpoint::server_with_handler(config, move |connection| {
+            if has_spoofing {
+                tokio::spawn(self.watch_paths(connection.events()));
+            }
+            self.serve_connection(connection)
+        })?)
+    }
+
     fn with_context<T>(&self, run: impl FnOnce(&mut Context) -> T) -> T {
         let mut recorder = lock(self.recorders.get_or(|| {
             Mutex::new(Recorder {
@@ -84,7 +119,7 @@ impl Node {
             events,
             buffer,
         });
-        if events.len() >= BATCH_EVENT_COUNT {
+        if events.len() >= self.batch_event_count {
             self.write_events(events)
                 .expect("cannot write the node's events");
         }
@@ -150,49 +185,22 @@ fn read_message<T: DeserializeOwned>() -> Result<T> {
 
 /// The main function of a node's process. It returns only with an error.
 pub fn run_node() -> Result<()> {
-    // A worker that has panicked must not leave a node that half works.
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |information| {
-        print_panic(information);
-        std::process::abort();
-    }));
     let settings: NodeSettings = read_message()?;
-    let node: &Node = Box::leak(Box::new(Node {
-        file: File::options()
-            .create(true)
-            .append(true)
-            .open(settings.get_events_path())?
-            .into(),
-        plan: Plan::new(
-            settings.scenario,
-            settings.scale,
-            settings.trace_directory.as_deref(),
-        )?,
-        clock: OnceLock::new(),
-        recorders: ThreadLocal::new(),
-    }));
-    let config = ServerConfig {
+    let plan = Plan::new(
+        settings.scenario.clone(),
+        settings.scale,
+        settings.trace_directory.as_deref(),
+    )?;
+    let node = Node::new(plan, &settings.get_events_path(), BATCH_EVENT_COUNT)?;
+    let endpoint = node.start_endpoint(ServerConfig {
         node_id: settings.index,
         state_directory: Some(settings.directory.join(format!("node-{}", settings.index))),
         worker_count: settings.worker_count,
-        transport: node.plan.build_transport_config(),
         ticket_secret: Some(settings.ticket_secret),
         ..ServerConfig::new(
             settings.listen,
             locate_credentials(&settings.directory, GATEWAY_NAME),
         )
-    };
-    let has_spoofing = node
-        .plan
-        .scenario
-        .faults
-        .iter()
-        .any(|fault| matches!(fault.kind, FaultKind::SpoofedCopy { .. }));
-    let endpoint = Endpoint::server_with_handler(config, move |connection| {
-        if has_spoofing {
-            tokio::spawn(node.watch_paths(connection.events()));
-        }
-        node.serve_connection(connection)
     })?;
     println!(
         "{}",
@@ -218,7 +226,11 @@ pub fn read_events(path: &Path, mut add_batch: impl FnMut(Vec<Event>)) -> Result
     let mut rest = bytes.as_slice();
     while !rest.is_empty() {
         let events;
-        (events, rest) = postcard::take_from_bytes(rest)?;
+        (events, rest) = match postcard::take_from_bytes(rest) {
+            // The process was killed during its last write.
+            Err(DeserializerError::Decode(DecodeError::Pop(_))) => break,
+            result => result?,
+        };
         add_batch(events);
     }
     Ok(())

@@ -1,0 +1,174 @@
+//! One process of the load generator, with a share of the vehicles.
+
+use std::fs::File;
+use std::io::Write;
+use std::net::Ipv4Addr;
+use std::num::NonZeroUsize;
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use hdrhistogram::Histogram;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+use trenza_proto::pki::Authority;
+
+use super::RunDirectory;
+use super::ports::Ports;
+use crate::fleet::{Backend, Fleet};
+use crate::real::clock::Clock;
+use crate::real::join_threads;
+use crate::real::system::{ProcessUsage, count_socket_drops};
+use crate::recording::{Event, Recording, WireRecord};
+use crate::time::{MILLISECOND, SECOND, Time};
+
+/// The longest time for which a thread sleeps, or runs vehicles, without reading its sockets.
+const TICK: Time = MILLISECOND;
+
+/// The arguments of `hosts fleet`.
+#[derive(Args)]
+pub struct FleetArguments {
+    #[command(flatten)]
+    directory: RunDirectory,
+    /// The share, counted from 0.
+    #[arg(long)]
+    index: usize,
+    /// The address of this host that the vehicles' sockets bind.
+    #[arg(long, default_value_t = Ipv4Addr::UNSPECIFIED)]
+    source_ip: Ipv4Addr,
+    /// Threads [default: one for each core].
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+}
+
+/// What one share observed.
+#[derive(Default, Deserialize, Serialize)]
+pub struct ShareRecord {
+    pub events: Vec<Event>,
+    /// With the index of each vehicle in the plan.
+    pub wires: Vec<(usize, WireRecord)>,
+    /// The process's CPU time at each full second.
+    pub cpu_times_s: Vec<f64>,
+    pub thread_count: usize,
+    pub lag_p999_ms: f64,
+    pub lag_max_ms: f64,
+    pub dropped_packets: u64,
+}
+
+struct Thread<'a> {
+    fleet: Fleet<'a>,
+    ports: Ports,
+    /// How late each timer ran, in microseconds.
+    lag: Histogram<u64>,
+}
+
+impl Thread<'_> {
+    fn run(&mut self, clock: Clock, end: Time) -> Result<()> {
+        let mut output = Vec::new();
+        clock.sleep_until(0);
+        while clock.now() < end {
+            let (fleet, next_tick) = (&mut self.fleet, end.min(clock.now() + TICK));
+            self.ports
+                .receive_datagrams(|datagram| fleet.receive(clock.now(), datagram))?;
+            let mut now = clock.now();
+            let limit = end.min(now + TICK);
+            while now < limit && fleet.next_timeout() <= now {
+                self.lag.record((now - fleet.next_timeout()) / 1000)?;
+                fleet.advance(now, &mut output);
+                for datagram in output.drain(..) {
+                    self.ports.send_datagram(&datagram)?;
+                }
+                now = clock.now();
+            }
+            clock.sleep_until(next_tick);
+        }
+        Ok(())
+    }
+}
+
+pub fn run_share(arguments: FleetArguments) -> Result<()> {
+    let (settings, plan) = arguments.directory.load_plan()?;
+    let (index, share_count) = (arguments.index, settings.share_count);
+    ensure!(
+        index < share_count,
+        "--index is {index}, expected less than {share_count}"
+    );
+    let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
+    let backend = Backend {
+        addresses: settings.node_addresses,
+        authority: &Authority::from_pem(
+            &settings.authority_certificate_pem,
+            &settings.authority_key_pem,
+        )?,
+    };
+    let thread_count = arguments
+        .threads
+        .map_or_else(std::thread::available_parallelism, Ok)?;
+    // Shards are filled round-robin, so a share has the same vehicles with any `thread_count`.
+    let shards = plan.partition_vehicles(share_count.saturating_mul(thread_count.get()));
+    let shards: Vec<_> = shards
+        .into_iter()
+        .skip(index)
+        .step_by(share_count)
+        .collect();
+    let create_thread = |vehicles: &Vec<usize>| {
+        Ok(Thread {
+            fleet: Fleet::new(&plan, &backend, vehicles)?,
+            ports: Ports::new(arguments.source_ip)?,
+            lag: Histogram::new(3)?,
+        })
+    };
+    let mut threads: Vec<Thread> = shards.iter().map(create_thread).collect::<Result<_>>()?;
+    let clock = Clock::new(settings.start);
+    ensure!(
+        clock.now() == 0,
+        "the run has already started; prepare one with a longer --start-delay-s"
+    );
+    let path = arguments.directory.locate_share_record(index);
+    let mut file =
+        File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))?;
+
+    let cpu_times_s = std::thread::scope(|scope| {
+        let spawn_thread = |thread| scope.spawn(|| Thread::run(thread, clock, plan.duration));
+        let handles = threads.iter_mut().map(spawn_thread).collect();
+        let cpu_times_s = sample_cpu_times(clock, plan.duration);
+        join_threads(handles).and(cpu_times_s)
+    })?;
+
+    let mut record = ShareRecord {
+        cpu_times_s,
+        thread_count: threads.len(),
+        ..ShareRecord::default()
+    };
+    let ports: Vec<u16> = threads
+        .iter()
+        .flat_map(|thread| thread.ports.list_ports())
+        .collect();
+    record.dropped_packets = count_socket_drops(&ports)?;
+    let (mut lag, recording) = (Histogram::<u64>::new(3)?, Mutex::new(Recording::new(&plan)));
+    for thread in threads {
+        lag.add(thread.lag)?;
+        record.dropped_packets += thread.ports.failed_send_count;
+        thread.fleet.finish(&recording);
+    }
+    let recording = recording.into_inner()?;
+    record.lag_p999_ms = lag.value_at_quantile(0.999) as f64 / 1e3;
+    record.lag_max_ms = lag.max() as f64 / 1e3;
+    record.events = recording.events.into_iter().flatten().collect();
+    let vehicles = shards.into_iter().flatten();
+    record.wires = vehicles
+        .map(|vehicle| (vehicle, recording.wires[vehicle].clone()))
+        .collect();
+    let mut bytes = Vec::new();
+    postcard::to_extend(&record, &mut bytes)?;
+    Ok(file.write_all(&bytes)?)
+}
+
+fn sample_cpu_times(clock: Clock, end: Time) -> Result<Vec<f64>> {
+    let read_cpu_time = |time_s| {
+        clock.sleep_until(time_s * SECOND);
+        ProcessUsage::read(std::process::id()).map(|usage| usage.user + usage.kernel)
+    };
+    (0..=end / SECOND).map(read_cpu_time).collect()
+}

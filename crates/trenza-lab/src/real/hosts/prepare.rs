@@ -1,0 +1,96 @@
+//! Creates the run directory.
+
+use std::fs::{self, DirBuilder};
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+
+use super::{RunDirectory, SETTINGS_FILE, Settings, TRACE_DIRECTORY};
+use crate::plan::Plan;
+use crate::real::create_authority;
+use crate::scenario::{FaultKind, Scenario};
+
+/// The arguments of `hosts prepare`.
+#[derive(Args)]
+pub struct PrepareArguments {
+    /// The scenario file.
+    scenario: PathBuf,
+    #[command(flatten)]
+    directory: RunDirectory,
+    /// The IP address and UDP port of each node. Their number replaces backend_node_count.
+    #[arg(long, required = true, value_delimiter = ',')]
+    nodes: Vec<SocketAddr>,
+    /// The number of `hosts fleet` processes.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    share_count: u16,
+    /// Seconds from now until the run starts.
+    #[arg(long, default_value_t = 60)]
+    start_delay_s: u32,
+    /// Multiplies every vehicle_count.
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
+    /// The directory of the files that uplink_trace names.
+    #[arg(long)]
+    trace_directory: Option<PathBuf>,
+}
+
+/// Writes the settings, credentials and traces, and prints the start as Unix time in seconds.
+pub fn prepare_run(arguments: PrepareArguments) -> Result<()> {
+    let mut scenario = Scenario::load(&arguments.scenario)?;
+    scenario.backend_node_count = arguments.nodes.len().try_into()?;
+    let trace_directory = arguments.trace_directory.as_deref();
+    let plan = Plan::new(scenario, arguments.scale, trace_directory)?;
+    check_support(&plan, &arguments.nodes)?;
+
+    let path = &arguments.directory.path;
+    // Only the owner may read the keys, and an earlier run's records must not be merged in.
+    (DirBuilder::new().mode(0o700).create(path))
+        .with_context(|| format!("cannot create {}", path.display()))?;
+    fs::create_dir(path.join(TRACE_DIRECTORY))?;
+    for (directory, name) in trace_directory.iter().cycle().zip(plan.list_trace_names()) {
+        fs::copy(directory.join(name), path.join(TRACE_DIRECTORY).join(name))?;
+    }
+    let start_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64().ceil() as u64
+        + u64::from(arguments.start_delay_s);
+    let authority = create_authority(path)?;
+    let settings = Settings {
+        scenario: plan.scenario,
+        scale: plan.scale,
+        start: SystemTime::UNIX_EPOCH + Duration::from_secs(start_s),
+        node_addresses: arguments.nodes,
+        share_count: arguments.share_count.into(),
+        authority_certificate_pem: authority.certificate_pem().to_owned(),
+        authority_key_pem: authority.private_key_pem(),
+        ticket_secret: rand::random(),
+    };
+    fs::write(path.join(SETTINGS_FILE), serde_json::to_vec(&settings)?)?;
+    println!("{start_s}");
+    Ok(())
+}
+
+fn check_support(plan: &Plan, nodes: &[SocketAddr]) -> Result<()> {
+    for (index, address) in nodes.iter().enumerate() {
+        ensure!(
+            address.is_ipv4() && !address.ip().is_unspecified() && address.port() != 0,
+            "--nodes has {address}, expected a host's IPv4 address and a port above 0"
+        );
+        ensure!(
+            !nodes[..index].contains(address),
+            "--nodes has {address} twice"
+        );
+    }
+    ensure!(
+        plan.cells.is_empty(),
+        "the scenario has a shared cell, whose queue cannot span several processes"
+    );
+    let mut faults = plan.scenario.faults.iter();
+    ensure!(
+        !faults.any(|fault| matches!(fault.kind, FaultKind::SpoofedCopy { .. })),
+        "the scenario has a spoofed_copy fault, whose sink needs an IP address of its own"
+    );
+    Ok(())
+}

@@ -1,0 +1,151 @@
+//! `trenza-lab hosts`, with loopback addresses as the hosts and the test as the operator.
+
+use std::net::UdpSocket;
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, SystemTime};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
+
+const SCENARIO: &str = include_str!("hosts.toml");
+
+fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_trenza-lab"));
+    command
+        .arg("hosts")
+        .args(arguments.split(' '))
+        .args(["--directory", "run"]);
+    command.current_dir(directory).stdout(Stdio::piped());
+    command
+}
+
+fn run_command(directory: &Path, arguments: &str) -> Output {
+    build_command(directory, arguments).output().unwrap()
+}
+
+fn prepare_run(directory: &Path, scenario: &str, nodes: &str) -> Output {
+    std::fs::write(directory.join("scenario.toml"), scenario).unwrap();
+    let arguments =
+        format!("prepare scenario.toml --nodes {nodes} --share-count 2 --start-delay-s 3");
+    run_command(directory, &arguments)
+}
+
+fn read_output(process: Child) -> String {
+    let output = process.wait_with_output().unwrap();
+    assert!(output.status.success());
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn assert_error(output: &Output, expected: &str) {
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && message.contains(expected),
+        "{message}"
+    );
+}
+
+#[test]
+fn promises_hold_while_nodes_are_added_killed_and_drained() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    // While this socket is open, no other process is given the port for a wildcard address.
+    let reservation = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let port = reservation.local_addr().unwrap().port();
+    let nodes = [2, 3, 4]
+        .map(|host| format!("127.0.0.{host}:{port}"))
+        .join(",");
+    let output = prepare_run(directory, SCENARIO, &nodes);
+    let start_s: u64 = String::from_utf8(output.stdout)
+        .unwrap()
+        .trim()
+        .parse()
+        .unwrap();
+    let sleep_until = |time_s| {
+        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s + time_s);
+        std::thread::sleep(time.duration_since(SystemTime::now()).unwrap_or_default());
+    };
+    let spawn_process = |arguments: String| build_command(directory, &arguments).spawn().unwrap();
+    let start_node = |index| {
+        spawn_process(format!(
+            "node --index {index} --workers 2 --drain-timeout-s 3"
+        ))
+    };
+    let [mut killed, drained] = [0, 1].map(start_node);
+    let shares = [0, 1].map(|index| {
+        spawn_process(format!(
+            "fleet --index {index} --threads {} --source-ip 127.0.0.1",
+            index + 1
+        ))
+    });
+    sleep_until(3);
+    let added = start_node(2);
+    // A second later than scheduled.
+    sleep_until(5);
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    sleep_until(9);
+    let restarted = start_node(0);
+    sleep_until(11);
+    kill(Pid::from_raw(drained.id() as i32), Signal::SIGTERM).unwrap();
+    let drain_log = read_output(drained);
+    assert!(
+        drain_log.contains("draining") && !drain_log.contains("draining with 0 "),
+        "{drain_log}"
+    );
+    let upgraded = start_node(1);
+    for process in shares.into_iter().chain([added, restarted, upgraded]) {
+        read_output(process);
+    }
+
+    let output = run_command(directory, "check --report report.json");
+    let text = String::from_utf8_lossy(&output.stdout);
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(directory.join("report.json")).unwrap()).unwrap();
+    assert!(
+        text.contains("Node 0, outage at 4 s: silent from"),
+        "{text}"
+    );
+    // On a busy machine the load generator may lag. The run is then invalid, and no evidence of timing.
+    for check in report["checks"].as_array().unwrap() {
+        let is_excused = report["valid"] == false && check["metric"] == "recovery_violation_count";
+        assert!(check["passed"] == true || is_excused, "{text}");
+    }
+    assert_eq!(report["valid"], output.status.success());
+
+    // The reads of a node whose records are empty have receipts and no evidence.
+    std::fs::remove_dir_all(directory.join("run/node-1")).unwrap();
+    assert_error(&run_command(directory, "check"), "run/node-1");
+    std::fs::create_dir(directory.join("run/node-1")).unwrap();
+    let output = run_command(directory, "check");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("FAIL promise false_saved_bytes"));
+    assert!(!output.status.success());
+}
+
+#[test]
+fn invalid_arguments_are_errors_that_name_the_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let nodes = "127.0.0.2:4433,127.0.0.3:4433,127.0.0.4:4433";
+    assert_error(
+        &prepare_run(directory, SCENARIO, "127.0.0.2:4433"),
+        "node_index",
+    );
+    assert_error(
+        &prepare_run(directory, SCENARIO, &nodes.replace(".3:", ".2:")),
+        "twice",
+    );
+    assert_error(
+        &prepare_run(directory, include_str!("every_fault.toml"), nodes),
+        "shared cell",
+    );
+    assert!(prepare_run(directory, SCENARIO, nodes).status.success());
+    assert_error(
+        &prepare_run(directory, SCENARIO, nodes),
+        "cannot create run",
+    );
+    assert_error(&run_command(directory, "node --index 3"), "less than 3");
+    assert_error(&run_command(directory, "fleet --index 2"), "less than 2");
+    assert_error(&run_command(directory, "check"), "share-0.record");
+}
