@@ -49,7 +49,7 @@ pub use config::{
     Bursts, Capacity, ChannelConfig, LinkConfig, Policer, RebindMode, Rebinding, Spoofing,
 };
 pub use link::Link;
-pub use nat::AddressPool;
+pub use nat::{AddressPool, Nat};
 pub use packet::{Delivery, Direction, Packet, Payload};
 pub use profile::{LinkProfile, ProfileError};
 pub use relay::{Relay, RelayError, RelayLink, RelayRoute, RelayStats};

@@ -3,8 +3,8 @@
 use std::{net::SocketAddr, time::Duration};
 
 use crate::{
-    AddressPool, BurstSchedule, ChannelStats, Delivery, Direction, LinkConfig, Packet, Payload,
-    RebindMode, RebindSchedule, Spoofing, channel::Channel, nat::Nat,
+    AddressPool, BurstSchedule, ChannelStats, Delivery, Direction, LinkConfig, Nat, Packet,
+    Payload, RebindMode, Spoofing, channel::Channel,
 };
 
 /// One client's link, with the NAT at the server's end.
@@ -25,14 +25,13 @@ impl<P: Payload> Link<P> {
     /// A link that is up. Without a `pool` it has no NAT and leaves addresses unchanged.
     pub fn new(config: LinkConfig, pool: Option<AddressPool>, seed: u64) -> Self {
         let bursts = BurstSchedule::new(seed, config.bursts, Duration::ZERO);
-        let rebind_times = RebindSchedule::new(seed, config.rebinding, Duration::ZERO);
         Self {
+            nat: pool.map(|pool| Nat::new(&config, pool, seed)),
             config,
             seed,
             is_up: true,
             channels: Direction::BOTH
                 .map(|direction| Channel::new(direction, seed, bursts.clone())),
-            nat: pool.map(|pool| Nat::new(pool, rebind_times)),
         }
     }
 
@@ -50,8 +49,8 @@ impl<P: Payload> Link<P> {
         if direction == Direction::Downlink
             && let Some(nat) = &mut self.nat
         {
-            nat.advance(now, &self.config);
-            let Some(internal) = nat.translate_downlink(packet.destination, packet.source) else {
+            let Some(internal) = nat.translate_downlink(now, packet.destination, packet.source)
+            else {
                 channel.stats.nat_drops += 1;
                 return;
             };
@@ -69,27 +68,57 @@ impl<P: Payload> Link<P> {
                 .iter_mut()
                 .filter(|channel| channel.next_arrival().is_some_and(|time| time <= now));
             let channel = arrived.min_by_key(|channel| channel.next_arrival())?;
-            let mut delivery = channel.pop_arrival()?;
-            if delivery.spoofed {
+            let delivery = channel.pop_arrival()?;
+            if let Some(delivery) = self.deliver_packet(delivery) {
                 return Some(delivery);
             }
-            let packet = &mut delivery.packet;
-            if delivery.direction == Direction::Uplink
-                && let Some(nat) = &mut self.nat
-            {
-                nat.advance(delivery.time, &self.config);
-                let Some(external) =
-                    nat.translate_uplink(delivery.time, packet.source, packet.destination)
-                else {
-                    channel.stats.nat_drops += 1;
-                    continue;
-                };
-                packet.source = external;
-            }
-            channel.stats.delivered_packets += 1;
-            channel.stats.delivered_bytes += packet.wire_size();
+        }
+    }
+
+    /// The next uplink packet that has left the queue by `now`, although it may arrive later. The
+    /// caller holds it until [`Delivery::time`], and drops it if the link goes down before.
+    ///
+    /// # Panics
+    /// If the link contains a NAT, whose state at the arrival is not known yet.
+    pub fn poll_departure(&mut self, now: Duration) -> Option<Delivery<P>> {
+        assert!(
+            self.nat.is_none(),
+            "poll_departure needs a link without a pool"
+        );
+        let channel = &mut self.channels[Direction::Uplink as usize];
+        channel.advance(now, self.config.channel(Direction::Uplink));
+        let delivery = channel.pop_arrival()?;
+        self.deliver_packet(delivery)
+    }
+
+    /// When to call [`poll_departure`](Self::poll_departure) next.
+    pub fn next_departure(&self) -> Option<Duration> {
+        self.channels[Direction::Uplink as usize]
+            .bottleneck
+            .departure_time()
+    }
+
+    /// Translates and counts a packet that leaves the link, unless the NAT drops it.
+    fn deliver_packet(&mut self, mut delivery: Delivery<P>) -> Option<Delivery<P>> {
+        if delivery.spoofed {
             return Some(delivery);
         }
+        let stats = &mut self.channels[delivery.direction as usize].stats;
+        let packet = &mut delivery.packet;
+        if delivery.direction == Direction::Uplink
+            && let Some(nat) = &mut self.nat
+        {
+            let Some(external) =
+                nat.translate_uplink(delivery.time, packet.source, packet.destination)
+            else {
+                stats.nat_drops += 1;
+                return None;
+            };
+            packet.source = external;
+        }
+        stats.delivered_packets += 1;
+        stats.delivered_bytes += packet.wire_size();
+        Some(delivery)
     }
 
     /// When to poll next. No packet arrives earlier, but the poll may return none.
@@ -110,7 +139,7 @@ impl<P: Payload> Link<P> {
     /// Changes the parameters. Queued packets stay, and packets in flight keep their arrival times.
     /// A changed `bursts` or `rebinding` parameter starts a new schedule at `now`.
     pub fn set_config(&mut self, now: Duration, config: LinkConfig) {
-        self.advance(now);
+        self.advance_channels(now);
         for (channel, direction) in self.channels.iter_mut().zip(Direction::BOTH) {
             if config.bursts != self.config.bursts {
                 channel.bursts = BurstSchedule::new(self.seed, config.bursts, now).peekable();
@@ -121,10 +150,8 @@ impl<P: Payload> Link<P> {
                     .restart_transmission(now, config.channel(direction));
             }
         }
-        if config.rebinding != self.config.rebinding
-            && let Some(nat) = &mut self.nat
-        {
-            nat.rebind_times = RebindSchedule::new(self.seed, config.rebinding, now).peekable();
+        if let Some(nat) = &mut self.nat {
+            nat.set_config(now, &config);
         }
         self.config = config;
     }
@@ -168,20 +195,16 @@ impl<P: Payload> Link<P> {
 
     /// Removes every NAT mapping, so that the next uplink packets get new external addresses.
     pub fn rebind(&mut self, now: Duration, mode: RebindMode) {
-        self.advance(now);
+        self.advance_channels(now);
         if let Some(nat) = &mut self.nat {
-            nat.rebind(mode);
+            nat.rebind(now, mode);
         }
     }
 
-    /// Swaps the address pools of two NATs, and the external addresses of their mappings in pairs.
-    /// Mappings without a partner are removed. Downlink packets for a pool's addresses must go to
-    /// its new holder from now on.
+    /// See [`Nat::swap_addresses`].
     pub fn swap_addresses(&mut self, now: Duration, other: &mut Self) {
-        self.advance(now);
-        other.advance(now);
         if let (Some(first), Some(second)) = (&mut self.nat, &mut other.nat) {
-            first.swap_addresses(second);
+            first.swap_addresses(now, second);
         }
     }
 
@@ -192,8 +215,9 @@ impl<P: Payload> Link<P> {
 
     /// The external addresses of the mappings that exist at `now`.
     pub fn list_external_addresses(&mut self, now: Duration) -> impl Iterator<Item = SocketAddr> {
-        self.advance(now);
-        self.nat.iter().flat_map(Nat::external_addresses)
+        self.nat
+            .iter_mut()
+            .flat_map(move |nat| nat.list_external_addresses(now))
     }
 
     /// The bytes in one direction's queue, as of the last call that took `now`.
@@ -204,13 +228,6 @@ impl<P: Payload> Link<P> {
     /// The counters of one direction.
     pub fn stats(&self, direction: Direction) -> ChannelStats {
         self.channels[direction as usize].stats
-    }
-
-    fn advance(&mut self, now: Duration) {
-        self.advance_channels(now);
-        if let Some(nat) = &mut self.nat {
-            nat.advance(now, &self.config);
-        }
     }
 
     fn advance_channels(&mut self, now: Duration) {

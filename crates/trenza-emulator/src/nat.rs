@@ -10,7 +10,7 @@ use std::{
 
 use smallvec::SmallVec;
 
-use crate::{LinkConfig, RebindMode, RebindSchedule};
+use crate::{LinkConfig, RebindMode, RebindSchedule, Rebinding};
 
 /// The external addresses of one NAT. Addresses and ports are used in order, and wrap around.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,16 +71,22 @@ struct Mapping {
     last_uplink_time: Duration,
 }
 
+/// The NAT of one link. A [`Link`](crate::Link) with a pool contains one; a caller that runs a link
+/// and its NAT on different clocks creates the link without a pool and translates by itself.
 #[derive(Debug)]
-pub(crate) struct Nat {
+pub struct Nat {
     allocator: Allocator,
     /// Searched linearly: a link has one mapping for each socket and server that its client uses.
     mappings: SmallVec<[Mapping; 1]>,
-    pub rebind_times: Peekable<RebindSchedule>,
+    seed: u64,
+    idle_timeout: Duration,
+    rebinding: Option<Rebinding>,
+    rebind_times: Peekable<RebindSchedule>,
 }
 
 impl Nat {
-    pub fn new(pool: AddressPool, rebind_times: RebindSchedule) -> Self {
+    /// The NAT of the link with this `config` and `seed`.
+    pub fn new(config: &LinkConfig, pool: AddressPool, seed: u64) -> Self {
         Self {
             allocator: Allocator {
                 pool,
@@ -88,31 +94,51 @@ impl Nat {
                 port_index: 0,
             },
             mappings: SmallVec::new(),
-            rebind_times: rebind_times.peekable(),
+            seed,
+            idle_timeout: config.nat_idle_timeout,
+            rebinding: config.rebinding,
+            rebind_times: RebindSchedule::new(seed, config.rebinding, Duration::ZERO).peekable(),
         }
     }
 
+    /// Changes the parameters. A changed `rebinding` starts a new schedule at `now`.
+    pub fn set_config(&mut self, now: Duration, config: &LinkConfig) {
+        self.advance(now);
+        self.idle_timeout = config.nat_idle_timeout;
+        if mem::replace(&mut self.rebinding, config.rebinding) != config.rebinding {
+            self.rebind_times = RebindSchedule::new(self.seed, config.rebinding, now).peekable();
+        }
+    }
+
+    /// The pool that the NAT holds now.
     pub fn pool(&self) -> &AddressPool {
         &self.allocator.pool
     }
 
-    pub fn external_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+    /// The external addresses of the mappings that exist at `now`.
+    pub fn list_external_addresses(&mut self, now: Duration) -> impl Iterator<Item = SocketAddr> {
+        self.advance(now);
         self.mappings.iter().map(|mapping| mapping.external)
     }
 
     /// Applies the forced rebinds and the expiries up to `now`.
-    pub fn advance(&mut self, now: Duration, config: &LinkConfig) {
-        if let Some(rebinding) = config.rebinding {
+    fn advance(&mut self, now: Duration) {
+        if let Some(rebinding) = self.rebinding {
             while self.rebind_times.next_if(|&time| time <= now).is_some() {
-                self.rebind(rebinding.mode);
+                self.remove_mappings(rebinding.mode);
             }
         }
-        self.mappings.retain(|mapping| {
-            now.saturating_sub(mapping.last_uplink_time) < config.nat_idle_timeout
-        });
+        self.mappings
+            .retain(|mapping| now.saturating_sub(mapping.last_uplink_time) < self.idle_timeout);
     }
 
-    pub fn rebind(&mut self, mode: RebindMode) {
+    /// Removes every mapping, so that the next uplink packets get new external addresses.
+    pub fn rebind(&mut self, now: Duration, mode: RebindMode) {
+        self.advance(now);
+        self.remove_mappings(mode);
+    }
+
+    fn remove_mappings(&mut self, mode: RebindMode) {
         self.mappings.clear();
         if mode == RebindMode::AddressAndPort {
             let allocator = &mut self.allocator;
@@ -121,7 +147,12 @@ impl Nat {
         }
     }
 
-    pub fn swap_addresses(&mut self, other: &mut Self) {
+    /// Swaps the address pools of two NATs, and the external addresses of their mappings in pairs.
+    /// Mappings without a partner are removed. Downlink packets for a pool's addresses must go to
+    /// its new holder from now on.
+    pub fn swap_addresses(&mut self, now: Duration, other: &mut Self) {
+        self.advance(now);
+        other.advance(now);
         mem::swap(&mut self.allocator, &mut other.allocator);
         let pair_count = self.mappings.len().min(other.mappings.len());
         for mappings in [&mut self.mappings, &mut other.mappings] {
@@ -144,6 +175,7 @@ impl Nat {
         internal: SocketAddr,
         remote: SocketAddr,
     ) -> Option<SocketAddr> {
+        self.advance(now);
         let mut mappings = self.mappings.iter_mut();
         if let Some(mapping) =
             mappings.find(|mapping| (mapping.internal, mapping.remote) == (internal, remote))
@@ -163,6 +195,16 @@ impl Nat {
 
     /// The internal destination address of a downlink packet.
     pub fn translate_downlink(
+        &mut self,
+        now: Duration,
+        external: SocketAddr,
+        remote: SocketAddr,
+    ) -> Option<SocketAddr> {
+        self.advance(now);
+        self.find_internal_address(external, remote)
+    }
+
+    fn find_internal_address(
         &self,
         external: SocketAddr,
         remote: SocketAddr,
@@ -189,7 +231,7 @@ impl Nat {
                     SocketAddr::new(ip, pool.ports.start() + index as u16),
                 )
             })
-            .find(|&(_, external)| self.translate_downlink(external, remote).is_none())?;
+            .find(|&(_, external)| self.find_internal_address(external, remote).is_none())?;
         self.allocator.port_index = index + 1;
         Some(external)
     }

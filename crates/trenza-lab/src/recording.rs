@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use trenza_proto::EndpointStats;
 
 use crate::plan::{FlowId, Plan};
 use crate::time::Time;
@@ -127,6 +128,8 @@ pub struct Recording {
     pub resources: Vec<ResourceSample>,
     /// The longest time that a killed node took to exit.
     pub crash_delay: Time,
+    /// The sum of the counters that the vehicles' transports keep. No check relies on them.
+    pub vehicle_stats: EndpointStats,
 }
 
 impl Recording {
@@ -137,6 +140,7 @@ impl Recording {
             wires: vec![WireRecord::default(); plan.vehicles.len()],
             resources: Vec::new(),
             crash_delay: 0,
+            vehicle_stats: EndpointStats::default(),
         }
     }
 

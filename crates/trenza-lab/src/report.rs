@@ -34,6 +34,9 @@ pub struct Report {
     pub generator: Option<GeneratorStats>,
     /// The backend's load, without warm-up and drain.
     pub backend: BackendStats,
+    /// The share of copies and repetitions in the stream payload that the vehicles sent in the whole
+    /// run, by their transports' own count.
+    pub redundant_payload_percent: f64,
     /// The scenario's checks.
     pub checks: Vec<Outcome>,
     /// Every metric over all vehicles, without warm-up and drain.
@@ -45,7 +48,7 @@ pub struct Report {
 pub struct GeneratorStats {
     /// Number of threads.
     pub thread_count: usize,
-    /// The 99.9th percentile of the delay of vehicle and link timers.
+    /// The 99.9th percentile of the time from a packet's scheduled arrival until it is sent.
     pub lag_p999_ms: f64,
     /// The longest such delay.
     pub lag_max_ms: f64,
@@ -140,6 +143,9 @@ impl Report {
             .collect();
         let mut metrics = checks.split_off(plan.scenario.checks.len());
         metrics.retain(|outcome| outcome.value.is_some());
+        let payload = recording.vehicle_stats.payload;
+        let payload_bytes =
+            payload.stream_bytes + payload.retransmitted_bytes + payload.redundant_bytes;
         Self {
             name: plan.scenario.name.clone(),
             seed: plan.scenario.seed,
@@ -151,6 +157,8 @@ impl Report {
             }),
             generator,
             backend: BackendStats::new(plan, &recording),
+            redundant_payload_percent: 100.0 * payload.redundant_bytes as f64
+                / payload_bytes.max(1) as f64,
             checks,
             metrics,
         }
@@ -292,6 +300,11 @@ impl fmt::Display for Report {
                     .peak_memory_bytes
                     .map(|bytes| bytes as f64 / f64::from(1 << 20))
             )
+        )?;
+        writeln!(
+            formatter,
+            "Vehicles: {:.2}% of the payload sent is redundant",
+            self.redundant_payload_percent
         )?;
         if let Some(stats) = &self.generator {
             let [user, kernel, generator, machine] = [

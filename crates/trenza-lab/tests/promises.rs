@@ -4,7 +4,11 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use trenza_lab::explore::{find_failure, generate_scenario};
+use trenza_lab::plan::Plan;
+use trenza_lab::report::Report;
 use trenza_lab::scenario::Scenario;
+use trenza_lab::simulation::simulate_with_lookahead;
+use trenza_lab::time::SECOND;
 
 fn locate_scenarios(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -78,4 +82,20 @@ fn promises_hold_for_a_few_vehicles_of_each_fault_scenario() {
         group.vehicle_count = 1;
     }
     assert_promises(&scenarios);
+}
+
+#[test]
+fn lookahead_of_vehicles_does_not_change_the_report() {
+    let simulate_report = |plan: &Plan, max_lookahead| {
+        let recording = simulate_with_lookahead(plan, max_lookahead).unwrap();
+        Report::new(plan, recording, None)
+    };
+    (0..16).into_par_iter().for_each(|seed| {
+        let plan = Plan::new(generate_scenario(seed), 1.0, None).unwrap();
+        assert_eq!(
+            simulate_report(&plan, 0),
+            simulate_report(&plan, SECOND),
+            "seed {seed}"
+        );
+    });
 }

@@ -1,6 +1,12 @@
 //! Vehicles with their emulated links, driven by a caller that supplies time and the backend.
+//!
+//! Nothing that a vehicle does reaches the backend before its links' delay has passed. A vehicle may
+//! therefore run late by a lookahead below that delay, and handle all events of that period in one
+//! visit, while its state is in the CPU cache. Its packets still arrive one by one at their own times.
 
 mod client;
+mod edge;
+mod transit;
 mod vehicle;
 pub(crate) mod wire;
 
@@ -15,14 +21,19 @@ use trenza_proto::pki::{Authority, Role};
 use trenza_proto::tls::build_client_tls;
 
 use self::client::Settings;
+use self::edge::Edge;
+use self::transit::Transit;
 use self::vehicle::Vehicle;
 use crate::plan::{Plan, Swap, find_sink_owner};
 use crate::recording::{Event, Recording};
-use crate::time::{NEVER, Time, Timers};
+use crate::time::{MILLISECOND, NEVER, Time, Timers, from_duration};
 use crate::workload::{BUFFER_BYTES, Context};
 
 /// The name in every node's certificate.
 pub const GATEWAY_NAME: &str = "gateway.test";
+
+/// A visit may begin this long after its deadline without delaying a packet.
+const VISIT_MARGIN: Time = 2 * MILLISECOND;
 
 /// A UDP datagram between a NAT and a node.
 pub type Datagram = Packet<Vec<u8>>;
@@ -52,8 +63,13 @@ pub struct Fleet<'a> {
     plan: &'a Plan,
     backend: &'a Backend<'a>,
     vehicles: Vec<Vehicle>,
+    /// In the order of `vehicles`.
+    edges: Vec<Edge>,
+    transit: Transit,
+    max_lookahead: Time,
     /// The position in `vehicles` by the index in the plan.
     positions: FxHashMap<usize, usize>,
+    /// The deadline of each vehicle's next visit.
     timers: Timers,
     actions: VecDeque<(Time, Action)>,
     /// The link that holds each address pool now, by the link that started with it.
@@ -67,7 +83,13 @@ pub struct Fleet<'a> {
 
 impl<'a> Fleet<'a> {
     /// The vehicles with these `indices`, which include the partner of each that swaps addresses.
-    pub fn new(plan: &'a Plan, backend: &'a Backend<'a>, indices: &[usize]) -> Result<Self> {
+    /// With a `max_lookahead` of zero, all events happen in order of time.
+    pub fn new(
+        plan: &'a Plan,
+        backend: &'a Backend<'a>,
+        indices: &[usize],
+        max_lookahead: Time,
+    ) -> Result<Self> {
         let positions: FxHashMap<usize, usize> = indices.iter().copied().zip(0..).collect();
         let mut swaps = plan.list_swaps();
         swaps.retain(|swap| positions.contains_key(&swap.links[0].0));
@@ -87,6 +109,9 @@ impl<'a> Fleet<'a> {
             plan,
             backend,
             vehicles: Vec::with_capacity(indices.len()),
+            edges: Vec::with_capacity(indices.len()),
+            transit: Transit::default(),
+            max_lookahead,
             positions,
             timers: Timers::default(),
             actions: actions.into(),
@@ -105,40 +130,70 @@ impl<'a> Fleet<'a> {
                     .authority
                     .issue_credentials(Role::Vehicle, &get_vehicle_name(vehicle))?,
             )?;
+            let links = plan.plan_links(vehicle);
+            fleet.edges.push(Edge::new(plan, vehicle, &links));
             fleet
                 .vehicles
-                .push(Vehicle::new(plan, Settings { tls, vehicle }));
+                .push(Vehicle::new(plan, Settings { tls, vehicle }, links));
             fleet.timers.set(position, 0);
         }
         Ok(fleet)
     }
 
-    /// When to call [`Fleet::advance`].
+    /// When to call [`Fleet::visit_next_vehicle`] or [`Fleet::poll_arrival`].
     pub fn next_timeout(&self) -> Time {
         let action = self.actions.front().map_or(NEVER, |(time, _)| *time);
-        action.min(self.timers.next_timeout())
+        action
+            .min(self.timers.next_timeout())
+            .min(self.transit.next_arrival())
     }
 
-    /// Runs the earliest action or vehicle that is due, and appends the datagrams that reach the
-    /// backend to `output`.
-    pub fn advance(&mut self, now: Time, output: &mut Vec<Datagram>) {
-        let timeout = self.timers.next_timeout().min(now);
-        if let Some((_, action)) = self.actions.pop_front_if(|(time, _)| *time <= timeout) {
-            match action {
-                Action::Swap(links) => self.swap_addresses(now, links),
-                Action::SetCellRate(cell, rate) => cell.set_rate(rate),
+    /// Runs the vehicle with the earliest deadline up to `now`. Returns false if none is due.
+    pub fn visit_next_vehicle(&mut self, now: Time) -> bool {
+        let position = self.timers.pop_expired(now);
+        position
+            .map(|position| self.visit_vehicle(now, position))
+            .is_some()
+    }
+
+    fn visit_vehicle(&mut self, now: Time, position: usize) {
+        let mut context = Context {
+            now,
+            plan: self.plan,
+            events: &mut self.events,
+            buffer: &mut self.buffer,
+        };
+        let event_time = self.vehicles[position].advance(
+            &mut context,
+            self.backend,
+            &mut self.edges[position],
+            (&mut self.transit, position),
+        );
+        self.timers
+            .set(position, self.find_deadline(position, event_time));
+    }
+
+    /// When to visit the vehicle at `position` for its event at `event_time`.
+    fn find_deadline(&self, position: usize, event_time: Time) -> Time {
+        let lookahead = self.edges[position].min_delay.saturating_sub(VISIT_MARGIN);
+        event_time.saturating_add(lookahead.min(self.max_lookahead))
+    }
+
+    /// The next datagram that has reached the backend by `now`, with the time at which it was due.
+    pub fn poll_arrival(&mut self, now: Time) -> Option<(Time, Datagram)> {
+        loop {
+            let limit = self.transit.next_arrival().min(now);
+            while let Some((time, action)) = self.actions.pop_front_if(|(time, _)| *time <= limit) {
+                match action {
+                    Action::Swap(links) => self.swap_addresses(time, links),
+                    Action::SetCellRate(cell, rate) => cell.set_rate(rate),
+                }
             }
-        } else if let Some(position) = self.timers.pop_expired(now) {
-            let mut context = Context {
-                now,
-                plan: self.plan,
-                events: &mut self.events,
-                buffer: &mut self.buffer,
-            };
-            let vehicle = &mut self.vehicles[position];
-            vehicle.advance(&mut context, self.backend, output);
-            // A timeout in the past is due now, and is not lag of the caller.
-            self.timers.set(position, vehicle.next_timeout().max(now));
+            let ((position, link), delivery) = self.transit.pop_arrival(now)?;
+            let time = from_duration(delivery.time);
+            if let Some(datagram) = self.edges[position].pass_uplink(self.plan, link, delivery) {
+                return Some((time, datagram));
+            }
         }
     }
 
@@ -148,7 +203,7 @@ impl<'a> Fleet<'a> {
         if let Some(position) =
             find_sink_owner(datagram.destination.ip()).and_then(|owner| self.positions.get(&owner))
         {
-            let wire = &mut self.vehicles[*position].wire;
+            let wire = &mut self.edges[*position].wire;
             wire.count_packet(self.plan, now, datagram.wire_size(), false);
             wire.on_sink_packet(self.plan, now, endpoints, datagram.payload.len());
             return;
@@ -160,47 +215,51 @@ impl<'a> Fleet<'a> {
         else {
             return;
         };
-        let vehicle = &mut self.vehicles[position];
+        let edge = &mut self.edges[position];
         let is_addressee = !self.swapping_vehicles.contains(&index) || {
-            let sender = vehicle.wire.has_received(endpoints).then_some(index);
+            let sender = edge.wire.has_received(endpoints).then_some(index);
             let addressee = self
                 .addressees
                 .entry(read_connection_id(&datagram.payload))
                 .or_insert(sender);
             *addressee == Some(index) && sender.is_some()
         };
-        let timeout = vehicle.send_downlink(self.plan, now, link, datagram, is_addressee);
-        self.timers.set_earlier(position, timeout);
+        edge.pass_downlink(self.plan, now, link, datagram, is_addressee);
+        let earliest_arrival = now + edge.min_delay;
+        self.timers
+            .set_earlier(position, self.find_deadline(position, earliest_arrival));
     }
 
-    /// Moves what the vehicles have observed into `recording`.
-    pub fn finish(self, recording: &std::sync::Mutex<Recording>) {
+    /// Runs every vehicle to the end of the plan, and moves what they have observed into `recording`.
+    pub fn finish(mut self, recording: &std::sync::Mutex<Recording>) {
+        for position in 0..self.vehicles.len() {
+            self.visit_vehicle(self.plan.duration - 1, position);
+        }
         let mut recording = recording
             .lock()
             .expect("no thread panics while it holds the recording");
         recording.add_events(self.events);
-        for vehicle in &self.vehicles {
-            recording.wires[vehicle.settings.vehicle] = vehicle.wire.record.clone();
+        for (vehicle, edge) in self.vehicles.iter().zip(self.edges) {
+            recording.vehicle_stats += vehicle.sum_stats();
+            recording.wires[edge.vehicle] = edge.wire.record;
         }
     }
 
     fn swap_addresses(&mut self, now: Time, links: [LinkIndex; 2]) {
         let positions = links.map(|(vehicle, _)| self.positions[&vehicle]);
         let [first, second] = self
-            .vehicles
+            .edges
             .get_disjoint_mut(positions)
             .expect("a pair has two vehicles");
-        let models = [
-            &mut first.links[links[0].1].model,
-            &mut second.links[links[1].1].model,
+        let nats = [
+            first.get_nat(now, links[0].1),
+            second.get_nat(now, links[1].1),
         ];
-        for (model, partner) in models.iter().zip([links[1], links[0]]) {
-            let pool = model
-                .address_pool()
-                .and_then(|pool| self.plan.find_pool(pool.first_ipv4.into()));
+        for (nat, partner) in nats.iter().zip([links[1], links[0]]) {
+            let pool = self.plan.find_pool(nat.pool().first_ipv4.into());
             self.holders.extend(pool.map(|pool| (pool, partner)));
         }
-        let [first, second] = models;
+        let [first, second] = nats;
         first.swap_addresses(Duration::from_nanos(now), second);
     }
 }

@@ -1,41 +1,28 @@
-//! A vehicle's links, and the process that uses them.
+//! A vehicle's links up to their NATs, and the process that uses them.
+//!
+//! A vehicle has a clock of its own, which follows the fleet's by up to its lookahead. Each of its
+//! events is handled at its exact time on that clock, so a late call changes nothing.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use trenza_emulator::{Delivery, Direction, Link, Packet};
-use trenza_proto::{Families, Instant, InterfaceId, Route};
+use trenza_proto::{EndpointStats, Families, Instant, InterfaceId, Route};
 
+use super::Backend;
 use super::client::{Client, Settings};
+use super::edge::Edge;
+use super::transit::{Payload, Transit};
 use super::wire::WireObserver;
-use super::{Backend, Datagram};
 use crate::plan::{LinkPlan, Plan};
 use crate::time::{NEVER, Time, from_duration};
 use crate::workload::Context;
 
-/// A UDP payload with what the wire observer needs when it arrives.
-#[derive(Clone)]
-pub struct Payload {
-    bytes: Vec<u8>,
-    sent_time: Time,
-    /// Where a downlink packet was sent, unless it was meant for the address's previous holder.
-    external_address: Option<SocketAddr>,
-}
+/// More steps than this at one instant mean a timer that never moves.
+const MAX_STEPS_AT_ONCE: usize = 100_000;
 
-impl AsRef<[u8]> for Payload {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl AsMut<[u8]> for Payload {
-    fn as_mut(&mut self) -> &mut [u8] {
-        &mut self.bytes
-    }
-}
-
-pub struct VehicleLink {
-    pub model: Link<Payload>,
+struct VehicleLink {
+    model: Link<Payload>,
     plan: LinkPlan,
     next_state: usize,
     /// The address behind the NAT. It changes with each new socket.
@@ -71,17 +58,12 @@ impl VehicleLink {
         self.next_state += 1;
         tracing::debug!(link = %self.plan.interface, state.is_up, ?state.black_holes, state.is_stalled, ?state.rebind, is_spoofed = state.spoofing.is_some(), "link state");
         let (now, was_up) = (Duration::from_nanos(now), self.model.is_up());
-        // The burst schedule depends on the exact time of the change, which a late call would move.
-        self.model
-            .set_config(Duration::from_nanos(state.start), (*state.config).clone());
+        self.model.set_config(now, (*state.config).clone());
         self.model.set_up(now, state.is_up);
         self.model.set_stalled(now, state.is_stalled);
         self.model.set_spoofing(now, state.spoofing);
         for (direction, is_black_hole) in Direction::BOTH.into_iter().zip(state.black_holes) {
             self.model.set_black_hole(now, direction, is_black_hole);
-        }
-        if let Some(mode) = state.rebind {
-            self.model.rebind(now, mode);
         }
         Some(was_up != state.is_up)
     }
@@ -104,31 +86,34 @@ impl VehicleLink {
 
 pub struct Vehicle {
     pub settings: Settings,
-    pub links: Vec<VehicleLink>,
-    pub wire: WireObserver,
+    links: Vec<VehicleLink>,
     client: Option<Client>,
     /// Index of the current or next uptime.
     uptime: usize,
     /// When the process next starts or crashes.
     next_transition: Time,
+    /// The vehicle's clock.
+    now: Time,
+    /// The counters of the processes that have ended.
+    past_stats: EndpointStats,
 }
 
 impl Vehicle {
-    pub fn new(plan: &Plan, settings: Settings) -> Self {
-        let links = plan.plan_links(settings.vehicle).into_iter().enumerate();
-        let links = links.map(|(index, link)| {
-            let pool = plan.get_address_pool(settings.vehicle, index);
-            VehicleLink {
-                model: Link::new((*link.states[0].config).clone(), Some(pool), link.seed),
+    pub fn new(plan: &Plan, settings: Settings, links: Vec<LinkPlan>) -> Self {
+        let links = links
+            .into_iter()
+            .enumerate()
+            .map(|(index, link)| VehicleLink {
+                model: Link::new((*link.states[0].config).clone(), None, link.seed),
                 plan: link,
                 next_state: 0,
                 local_address: (Ipv4Addr::new(10, 0, index as u8, 2), 0).into(),
                 timeout: 0,
-            }
-        });
+            });
         Self {
             links: links.collect(),
-            wire: WireObserver::new(plan),
+            now: 0,
+            past_stats: EndpointStats::default(),
             client: None,
             uptime: 0,
             next_transition: plan.vehicles[settings.vehicle]
@@ -139,63 +124,85 @@ impl Vehicle {
         }
     }
 
-    pub fn next_timeout(&self) -> Time {
+    /// The counters of all the vehicle's processes.
+    pub fn sum_stats(&self) -> EndpointStats {
+        let mut stats = self.past_stats;
+        if let Some(client) = &self.client {
+            stats += client.host.endpoint.stats();
+        }
+        stats
+    }
+
+    /// The time of the next event other than an uplink packet's departure.
+    fn next_event_time(&self) -> Time {
         let links = self.links.iter().map(|link| link.timeout);
         let client = self.client.as_ref().map_or(NEVER, Client::next_timeout);
-        links.fold(self.next_transition.min(client), Time::min)
+        links
+            .fold(self.next_transition.min(client), Time::min)
+            .max(self.now)
     }
 
-    /// Puts a node's packet on a link, and returns the link's timeout.
-    pub fn send_downlink(
-        &mut self,
-        plan: &Plan,
-        now: Time,
-        index: usize,
-        datagram: Datagram,
-        is_addressee: bool,
-    ) -> Time {
-        let link = &mut self.links[index];
-        self.wire
-            .count_packet(plan, now, datagram.wire_size(), link.plan.is_metered);
-        self.wire.get_counters(plan, now).backend_sent_packets += 1;
-        let Packet {
-            source,
-            destination,
-            payload: bytes,
-        } = datagram;
-        if is_addressee {
-            self.wire
-                .on_downlink_departure(plan, now, (destination, source), bytes.len());
-        }
-        let payload = Payload {
-            bytes,
-            sent_time: now,
-            external_address: is_addressee.then_some(destination),
-        };
-        link.send(
-            now,
-            Direction::Downlink,
-            Packet {
-                source,
-                destination,
-                payload,
-            },
-        );
-        link.timeout
-    }
-
-    /// Does everything that is due, and appends the packets that reach the backend to `output`.
+    /// Handles every event up to `context.now`, and puts the packets that leave the uplink queues
+    /// into `transit` under `position`. Returns the time of the next event.
     pub fn advance(
         &mut self,
         context: &mut Context,
         backend: &Backend,
-        output: &mut Vec<Datagram>,
-    ) {
+        edge: &mut Edge,
+        (transit, position): (&mut Transit, usize),
+    ) -> Time {
         let _span = tracing::info_span!("vehicle", index = self.settings.vehicle).entered();
+        let end = context.now;
+        let (mut timeout, mut step_count) = (self.next_event_time(), 0);
+        loop {
+            let is_next =
+                |(_, packet): &mut (usize, Packet<Payload>)| packet.payload.sent_time <= timeout;
+            if let Some((index, packet)) = edge.downlink.pop_front_if(is_next) {
+                let link = &mut self.links[index];
+                link.send(packet.payload.sent_time, Direction::Downlink, packet);
+                timeout = timeout.min(link.timeout);
+            } else if timeout <= end {
+                step_count = if timeout > self.now {
+                    0
+                } else {
+                    step_count + 1
+                };
+                assert!(
+                    step_count < MAX_STEPS_AT_ONCE,
+                    "the timeout of a vehicle does not advance past {timeout} ns"
+                );
+                (self.now, context.now) = (timeout, timeout);
+                let depart = |link, delivery| transit.push((position, link), delivery);
+                self.handle_events(context, backend, &mut edge.wire, depart);
+                timeout = self.next_event_time();
+            } else {
+                break;
+            }
+        }
+        let mut next_departure = NEVER;
+        for (index, link) in self.links.iter_mut().enumerate() {
+            while let Some(delivery) = link.model.poll_departure(Duration::from_nanos(end)) {
+                transit.push((position, index), delivery);
+            }
+            link.update_timeout();
+            next_departure =
+                next_departure.min(link.model.next_departure().map_or(NEVER, from_duration));
+        }
+        self.next_event_time().min(next_departure)
+    }
+
+    /// Does everything that is due at `context.now`. `depart` gets uplink packets with their link's index.
+    fn handle_events(
+        &mut self,
+        context: &mut Context,
+        backend: &Backend,
+        wire: &mut WireObserver,
+        mut depart: impl FnMut(usize, Delivery<Payload>),
+    ) {
         let mut has_input = false;
         for index in 0..self.links.len() {
             if self.links[index].timeout <= context.now {
-                has_input |= self.advance_link(context, index, output);
+                has_input |= self.advance_link(context.now, index, wire, &mut depart);
             }
         }
         while self.next_transition <= context.now {
@@ -221,8 +228,7 @@ impl Vehicle {
                 destination: route.remote,
                 payload,
             };
-            self.wire
-                .count_packet(plan, now, packet.wire_size(), link.plan.is_metered);
+            wire.count_packet(plan, now, packet.wire_size(), link.plan.is_metered);
             link.send(now, Direction::Uplink, packet);
         };
         client.poll(context);
@@ -234,27 +240,23 @@ impl Vehicle {
     /// Returns whether the process had any input.
     fn advance_link(
         &mut self,
-        context: &Context,
+        now: Time,
         index: usize,
-        output: &mut Vec<Datagram>,
+        wire: &mut WireObserver,
+        depart: &mut impl FnMut(usize, Delivery<Payload>),
     ) -> bool {
         let mut has_input = false;
-        while let Some(has_changed) = self.links[index].apply_next_state(context.now) {
+        while let Some(has_changed) = self.links[index].apply_next_state(now) {
             if let Some(client) = self.client.as_mut().filter(|_| has_changed) {
-                self.links[index].notify_client(context.now, index, client);
+                self.links[index].notify_client(now, index, client);
                 has_input = true;
             }
         }
-        while let Some(delivery) = self.links[index]
-            .model
-            .poll(Duration::from_nanos(context.now))
-        {
-            let packet = &delivery.packet;
-            tracing::trace!(link = %self.links[index].plan.interface, source = %packet.source, length = packet.payload.bytes.len(), age = ?Duration::from_nanos(context.now - packet.payload.sent_time), "{:?} arrived", delivery.direction);
+        while let Some(delivery) = self.links[index].model.poll(Duration::from_nanos(now)) {
             match delivery.direction {
-                Direction::Uplink => output.push(self.deliver_uplink(context, delivery)),
+                Direction::Uplink => depart(index, delivery),
                 Direction::Downlink => {
-                    has_input |= self.deliver_downlink(context.now, index, delivery.packet)
+                    has_input |= self.deliver_downlink(now, index, wire, delivery.packet)
                 }
             }
         }
@@ -262,37 +264,25 @@ impl Vehicle {
         has_input
     }
 
-    fn deliver_uplink(&mut self, context: &Context, delivery: Delivery<Payload>) -> Datagram {
-        let Packet {
-            source,
-            destination,
-            payload,
-        } = delivery.packet;
-        self.wire.on_uplink_arrival(
-            (source, destination),
-            payload.bytes.len(),
-            payload.sent_time,
+    fn deliver_downlink(
+        &mut self,
+        now: Time,
+        index: usize,
+        wire: &mut WireObserver,
+        mut packet: Packet<Payload>,
+    ) -> bool {
+        packet.payload.trace_arrival(
+            now,
+            self.links[index].plan.interface,
+            Direction::Downlink,
+            packet.source,
         );
-        if delivery.spoofed {
-            self.wire.on_copy_arrival(context.now);
-        }
-        self.wire
-            .get_counters(context.plan, context.now)
-            .backend_received_packets += 1;
-        Packet {
-            source,
-            destination,
-            payload: payload.bytes,
-        }
-    }
-
-    fn deliver_downlink(&mut self, now: Time, index: usize, mut packet: Packet<Payload>) -> bool {
         let has_socket = packet.destination == self.links[index].local_address;
         let Some(client) = self.client.as_mut().filter(|_| has_socket) else {
             return false;
         };
         if let Some(address) = packet.payload.external_address {
-            self.wire.on_downlink_arrival(now, (address, packet.source));
+            wire.on_downlink_arrival(now, (address, packet.source));
         }
         let route = Route {
             interface: InterfaceId(index as u16),
@@ -309,7 +299,8 @@ impl Vehicle {
 
     fn start_or_crash(&mut self, context: &Context, backend: &Backend) {
         let uptimes = &context.plan.vehicles[self.settings.vehicle].uptimes;
-        if self.client.take().is_some() {
+        if let Some(client) = self.client.take() {
+            self.past_stats += client.host.endpoint.stats();
             tracing::info!("crashed");
             self.uptime += 1;
             self.next_transition = uptimes

@@ -21,11 +21,11 @@ use crate::fleet::{Datagram, Fleet};
 use crate::plan::Plan;
 use crate::time::{MILLISECOND, Time};
 
-/// A thread with nothing due sleeps until this long after it last woke. It never waits on its
-/// sockets, because the backend would pay for waking it.
+/// The interval at which a thread serves its sockets. It never waits on them, because the backend
+/// would pay for waking it.
 const TICK: Time = MILLISECOND / 2;
-/// Vehicles run for this long at most before the sockets are served.
-const MAX_BUSY_TIME: Time = MILLISECOND / 4;
+/// Bounds the work of one visit to a vehicle whose links are all slow.
+pub const MAX_LOOKAHEAD: Time = 20 * MILLISECOND;
 const RECEIVE_BATCH_SIZE: usize = 32;
 
 pub struct Generator<'a> {
@@ -33,7 +33,7 @@ pub struct Generator<'a> {
     /// By external port, counted from [`Plan::FIRST_PORT`].
     sockets: Vec<UdpIo>,
     poll: Poll,
-    /// How late each timer ran, in microseconds.
+    /// How late each packet was sent, in microseconds.
     pub lag: Histogram<u64>,
 }
 
@@ -76,9 +76,11 @@ impl<'a> Generator<'a> {
         let mut incoming = ReceiveBatch::new(RECEIVE_BATCH_SIZE);
         let (mut outgoing, mut output) = (SendBatch::default(), Vec::new());
         clock.sleep_until(0);
-        let mut wake_time = 0;
         while clock.now() < end && !is_aborted.load(Ordering::Relaxed) {
-            let pass_start = clock.now();
+            let tick = clock.now();
+            let next_tick = tick + TICK;
+            output.extend(std::iter::from_fn(|| self.fleet.poll_arrival(tick)));
+            self.send_datagrams(clock, &mut output, &mut outgoing)?;
             match self.poll.poll(&mut events, Some(Duration::ZERO)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
@@ -86,28 +88,14 @@ impl<'a> Generator<'a> {
             for event in &events {
                 self.receive_datagrams(clock, event.token().0, &mut incoming)?;
             }
-            self.advance_vehicles(clock, end, &mut output)?;
-            self.send_datagrams(&mut output, &mut outgoing);
-            if self.fleet.next_timeout() > pass_start {
-                clock.sleep_until(wake_time + TICK);
-                wake_time = clock.now();
+            // Vehicles get a share of the time even when the sockets have used up the tick.
+            let limit = next_tick.max(clock.now() + TICK / 2);
+            while clock.now() < limit {
+                if !self.fleet.visit_next_vehicle(clock.now().min(end - 1)) {
+                    clock.sleep_until(next_tick);
+                    break;
+                }
             }
-        }
-        Ok(())
-    }
-
-    fn advance_vehicles(
-        &mut self,
-        clock: Clock,
-        end: Time,
-        output: &mut Vec<Datagram>,
-    ) -> Result<()> {
-        let mut now = clock.now();
-        let limit = end.min(now + MAX_BUSY_TIME);
-        while now < limit && self.fleet.next_timeout() <= now {
-            self.lag.record((now - self.fleet.next_timeout()) / 1000)?;
-            self.fleet.advance(now, output);
-            now = clock.now();
         }
         Ok(())
     }
@@ -144,33 +132,34 @@ impl<'a> Generator<'a> {
         }
     }
 
-    fn send_datagrams(&mut self, output: &mut Vec<Datagram>, batch: &mut SendBatch) {
-        output.sort_by_key(|datagram| datagram.source.port());
-        let mut datagrams = output.drain(..).peekable();
-        while let Some(Datagram {
-            source,
-            destination,
-            payload,
-        }) = datagrams.next()
-        {
-            batch.push(
-                Addresses {
-                    local_ip: Some(source.ip()),
-                    remote: destination,
-                },
-                &payload,
-            );
-            if batch.is_full()
-                || datagrams
-                    .peek()
-                    .is_none_or(|next| next.source.port() != source.port())
-            {
-                let socket = &mut self.sockets[usize::from(source.port() - Plan::FIRST_PORT)];
+    /// Sends every datagram of `output`, each of which has the time at which it was due.
+    fn send_datagrams(
+        &mut self,
+        clock: Clock,
+        output: &mut Vec<(Time, Datagram)>,
+        batch: &mut SendBatch,
+    ) -> Result<()> {
+        output.sort_by_key(|(_, datagram)| datagram.source.port());
+        let port_runs =
+            output.chunk_by(|(_, first), (_, second)| first.source.port() == second.source.port());
+        for run in port_runs {
+            let socket = &mut self.sockets[usize::from(run[0].1.source.port() - Plan::FIRST_PORT)];
+            for (index, (_, datagram)) in run.iter().enumerate() {
+                let addresses = Addresses {
+                    local_ip: Some(datagram.source.ip()),
+                    remote: datagram.destination,
+                };
+                batch.push(addresses, &datagram.payload);
                 // The only error is a full send buffer, which loopback empties at once.
-                while socket.send(batch).is_err() {
+                while (batch.is_full() || index + 1 == run.len()) && socket.send(batch).is_err() {
                     std::thread::yield_now();
                 }
             }
         }
+        let now = clock.now();
+        for (time, _) in output.drain(..) {
+            self.lag.record((now - time) / 1000)?;
+        }
+        Ok(())
     }
 }

@@ -24,7 +24,7 @@ use trenza_proto::pki::{Authority, Role};
 pub use node::run_node;
 
 use self::clock::Clock;
-use self::generator::Generator;
+use self::generator::{Generator, MAX_LOOKAHEAD};
 use self::node::{NodeSettings, read_events};
 use self::supervisor::{NodeRecord, Supervisor};
 use self::system::{
@@ -97,8 +97,9 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
         authority: &authority,
     };
     let shards = plan.partition_vehicles(options.thread_count.unwrap_or(core_count * 3 / 4).max(1));
-    let create_generator =
-        |vehicles: &Vec<usize>| Generator::new(Fleet::new(plan, &backend, vehicles)?);
+    let create_generator = |vehicles: &Vec<usize>| {
+        Generator::new(Fleet::new(plan, &backend, vehicles, MAX_LOOKAHEAD)?)
+    };
     let mut generators: Vec<Generator> = shards
         .par_iter()
         .map(create_generator)

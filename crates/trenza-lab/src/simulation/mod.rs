@@ -43,6 +43,11 @@ pub fn get_virtual_time() -> Time {
 
 /// Runs `plan` and returns what the applications and the links observed.
 pub fn simulate(plan: &Plan) -> Result<Recording> {
+    simulate_with_lookahead(plan, 0)
+}
+
+/// Lets vehicles run up to `max_lookahead` late, as in real time. That changes only the order of a trace.
+pub fn simulate_with_lookahead(plan: &Plan, max_lookahead: Time) -> Result<Recording> {
     let authority = Authority::from_seed([0; 32])?;
     let gateway = authority.issue_credentials(Role::Gateway, GATEWAY_NAME)?;
     let get_address =
@@ -70,7 +75,8 @@ pub fn simulate(plan: &Plan) -> Result<Recording> {
     });
     let shards = plan.partition_vehicles(shard_count);
     shards.par_iter().try_for_each(|vehicles| {
-        Shard::new(plan, &backend, &gateway, vehicles)?.run(&sample_times, &recording)
+        Shard::new(plan, &backend, &gateway, vehicles, max_lookahead)?
+            .run(&sample_times, &recording)
     })?;
     let mut recording = recording.into_inner()?;
     for sample in &mut recording.resources {
@@ -95,6 +101,7 @@ impl<'a> Shard<'a> {
         backend: &'a Backend,
         gateway: &Credentials,
         vehicles: &[usize],
+        max_lookahead: Time,
     ) -> Result<Self> {
         let tls = Arc::new(build_server_tls(gateway, Some([0; 32]))?);
         let addresses = backend.addresses.iter().enumerate();
@@ -102,7 +109,7 @@ impl<'a> Shard<'a> {
             addresses.map(|(index, address)| Node::new(plan, index, *address, Arc::clone(&tls)));
         Ok(Self {
             plan,
-            fleet: Fleet::new(plan, backend, vehicles)?,
+            fleet: Fleet::new(plan, backend, vehicles, max_lookahead)?,
             nodes: nodes.collect(),
             node_events: Vec::new(),
             heap_bytes: 0,
@@ -130,7 +137,7 @@ impl<'a> Shard<'a> {
     }
 
     fn run_until(&mut self, end: Time, buffer: &mut [u8]) -> Result<()> {
-        let (mut uplink, mut step_count) = (Vec::new(), 0);
+        let mut step_count = 0;
         loop {
             let node = self
                 .nodes
@@ -166,8 +173,8 @@ impl<'a> Shard<'a> {
                 self.heap_bytes += measure_heap_change(|| node.advance(&mut context, send));
                 continue;
             }
-            self.fleet.advance(now, &mut uplink);
-            for datagram in uplink.drain(..) {
+            self.fleet.visit_next_vehicle(now);
+            while let Some((_, datagram)) = self.fleet.poll_arrival(now) {
                 if let Some(node) = self
                     .nodes
                     .iter_mut()

@@ -17,6 +17,7 @@ use super::RunDirectory;
 use super::ports::Ports;
 use crate::fleet::{Backend, Fleet};
 use crate::real::clock::Clock;
+use crate::real::generator::MAX_LOOKAHEAD;
 use crate::real::join_threads;
 use crate::real::system::{ProcessUsage, count_socket_drops};
 use crate::recording::{Event, Recording, WireRecord};
@@ -58,28 +59,23 @@ pub struct ShareRecord {
 struct Thread<'a> {
     fleet: Fleet<'a>,
     ports: Ports,
-    /// How late each timer ran, in microseconds.
+    /// How late each packet was sent, in microseconds.
     lag: Histogram<u64>,
 }
 
 impl Thread<'_> {
     fn run(&mut self, clock: Clock, end: Time) -> Result<()> {
-        let mut output = Vec::new();
         clock.sleep_until(0);
         while clock.now() < end {
             let (fleet, next_tick) = (&mut self.fleet, end.min(clock.now() + TICK));
             self.ports
                 .receive_datagrams(|datagram| fleet.receive(clock.now(), datagram))?;
-            let mut now = clock.now();
-            let limit = end.min(now + TICK);
-            while now < limit && fleet.next_timeout() <= now {
-                self.lag.record((now - fleet.next_timeout()) / 1000)?;
-                fleet.advance(now, &mut output);
-                for datagram in output.drain(..) {
-                    self.ports.send_datagram(&datagram)?;
-                }
-                now = clock.now();
+            while let Some((time, datagram)) = fleet.poll_arrival(clock.now()) {
+                self.ports.send_datagram(&datagram)?;
+                self.lag.record((clock.now() - time) / 1000)?;
             }
+            let limit = end.min(clock.now() + TICK);
+            while clock.now() < limit && fleet.visit_next_vehicle(clock.now().min(end - 1)) {}
             clock.sleep_until(next_tick);
         }
         Ok(())
@@ -114,7 +110,7 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
         .collect();
     let create_thread = |vehicles: &Vec<usize>| {
         Ok(Thread {
-            fleet: Fleet::new(&plan, &backend, vehicles)?,
+            fleet: Fleet::new(&plan, &backend, vehicles, MAX_LOOKAHEAD)?,
             ports: Ports::new(arguments.source_ip)?,
             lag: Histogram::new(3)?,
         })

@@ -1,0 +1,81 @@
+//! The packets on the links, and the uplink packets that wait for their arrival time.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use slab::Slab;
+use trenza_emulator::{Delivery, Direction};
+
+use crate::scenario::Interface;
+use crate::time::{NEVER, Time, from_duration};
+
+/// A UDP payload with what the wire observer needs when it arrives.
+#[derive(Clone)]
+pub struct Payload {
+    pub bytes: Vec<u8>,
+    pub sent_time: Time,
+    /// Where a downlink packet was sent, unless it was meant for the address's previous holder.
+    pub external_address: Option<SocketAddr>,
+}
+
+impl Payload {
+    pub fn trace_arrival(
+        &self,
+        now: Time,
+        link: Interface,
+        direction: Direction,
+        source: SocketAddr,
+    ) {
+        tracing::trace!(%link, %source, length = self.bytes.len(), age = ?Duration::from_nanos(now - self.sent_time), "{direction:?} arrived");
+    }
+}
+
+impl AsRef<[u8]> for Payload {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl AsMut<[u8]> for Payload {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+}
+
+/// A vehicle's position in its fleet, and a link's index in the vehicle.
+type Origin = (usize, usize);
+
+/// The uplink packets between their queue and their NAT.
+#[derive(Default)]
+pub struct Transit {
+    /// Arrival time, a sequence number that keeps equal times in order, and the key in `packets`.
+    arrivals: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    packets: Slab<(Origin, Delivery<Payload>)>,
+    sequence: u64,
+}
+
+impl Transit {
+    pub fn push(&mut self, origin: Origin, delivery: Delivery<Payload>) {
+        let time = from_duration(delivery.time);
+        let key = self.packets.insert((origin, delivery));
+        self.sequence += 1;
+        self.arrivals.push(Reverse((time, self.sequence, key)));
+    }
+
+    pub fn next_arrival(&self) -> Time {
+        self.arrivals
+            .peek()
+            .map_or(NEVER, |Reverse((time, ..))| *time)
+    }
+
+    /// The earliest packet, if it has arrived by `now`.
+    pub fn pop_arrival(&mut self, now: Time) -> Option<(Origin, Delivery<Payload>)> {
+        if self.next_arrival() > now {
+            return None;
+        }
+        let Reverse((.., key)) = self.arrivals.pop()?;
+        Some(self.packets.remove(key))
+    }
+}
