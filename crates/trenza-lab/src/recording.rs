@@ -129,6 +129,7 @@ pub struct Recording {
     /// The longest time that a killed node took to exit.
     pub crash_delay: Time,
     /// The sum of the counters that the vehicles' transports keep. No check relies on them.
+    #[serde(skip)]
     pub vehicle_stats: EndpointStats,
 }
 
