@@ -14,8 +14,8 @@ use trenza::{Class, ClientConfig, Endpoint, InterfaceStatus, LinkSource, LinkSta
 use self::dialer::Dialer;
 use self::forward::Forward;
 use self::upload::UploadRelay;
-use crate::check::{Role, warn_about_credentials};
-use crate::config::{AgentConfig, ClassName, Config, LinkConfig};
+use crate::check::warn_about_credentials;
+use crate::config::{AgentConfig, ClassName, Config, LinkConfig, Role};
 use crate::control::{ControlHandler, ControlListener};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config};
 use crate::status::{

@@ -1,15 +1,18 @@
 //! `trenza cert`: a certificate authority in a directory.
 
-use std::io::Write;
+use std::io::{Write, stdout};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Subcommand, ValueEnum};
+use clap::{Args, Subcommand};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
-use trenza::pki::{Authority, Role};
+use trenza::pki::{self, Authority};
+use walkdir::WalkDir;
+
+use crate::config::Role;
 
 const AUTHORITY_NAME: &str = "ca";
 /// Holds `<name>/<random>.pem` for every certificate, so that replaced ones can be revoked too.
@@ -41,7 +44,7 @@ enum CertCommand {
 struct IssueArguments {
     /// What the certificate may be used for.
     #[arg(long)]
-    role: RoleName,
+    role: Role,
     /// The agents' server_name for a gateway, or the vehicle's name.
     #[arg(long)]
     name: String,
@@ -62,12 +65,6 @@ struct RevokeArguments {
     /// Revoke only the certificate in this file.
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum RoleName {
-    Gateway,
-    Vehicle,
 }
 
 pub fn run(arguments: &CertArguments) -> Result<()> {
@@ -104,8 +101,8 @@ impl AuthorityDirectory<'_> {
             "--name {name:?} is reserved for the authority"
         );
         let role = match arguments.role {
-            RoleName::Gateway => Role::Gateway,
-            RoleName::Vehicle => Role::Vehicle,
+            Role::Gateway => pki::Role::Gateway,
+            Role::Vehicle => pki::Role::Vehicle,
         };
         let validity = Duration::from_hours(24 * u64::from(arguments.validity_days));
         let issued = self.load_authority()?.issue(role, name, validity)?;
@@ -123,21 +120,43 @@ impl AuthorityDirectory<'_> {
         let authority = self.load_authority()?;
         let mut paths = Vec::from_iter(arguments.certificate.clone());
         if let Some(name) = &arguments.name {
-            let records = fs_err::read_dir(self.0.join(ISSUED_DIRECTORY).join(name))
-                .with_context(|| format!("no certificate was issued for --name {name:?}"))?;
-            for record in records {
-                paths.push(record?.path());
-            }
+            paths = self.list_records(name)?;
+            ensure!(
+                !paths.is_empty(),
+                "no certificate was issued for --name {name:?}"
+            );
         }
         let certificates = paths.iter().map(|path| read_pem::<CertificateDer>(path));
         let certificates = certificates.collect::<Result<Vec<_>>>()?;
+        // Peers do not look for their trust anchor in a revocation list.
+        ensure!(
+            !certificates.contains(&read_pem(&self.build_path(AUTHORITY_NAME, "pem"))?),
+            "--certificate is the authority's own; remove it from every ca file instead"
+        );
         let path = self.build_path(AUTHORITY_NAME, "crl");
         let previous = read_pem::<CertificateRevocationListDer>(&path)?;
         let list = authority.sign_revocation_list(Some(&previous), &certificates)?;
         write_file(&path, &list, PUBLIC_MODE)?;
         let (count, path) = (certificates.len(), path.display());
-        println!("revoked {count} certificate(s); copy {path} to every gateway and vehicle");
-        Ok(())
+        let advice = format!("copy {path} to every gateway and vehicle");
+        Ok(writeln!(
+            stdout(),
+            "revoked {count} certificate(s); {advice}"
+        )?)
+    }
+
+    /// Skips the temporary file of an interrupted `issue`, which would fail every revocation.
+    fn list_records(&self, name: &str) -> Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        let entries = WalkDir::new(self.0.join(ISSUED_DIRECTORY)).min_depth(2);
+        for entry in entries {
+            let path = entry?.into_path();
+            let has_name = path.parent().and_then(Path::file_name) == Some(name.as_ref());
+            if has_name && path.extension() == Some("pem".as_ref()) {
+                paths.push(path);
+            }
+        }
+        Ok(paths)
     }
 
     fn load_authority(&self) -> Result<Authority> {
@@ -157,8 +176,8 @@ impl AuthorityDirectory<'_> {
         let (certificate, key) = (self.build_path(name, "pem"), self.build_path(name, "key"));
         write_file(&key, private_key_pem, PRIVATE_MODE)?;
         write_file(&certificate, certificate_pem, PUBLIC_MODE)?;
-        println!("wrote {} and {}", certificate.display(), key.display());
-        Ok(())
+        let (certificate, key) = (certificate.display(), key.display());
+        Ok(writeln!(stdout(), "wrote {certificate} and {key}")?)
     }
 
     fn build_path(&self, name: &str, extension: &str) -> PathBuf {

@@ -29,6 +29,14 @@ pub struct ConfigArgument {
     pub config: PathBuf,
 }
 
+/// What a certificate is valid for.
+#[derive(Clone, Copy, Debug, clap::ValueEnum, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum Role {
+    Gateway,
+    Vehicle,
+}
+
 /// A configuration file's contents.
 pub trait Config: DeserializeOwned {
     /// Checks the rules that involve several keys, and makes paths relative to `directory`.
@@ -106,15 +114,37 @@ impl TlsFiles {
         }
     }
 
-    fn resolve(&mut self, directory: &Path) {
-        let required = [&mut self.ca, &mut self.certificate, &mut self.private_key];
-        for path in required.into_iter().chain(&mut self.revocation_list) {
-            *path = directory.join(&path);
-        }
+    fn resolve(&mut self, directory: &Path) -> Result<()> {
+        resolve_paths(
+            directory,
+            [
+                ("tls.ca", Some(&mut self.ca)),
+                ("tls.certificate", Some(&mut self.certificate)),
+                ("tls.private_key", Some(&mut self.private_key)),
+                ("tls.revocation_list", self.revocation_list.as_mut()),
+            ],
+        )?;
         if self.revocation_list.is_none() {
             self.revocation_list = Some(self.ca.with_extension("crl")).filter(|path| path.exists());
         }
+        Ok(())
     }
+}
+
+/// Makes the path of each key that is set relative to `directory`.
+fn resolve_paths<const N: usize>(
+    directory: &Path,
+    paths: [(&str, Option<&mut PathBuf>); N],
+) -> Result<()> {
+    for (key, path) in paths {
+        let Some(path) = path else { continue };
+        ensure!(
+            !path.as_os_str().is_empty(),
+            "key {key}: \"\" is not a path"
+        );
+        *path = directory.join(&path);
+    }
+    Ok(())
 }
 
 /// The name of a service or a link. It is safe in logs, metric labels and terminals.

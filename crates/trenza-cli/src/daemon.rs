@@ -11,6 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing::{info, warn};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 use trenza::{QlogDirectory, QlogLimits, TransportConfig};
 
 /// Pause after a failed `accept`, whose usual cause (no free descriptor) persists for a while.
@@ -59,7 +60,7 @@ enum LogFormat {
 impl DaemonArguments {
     /// Starts logging and raises the descriptor limit, as each forwarded connection needs one.
     pub fn prepare_process(&self) -> Result<()> {
-        let filter = EnvFilter::try_new(&self.log)
+        let filter = parse_log_filter(&self.log)
             .with_context(|| format!("invalid log filter {:?}", self.log))?;
         let subscriber = tracing_subscriber::fmt()
             .with_env_filter(filter)
@@ -71,6 +72,9 @@ impl DaemonArguments {
             LogFormat::Text => subscriber.init(),
             LogFormat::Json => subscriber.json().flatten_event(true).init(),
         }
+        if self.key_log && std::env::var_os("SSLKEYLOGFILE").is_none() {
+            warn!("--key-log has no effect, because SSLKEYLOGFILE is not set");
+        }
         let maximum = getrlimit(Resource::Nofile).maximum;
         let limit = Rlimit {
             current: maximum,
@@ -78,6 +82,14 @@ impl DaemonArguments {
         };
         setrlimit(Resource::Nofile, limit).context("cannot raise RLIMIT_NOFILE")
     }
+}
+
+/// `EnvFilter` takes a misspelled level, such as "warning", for a module name, and logs nothing.
+fn parse_log_filter(text: &str) -> Result<EnvFilter> {
+    if !text.contains(['=', ',']) {
+        text.parse::<LevelFilter>()?;
+    }
+    Ok(EnvFilter::try_new(text)?)
 }
 
 /// The signals that control a daemon.
@@ -103,7 +115,7 @@ impl Signals {
                 _ = self.terminate.recv() => return,
                 _ = self.interrupt.recv() => return,
                 _ = self.hangup.recv() => match reload() {
-                    Ok(()) => tracing::info!("reloaded"),
+                    Ok(()) => info!("reloaded"),
                     Err(error) => warn!(error = format!("{error:#}"), "reload failed"),
                 },
             }

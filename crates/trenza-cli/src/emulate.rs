@@ -3,6 +3,7 @@
 mod config;
 mod script;
 
+use std::io::{self, Write, stdout};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -84,7 +85,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
     let relay = Arc::new(Relay::start(&config.routes, links)?);
     for RelayRoute { listen, target } in relay.routes() {
-        println!("relaying {listen} to {target}");
+        writeln!(stdout(), "relaying {listen} to {target}")?;
     }
     if let Some(script) = script {
         let relay = relay.clone();
@@ -95,15 +96,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .map_or(Duration::MAX, |seconds| Duration::from_secs(seconds.into()));
     // A signal and the timeout both end the run normally.
     let _ = stop_receiver.recv_timeout(duration);
-    print_stats(&relay, &config.links);
-    Ok(())
+    Ok(print_stats(&relay, &config.links)?)
 }
 
-fn print_stats(relay: &Relay, links: &[config::LinkTable]) {
+fn print_stats(relay: &Relay, links: &[config::LinkTable]) -> io::Result<()> {
     for (index, link) in links.iter().enumerate() {
         for (direction, label) in Direction::BOTH.into_iter().zip(["uplink", "downlink"]) {
             let stats = relay.update_link(index, |link, _| link.stats(direction));
-            println!(
+            writeln!(
+                stdout(),
                 "{} {label}: {} packets sent, {} delivered; dropped: {} congestion, {} loss, {} outage, {} MTU, {} NAT",
                 link.name,
                 stats.sent_packets,
@@ -113,16 +114,17 @@ fn print_stats(relay: &Relay, links: &[config::LinkTable]) {
                 stats.outage_drops,
                 stats.mtu_drops,
                 stats.nat_drops
-            );
+            )?;
         }
     }
     let stats = relay.stats();
-    println!(
+    writeln!(
+        stdout(),
         "relay: {} packets forwarded, {} late (largest lag {:.2?}), {} from unlisted sources, {} failed",
         stats.forwarded_packets,
         stats.late_packets,
         stats.max_lag,
         stats.unmatched_packets,
         stats.failed_packets
-    );
+    )
 }

@@ -20,8 +20,8 @@ use trenza::{Endpoint, ServerConfig};
 
 use self::fleet::Fleet;
 use self::service::Services;
-use crate::check::{Role, warn_about_credentials};
-use crate::config::{Config, GatewayConfig};
+use crate::check::warn_about_credentials;
+use crate::config::{Config, GatewayConfig, Role};
 use crate::control::{ControlHandler, ControlListener};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config};
 use crate::status::{GatewayStatus, Status, StatusSource, http};

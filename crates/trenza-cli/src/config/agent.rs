@@ -9,7 +9,9 @@ use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use trenza::Class;
 
-use super::{Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, select_protocol};
+use super::{
+    Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, resolve_paths, select_protocol,
+};
 
 const MAX_LINK_COUNT: usize = 16;
 /// `IFNAMSIZ` without the terminator.
@@ -55,11 +57,16 @@ impl Config for AgentConfig {
             link.validate(index)?;
         }
         self.validate_forwards()?;
-        self.state_directory = directory.join(&self.state_directory);
-        self.spool_directory = self.spool_directory.take().map(|path| directory.join(path));
-        self.qlog_directory = self.qlog_directory.take().map(|path| directory.join(path));
-        self.tls.resolve(directory);
-        Ok(())
+        resolve_paths(
+            directory,
+            [
+                ("state_directory", Some(&mut self.state_directory)),
+                ("spool_directory", self.spool_directory.as_mut()),
+                ("qlog_directory", self.qlog_directory.as_mut()),
+            ],
+        )?;
+        self.tls.resolve(directory)?;
+        self.validate_spool_directory(directory)
     }
 }
 
@@ -67,6 +74,33 @@ impl AgentConfig {
     /// Whether any link may carry `class`.
     pub fn carries_class(&self, class: ClassName) -> bool {
         self.links.iter().any(|link| link.classes.contains(&class))
+    }
+
+    /// The agent would upload its own files, including the private key, and then remove them.
+    fn validate_spool_directory(&self, config_directory: &Path) -> Result<()> {
+        let Some(spool) = &self.spool_directory else {
+            return Ok(());
+        };
+        let normalize = |path: &Path| path.canonicalize().or_else(|_| std::path::absolute(path));
+        let spool = normalize(spool)?;
+        let tls = &self.tls;
+        let files = [&tls.ca, &tls.certificate, &tls.private_key].into_iter();
+        let mut own_directories = vec![
+            ("this file", normalize(&config_directory.join("."))?),
+            ("the agent's state", normalize(&self.state_directory)?),
+        ];
+        for file in files.chain(&tls.revocation_list) {
+            let directory = normalize(file)?.parent().map(Path::to_owned);
+            own_directories.extend(directory.map(|directory| ("a [tls] file", directory)));
+        }
+        for (content, directory) in own_directories {
+            ensure!(
+                directory != spool,
+                "key spool_directory: {spool:?} holds {content}, and every file in it would be \
+                 uploaded and removed"
+            );
+        }
+        Ok(())
     }
 
     fn validate_forwards(&self) -> Result<()> {

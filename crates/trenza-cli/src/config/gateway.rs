@@ -5,10 +5,13 @@ use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use object_store::path::Path as ObjectPath;
 use serde::Deserialize;
 use trenza::ServerLimits;
 
-use super::{Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, select_protocol};
+use super::{
+    Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, resolve_paths, select_protocol,
+};
 
 /// A gateway node's configuration.
 #[derive(Debug, Deserialize, PartialEq)]
@@ -103,17 +106,20 @@ impl Config for GatewayConfig {
         let names = self.services.iter().map(|service| &service.name);
         ensure_unique("services.name", names)?;
         validate_limits(&self.limits)?;
-        self.state_directory = directory.join(&self.state_directory);
-        if let Some(StoreLocation::Directory(path)) = &mut self.upload_store {
-            *path = directory.join(&path);
-        }
-        self.ticket_secret_file = self
-            .ticket_secret_file
-            .take()
-            .map(|path| directory.join(path));
-        self.qlog_directory = self.qlog_directory.take().map(|path| directory.join(path));
-        self.tls.resolve(directory);
-        Ok(())
+        let store_directory = match &mut self.upload_store {
+            Some(StoreLocation::Directory(path)) => Some(path),
+            _ => None,
+        };
+        resolve_paths(
+            directory,
+            [
+                ("state_directory", Some(&mut self.state_directory)),
+                ("upload_store", store_directory),
+                ("ticket_secret_file", self.ticket_secret_file.as_mut()),
+                ("qlog_directory", self.qlog_directory.as_mut()),
+            ],
+        )?;
+        self.tls.resolve(directory)
     }
 }
 
@@ -122,7 +128,7 @@ impl Config for GatewayConfig {
 #[serde(try_from = "String")]
 pub enum StoreLocation {
     Directory(PathBuf),
-    S3 { bucket: String, prefix: String },
+    S3 { bucket: String, prefix: ObjectPath },
 }
 
 impl TryFrom<String> for StoreLocation {
@@ -130,13 +136,14 @@ impl TryFrom<String> for StoreLocation {
 
     fn try_from(text: String) -> Result<Self> {
         match text.split_once("://") {
-            None if !text.is_empty() => Ok(Self::Directory(text.into())),
+            // "s3:/bucket" is a mistyped URL, and would save the fleet's files on one node.
+            None if !text.starts_with("s3:") => Ok(Self::Directory(text.into())),
             Some(("s3", location)) => {
                 let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
                 ensure!(!bucket.is_empty(), "{text:?} names no bucket");
                 Ok(Self::S3 {
                     bucket: bucket.to_owned(),
-                    prefix: prefix.to_owned(),
+                    prefix: ObjectPath::parse(prefix)?,
                 })
             }
             _ => bail!("{text:?} must be a directory or s3://BUCKET/PREFIX"),

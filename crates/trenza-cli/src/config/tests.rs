@@ -65,6 +65,10 @@ fn errors_name_the_file_the_key_and_the_value() {
         (AGENT, "class = \"realtime\"", "deadline_ms = 5", "forwards"),
         (GATEWAY, "node_id = 1", "node_id = 70000", "node_id"),
         (GATEWAY, "uploads", "ftp://host/uploads", "upload_store"),
+        (GATEWAY, "uploads", "s3:/bucket", "upload_store"),
+        (GATEWAY, "uploads", "s3://bucket/a//b", "upload_store"),
+        (GATEWAY, "\"uploads\"", "\"\"", "upload_store"),
+        (AGENT, "\"state\"", "\"\"", "state_directory"),
         (GATEWAY, "127.0.0.1:2575", "127.0.0.1:0", "services[0].tcp"),
     ];
     for (text, original, replacement, key) in cases {
@@ -82,6 +86,26 @@ fn forward_whose_class_no_link_carries_is_refused() {
     let text = AGENT.replace("[[forwards]]", "classes = [\"bulk\"]\n[[forwards]]");
     let message = format!("{:#}", load_text(directory.path(), &text).unwrap_err());
     assert!(message.contains("forwards[0].class: no link carries \"realtime\""));
+}
+
+#[test]
+fn spool_directory_that_holds_the_agents_own_files_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink(".", directory.path().join("alias")).unwrap();
+    let load_spool = |spool| {
+        let text = format!("spool_directory = {spool:?}\n{AGENT}");
+        load_text(directory.path(), &text)
+    };
+    for (spool, expected) in [
+        (".", "holds this file"),
+        ("alias", "holds this file"),
+        ("./state/", "holds the agent's state"),
+        ("/keys", "holds a [tls] file"),
+    ] {
+        let message = format!("{:#}", load_spool(spool).unwrap_err());
+        assert!(message.contains(expected), "{spool}: {message}");
+    }
+    load_spool("state/outbox").unwrap();
 }
 
 #[test]

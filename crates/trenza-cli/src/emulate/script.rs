@@ -64,7 +64,8 @@ impl Script {
     fn run_step(&self, relay: &Relay, step: Step) {
         match step {
             Step::Sleep(duration) => thread::sleep(duration),
-            Step::PrintStats => super::print_stats(relay, &self.links),
+            // A closed pipe must not end the script.
+            Step::PrintStats => drop(super::print_stats(relay, &self.links)),
             Step::Change(index, change) => {
                 relay.update_link(index, |link, now| change.apply(link, now))
             }

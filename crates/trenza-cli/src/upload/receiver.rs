@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::Semaphore;
@@ -107,13 +107,7 @@ impl UploadReceiver {
 
     fn find_store(&self, manifest: &Manifest) -> Result<&Store> {
         validate_file(&manifest.name, manifest.size)?;
-        let store = (self.store.as_ref()).context("the gateway has no upload_store")?;
-        let (size, limit) = (manifest.size, store.get_max_file_size());
-        ensure!(
-            size <= limit,
-            "file size {size} exceeds the store's limit of {limit} bytes"
-        );
-        Ok(store)
+        (self.store.as_ref()).context("the gateway has no upload_store")
     }
 }
 

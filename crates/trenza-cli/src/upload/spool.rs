@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, RenameFlags, renameat_with, syncfs};
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -36,9 +36,13 @@ const REMOVAL_DIRECTORY: &str = ".trenza-removing";
 
 #[derive(Clone, Copy, PartialEq)]
 enum EntryState {
+    /// One scan has seen the file, which may still be only in the page cache.
+    New,
     Waiting,
     Uploading,
-    Failed { retry_time: Instant },
+    Failed {
+        retry_time: Instant,
+    },
 }
 
 struct Entry {
@@ -79,11 +83,6 @@ impl Spool {
     fn recover(&self) -> Result<()> {
         let removal_directory = self.directory.join(REMOVAL_DIRECTORY);
         fs_err::create_dir_all(&removal_directory)?;
-        ensure!(
-            fs_err::canonicalize(&self.directory)? != fs_err::canonicalize(&self.state_directory)?,
-            "{} is also the state_directory",
-            self.directory.display()
-        );
         fs_err::read_dir(removal_directory)?.try_for_each(|entry| self.restore(&entry?.path()))
     }
 
@@ -135,19 +134,38 @@ impl Spool {
         });
         let now = Instant::now();
         let mut ready = Vec::new();
+        let mut has_unsynced_file = false;
+        for entry in (entries.values_mut()).filter(|entry| entry.state == EntryState::New) {
+            entry.state = EntryState::Waiting;
+            has_unsynced_file = true;
+        }
         for (name, fingerprint) in files {
             match entries.get(&name).map(|entry| entry.state) {
                 Some(EntryState::Uploading) => {}
                 Some(EntryState::Failed { retry_time }) if now < retry_time => {}
                 Some(_) => ready.push((fingerprint.modified, name)),
                 None => {
-                    let state = EntryState::Waiting;
+                    let state = EntryState::New;
                     entries.insert(name, Entry { fingerprint, state });
                 }
             }
         }
+        drop(entries);
+        if has_unsynced_file {
+            self.sync_files();
+        }
         ready.sort_unstable();
         Ok(ready.into_iter().map(|(_, name)| name).collect())
+    }
+
+    /// Few producers sync, and a power loss would empty the files of the last 30 s. One call covers
+    /// the content and the names of any number of files.
+    fn sync_files(&self) {
+        let sync = || anyhow::Ok(syncfs(fs_err::File::open(&self.directory)?)?);
+        // The error may be that of another file on the file system, so uploads continue.
+        if let Err(error) = sync() {
+            warn!(%error, "cannot sync spool_directory");
+        }
     }
 
     fn set_state(&self, name: &OsStr, state: EntryState) {

@@ -1,20 +1,11 @@
 //! `trenza cert` and `trenza check`, and revocation and rotation on running processes.
 
 use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
 
 use toml::toml;
-use trenza_cli::testbed::{Service, Testbed};
+use trenza_cli::testbed::Service;
 
 use crate::operations::*;
-use crate::support::PROGRAM;
-
-fn create_cert_command(testbed: &Testbed, arguments: &str) -> Command {
-    let mut command = Command::new(PROGRAM);
-    command.current_dir(testbed.directory());
-    command.arg("cert").args(arguments.split(' '));
-    command
-}
 
 #[test]
 fn keys_are_private_and_nothing_is_overwritten_by_accident() {
@@ -28,6 +19,8 @@ fn keys_are_private_and_nothing_is_overwritten_by_accident() {
         ("issue --role vehicle --name ambulance-001", "--renew"),
         ("issue --role vehicle --name ca --renew", "reserved"),
         ("issue --role vehicle --name ../outside", "invalid name"),
+        ("revoke --certificate pki/ca.pem", "the authority's own"),
+        ("revoke --name ..", "no certificate was issued"),
         ("revoke --name ambulance-002", "no certificate was issued"),
     ] {
         assert_failure(&mut create_cert_command(&testbed, arguments), expected);
@@ -62,6 +55,23 @@ fn check_names_the_key_of_an_unusable_credential() {
         assert_failure(&mut gateway.create_command("check"), expected);
     }
     assert!(!gateway.state_directory().exists());
+}
+
+#[test]
+fn check_warns_of_an_exposed_key_and_a_missing_revocation_list() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let read_warnings = || {
+        let output = testbed.agents[0].create_command("check").output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert_eq!(read_warnings(), "");
+    let pki = testbed.directory().join("pki");
+    let mode = PermissionsExt::from_mode(0o644);
+    std::fs::set_permissions(pki.join("ambulance-001.key"), mode).unwrap();
+    std::fs::remove_file(pki.join("ca.crl")).unwrap();
+    let warnings = read_warnings();
+    assert!(warnings.contains("mode 644") && warnings.contains("revoked peers are accepted"));
 }
 
 #[test]

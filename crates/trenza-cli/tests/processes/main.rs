@@ -12,6 +12,7 @@ mod qlog;
 mod resources;
 mod s3;
 mod spool;
+mod stored_formats;
 mod support;
 mod tcp_forwarding;
 mod udp_forwarding;

@@ -85,6 +85,19 @@ fn commands_explain_a_missing_or_duplicate_process() {
 }
 
 #[test]
+fn a_misspelled_log_level_and_a_full_output_device_are_errors() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let agent = &testbed.agents[0];
+    let mut command = agent.create_command("agent");
+    assert_failure(command.args(["--log", "warning"]), "invalid log filter");
+    let full_device = std::fs::File::create("/dev/full").unwrap();
+    assert_failure(
+        agent.create_command("check").stdout(full_device),
+        "No space",
+    );
+}
+
+#[test]
 fn json_logs_have_one_object_a_line_and_no_payload() {
     let mut testbed = create_clean_testbed(1, 1, 200);
     let gateway = &mut testbed.gateways[0];

@@ -11,6 +11,8 @@ use trenza_emulator::LinkConfig;
 
 use crate::support::PROGRAM;
 
+pub const MIB: usize = 1 << 20;
+
 /// A testbed, not yet started, with one lossless link of 5 ms and `rate_mbit_s` each way.
 pub fn create_clean_testbed(gateway_count: u8, vehicle_count: u8, rate_mbit_s: u64) -> Testbed {
     let rate = rate_mbit_s * 1_000_000;
@@ -63,6 +65,27 @@ pub fn assert_failure(command: &mut Command, expected: &str) {
     let errors = String::from_utf8_lossy(&output.stderr);
     assert_eq!(output.status.code(), Some(1), "{command:?}: {errors}");
     assert!(errors.contains(expected), "no {expected:?} in {errors}");
+}
+
+pub fn create_send_command(testbed: &Testbed, name: &str, content: &[u8]) -> Command {
+    let path = testbed.directory().join(name);
+    std::fs::write(&path, content).unwrap();
+    let mut command = testbed.agents[0].create_command("send");
+    command.arg(path);
+    command
+}
+
+pub fn get_received_bytes(gateway: &Node) -> usize {
+    get_status(gateway)["transport"]["received_bytes"]
+        .as_u64()
+        .unwrap() as usize
+}
+
+pub fn create_cert_command(testbed: &Testbed, arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(testbed.directory());
+    command.arg("cert").args(arguments.split(' '));
+    command
 }
 
 pub fn get_status(node: &Node) -> Value {

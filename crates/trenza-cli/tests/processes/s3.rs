@@ -1,30 +1,38 @@
 //! Uploads to a real S3-compatible server, SeaweedFS.
 
-use std::net::TcpStream;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
 
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::Runtime;
 use toml::toml;
-use trenza_cli::testbed::{Process, Testbed, Upload};
+use trenza_cli::testbed::{Process, Testbed, Upload, WAIT_TIMEOUT};
 
 use crate::operations::*;
-use crate::uploads::{create_send_command, finish_on_other_gateway};
+use crate::uploads::finish_on_other_gateway;
 
-const MIB: usize = 1 << 20;
 const S3_PORT: u16 = 31333;
 
 struct S3Server {
+    address: SocketAddr,
     client: AmazonS3,
     environment: [(&'static str, String); 4],
     runtime: Runtime,
     _process: Process,
+    _lock: File,
 }
 
 impl S3Server {
     fn start(testbed: &Testbed) -> Self {
+        // The components of two servers would meet at /tmp/seaweedfs-*-<port>.sock.
+        let lock = File::create("/tmp/trenza-seaweedfs.lock").unwrap();
+        lock.lock().unwrap();
         let ip = testbed.ip();
         let environment = [
             ("AWS_ENDPOINT", format!("http://{ip}:{S3_PORT}")),
@@ -56,15 +64,35 @@ impl S3Server {
             builder = builder.with_config(key.to_lowercase().parse().unwrap(), value);
         }
         let server = Self {
+            address: (ip, S3_PORT).into(),
             client: builder.build().unwrap(),
             environment,
             runtime: Runtime::new().unwrap(),
             _process: process,
+            _lock: lock,
         };
         // The first write creates the bucket.
-        let write = async { server.client.put(&"created".into(), "".into()).await };
-        server.runtime.block_on(write).unwrap();
+        server.write_object("created", "");
         server
+    }
+
+    /// Starts the gateways, which reach the server at `endpoint`, and the agent.
+    fn start_nodes(&self, testbed: &mut Testbed, endpoint: SocketAddr) {
+        for gateway in &mut testbed.gateways {
+            gateway
+                .merge_config(toml! { upload_store = "s3://fleet/uploads" })
+                .unwrap();
+            let mut command = gateway.create_command("gateway");
+            command.env_clear().envs(self.environment.clone());
+            command.env("AWS_ENDPOINT", format!("http://{endpoint}"));
+            gateway.process = Some(gateway.spawn_logged(&mut command).unwrap());
+        }
+        testbed.agents[0].start().unwrap();
+    }
+
+    fn write_object(&self, key: &str, content: &'static str) {
+        let write = async { self.client.put(&key.into(), content.into()).await };
+        self.runtime.block_on(write).unwrap();
     }
 
     fn list_keys(&self, prefix: &str) -> Vec<String> {
@@ -90,15 +118,7 @@ impl S3Server {
 fn s3_uploads_resume_on_another_node_and_never_overwrite() {
     let mut testbed = create_clean_testbed(2, 1, 50);
     let server = S3Server::start(&testbed);
-    for gateway in &mut testbed.gateways {
-        gateway
-            .merge_config(toml! { upload_store = "s3://fleet/uploads" })
-            .unwrap();
-        let mut command = gateway.create_command("gateway");
-        command.env_clear().envs(server.environment.clone());
-        gateway.process = Some(gateway.spawn_logged(&mut command).unwrap());
-    }
-    testbed.agents[0].start().unwrap();
+    server.start_nodes(&mut testbed, server.address);
 
     let mut upload = Upload::start(&testbed, 0, "scan.dcm", 20 * MIB).unwrap();
     wait_until("parts", || server.list_keys("uploads/.trenza").len() >= 10);
@@ -125,4 +145,59 @@ fn s3_uploads_resume_on_another_node_and_never_overwrite() {
     }
     assert!(server.read_upload("scan.dcm") == std::fs::read(&upload.source_path).unwrap());
     assert_eq!(server.list_keys("uploads").len(), 3);
+}
+
+/// Relays TCP from `listener` to `target`. Before each CreateMultipartUpload request, it sends a
+/// channel to the returned receiver, and waits until that channel is dropped.
+fn spawn_pausing_proxy(
+    listener: TcpListener,
+    target: SocketAddr,
+) -> mpsc::Receiver<mpsc::Sender<()>> {
+    const MARKER: &[u8] = b"?uploads";
+    let (pause_sender, pause_receiver) = mpsc::channel();
+    let relay = move |mut client: TcpStream| {
+        let mut server = TcpStream::connect(target)?;
+        let (mut reader, mut writer) = (server.try_clone()?, client.try_clone()?);
+        thread::spawn(move || io::copy(&mut reader, &mut writer));
+        let mut buffer = [0; 1 << 16];
+        while let length @ 1.. = client.read(&mut buffer)? {
+            if (buffer[..length].windows(MARKER.len())).any(|window| window == MARKER) {
+                let (resume_sender, resume_receiver) = mpsc::channel();
+                drop(pause_sender.send(resume_sender));
+                let _ = resume_receiver.recv();
+            }
+            server.write_all(&buffer[..length])?;
+        }
+        io::Result::Ok(())
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let relay = relay.clone();
+            thread::spawn(move || relay(client));
+        }
+    });
+    pause_receiver
+}
+
+#[test]
+#[ignore = "needs SeaweedFS; scripts/test runs it"]
+fn s3_keeps_a_file_that_takes_the_name_during_an_assembly() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let server = S3Server::start(&testbed);
+    let listener = TcpListener::bind((testbed.ip(), 0)).unwrap();
+    server.start_nodes(&mut testbed, listener.local_addr().unwrap());
+    let pauses = spawn_pausing_proxy(listener, server.address);
+
+    let mut upload = Upload::start(&testbed, 0, "scan.dcm", 9 * MIB).unwrap();
+    let pause = pauses.recv_timeout(WAIT_TIMEOUT).unwrap();
+    server.write_object("uploads/ambulance-001/scan.dcm", "earlier");
+    drop((pauses, pause));
+    assert!(upload.process.wait_for_exit().unwrap().success());
+
+    assert_eq!(server.read_upload("scan.dcm"), b"earlier");
+    let keys = server.list_keys("uploads");
+    assert_eq!(keys.len(), 2);
+    let tagged_key = keys.iter().find(|key| !key.ends_with("/scan.dcm")).unwrap();
+    let content = server.read_upload(tagged_key.rsplit('/').next().unwrap());
+    assert!(content == std::fs::read(&upload.source_path).unwrap());
 }

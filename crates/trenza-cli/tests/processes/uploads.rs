@@ -8,20 +8,10 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Node, Process, Testbed, Upload};
+use trenza_cli::testbed::{Process, Testbed, Upload};
 
 use crate::operations::*;
 use crate::support::PROGRAM;
-
-const MIB: usize = 1 << 20;
-
-pub fn create_send_command(testbed: &Testbed, name: &str, content: &[u8]) -> Command {
-    let path = testbed.directory().join(name);
-    fs::write(&path, content).unwrap();
-    let mut command = testbed.agents[0].create_command("send");
-    command.arg(path);
-    command
-}
 
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
@@ -32,12 +22,6 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
 fn wait_for_parts(testbed: &Testbed, part_count: usize) {
     let work_directory = testbed.directory().join("uploads/.trenza");
     wait_until("parts", || list_files(&work_directory).len() >= part_count);
-}
-
-fn get_received_bytes(gateway: &Node) -> usize {
-    get_status(gateway)["transport"]["received_bytes"]
-        .as_u64()
-        .unwrap() as usize
 }
 
 /// Kills the one of two gateways that carries `upload`, waits for the receipt, and returns the

@@ -155,3 +155,29 @@ async fn version_1_parts_are_resumed_up_to_the_first_gap_until_they_expire() {
     expiry::remove_older_than(&work_directory, SystemTime::now() + hour);
     assert_eq!(list_files(&directory), ["ambulance-001/saved"]);
 }
+
+#[tokio::test]
+async fn assembly_removes_the_staged_files_of_crashed_attempts_only() {
+    let (directory, store) = open_store();
+    let Backend::Directory(backend) = &store.backend else {
+        unreachable!()
+    };
+    let manifest = build_manifest("large", &vec![1; 2 * PART_LENGTH as usize]);
+    let upload = store.select_upload(VEHICLE, &manifest).unwrap();
+    // Without its second part, each assembly fails and keeps the first.
+    let part = vec![1; PART_LENGTH as usize];
+    upload.save_part(0, part.into()).await.unwrap();
+    let other_attempt = backend.lock_staging(&upload.part_prefix).await.unwrap();
+    let parts = directory.path().join(upload.part_prefix.as_ref());
+    std::fs::write(parts.join("staged-0#1"), "incomplete").unwrap();
+
+    let third_attempt = backend.lock_staging(&upload.part_prefix).await.unwrap();
+    assert_eq!(list_files(&directory).len(), 2);
+    // Closing would not release a lock that another test's child process has briefly inherited.
+    (other_attempt.unlock().and(third_attempt.unlock())).unwrap();
+    upload.assemble().await.unwrap_err();
+    assert_eq!(
+        list_files(&directory),
+        [format!("{}/00000", upload.part_prefix)]
+    );
+}

@@ -1,0 +1,119 @@
+//! What a store in a directory does differently: a file is staged out of sight, and published as a
+//! hard link. A direct write would show object_store's temporary file beside the saved ones.
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures_util::{Stream, TryStreamExt};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutPayload};
+use tokio::task::spawn_blocking;
+
+use super::{WORK_PREFIX, expiry};
+
+const STAGED_NAME_PREFIX: &str = "staged-";
+
+pub struct DirectoryStore {
+    pub objects: Arc<LocalFileSystem>,
+    root: PathBuf,
+}
+
+impl DirectoryStore {
+    /// Creates the directory, and starts the expiry of its unfinished uploads.
+    pub fn open(root: &std::path::Path) -> Result<Self> {
+        fs_err::create_dir_all(root.join(WORK_PREFIX))?;
+        let root = fs_err::canonicalize(root)?;
+        // An ancestor that this process cannot open is not one that it has created.
+        for ancestor in root.join(WORK_PREFIX).ancestors() {
+            if let Ok(ancestor) = File::open(ancestor) {
+                let _ = ancestor.sync_all();
+            }
+        }
+        tokio::spawn(expiry::expire_forever(root.join(WORK_PREFIX)));
+        Ok(Self {
+            objects: Arc::new(LocalFileSystem::new_with_prefix(&root)?.with_fsync(true)),
+            root,
+        })
+    }
+
+    /// A path under `prefix` that no other attempt uses.
+    pub fn generate_staged_path(prefix: &Path) -> Path {
+        let name = format!("{STAGED_NAME_PREFIX}{:032x}", rand::random::<u128>());
+        prefix.clone().join(name)
+    }
+
+    /// Returns a shared lock that protects this attempt's staged file under `prefix`. If no attempt
+    /// holds one, the staged files there are those of crashed nodes. They are removed, because each
+    /// can be as large as the upload and leave no space to complete it.
+    pub async fn lock_staging(&self, prefix: &Path) -> Result<File> {
+        let path = self.root.join(prefix.as_ref());
+        let lock = move || {
+            let directory = File::open(&path)?;
+            match directory.try_lock() {
+                Ok(()) => remove_staged_files(&path)?,
+                Err(TryLockError::WouldBlock) => {}
+                Err(TryLockError::Error(error)) => return Err(error),
+            }
+            directory.lock_shared().map(|()| directory)
+        };
+        Ok(spawn_blocking(lock).await??)
+    }
+
+    /// After an error, nothing remains at `path`.
+    pub async fn write_chunks(
+        &self,
+        path: &Path,
+        chunks: impl Stream<Item = Result<PutPayload>>,
+    ) -> Result<()> {
+        let mut writer = self.objects.put_multipart(path).await?;
+        let write_all = async {
+            let mut chunks = pin!(chunks);
+            while let Some(chunk) = chunks.try_next().await? {
+                writer.put_part(chunk).await?;
+            }
+            anyhow::Ok(writer.complete().await?)
+        };
+        let result = write_all.await;
+        if result.is_err() {
+            let _ = writer.abort().await;
+        }
+        result.map(drop)
+    }
+
+    /// Returns `false` if `path` exists.
+    pub async fn link_object(&self, staged: &Path, path: Path) -> Result<bool> {
+        super::is_created(self.objects.copy_if_not_exists(staged, &path).await)
+    }
+
+    /// object_store syncs the directory entries that it creates. These may instead be the work of
+    /// a concurrent attempt, or of a process that was killed before it synced them.
+    pub async fn sync_directories(&self, vehicle: &str) -> Result<()> {
+        let directories = [self.root.join(vehicle), self.root.clone()];
+        let sync_all =
+            move || (directories.iter()).try_for_each(|path| fs_err::File::open(path)?.sync_all());
+        Ok(spawn_blocking(sync_all).await??)
+    }
+
+    /// This includes the temporary files of a crashed node, which a listing hides.
+    pub async fn delete_prefix(&self, prefix: &Path) -> Result<()> {
+        match tokio::fs::remove_dir_all(self.root.join(prefix.as_ref())).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => Ok(result?),
+        }
+    }
+}
+
+fn remove_staged_files(directory: &std::path::Path) -> io::Result<()> {
+    for entry in fs_err::read_dir(directory)? {
+        let entry = entry?;
+        if (entry.file_name().to_string_lossy()).starts_with(STAGED_NAME_PREFIX) {
+            fs_err::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
