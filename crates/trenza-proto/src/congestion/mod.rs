@@ -81,6 +81,11 @@ trait Controller {
 
     fn on_feedback(&mut self, feedback: &Feedback);
 
+    /// The bytes sent since the newest packet that is known to have arrived; infinite if unknown.
+    fn count_trailing_bytes(&self) -> f32 {
+        f32::INFINITY
+    }
+
     /// The seconds by which the bottleneck queue is predicted to exceed its target.
     fn compute_excess_queue(&self, _now: Instant) -> f32 {
         f32::NEG_INFINITY
@@ -151,12 +156,18 @@ impl Congestion {
     /// An `urgent` packet waits for the queue to shrink only if such packets would keep it from
     /// shrinking, and may run a few packets ahead of both the pacer and the window.
     pub fn next_send_time(&self, now: Instant, urgent: bool) -> Instant {
-        let overdraft = if urgent { URGENT_OVERDRAFT } else { 0.0 };
-        if self.compute_window_room() + overdraft <= 0.0 {
+        let controller = self.controller.get();
+        let (mut flight_bytes, mut overdraft) = (self.flight.bytes as f32, 0.0);
+        if urgent {
+            // Earlier packets have left the queue, though another connection may take long to
+            // declare them lost.
+            flight_bytes = flight_bytes.min(controller.count_trailing_bytes());
+            overdraft = URGENT_OVERDRAFT;
+        }
+        if flight_bytes >= controller.window() + overdraft {
             return Instant::NEVER;
         }
         let pacer_time = self.pacer.next_send_time(now, overdraft);
-        let controller = self.controller.get();
         let excess = controller.compute_excess_queue(now);
         if excess <= 0.0 {
             return pacer_time;
@@ -174,7 +185,7 @@ impl Congestion {
         let queue_room = -controller.compute_excess_queue(now) * controller.rate();
         let room = self.pacer.compute_balance(now).min(queue_room);
         (room + PACKET_SIZE)
-            .min(self.compute_window_room())
+            .min(controller.window() - self.flight.bytes as f32)
             .max(PACKET_SIZE) as usize
     }
 
@@ -276,9 +287,5 @@ impl Congestion {
     /// The recent share of lost packets.
     pub fn loss_rate(&self) -> f32 {
         self.flight.loss_rate
-    }
-
-    fn compute_window_room(&self) -> f32 {
-        self.controller.get().window() - self.flight.bytes as f32
     }
 }

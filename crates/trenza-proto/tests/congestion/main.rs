@@ -77,6 +77,21 @@ fn follows_changes_of_rate_and_route() {
 }
 
 #[test]
+fn fills_a_link_that_has_become_slower_and_longer() {
+    check_group("fall", |outcome| {
+        // Three packets take 141 ms at 256 kbit/s.
+        outcome.utilization > 0.85 && outcome.get_delay_quantile(0.95) < 150.0
+    });
+}
+
+#[test]
+fn queues_no_more_than_the_initial_window_on_the_slowest_link() {
+    check_group("start 256k", |outcome| {
+        outcome.get_delay_quantile(1.0) < 550.0
+    });
+}
+
+#[test]
 fn keeps_its_rate_through_loss_bursts() {
     check_group("bursts", |outcome| outcome.utilization > 0.9);
 }
@@ -103,6 +118,13 @@ fn shares_a_link_with_cubic_and_with_itself() {
 fn empties_the_queue_after_cubic_has_left() {
     check_group("left", |outcome| {
         outcome.utilization > 0.97 && outcome.get_delay_quantile(0.999) < 8.0
+    });
+}
+
+#[test]
+fn does_not_mistake_a_longer_route_for_cubic() {
+    check_group("route", |outcome| {
+        outcome.utilization > 0.95 && outcome.get_delay_quantile(0.95) < 10.0
     });
 }
 

@@ -9,6 +9,10 @@ use crate::congestion::INITIAL_RTT;
 use crate::congestion::filter::WindowedMinimum;
 
 const MINIMUM_PERIOD: f32 = 10.0;
+/// On an erratic link, a delay that no sample undercuts for one to two periods belongs to the route.
+/// A period lasts at least this many seconds and this many of the RTTs in question.
+const RECENT_PERIOD: f32 = 1.5;
+const RECENT_PERIOD_RTTS: f32 = 2.0;
 /// The noise averages between this few and this many samples.
 const NOISE_SAMPLE_COUNTS: (u8, u8) = (4, 32);
 /// How far one sample can raise the noise: a stall or a step must not pass for noise.
@@ -31,6 +35,8 @@ const ERRATIC_MEAN_SAMPLES: f32 = 2.0;
 const OBVIOUS_ELEVATION: Margin = Margin(0.0, 10.0);
 /// Measurements that differ by more than this share of their distance from the minimum disagree.
 const MAX_SMOOTH_CHANGE: f32 = 0.25;
+/// A rise of this many seconds may be a queue that the model missed because the rate fell.
+const LARGE_RISE: f32 = 0.03;
 /// More noise than this comes from a radio link that stalls, not from jitter.
 const ERRATIC_NOISE: f32 = 0.007;
 
@@ -82,6 +88,7 @@ pub struct Baseline {
     delay: Delay,
     noise: f32,
     minimum: WindowedMinimum,
+    recent_minimum: WindowedMinimum,
     sample_count: u8,
     previous_sample: Delay,
     previous_prediction: f32,
@@ -89,6 +96,8 @@ pub struct Baseline {
     pending: Delay,
     pending_count: u8,
     last_measurement: Delay,
+    /// When a measurement last showed a large rise.
+    last_rise: Instant,
     /// Low samples have moved `delay` by this much since the last measurement.
     recent_decrease: f32,
 }
@@ -174,6 +183,8 @@ impl Baseline {
             MINIMUM_PERIOD
         };
         self.minimum.update(now, sample.rtt, period);
+        let recent_period = RECENT_PERIOD.max(RECENT_PERIOD_RTTS * sample.rtt);
+        self.recent_minimum.update(now, sample.rtt, recent_period);
         let change = sample.subtract(self.previous_sample, rate);
         let unexplained = change - (prediction - self.previous_prediction);
         // Either correction may be wrong while the rate is, so the smallest difference counts.
@@ -192,8 +203,14 @@ impl Baseline {
         }
     }
 
+    /// Whether a packet sent at `send_time` left after the last large rise was known. Earlier ones
+    /// may have met the same queue, so they cannot confirm the rise.
+    pub fn can_confirm_rise(&self, send_time: Instant) -> bool {
+        send_time >= self.last_rise
+    }
+
     /// Adds a `sample` that met an empty modelled queue. Enough of them complete a measurement.
-    pub fn add_empty_sample(&mut self, sample: Delay, rate: f32) -> Option<Finding> {
+    pub fn add_empty_sample(&mut self, now: Instant, sample: Delay, rate: f32) -> Option<Finding> {
         self.pending_count += 1;
         self.pending
             .move_toward(sample, f32::from(self.pending_count).recip());
@@ -204,6 +221,9 @@ impl Baseline {
         }
         self.pending_count = 0;
         let previous = std::mem::replace(&mut self.last_measurement, self.pending);
+        if self.compute_queue(self.pending, rate) > LARGE_RISE {
+            self.last_rise = now;
+        }
         Some(self.apply_measurement(self.pending, previous, rate))
     }
 
@@ -239,6 +259,13 @@ impl Baseline {
         }
         let is_elevated = self.compute_elevation(measured, rate) > 0.0;
         if is_elevated && self.is_erratic() {
+            if let Some(rtt) = self
+                .recent_minimum
+                .get()
+                .filter(|rtt| *rtt > self.delay.rtt)
+            {
+                self.delay = Delay { rtt, size: 0.0 };
+            }
             return Finding::Erratic;
         }
         // The delay of a new route or of another sender's queue is smooth.

@@ -3,15 +3,17 @@
 //!
 //! The sign of such a flow is a baseline that rises again and again. A new route raises it once.
 
-use super::baseline::{Finding, Margin};
+use super::baseline::{Baseline, Delay, Finding, Margin};
 use crate::Instant;
 use crate::congestion::cubic::Cubic;
-use crate::congestion::{Controller, Feedback, offset_instant};
+use crate::congestion::{Controller, Feedback, PACKET_SIZE, offset_instant};
 
 /// Only measurements that are this far above the minimum RTT and its jitter are evidence.
 const MIN_ELEVATION: Margin = Margin(0.016, 4.0);
 /// CUBIC takes over at this score. A raised baseline adds 1, and one near the minimum takes 1 away.
 const SCORE_LIMIT: f32 = 4.5;
+/// A change of less than one packet plus this share of the elevation is no evidence.
+const LEVEL_SHARE: f32 = 0.02;
 /// What an inconclusive measurement adds, or a steady one takes away.
 const WEAK_EVIDENCE: f32 = 0.22;
 /// CUBIC's turn lasts at least this many seconds and this many RTTs. A drain then shows whether the
@@ -22,6 +24,8 @@ const TURN_RTTS: f32 = 20.0;
 #[derive(Clone, Debug, Default)]
 pub struct Competition {
     score: f32,
+    /// The baseline after the latest conclusive measurement, even if a turn has reset it since.
+    level: Delay,
     /// Kept between turns, so that a check for the other flow does not cost the window.
     cubic: Option<Box<Cubic>>,
     /// The end of CUBIC's turn, while it has control.
@@ -33,6 +37,11 @@ impl Competition {
         self.turn_end.and(self.cubic.as_deref())
     }
 
+    /// Whether CUBIC has had a turn since the suspicion arose.
+    pub fn is_established(&self) -> bool {
+        self.cubic.is_some()
+    }
+
     pub fn is_suspected(&self) -> bool {
         self.score > 0.0
     }
@@ -42,10 +51,22 @@ impl Competition {
         &mut self,
         feedback: &Feedback,
         finding: Finding,
-        elevation: f32,
-        noise: f32,
+        baseline: &Baseline,
         rate: f32,
     ) {
+        let (measured, noise) = (baseline.last_measurement(), baseline.noise());
+        let elevation = baseline.compute_elevation(measured, rate);
+        // On a slow link, one packet that the model has missed looks like a rise. After a turn, so
+        // does the return to a longer route's delay.
+        let is_level = measured.subtract(self.level, rate).abs()
+            < PACKET_SIZE / rate + LEVEL_SHARE * elevation;
+        if finding != Finding::Higher {
+            self.level = baseline.delay();
+        }
+        let finding = match finding {
+            Finding::Higher | Finding::Raised if is_level => Finding::Unchanged,
+            _ => finding,
+        };
         self.score += match (finding, elevation > MIN_ELEVATION.compute(noise)) {
             (Finding::Raised, true) => 1.0,
             (Finding::Higher, true) => WEAK_EVIDENCE,

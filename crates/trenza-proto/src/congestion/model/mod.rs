@@ -35,6 +35,10 @@ const PROBE_PACING_GAIN: f32 = 2.5;
 const WINDOW_MARGIN: f32 = 1.3 * ACK_INTERVAL;
 const WINDOW_NOISE_FACTOR: f32 = 2.0;
 const WINDOW_SPARE_PACKETS: f32 = 2.0;
+/// The window may grow to this multiple of what was recently in use.
+const PROVEN_FACTOR: f32 = 2.0;
+/// A raised baseline raises the rate by at most this factor.
+const MAX_RESTORE_FACTOR: f32 = 1.3;
 /// The share of the peak return delay that remains after one more sample.
 const RETURN_EXCESS_DECAY: f32 = 0.9;
 /// With a shorter RTT, the initial window says nothing about the rate.
@@ -77,7 +81,10 @@ pub(super) struct Model {
     loss: LossLimit,
     competition: Competition,
     sent_bytes: u64,
-    /// The initial window plus the acknowledged bytes: the window at most doubles in a round trip.
+    /// The bytes sent before the newest packet that gave an RTT sample.
+    sampled_bytes: u64,
+    /// Grows by the acknowledged bytes, so that the window at most doubles in a round trip, however
+    /// far the estimate of the rate jumps.
     proven_window: f32,
     /// The window that a confirmed RTT will grant at a new address.
     resume_window: Option<f32>,
@@ -101,6 +108,7 @@ impl Model {
             loss: LossLimit::new(now),
             competition: Competition::default(),
             sent_bytes: 0,
+            sampled_bytes: 0,
             proven_window: INITIAL_WINDOW,
             resume_window: None,
             settled_rate: 0.0,
@@ -116,6 +124,17 @@ impl Model {
     pub fn start_careful_resume(&mut self) {
         self.resume_window = self.resume_window.or(Some(self.window() / 2.0));
         self.proven_window = INITIAL_WINDOW;
+    }
+
+    fn compute_desired_window(&self) -> f32 {
+        let duration = self.baseline.rtt()
+            + self.target.compute(&self.baseline)
+            + self.return_excess
+            + WINDOW_MARGIN
+            + WINDOW_NOISE_FACTOR * self.baseline.noise();
+        let window = self.rate() * duration + WINDOW_SPARE_PACKETS * PACKET_SIZE;
+        let cubic = self.competition.get_active_cubic();
+        cubic.map_or(window, Controller::window)
     }
 
     /// Handles the first RTT sample of the link, or of its new address.
@@ -154,6 +173,7 @@ impl Model {
         if self.capacity.has_observed(sent_bytes) {
             return;
         }
+        self.sampled_bytes = self.sampled_bytes.max(sent_bytes);
         let delay = Delay {
             rtt,
             size: packet.size.into(),
@@ -201,7 +221,11 @@ impl Model {
         if is_competing {
             return;
         }
-        if state.predicted_queue <= 0.0 || self.drain.is_overdue(packet.time, rtt) {
+        let is_empty = state.predicted_queue <= 0.0 || self.drain.is_overdue(packet.time, rtt);
+        // Beside a known competitor, each round trip spent on confirmation costs a share of the link.
+        let is_current =
+            self.baseline.can_confirm_rise(packet.time) || self.competition.is_established();
+        if is_empty && is_current {
             self.measure_baseline(feedback, delay);
         }
         self.drain.on_acknowledged(now, packet.time);
@@ -218,41 +242,33 @@ impl Model {
     /// Takes the `delay` of a packet that met none of this sender's packets in the queue.
     fn measure_baseline(&mut self, feedback: &Feedback, delay: Delay) {
         let rate = self.rate();
-        let Some(finding) = self.baseline.add_empty_sample(delay, rate) else {
+        let Some(finding) = self.baseline.add_empty_sample(feedback.now, delay, rate) else {
             return;
         };
         trace!(?finding, "baseline measured");
         self.drain
             .on_finding(feedback.now, finding, &self.baseline, rate);
-        let elevation = self
-            .baseline
-            .compute_elevation(self.baseline.last_measurement(), rate);
         self.competition.on_finding(
             feedback,
             finding,
-            elevation,
-            self.baseline.noise(),
-            self.settled_rate,
+            &self.baseline,
+            rate.max(self.settled_rate),
         );
         if finding == Finding::Raised {
-            // The rate was lowered to drain a queue that did not exist.
-            self.capacity.raise_rate(self.settled_rate);
+            // The rate was lowered to drain a queue that did not exist. The new route may be slower
+            // as well, so most of a large difference is left to a probe.
+            let max_rate = MAX_RESTORE_FACTOR * rate;
+            self.capacity.raise_rate(self.settled_rate.min(max_rate));
+            if self.settled_rate > max_rate {
+                self.target = Target::new(feedback.now);
+            }
         }
     }
 }
 
 impl Controller for Model {
     fn window(&self) -> f32 {
-        let duration = self.baseline.rtt()
-            + self.target.compute(&self.baseline)
-            + self.return_excess
-            + WINDOW_MARGIN
-            + WINDOW_NOISE_FACTOR * self.baseline.noise();
-        let window = self.rate() * duration + WINDOW_SPARE_PACKETS * PACKET_SIZE;
-        let cubic = self.competition.get_active_cubic();
-        cubic
-            .map_or(window, Controller::window)
-            .min(self.proven_window)
+        self.compute_desired_window().min(self.proven_window)
     }
 
     fn rate(&self) -> f32 {
@@ -273,7 +289,12 @@ impl Controller for Model {
 
     fn on_feedback(&mut self, feedback: &Feedback) {
         let acknowledged_bytes = feedback.batch.acknowledged_bytes as f32;
-        self.proven_window += acknowledged_bytes;
+        // A window that the sender does not use proves nothing (RFC 9002 section 7.8).
+        if PROVEN_FACTOR * (feedback.bytes_in_flight + acknowledged_bytes) >= self.proven_window {
+            self.proven_window += acknowledged_bytes;
+        }
+        let limit = PROVEN_FACTOR * self.compute_desired_window();
+        self.proven_window = self.proven_window.min(limit.max(INITIAL_WINDOW));
         self.capacity.on_acknowledged(acknowledged_bytes);
         if self.competition.get_active_cubic().is_none() {
             self.loss.on_feedback(feedback, self.rate());
@@ -293,6 +314,13 @@ impl Controller for Model {
             && let ControllerState::Model(state) = packet.state.controller
         {
             self.handle_sample(feedback, packet, state, rtt);
+        }
+    }
+
+    fn count_trailing_bytes(&self) -> f32 {
+        match self.competition.get_active_cubic() {
+            Some(cubic) => cubic.count_trailing_bytes(),
+            None => (self.sent_bytes - self.sampled_bytes) as f32,
         }
     }
 

@@ -91,6 +91,13 @@ impl Case {
         self
     }
 
+    /// The link is replaced by that of `other` at 10 s, and the measurement starts 10 s later.
+    fn with_fall(mut self, other: Self) -> Self {
+        self.changes
+            .push((millis(10_000), Change::Link(other.link.into())));
+        self.with_period(20_000..50_000)
+    }
+
     /// The link has no loss and no policer from 10 s on.
     fn with_recovery(mut self) -> Self {
         let mut link = self.clone().with_noise(0, 0).link;
@@ -161,6 +168,15 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("step 130ms to 30ms", Case::new(10_000, 130).with_step(10_000, 30).with_period(10_000..20_000)),
         ("step 60% loss to none", cell().with_noise(60, 0).with_recovery().with_period(12_000..15_000)),
         ("step policer to none", cell().with_policer(2000, 30_000).with_recovery().with_period(15_000..18_000)),
+        ("fall 5M 100ms to 256k 470ms 5%", Case::new(5000, 100).with_noise(2, 9).with_fall(Case::new(256, 470).with_queue(200).with_noise(5, 0))),
+        ("fall 5M 30ms to 256k 270ms 2%", Case::new(5000, 30).with_fall(Case::new(256, 270).with_queue(200).with_noise(2, 0))),
+        ("fall 2M 380ms to 256k 650ms 4%", Case::new(2000, 380).with_fall(Case::new(256, 650).with_noise(4, 10))),
+        ("fall 5M 60ms to 384k 630ms 3% j30", Case::new(5000, 60).with_noise(0, 16).with_fall(Case::new(384, 630).with_queue(500).with_noise(3, 30))),
+        ("fall 10M 30ms to 2M 300ms 3%", cell().with_fall(Case::new(2000, 300).with_queue(200).with_noise(3, 0))),
+        ("fall 10M 30ms to 256k 30ms", cell().with_fall(Case::new(256, 30))),
+        ("start 256k 30ms", Case::new(256, 30).with_period(0..5000)),
+        ("start 256k 30ms after a feed", Case::new(256, 30).with_start(20).with_period(20_000..25_000)),
+        ("start 256k 650ms after a feed", Case::new(256, 650).with_start(20).with_period(20_000..30_000)),
         ("bursts 10M 30ms 1%", cell().with_noise(1, 0).with_bursts(2000, 50)),
         ("shallow 10M 30ms 10ms queue 1%", cell().with_queue(10).with_noise(1, 0)),
         ("shallow 10M 30ms 3ms queue", cell().with_queue(3)),
@@ -174,6 +190,7 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("cubic joins, 1s queue", cell().with_queue(1000).with_competitor(Some(Cubic), 5..120)),
         ("cubic joins, 60ms j16", Case::new(20_000, 60).with_queue(100).with_noise(0, 16).with_competitor(Some(Cubic), 5..120)),
         ("left by cubic", shared().with_competitor(Some(Cubic), 5..30).with_period(45_000..60_000)),
+        ("route rises as cubic leaves", shared().with_competitor(Some(Cubic), 0..10).with_step(10_000, 300).with_period(45_000..60_000)),
         ("twin joins", shared().with_competitor(None, 5..120)),
         ("resume outage 40ms 1% j8", Case::new(20_000, 40).with_noise(1, 8).with_outage(None)),
         ("resume port 40ms 1% j8", Case::new(20_000, 40).with_noise(1, 8).with_outage(Some(true))),
