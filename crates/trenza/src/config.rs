@@ -112,6 +112,13 @@ pub struct ServerConfig {
     pub load_balancer_key: Option<[u8; 16]>,
     /// Shared by a cluster, it lets a client resume its TLS session on any node.
     pub ticket_secret: Option<[u8; 32]>,
+    /// An Ethernet interface on which to bypass the kernel's network stack with AF_XDP.
+    ///
+    /// It saves kernel time for each datagram. It is off because it needs the cargo feature `xdp`,
+    /// privileges and a driver with XDP, and because the host's firewall no longer sees the traffic.
+    /// Turn it on where a gateway's cores limit its packet rate. See `docs/af-xdp.md`, and
+    /// `journal/af-xdp.md` for the measurements.
+    pub xdp_interface: Option<String>,
     /// See [`ClientConfig::key_log`].
     pub key_log: bool,
 }
@@ -133,6 +140,7 @@ impl ServerConfig {
             limits: ServerLimits::default(),
             load_balancer_key: None,
             ticket_secret: None,
+            xdp_interface: None,
             key_log: false,
         }
     }

@@ -11,7 +11,7 @@ use trenza_proto as proto;
 use super::{Endpoint, Role, Shared};
 use crate::config::MAX_WORKER_COUNT;
 use crate::credentials::{Guard, TlsSettings};
-use crate::io::{UdpIo, register_reader};
+use crate::io::{Backend, UdpIo, register_reader};
 use crate::secret::load_secret;
 use crate::worker::{Command, Driver, Handler, Inbox, Moderator, Server, Worker, create_inbox};
 use crate::{Connection, Credentials, EndpointError, ServerConfig};
@@ -86,6 +86,12 @@ fn start_server(
             address: config.listen,
             error,
         })?;
+    let local_address = sockets[0].local_address();
+    let sockets = match &config.xdp_interface {
+        Some(name) => Backend::attach_xdp(name, sockets)
+            .map_err(|error| EndpointError::Config(format!("xdp_interface {name:?}: {error}")))?,
+        None => sockets.into_iter().map(Backend::from).collect(),
+    };
     let workers: Vec<_> = (0..proto_config.worker_count)
         .map(|index| proto::Endpoint::new_server(proto_config.clone(), index, rand::random()))
         .map(|endpoint| Worker::new(endpoint, epoch, Vec::new()))
@@ -102,7 +108,7 @@ fn start_server(
         _running: running_sender,
     });
     let role = Role::Server {
-        local_address: sockets[0].local_address(),
+        local_address,
         accepted: Mutex::new(accepted),
     };
     // After an error below, dropping the endpoint stops the workers that have started.
@@ -167,7 +173,7 @@ fn bind_sockets(
 fn start_worker(
     group: Arc<Group>,
     index: usize,
-    socket: UdpIo,
+    socket: Backend,
     commands: mpsc::Receiver<Command>,
 ) -> io::Result<()> {
     let moderator = Arc::new(Moderator::default());

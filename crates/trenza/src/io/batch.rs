@@ -83,6 +83,24 @@ impl ReceiveBatch {
         self.messages.clear();
     }
 
+    #[cfg(feature = "xdp")]
+    pub(super) fn count_free_slots(&self) -> usize {
+        self.slot_count - self.messages.len()
+    }
+
+    /// Copies `datagram` into the next free slot.
+    #[cfg(feature = "xdp")]
+    pub(super) fn push(&mut self, addresses: Addresses, datagram: &[u8]) {
+        let (offset, length) = (self.messages.len() * RECEIVE_SLOT_LENGTH, datagram.len());
+        self.buffer[offset..][..length].copy_from_slice(datagram);
+        self.messages.push(Message {
+            addresses,
+            offset,
+            length,
+            segment_size: length,
+        });
+    }
+
     /// The first datagram of each message.
     pub fn first_datagrams(&self) -> impl Iterator<Item = &[u8]> {
         self.messages.iter().map(|message| {

@@ -1,18 +1,22 @@
-//! The I/O boundary: batches of datagrams, and the back end that moves them.
+//! The I/O boundary: batches of datagrams, and the back ends that move them.
 //!
 //! Nothing here blocks or needs a runtime, so an event loop around [`trenza_proto`] can use it too.
 
+mod backend;
 mod batch;
 #[allow(unsafe_code)]
 mod system;
 #[cfg(test)]
 mod tests;
 mod udp;
+#[cfg(feature = "xdp")]
+mod xdp;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 
+pub(crate) use backend::Backend;
 pub use batch::{MAX_SEGMENTS, ReceiveBatch, SendBatch};
 pub(crate) use system::register_reader;
 pub use udp::{SocketOptions, UdpIo};

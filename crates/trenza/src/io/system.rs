@@ -10,7 +10,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::batch::{Message, RECEIVE_SLOT_LENGTH, ReceiveBatch, SendBatch};
-use super::{Addresses, UdpIo};
+use super::{Addresses, Backend};
 
 fn check_result(result: c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
@@ -204,20 +204,21 @@ unsafe impl Send for Headers {}
 unsafe impl Sync for Headers {}
 
 impl Headers {
-    /// Fills `batch`. `bound_ip` is the destination of messages that carry no packet information.
+    /// Fills the free slots of `batch`. `bound_ip` is the destination of messages that carry no packet information.
     pub fn receive_messages(
         &mut self,
         socket: BorrowedFd,
         bound_ip: Option<IpAddr>,
         batch: &mut ReceiveBatch,
     ) -> io::Result<usize> {
-        batch.prepare_receive();
+        let first_slot = batch.messages.len();
         self.slots.clear();
         self.slots.extend(
             batch
                 .buffer
                 .chunks_exact_mut(RECEIVE_SLOT_LENGTH)
                 .take(batch.slot_count)
+                .skip(first_slot)
                 .map(Slot::new),
         );
         self.headers.clear();
@@ -237,7 +238,7 @@ impl Headers {
                     local_ip: bound_ip,
                     remote: self.slots[index].read_address(),
                 },
-                offset: index * RECEIVE_SLOT_LENGTH,
+                offset: (first_slot + index) * RECEIVE_SLOT_LENGTH,
                 length: header.msg_len as usize,
                 segment_size: header.msg_len as usize,
             };
@@ -290,8 +291,8 @@ impl Headers {
 pub unsafe trait DescriptorOwner: AsRawFd {}
 // SAFETY: this is the type's contract.
 unsafe impl DescriptorOwner for OwnedFd {}
-// SAFETY: it owns its socket and never replaces it.
-unsafe impl DescriptorOwner for UdpIo {}
+// SAFETY: each back end owns its descriptor and never replaces it.
+unsafe impl DescriptorOwner for Backend {}
 
 /// Registers `owner` with the current runtime, for reading.
 pub fn register_reader<T: DescriptorOwner>(owner: T) -> io::Result<AsyncFd<T>> {

@@ -119,6 +119,12 @@ impl UdpIo {
         Some(self.local_address.ip().to_canonical()).filter(|ip| !ip.is_unspecified())
     }
 
+    /// Receives into the free slots of `batch`.
+    pub(super) fn append_messages(&mut self, batch: &mut ReceiveBatch) -> io::Result<usize> {
+        self.headers
+            .receive_messages(self.socket.as_fd(), self.bound_ip(), batch)
+    }
+
     /// Changes `batch` so that the next attempt does not fail in the same way.
     pub(super) fn handle_send_error(&mut self, error: &io::Error, batch: &mut SendBatch) {
         let message = batch.messages[0];
@@ -138,8 +144,8 @@ impl UdpIo {
 
 impl DatagramIo for UdpIo {
     fn receive(&mut self, batch: &mut ReceiveBatch) -> io::Result<usize> {
-        self.headers
-            .receive_messages(self.socket.as_fd(), self.bound_ip(), batch)
+        batch.prepare_receive();
+        self.append_messages(batch)
     }
 
     fn send(&mut self, batch: &mut SendBatch) -> io::Result<()> {

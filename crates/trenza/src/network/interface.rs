@@ -9,7 +9,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::unix::AsyncFd;
 use trenza_proto::Families;
 
-use crate::io::{SocketOptions, UdpIo, register_reader};
+use crate::io::{Backend, SocketOptions, UdpIo, register_reader};
 use crate::{LinkConfig, LinkSource};
 
 /// The local state of one configured link. Whether packets pass is in [`LinkStats`](crate::LinkStats).
@@ -31,7 +31,7 @@ struct Binding {
     sources: BTreeSet<IpAddr>,
 }
 
-type OpenSocket = (AsyncFd<UdpIo>, Families);
+type OpenSocket = (AsyncFd<Backend>, Families);
 
 pub(super) struct Interface {
     source: LinkSource,
@@ -140,7 +140,7 @@ impl Interface {
         };
         let socket = UdpIo::bind(SocketAddr::new(ip, 0), &options)?;
         let port = socket.local_address().port();
-        let socket = register_reader(socket)?;
+        let socket = register_reader(socket.into())?;
         self.status.local_addresses = binding
             .sources
             .iter()

@@ -15,7 +15,7 @@ use trenza_proto::{Families, Handover, Instant, InterfaceId, Route};
 use super::sockets::Sockets;
 use super::{Delivery, Moderator, Phase, State, Worker};
 use crate::Connection;
-use crate::io::{ReceiveBatch, UdpIo};
+use crate::io::{Backend, ReceiveBatch};
 
 /// Messages read from one socket before timers, sends and other tasks get their turn.
 const RECEIVE_BATCH_SIZE: usize = 64;
@@ -34,7 +34,7 @@ pub(crate) fn create_inbox() -> (Inbox, mpsc::Receiver<Command>) {
 pub(crate) enum Command {
     Handover(Handover),
     /// A client's interface has a new socket, or none.
-    SetInterface(InterfaceId, Option<Box<(AsyncFd<UdpIo>, Families)>>),
+    SetInterface(InterfaceId, Option<Box<(AsyncFd<Backend>, Families)>>),
 }
 
 pub(crate) struct Driver {
@@ -76,7 +76,7 @@ impl Driver {
     }
 
     /// Makes it one of a server's workers.
-    pub fn serve(&mut self, socket: AsyncFd<UdpIo>, server: Server) {
+    pub fn serve(&mut self, socket: AsyncFd<Backend>, server: Server) {
         self.sockets.replace_socket(InterfaceId(0), Some(socket));
         self.sockets.is_server = true;
         self.server = Some(server);

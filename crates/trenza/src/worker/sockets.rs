@@ -6,11 +6,11 @@ use std::task::{Context, Poll};
 use tokio::io::unix::AsyncFd;
 use trenza_proto::{Endpoint, Instant, InterfaceId};
 
-use crate::io::{Addresses, DatagramIo, MAX_SEGMENTS, ReceiveBatch, SendBatch, UdpIo};
+use crate::io::{Addresses, Backend, DatagramIo, MAX_SEGMENTS, ReceiveBatch, SendBatch};
 
 #[derive(Default)]
 struct Interface {
-    socket: Option<AsyncFd<UdpIo>>,
+    socket: Option<AsyncFd<Backend>>,
     batch: SendBatch,
 }
 
@@ -35,7 +35,7 @@ impl Sockets {
         (0..self.interfaces.len() as u16).map(InterfaceId)
     }
 
-    pub fn replace_socket(&mut self, id: InterfaceId, socket: Option<AsyncFd<UdpIo>>) {
+    pub fn replace_socket(&mut self, id: InterfaceId, socket: Option<AsyncFd<Backend>>) {
         self.interfaces[usize::from(id.0)].socket = socket;
     }
 

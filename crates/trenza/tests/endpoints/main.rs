@@ -2,7 +2,10 @@
 
 mod credentials;
 mod lifecycle;
+mod namespace;
 mod namespaces;
 mod streams;
 mod support;
 mod workers;
+#[cfg(feature = "xdp")]
+mod xdp;

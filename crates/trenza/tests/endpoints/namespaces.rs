@@ -1,55 +1,18 @@
 //! A vehicle with two modems behind a kernel NAT, in network namespaces that end with the test.
 //! Needs root, and the commands `ip`, `nft` and `conntrack`.
 
-use std::fs::File;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use nix::sched::{CloneFlags, setns, unshare};
 use trenza::*;
 use trenza_proto::pki::Authority;
 
+use crate::namespace::Namespace;
 use crate::support::*;
 
 /// Delivery resumes within 1 s plus 3 round trips, which take no time here.
 const RECOVERY_BOUND: Duration = Duration::from_secs(1);
-
-struct Namespace(File);
-
-impl Namespace {
-    fn new() -> nix::Result<Self> {
-        let create = || {
-            unshare(CloneFlags::CLONE_NEWNET)
-                .map(|()| File::open("/proc/thread-self/ns/net").unwrap())
-        };
-        std::thread::spawn(create).join().unwrap().map(Self)
-    }
-
-    fn path(&self) -> String {
-        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
-    }
-
-    /// Threads and processes that `work` starts stay in the namespace.
-    fn enter<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
-        let enter = || {
-            setns(&self.0, CloneFlags::CLONE_NEWNET)
-                .map(|()| work())
-                .unwrap()
-        };
-        std::thread::scope(|scope| scope.spawn(enter).join().unwrap())
-    }
-
-    fn run_script(&self, script: &str) {
-        let output = self.enter(|| Command::new("sh").args(["-ec", script]).output().unwrap());
-        assert!(
-            output.status.success(),
-            "{script}: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-    }
-}
 
 struct Network {
     vehicle: Namespace,

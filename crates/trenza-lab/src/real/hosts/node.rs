@@ -42,6 +42,9 @@ pub struct NodeArguments {
     /// Worker threads [default: one for each core].
     #[arg(long)]
     workers: Option<usize>,
+    /// Uses AF_XDP on this interface. It needs the cargo feature `trenza/xdp`.
+    #[arg(long)]
+    xdp_interface: Option<String>,
     /// After SIGTERM, how long it waits for the vehicles to leave.
     #[arg(long, default_value_t = 30)]
     drain_timeout_s: u32,
@@ -84,6 +87,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         state_directory: Some(arguments.state_directory.unwrap_or(default_state_directory)),
         worker_count: arguments.workers.unwrap_or(defaults.worker_count),
         ticket_secret: Some(settings.ticket_secret),
+        xdp_interface: arguments.xdp_interface,
         ..defaults
     };
     let usage_file = File::create(path.with_extension("usage"))?;

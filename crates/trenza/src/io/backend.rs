@@ -1,0 +1,46 @@
+//! The choice between the back ends.
+
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+
+use super::{DatagramIo, ReceiveBatch, SendBatch, UdpIo};
+
+/// What a worker sends and receives through.
+pub(crate) struct Backend(Box<dyn DatagramIo + Send + Sync>);
+
+impl Backend {
+    /// Adds AF_XDP on the interface `name` to the sockets of a server's workers.
+    #[cfg(feature = "xdp")]
+    pub fn attach_xdp(name: &str, sockets: Vec<UdpIo>) -> io::Result<Vec<Self>> {
+        let workers = super::xdp::XdpIo::attach_group(name, sockets)?;
+        Ok(workers.into_iter().map(|io| Self(Box::new(io))).collect())
+    }
+
+    #[cfg(not(feature = "xdp"))]
+    pub fn attach_xdp(_: &str, _: Vec<UdpIo>) -> io::Result<Vec<Self>> {
+        let message = "this program was built without the cargo feature `xdp`";
+        Err(io::Error::new(io::ErrorKind::Unsupported, message))
+    }
+}
+
+impl From<UdpIo> for Backend {
+    fn from(socket: UdpIo) -> Self {
+        Self(Box::new(socket))
+    }
+}
+
+impl DatagramIo for Backend {
+    fn receive(&mut self, batch: &mut ReceiveBatch) -> io::Result<usize> {
+        self.0.receive(batch)
+    }
+
+    fn send(&mut self, batch: &mut SendBatch) -> io::Result<()> {
+        self.0.send(batch)
+    }
+}
+
+impl AsRawFd for Backend {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
+}

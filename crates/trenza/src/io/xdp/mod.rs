@@ -1,0 +1,196 @@
+//! The AF_XDP back end: a worker's UDP socket, with a short cut past the kernel's network stack.
+//!
+//! An XDP program redirects the server's datagrams to the worker that holds their receive queue,
+//! which hands those of other workers over by connection ID. Whatever the short cut does not cover,
+//! in either direction, takes the UDP socket. `journal/af-xdp.md` has the measurements.
+
+mod frame;
+mod netlink;
+mod next_hop;
+mod program;
+#[allow(unsafe_code)]
+mod queue;
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+use std::time::Instant;
+
+use nix::ifaddrs::getifaddrs;
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+
+use self::frame::{ETHERNET_HEADER_LENGTH, FrameHeader, parse_frame};
+use self::netlink::{Interface, Netlink};
+use self::next_hop::NextHops;
+use self::program::Program;
+use self::queue::{MAX_FRAME_LENGTH, Queue};
+use super::batch::Message;
+use super::{DatagramIo, ReceiveBatch, SendBatch, UdpIo};
+
+/// A worker's UDP socket and its share of an interface's queues.
+pub struct XdpIo {
+    socket: UdpIo,
+    /// The first one also sends. A worker without any uses only its socket.
+    queues: Vec<Queue>,
+    /// Readable while the socket or a queue is.
+    epoll: Epoll,
+    interface: Interface,
+    next_hops: NextHops,
+    /// The source that the next receive reads first; `queues.len()` stands for the socket.
+    first_source: usize,
+    /// The program stays attached until the last worker has ended.
+    _program: Arc<Program>,
+}
+
+fn add_context<E: Into<io::Error>>(action: &str) -> impl FnOnce(E) -> io::Error {
+    move |error| {
+        let error = error.into();
+        io::Error::new(error.kind(), format!("cannot {action}: {error}"))
+    }
+}
+
+impl XdpIo {
+    /// Divides the queues of the interface `name` among `sockets`, which share one address.
+    pub fn attach_group(name: &str, sockets: Vec<UdpIo>) -> io::Result<Vec<Self>> {
+        let interface = Netlink::open()?.find_interface(name)?;
+        let listen = sockets[0].local_address();
+        let ips = list_addresses(name, listen)?;
+        let queues =
+            Queue::bind_all(interface.index).map_err(add_context("open an AF_XDP socket"))?;
+        let program = Arc::new(Program::attach(
+            interface.index,
+            &ips,
+            listen.port(),
+            &queues,
+        )?);
+        let create_worker = |socket: UdpIo| {
+            let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+            epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+            io::Result::Ok(Self {
+                socket,
+                queues: Vec::new(),
+                epoll,
+                interface,
+                next_hops: NextHops::new(interface.index)?,
+                first_source: 0,
+                _program: program.clone(),
+            })
+        };
+        let mut workers: Vec<Self> = sockets
+            .into_iter()
+            .map(create_worker)
+            .collect::<Result<_, _>>()?;
+        for (queue, index) in queues.into_iter().zip((0..workers.len()).cycle()) {
+            let worker = &mut workers[index];
+            worker
+                .epoll
+                .add(&queue, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+            worker.queues.push(queue);
+        }
+        Ok(workers)
+    }
+
+    /// Puts the datagrams of `message` on the first queue. Returns false if the socket must send them.
+    fn queue_message(&mut self, message: &Message, payload: &[u8]) -> bool {
+        let (Some(queue), Some(local_ip)) = (self.queues.first_mut(), message.addresses.local_ip)
+        else {
+            return false;
+        };
+        let remote = message.addresses.remote;
+        let source = SocketAddr::new(local_ip, self.socket.local_address().port());
+        let Some(header) = (self.next_hops.find_mac(local_ip, remote.ip()))
+            .and_then(|next_hop| FrameHeader::new([self.interface.mac, next_hop], source, remote))
+        else {
+            return false;
+        };
+        let max_length = MAX_FRAME_LENGTH.min(ETHERNET_HEADER_LENGTH + self.interface.mtu);
+        if header.length() + message.segment_size.min(message.length) > max_length {
+            return false;
+        }
+        for datagram in payload.chunks(message.segment_size) {
+            queue.push_frame(header.length() + datagram.len(), |frame| {
+                header.write_frame(datagram, frame)
+            });
+        }
+        true
+    }
+}
+
+/// The interface's addresses on which a socket bound to `listen` receives.
+fn list_addresses(name: &str, listen: SocketAddr) -> io::Result<Vec<IpAddr>> {
+    let entries = getifaddrs()?.filter(|entry| entry.interface_name == name);
+    let ips = entries.filter_map(|entry| {
+        let address = entry.address?;
+        let ipv4 = address.as_sockaddr_in().map(|address| address.ip().into());
+        ipv4.or_else(|| Some(address.as_sockaddr_in6()?.ip().into()))
+    });
+    let is_served = |ip: &IpAddr| match listen.ip().to_canonical() {
+        wildcard if wildcard.is_unspecified() => wildcard.is_ipv6() || ip.is_ipv4(),
+        bound => bound == *ip,
+    };
+    let ips: Vec<IpAddr> = ips.filter(is_served).collect();
+    if ips.is_empty() {
+        return Err(io::Error::other(format!(
+            "it has no address that {listen} serves"
+        )));
+    }
+    Ok(ips)
+}
+
+impl DatagramIo for XdpIo {
+    fn receive(&mut self, batch: &mut ReceiveBatch) -> io::Result<usize> {
+        batch.prepare_receive();
+        let source_count = self.queues.len() + 1;
+        self.first_source = (self.first_source + 1) % source_count;
+        for source in (self.first_source..).take(source_count) {
+            match self.queues.get_mut(source % source_count) {
+                _ if batch.is_full() => break,
+                Some(queue) => {
+                    // Invalid frames leave slots free, which would claim that the queue is empty.
+                    while !batch.is_full()
+                        && queue.receive_frames(batch.count_free_slots(), |frame| {
+                            if let Some((addresses, payload)) =
+                                parse_frame(frame, self.interface.index)
+                            {
+                                batch.push(addresses, payload);
+                            }
+                        })
+                    {}
+                }
+                None => match self.socket.append_messages(batch) {
+                    Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
+                        tracing::debug!(%error, "cannot receive datagrams");
+                    }
+                    _ => {}
+                },
+            }
+        }
+        match batch.message_count() {
+            0 => Err(io::ErrorKind::WouldBlock.into()),
+            count => Ok(count),
+        }
+    }
+
+    fn send(&mut self, batch: &mut SendBatch) -> io::Result<()> {
+        if !batch.is_empty() {
+            self.next_hops.expire_entries(Instant::now());
+        }
+        let SendBatch { buffer, messages } = batch;
+        messages.retain(|message| {
+            !self.queue_message(message, &buffer[message.offset..][..message.length])
+        });
+        // The socket goes first: it has the first message to a next hop whose entry had expired.
+        let result = self.socket.send(batch);
+        if let Some(queue) = self.queues.first_mut() {
+            queue.send_frames();
+        }
+        result
+    }
+}
+
+impl AsRawFd for XdpIo {
+    fn as_raw_fd(&self) -> RawFd {
+        self.epoll.0.as_raw_fd()
+    }
+}
