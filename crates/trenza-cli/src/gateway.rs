@@ -117,6 +117,7 @@ fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerCo
         transport: build_transport_config(config.qlog_directory.as_deref())?,
         ticket_secret: config.load_ticket_secret()?,
         load_balancer_key: config.load_balancer_key.map(|key| key.0),
+        xdp_interface: config.xdp_interface.clone(),
         ..defaults
     })
 }

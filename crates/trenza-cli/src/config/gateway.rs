@@ -21,6 +21,8 @@ pub struct GatewayConfig {
     pub node_id: u16,
     pub state_directory: PathBuf,
     pub workers: Option<NonZeroU8>,
+    /// Off by default; see [`trenza::ServerConfig::xdp_interface`].
+    pub xdp_interface: Option<String>,
     pub metrics_listen: Option<SocketAddr>,
     pub qlog_directory: Option<PathBuf>,
     pub upload_store: Option<StoreLocation>,
