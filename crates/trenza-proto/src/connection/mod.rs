@@ -13,6 +13,7 @@ mod handshake;
 mod lifecycle;
 mod loss;
 mod memory;
+mod overload;
 mod packet;
 mod receive;
 mod redundancy;
@@ -30,6 +31,7 @@ pub use api::ConnectionRef;
 pub(crate) use control::{Control, ControlQueue};
 pub(crate) use handshake::{Handshake, HandshakeIds, write_initial_close};
 pub(crate) use memory::MemoryBudget;
+use overload::Overload;
 pub(crate) use shared::{Notice, Shared};
 
 use crate::crypto::{ApplicationKeys, TlsSession};

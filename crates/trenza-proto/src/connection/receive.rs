@@ -146,6 +146,7 @@ impl Connection {
         }
 
         self.account_memory(shared);
+        self.streams.set_overload(shared.overload.is_active(now));
         let (mut is_ack_eliciting, mut is_probing) = (false, true);
         for frame in Frames::new(payload) {
             let frame = frame?;

@@ -3,6 +3,7 @@
 use rand::RngExt;
 
 use super::Core;
+use super::handshake_queue::{Datagrams, is_realtime_id};
 use super::receive::{Input, Origin, Outcome};
 use super::server::Server;
 use crate::connection::{Connection, Handshake, HandshakeIds, write_initial_close};
@@ -21,19 +22,19 @@ const RETRY_ID_LENGTH: usize = 16;
 
 impl Server {
     pub(super) fn has_waiting_handshakes(&self) -> bool {
-        !self.waiting.is_empty()
+        self.waiting.datagram_count() > 0
     }
 
-    /// The next Initial datagram, unless this round's share is used up.
-    pub(super) fn pop_waiting_handshake(&mut self) -> Option<(Route, Vec<u8>)> {
-        let limit = if self.has_input_backlog {
+    /// The Initial datagrams of the next handshake, unless this round's share is used up.
+    pub(super) fn pop_waiting_handshake(&mut self, has_input_backlog: bool) -> Option<Datagrams> {
+        let limit = if has_input_backlog {
             u32::from(self.skipped_round_count >= BACKLOG_SKIPPED_ROUNDS)
         } else {
             HANDSHAKES_PER_ROUND
         };
-        if self.started_count < limit && !self.waiting.is_empty() {
+        if self.started_count < limit && self.has_waiting_handshakes() {
             self.started_count += 1;
-            return self.waiting.pop_front();
+            return self.waiting.pop();
         }
         self.skipped_round_count = match std::mem::take(&mut self.started_count) {
             0 => self.skipped_round_count.saturating_add(1),
@@ -73,7 +74,7 @@ impl Server {
         };
         let (limits, load) = (
             self.config.limits,
-            self.handshakes.len() + self.waiting.len(),
+            self.handshakes.len() + self.waiting.datagram_count(),
         );
         let is_validated = match key.check_token(time, token, route.remote, destination) {
             _ if self.is_draining => {
@@ -146,7 +147,9 @@ impl Server {
         if load >= limits.max_handshakes || input.rest.len() != input.datagram_length {
             return Err(Outcome::Dropped);
         }
-        self.waiting.push_back((route, input.rest.to_vec()));
+        let is_realtime = is_realtime_id(&ids.original_destination);
+        self.waiting
+            .push(route, *destination, is_realtime, input.rest);
         Err(Outcome::Consumed)
     }
 

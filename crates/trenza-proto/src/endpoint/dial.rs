@@ -11,6 +11,7 @@ use rand::RngExt;
 use smallvec::SmallVec;
 
 use super::client::Client;
+use super::handshake_queue::get_initial_id_length;
 use super::{Core, Endpoint, Role};
 use crate::connection::{Connection, Handshake, HandshakeIds};
 use crate::connection_id::LocalId;
@@ -29,13 +30,16 @@ const PROGRESS_MARGIN: Duration = Duration::from_millis(250);
 /// Bytes that one handshake sends, by which a link's window limits how many run at once.
 const HANDSHAKE_BYTES: u64 = 2400;
 const MAX_CONCURRENT_DIALS: u64 = 64;
-const INITIAL_ID_LENGTH: usize = 16;
+/// An unanswered Initial packet on a healthy link was lost, and is sent again, or waits in a busy
+/// gateway's queue, which a competing handshake would only lengthen.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 struct Attempt {
     handle: ConnectionHandle,
     gateway: PeerId,
     route: Route,
+    start_time: Instant,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -161,6 +165,18 @@ impl Dial {
         }
     }
 
+    /// Whether an attempt that may wait behind others has a healthy link.
+    fn is_queued(&self, core: &Core) -> bool {
+        let links = &core.shared.links;
+        self.class != Class::Realtime
+            && self.attempts.iter().any(|attempt| {
+                core.shared.now < attempt.start_time + QUEUE_TIMEOUT
+                    && links
+                        .find(attempt.gateway, attempt.route)
+                        .is_some_and(|link| links[link].health.state() == LinkHealth::Healthy)
+            })
+    }
+
     /// Until when an attempt that is being answered makes another one unnecessary.
     fn get_progress_deadline(&self, core: &Core) -> Instant {
         let handshakes = self
@@ -229,7 +245,9 @@ impl Client {
         for position in 0..self.dials.active.len() {
             let dial = &mut self.dials.active[position];
             dial.next_attempt_time = dial.next_attempt_time.max(dial.get_progress_deadline(core));
-            if dial.next_attempt_time <= now {
+            if dial.next_attempt_time <= now && dial.is_queued(core) {
+                dial.next_attempt_time = now + PROGRESS_MARGIN;
+            } else if dial.next_attempt_time <= now {
                 self.dials.active[position].next_attempt_time =
                     now + self.start_next_stage(core, position);
             }
@@ -311,6 +329,7 @@ impl Client {
                     handle,
                     gateway,
                     route,
+                    start_time: core.shared.now,
                 }),
                 Err(error) => self.reject_gateway(core, position, gateway, error),
             }
@@ -381,8 +400,10 @@ impl Client {
         let handle = core.connections.create_handle(shared).ok_or(
             ErrorCode::INTERNAL_ERROR.with_reason("the endpoint has too many connections"),
         )?;
-        let remote = ConnectionId::new(&shared.rng.random::<[u8; INITIAL_ID_LENGTH]>())
-            .unwrap_or(ConnectionId::EMPTY);
+        let random: Vec<u8> = (0..get_initial_id_length(class))
+            .map(|_| shared.rng.random())
+            .collect();
+        let remote = ConnectionId::new(&random).unwrap_or(ConnectionId::EMPTY);
         let local = shared.codec.encode(LocalId {
             handle,
             path: PathId(0),

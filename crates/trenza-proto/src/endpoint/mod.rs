@@ -6,6 +6,7 @@ mod config;
 mod dial;
 mod failover;
 mod greeting;
+mod handshake_queue;
 mod prefetch;
 mod receive;
 mod server;
@@ -109,10 +110,11 @@ impl Endpoint {
         self.core.shared.events.pop_front()
     }
 
-    /// Server: whether more datagrams wait in the socket. New handshakes then get only a small share of the time.
+    /// Server: whether more datagrams wait in the socket. New handshakes then get a smaller share
+    /// of the time, and if the backlog lasts, `bulk` streams get little flow control credit.
     pub fn set_input_backlog(&mut self, has_backlog: bool) {
-        if let Role::Server(server) = &mut self.role {
-            server.has_input_backlog = has_backlog;
+        if let (Role::Server(_), shared) = (&self.role, &mut self.core.shared) {
+            shared.overload.set_backlog(shared.now, has_backlog);
         }
     }
 

@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 
 use rustls::pki_types::CertificateDer;
 
+use super::handshake_queue::HandshakeQueue;
 use super::receive::{Input, Origin, Outcome};
 use super::{Core, Endpoint, Role, ServerConfig};
 use crate::connection::{Connection, Control, Notice, Registration};
@@ -38,10 +39,9 @@ pub(super) struct Server {
     worker_index: u16,
     pub(super) is_draining: bool,
     /// Initial datagrams whose handshakes have not started.
-    pub(super) waiting: VecDeque<(Route, Vec<u8>)>,
+    pub(super) waiting: HandshakeQueue,
     pub(super) started_count: u32,
     pub(super) skipped_round_count: u32,
-    pub(super) has_input_backlog: bool,
     /// Unfinished handshakes. The address is part of the key, so a copy of an Initial packet from
     /// a forged source cannot capture the original's handshake.
     pub(super) handshakes: HashMap<(ConnectionId, SocketAddr), ConnectionHandle>,
@@ -62,10 +62,9 @@ impl Server {
             config,
             worker_index,
             is_draining: false,
-            waiting: VecDeque::new(),
+            waiting: HandshakeQueue::default(),
             started_count: 0,
             skipped_round_count: 0,
-            has_input_backlog: false,
             handshakes: HashMap::new(),
             identities: HashMap::new(),
             adopted: HashMap::new(),

@@ -66,10 +66,13 @@ impl Endpoint {
         let Role::Server(server) = &mut self.role else {
             return false;
         };
-        let Some((route, mut datagram)) = server.pop_waiting_handshake() else {
+        let Some(datagrams) = server.pop_waiting_handshake(self.core.shared.overload.has_backlog())
+        else {
             return false;
         };
-        self.route_datagram(route, &mut datagram, super::receive::Origin::HandshakeQueue);
+        for (route, mut datagram) in datagrams {
+            self.route_datagram(route, &mut datagram, super::receive::Origin::HandshakeQueue);
+        }
         true
     }
 }

@@ -40,6 +40,18 @@ impl ReceiveCredit {
         true
     }
 
+    /// Like `raise_limit` with a window of at most `max_window`, in steps of at least half of it.
+    pub fn replenish(&mut self, max_window: u64) -> bool {
+        let window = self.window.min(max_window);
+        let limit = self.released + window;
+        let is_due = limit >= self.limit + window.div_ceil(2).max(1);
+        if is_due {
+            self.limit = limit;
+            self.is_peer_blocked = false;
+        }
+        is_due
+    }
+
     /// Handles the peer's report that it is blocked at `limit`. Returns whether to send an update.
     pub fn on_blocked(&mut self, limit: u64) -> bool {
         self.is_peer_blocked |= limit >= self.limit;

@@ -122,9 +122,12 @@ impl Streams {
     }
 
     fn handle_stream_blocked(&mut self, id: StreamId, limit: u64) {
+        let is_throttled = self.is_throttled(id);
         if let Some(stream) = self.table.get_mut(id)
             && stream.receive.needs_credit()
-            && stream.receive.on_blocked(limit, &mut self.window_pool)
+            && stream
+                .receive
+                .on_blocked(limit, is_throttled, &mut self.window_pool)
         {
             self.controls.insert(Control::MaxStreamData(id));
         }

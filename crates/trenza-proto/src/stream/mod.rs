@@ -63,6 +63,7 @@ pub struct Streams {
     window_pool: WindowPool,
     controls: BTreeSet<Control>,
     events: VecDeque<StreamEvent>,
+    is_overloaded: bool,
 }
 
 impl Streams {
@@ -79,6 +80,7 @@ impl Streams {
             window_pool: WindowPool::new(config),
             controls: BTreeSet::new(),
             events: VecDeque::new(),
+            is_overloaded: false,
         }
     }
 
@@ -173,6 +175,21 @@ impl Streams {
     /// See [`Streams::set_memory_pressure`].
     pub fn has_memory_pressure(&self) -> bool {
         self.budget.has_memory_pressure
+    }
+
+    /// While the endpoint is overloaded, the peer's `bulk` streams get little credit.
+    pub fn set_overload(&mut self, is_overloaded: bool) {
+        self.is_overloaded = is_overloaded;
+    }
+
+    /// The class of what the peer sends is unknown, so that of the opposite direction stands for it.
+    fn is_throttled(&self, id: StreamId) -> bool {
+        self.is_overloaded
+            && Class::Bulk
+                == match (id.direction(), self.table.streams.get(&id)) {
+                    (Direction::Bidirectional, Some(stream)) => stream.send.class,
+                    _ => self.table.default_class,
+                }
     }
 
     /// The oldest event that has not been returned.

@@ -21,6 +21,7 @@ impl Streams {
         id: StreamId,
         buffer: &mut [u8],
     ) -> Result<Option<usize>, ReadError> {
+        let is_throttled = self.is_throttled(id);
         let half = &mut self
             .table
             .get_mut(id)
@@ -48,7 +49,7 @@ impl Streams {
         half.credit.released += length as u64;
         if half.needs_credit() {
             half.tune_window(now, rtt, &mut self.window_pool);
-            if half.credit.raise_limit() {
+            if half.raise_limit(is_throttled) {
                 self.controls.insert(Control::MaxStreamData(id));
             }
         }

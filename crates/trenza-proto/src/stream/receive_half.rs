@@ -13,6 +13,8 @@ const GROWTH_ROUND_TRIPS: u32 = 2;
 const SHRINK_ROUND_TRIPS: u32 = 32;
 /// Lower bound of the round trip in both rules, since readers and timers are not that punctual.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(5);
+/// The window of a `bulk` stream at an overloaded endpoint: about 2 Mbit/s on a cellular link.
+const THROTTLED_WINDOW: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub(super) enum ReceiveState {
@@ -103,8 +105,20 @@ impl ReceiveHalf {
         }
     }
 
+    /// Returns whether to send MAX_STREAM_DATA.
+    pub fn raise_limit(&mut self, is_throttled: bool) -> bool {
+        if is_throttled {
+            self.credit.replenish(THROTTLED_WINDOW)
+        } else {
+            self.credit.raise_limit()
+        }
+    }
+
     /// Handles STREAM_DATA_BLOCKED, and returns whether to send MAX_STREAM_DATA.
-    pub fn on_blocked(&mut self, limit: u64, pool: &mut WindowPool) -> bool {
+    pub fn on_blocked(&mut self, limit: u64, is_throttled: bool, pool: &mut WindowPool) -> bool {
+        if is_throttled {
+            return self.raise_limit(true) || limit < self.credit.limit;
+        }
         // A larger window helps only if the sender waits for the network and not for the reader.
         let is_reader_fast =
             self.buffer.read_offset() > 0 && self.buffer.readable_bytes() < self.credit.window / 4;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use trenza_proto::wire::Frame;
 use trenza_proto::{Class, ConnectionError, Direction, ErrorCode, ServerLimits, Side};
 
-use crate::feed::{Feed, get_recovery_bound, run_feeds};
+use crate::feed::{Feed, get_recovery_bound, measure_rate, run_feeds};
 use crate::network::{Setup, build_link, milliseconds};
 use crate::scripted::{RTT, Session, build_data, build_setup};
 
@@ -196,4 +196,30 @@ fn waiting_input_slows_handshakes_without_stopping_them() {
     session.endpoint.set_input_backlog(false);
     session.run_for(milliseconds(1));
     assert_eq!(session.endpoint.stats().connection_count, 40);
+}
+
+/// The rates of an upload of `class` while its worker's socket is never drained, and afterwards.
+fn measure_rates_around_overload(class: Class) -> [u64; 2] {
+    let mut network = Setup::new([build_link(20_000, 30, 0.0)], 1, 1).start();
+    let pair = network.connect(class);
+    network.borrow_server(pair.server).set_default_class(class);
+    let mut feed = Feed::start_transfer(&mut network, pair, true);
+    [true, false].map(|has_backlog| {
+        let rates = [0; 60].map(|_| {
+            network.nodes[0].workers[0].set_input_backlog(has_backlog);
+            measure_rate(&mut network, &mut feed, milliseconds(100))
+        });
+        rates[40..].iter().sum::<u64>() / 20
+    })
+}
+
+#[test]
+fn overloaded_worker_slows_only_bulk_and_only_until_it_recovers() {
+    let [standard_rate, _] = measure_rates_around_overload(Class::Standard);
+    let [overloaded_rate, recovered_rate] = measure_rates_around_overload(Class::Bulk);
+    assert!(
+        (standard_rate / 20..standard_rate / 3).contains(&overloaded_rate),
+        "{overloaded_rate} of {standard_rate}"
+    );
+    assert!(recovered_rate > standard_rate * 9 / 10, "{recovered_rate}");
 }

@@ -1,0 +1,121 @@
+//! Initial datagrams that wait for their handshake to start, `realtime` first.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::wire::ConnectionId;
+use crate::{Class, Route};
+
+/// The length of the client's first destination ID tells the server the class, before any decryption.
+const INITIAL_ID_LENGTH: usize = 16;
+const REALTIME_ID_LENGTH: usize = 17;
+/// Any client can claim to be `realtime`, so the others get one start after this many.
+const MAX_REALTIME_RUN: u32 = 7;
+/// Holds any ClientHello of a conforming peer. Further datagrams are retransmissions.
+const MAX_DATAGRAMS: usize = 4;
+
+pub(super) fn get_initial_id_length(class: Class) -> usize {
+    match class {
+        Class::Realtime => REALTIME_ID_LENGTH,
+        _ => INITIAL_ID_LENGTH,
+    }
+}
+
+pub(super) fn is_realtime_id(original_destination: &ConnectionId) -> bool {
+    original_destination.len() == REALTIME_ID_LENGTH
+}
+
+type Key = (ConnectionId, SocketAddr);
+pub(super) type Datagrams = SmallVec<[(Route, Vec<u8>); 1]>;
+
+/// The datagrams of one handshake leave together. A retransmission that waited by itself would
+/// start a second handshake after the first has ended.
+#[derive(Default)]
+pub(super) struct HandshakeQueue {
+    datagrams: HashMap<Key, Datagrams>,
+    datagram_count: usize,
+    realtime: VecDeque<Key>,
+    others: VecDeque<Key>,
+    realtime_run: u32,
+}
+
+impl HandshakeQueue {
+    pub(super) fn datagram_count(&self) -> usize {
+        self.datagram_count
+    }
+
+    pub(super) fn push(
+        &mut self,
+        route: Route,
+        destination: ConnectionId,
+        is_realtime: bool,
+        datagram: &[u8],
+    ) {
+        let key = (destination, route.remote);
+        match self.datagrams.entry(key) {
+            Entry::Occupied(entry) if entry.get().len() == MAX_DATAGRAMS => return,
+            Entry::Occupied(entry) => entry.into_mut().push((route, datagram.to_vec())),
+            Entry::Vacant(entry) => {
+                entry.insert(smallvec![(route, datagram.to_vec())]);
+                match is_realtime {
+                    true => self.realtime.push_back(key),
+                    false => self.others.push_back(key),
+                }
+            }
+        }
+        self.datagram_count += 1;
+    }
+
+    pub(super) fn pop(&mut self) -> Option<Datagrams> {
+        let is_realtime_next = !self.realtime.is_empty()
+            && (self.realtime_run < MAX_REALTIME_RUN || self.others.is_empty());
+        let key = if is_realtime_next {
+            self.realtime_run = MAX_REALTIME_RUN.min(self.realtime_run + 1);
+            self.realtime.pop_front()?
+        } else {
+            self.realtime_run = 0;
+            self.others.pop_front()?
+        };
+        let datagrams = self.datagrams.remove(&key)?;
+        self.datagram_count -= datagrams.len();
+        Some(datagrams)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::InterfaceId;
+
+    fn push_initial(queue: &mut HandshakeQueue, class: Class, index: u8) {
+        let route = Route {
+            interface: InterfaceId(0),
+            local_ip: None,
+            remote: ([127, 0, 0, 1], 1).into(),
+        };
+        let id = ConnectionId::new(&vec![index; get_initial_id_length(class)]).unwrap();
+        queue.push(route, id, is_realtime_id(&id), &[index]);
+    }
+
+    #[test]
+    fn realtime_goes_first_without_starving_the_others() {
+        let mut queue = HandshakeQueue::default();
+        (100..103).for_each(|index| push_initial(&mut queue, Class::Bulk, index));
+        (0..9).for_each(|index| push_initial(&mut queue, Class::Realtime, index));
+        let order: Vec<u8> = std::iter::from_fn(|| Some(queue.pop()?[0].1[0])).collect();
+        assert_eq!(order, [0, 1, 2, 3, 4, 5, 6, 100, 7, 8, 101, 102]);
+    }
+
+    #[test]
+    fn retransmissions_leave_with_the_first_datagram() {
+        let mut queue = HandshakeQueue::default();
+        for index in [1, 2, 1, 1, 1, 1] {
+            push_initial(&mut queue, Class::Standard, index);
+        }
+        assert_eq!(queue.pop().unwrap().len(), MAX_DATAGRAMS);
+        assert_eq!(queue.datagram_count(), 1);
+    }
+}
