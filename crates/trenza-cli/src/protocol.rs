@@ -40,6 +40,9 @@ pub struct UdpRequest {
     /// Streams of one connection with the same ID use the same source port at the gateway.
     pub flow_id: u64,
     pub deadline_ms: u32,
+    /// Unloaded round trips of the fastest working link that extend `deadline_ms`.
+    #[serde(default)]
+    pub deadline_rtt_count: u8,
 }
 
 /// Why the gateway refuses a stream. The discriminant is the QUIC application error code.

@@ -136,6 +136,7 @@ impl Forward {
                 class: self.config.class,
                 flow_id,
                 deadline_ms: self.config.deadline_ms,
+                deadline_rtt_count: self.config.deadline_rtt_count,
             },
             socket: &socket,
             destination: source,
@@ -187,7 +188,7 @@ impl Forward {
             std::future::pending().await
         };
         tokio::select! {
-            result = flow.relay(&mut stream, queue, &stop) => result,
+            result = flow.relay(&lease.connection, &mut stream, queue, &stop) => result,
             result = stop_when_replaced => result,
         }
     }

@@ -16,8 +16,10 @@ use super::{
 const MAX_LINK_COUNT: usize = 16;
 /// `IFNAMSIZ` without the terminator.
 const MAX_INTERFACE_NAME_LENGTH: usize = 15;
-/// Covers the promised recovery time of 1 s + 3 RTT on a 650 ms satellite link.
 const DEFAULT_DEADLINE_MS: u32 = 3000;
+/// After a failover, a new link needs this many round trips to reach a video's rate, repair a loss and
+/// return the acknowledgment (journal/udp-forwarding.md).
+const DEFAULT_DEADLINE_RTT_COUNT: u8 = 5;
 
 /// The vehicle agent's configuration.
 #[derive(Debug, Deserialize, PartialEq)]
@@ -171,6 +173,8 @@ pub struct ForwardConfig {
     pub class: ClassName,
     /// For how long a UDP datagram is retransmitted.
     pub deadline_ms: u32,
+    /// Round trips that extend `deadline_ms`.
+    pub deadline_rtt_count: u8,
 }
 
 #[derive(Deserialize)]
@@ -190,9 +194,9 @@ impl TryFrom<ForwardTable> for ForwardConfig {
     fn try_from(table: ForwardTable) -> Result<Self> {
         let keys = "tcp_listen and udp_listen";
         let (protocol, listen) = select_protocol(table.tcp_listen, table.udp_listen, keys)?;
-        let deadline_ms = match (table.deadline_ms, protocol) {
-            (None, _) => DEFAULT_DEADLINE_MS,
-            (Some(value), Protocol::Udp) => value.get(),
+        let (deadline_ms, deadline_rtt_count) = match (table.deadline_ms, protocol) {
+            (None, _) => (DEFAULT_DEADLINE_MS, DEFAULT_DEADLINE_RTT_COUNT),
+            (Some(value), Protocol::Udp) => (value.get(), 0),
             (Some(value), Protocol::Tcp) => bail!("deadline_ms = {value} requires udp_listen"),
         };
         Ok(Self {
@@ -201,6 +205,7 @@ impl TryFrom<ForwardTable> for ForwardConfig {
             listen,
             class: table.class,
             deadline_ms,
+            deadline_rtt_count,
         })
     }
 }

@@ -174,7 +174,7 @@ impl Session {
         };
         let stop = CancellationToken::new();
         let result = tokio::select! {
-            result = flow.relay(stream, &mut queue_receiver, &stop) => result,
+            result = flow.relay(&self.connection, stream, &mut queue_receiver, &stop) => result,
             result = receive_replies => result,
         };
         if result.is_err() && self.connection.close_reason().is_none() {

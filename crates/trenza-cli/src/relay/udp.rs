@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::{Buf, BufMut, BytesMut};
 use socket2::SockRef;
 use tokio::io::Interest;
@@ -16,7 +16,7 @@ use tokio::net::UdpSocket;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
-use trenza::{ReadExactError, RecvStream, SendStream};
+use trenza::{Connection, LinkHealth, ReadExactError, RecvStream, SendStream};
 
 use super::{TrafficCounters, add};
 use crate::config::ClassName;
@@ -121,13 +121,20 @@ impl Flow<'_> {
     /// Relays until `stop` is cancelled or the peer finishes, and then finishes both directions.
     pub async fn relay(
         &self,
+        connection: &Connection,
         stream: &mut Stream,
         queue: &mut QueueReceiver,
         stop: &CancellationToken,
     ) -> Result<()> {
         let mut unacknowledged = VecDeque::new();
         let result = tokio::try_join!(
-            self.copy_to_stream(queue, &mut stream.send, &mut unacknowledged, stop),
+            self.copy_to_stream(
+                connection,
+                queue,
+                &mut stream.send,
+                &mut unacknowledged,
+                stop
+            ),
             self.copy_to_socket(&mut stream.receive, stop),
         );
         if result.is_err() {
@@ -136,9 +143,19 @@ impl Flow<'_> {
         result.map(drop)
     }
 
-    /// `unacknowledged` holds each datagram's end offset and expiry time.
+    /// The time that `deadline_rtt_count` adds to the deadline at present.
+    fn compute_extension(&self, connection: &Connection) -> Duration {
+        let links = connection.paths().into_iter().map(|path| path.link);
+        let rtts = links
+            .filter(|link| matches!(link.health, LinkHealth::Healthy | LinkHealth::Suspect))
+            .map(|link| link.min_rtt);
+        rtts.min().unwrap_or_default() * self.request.deadline_rtt_count.into()
+    }
+
+    /// `unacknowledged` holds each datagram's end offset and expiry time, without the extension.
     async fn copy_to_stream(
         &self,
+        connection: &Connection,
         queue: &mut QueueReceiver,
         send: &mut SendStream,
         unacknowledged: &mut VecDeque<(u64, Instant)>,
@@ -148,12 +165,22 @@ impl Flow<'_> {
         let start = Instant::now();
         let mut previous_arrival = start;
         let mut unwritten = BytesMut::new();
+        let mut extension = Duration::ZERO;
         loop {
             let acknowledged = send.acknowledged_offset();
             unacknowledged.drain(..unacknowledged.partition_point(|entry| entry.0 <= acknowledged));
             let expiry = unacknowledged.front().map(|entry| entry.1);
-            if expiry.is_some_and(|expiry| expiry <= Instant::now()) {
-                return Err(DeadlineExceeded(self.request.deadline_ms).into());
+            match expiry.and_then(|expiry| Instant::now().checked_duration_since(expiry)) {
+                None => extension = Duration::ZERO,
+                // It is kept until the backlog is through, even if a faster link returns.
+                Some(lateness) if lateness < extension => {}
+                Some(lateness) => {
+                    extension = self.compute_extension(connection);
+                    ensure!(
+                        lateness < extension,
+                        DeadlineExceeded(self.request.deadline_ms)
+                    );
+                }
             }
             tokio::select! {
                 biased;
@@ -175,11 +202,12 @@ impl Flow<'_> {
                     let end_offset = send.written_offset() + unwritten.len() as u64;
                     unacknowledged.push_back((end_offset, datagram.arrival + deadline));
                 }
-                () = sleep_until(expiry.unwrap_or(start)), if expiry.is_some() => {}
+                () = sleep_until(expiry.unwrap_or(start) + extension), if expiry.is_some() => {}
             }
         }
         send.finish()?;
-        let finished = tokio::time::timeout(deadline, send.finished()).await;
+        let timeout = deadline + self.compute_extension(connection);
+        let finished = tokio::time::timeout(timeout, send.finished()).await;
         Ok(finished.map_err(|_| DeadlineExceeded(self.request.deadline_ms))??)
     }
 

@@ -8,27 +8,32 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Process, Testbed, WAIT_TIMEOUT};
+use trenza_cli::testbed::{Feed, FeedRate, Process, Service, Testbed, WAIT_TIMEOUT};
 use trenza_emulator::Direction;
 
 use crate::operations::*;
-use crate::support::create_testbed;
+use crate::support::{create_testbed, set_outages, start_feeds};
 
 const FRAME_COUNT: usize = 200;
 
 /// Forwards port `30000 + offset` to port `31000 + offset`, and returns both addresses.
-fn add_udp_forward(testbed: &mut Testbed, offset: u16, deadline_ms: u32) -> [SocketAddr; 2] {
+fn add_udp_forward(
+    testbed: &mut Testbed,
+    offset: u16,
+    deadline_ms: Option<u32>,
+) -> [SocketAddr; 2] {
     let [forward, service] =
         [30000, 31000].map(|port| SocketAddr::from((testbed.ip(), port + offset)));
     let name = format!("udp-{offset}");
-    let table = toml! {
-        [[forwards]]
+    let mut table = toml! {
         service = (name.as_str())
         udp_listen = (forward.to_string())
         class = "video"
-        deadline_ms = deadline_ms
     };
-    testbed.agents[0].merge_config(table).unwrap();
+    table.extend(deadline_ms.map(|value| ("deadline_ms".into(), value.into())));
+    testbed.agents[0]
+        .merge_config(toml! { forwards = [table] })
+        .unwrap();
     for gateway in &mut testbed.gateways {
         let table = toml! {
             [[services]]
@@ -55,7 +60,7 @@ fn receive_datagram(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
 #[test]
 fn datagrams_of_every_size_arrive_whole_and_replies_reach_their_source() {
     let mut testbed = create_testbed(1, 0.03);
-    let [forward, service] = add_udp_forward(&mut testbed, 0, 3000);
+    let [forward, service] = add_udp_forward(&mut testbed, 0, Some(3000));
     let service = bind_socket(service);
     testbed.start().unwrap();
     wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
@@ -78,7 +83,7 @@ fn datagrams_of_every_size_arrive_whole_and_replies_reach_their_source() {
 #[test]
 fn expired_datagrams_are_dropped_and_the_flow_keeps_its_source_port() {
     let mut testbed = create_clean_testbed(1, 1, 200);
-    let [forward, service] = add_udp_forward(&mut testbed, 0, 1000);
+    let [forward, service] = add_udp_forward(&mut testbed, 0, Some(1000));
     let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
     testbed.start().unwrap();
     wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
@@ -96,9 +101,36 @@ fn expired_datagrams_are_dropped_and_the_flow_keeps_its_source_port() {
 }
 
 #[test]
+fn the_default_deadline_covers_a_busy_vehicles_first_failover_to_satellite() {
+    const DATAGRAM_COUNT: u8 = 200;
+    let mut testbed = create_testbed(1, 0.03);
+    let [forward, service] = add_udp_forward(&mut testbed, 0, None);
+    let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
+    testbed.start().unwrap();
+    let _feeds = start_feeds(&testbed);
+    let bulk = testbed.connect(0, Service::Archive).unwrap();
+    let _upload = Feed::start(&bulk.client, &bulk.server, FeedRate::UNLIMITED).unwrap();
+    wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
+    let receiver = std::thread::spawn(move || {
+        for index in 0..DATAGRAM_COUNT {
+            assert_eq!(receive_datagram(&service).0[0], index);
+        }
+    });
+    // 400 kbit/s.
+    for index in 0..DATAGRAM_COUNT {
+        if index == 50 {
+            set_outages(&mut testbed, &[0, 1, 2], &Direction::BOTH);
+        }
+        client.send_to(&[index; 2000], forward).unwrap();
+        sleep(Duration::from_millis(40));
+    }
+    receiver.join().unwrap();
+}
+
+#[test]
 fn a_flow_leaves_a_draining_gateway_without_loss_or_reordering() {
     let mut testbed = create_clean_testbed(2, 1, 200);
-    let [forward, service] = add_udp_forward(&mut testbed, 0, 3000);
+    let [forward, service] = add_udp_forward(&mut testbed, 0, Some(3000));
     let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
     testbed.start().unwrap();
     client.send_to(b"first", forward).unwrap();
@@ -152,8 +184,8 @@ fn is_udp_port_bound(address: SocketAddr) -> bool {
 #[test]
 fn h264_over_rtp_and_mpeg_ts_decodes_undamaged_through_a_link_failure_at_3_percent_loss() {
     let mut testbed = create_testbed(1, 0.03);
-    let [rtp_forward, rtp_service] = add_udp_forward(&mut testbed, 0, 3000);
-    let [ts_forward, ts_service] = add_udp_forward(&mut testbed, 2, 3000);
+    let [rtp_forward, rtp_service] = add_udp_forward(&mut testbed, 0, Some(3000));
+    let [ts_forward, ts_service] = add_udp_forward(&mut testbed, 2, Some(3000));
     testbed.start().unwrap();
     let directory = testbed.directory().to_owned();
     let create_command = |arguments: &str| create_ffmpeg_command(&directory, arguments);
