@@ -1,6 +1,7 @@
 //! `trenza-lab compare`: Trenza and its peers on the same emulated links.
 
 mod case;
+mod limit;
 mod metric;
 mod plot;
 mod report;
@@ -68,9 +69,7 @@ pub async fn run_comparison(arguments: CompareArguments) -> Result<ExitCode> {
             .duration_s
             .min(arguments.max_duration_s.map_or(f64::INFINITY, f64::from));
         // Reports a bad trace before anything runs.
-        case.links
-            .iter()
-            .try_for_each(|link| link.build_config(0, Duration::ZERO).map(drop))?;
+        case.build_link_configs(0, Duration::ZERO)?;
     }
     let directory = &arguments.output_directory;
     fs::create_dir_all(directory)
@@ -90,7 +89,15 @@ pub async fn run_comparison(arguments: CompareArguments) -> Result<ExitCode> {
             .take(arguments.runs.get().into())
             .collect(),
     };
+    // Computed first, since it would take CPU time from the trials.
+    let limits: Vec<_> = cases
+        .iter()
+        .map(|case| limit::list_limits(case, &runner.seeds))
+        .try_collect()?;
     let mut reports = join_all(cases.into_iter().map(|case| runner.run_case(case, &stacks))).await;
+    for (report, limits) in reports.iter_mut().zip(limits) {
+        report.limits = limits;
+    }
     reports.retain(|report| !report.rows.is_empty());
 
     let verdicts = list_verdicts(&reports);

@@ -18,6 +18,8 @@ pub struct CaseReport {
     pub rows: Vec<Row>,
     /// The runs on which the peers' settings were chosen.
     pub tuning: Vec<Row>,
+    /// What an ideal sender reaches on recorded traces, for each seed.
+    pub limits: Vec<Outcome>,
 }
 
 /// The runs of one stack with one setting.
@@ -55,20 +57,24 @@ impl Outcome {
     }
 }
 
+/// One summary for each of the checks of `case`.
+fn summarize_runs(case: &Case, runs: &[Outcome]) -> Vec<Summary> {
+    let summarize = |(index, &Check { metric, .. }): (usize, &Check)| {
+        Summary::new(
+            runs.iter().map(|run| run.get_value(index, metric)),
+            metric.is_higher_better(),
+        )
+    };
+    case.checks.iter().enumerate().map(summarize).collect()
+}
+
 impl Row {
     pub fn new(case: &Case, stack: Stack, runs: Vec<Outcome>) -> Self {
-        let summarize = |(index, &Check { metric, .. }): (usize, &Check)| {
-            Summary::new(
-                runs.iter().map(|run| run.get_value(index, metric)),
-                metric.is_higher_better(),
-            )
-        };
-        let summaries = case.checks.iter().enumerate().map(summarize).collect();
         Self {
             stack,
             name: stack.name(),
             settings: stack.to_string(),
-            summaries,
+            summaries: summarize_runs(case, &runs),
             runs,
         }
     }
@@ -96,13 +102,21 @@ impl CaseReport {
         let header = ["stack".into(), "settings".into()]
             .into_iter()
             .chain(metrics);
-        let rows = self.rows.iter().map(|row| {
-            let figures = row.summaries.iter().map(Summary::to_string);
-            [row.name.into(), row.settings.clone()]
+        let format_row = |name: &str, settings: &str, summaries: &[Summary]| {
+            let figures = summaries.iter().map(Summary::to_string);
+            [name.into(), settings.into()]
                 .into_iter()
                 .chain(figures)
                 .collect()
+        };
+        let limit = (!self.limits.is_empty()).then(|| {
+            let summaries = summarize_runs(&self.case, &self.limits);
+            format_row("limit", "ideal sender without the upload", &summaries)
         });
+        let rows = self.rows.iter();
+        let rows = rows
+            .map(|row| format_row(row.name, &row.settings, &row.summaries))
+            .chain(limit);
         let Case {
             name, description, ..
         } = &self.case;
@@ -243,6 +257,7 @@ mod tests {
             case,
             rows: vec![row],
             tuning: Vec::new(),
+            limits: Vec::new(),
         }]);
         assert_eq!(
             verdicts.iter().map(|verdict| verdict.passed).collect_vec(),

@@ -48,7 +48,12 @@ impl Runner {
             .flat_map(|row| &mut row.runs)
             .for_each(|run| run.sample_ages_ms.clear());
         eprintln!("{} is complete", case.name);
-        CaseReport { case, rows, tuning }
+        CaseReport {
+            case,
+            rows,
+            tuning,
+            limits: Vec::new(),
+        }
     }
 
     /// The best setting for each metric that has a target, or for the first if none has. Every

@@ -21,7 +21,7 @@ use crate::stack::{Client, ClientOptions, Connection, FRAME_DEADLINE, Pki, Stack
 /// Time for handshakes and paths. The links lose nothing yet, so every stack starts with all paths.
 const SETUP_TIME: Duration = Duration::from_secs(3);
 /// A sample that arrives later than this after the end counts as never delivered.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Trial {
@@ -54,7 +54,7 @@ impl LinkSpec {
     }
 
     /// A trace starts at a position that depends on `seed` only, whatever the relay's `start_time`.
-    pub fn build_config(&self, seed: u64, start_time: Duration) -> Result<LinkConfig> {
+    fn build_config(&self, seed: u64, start_time: Duration) -> Result<LinkConfig> {
         let mut config = self.build_setup_config();
         if let Some(path) = &self.uplink_trace {
             let load_trace = || anyhow::Ok(std::fs::read_to_string(path)?.parse::<Trace>()?);
@@ -74,6 +74,16 @@ impl LinkSpec {
                 .capacity
                 .count_bytes(Duration::from_millis(self.queue_ms));
         }))
+    }
+}
+
+impl Case {
+    /// The links of the run with `seed`, whose traffic starts at the relay's `start_time`.
+    pub fn build_link_configs(&self, seed: u64, start_time: Duration) -> Result<Vec<LinkConfig>> {
+        let links = self.links.iter().enumerate();
+        links
+            .map(|(index, link)| link.build_config(derive_seed(seed, index as u64), start_time))
+            .collect()
     }
 }
 
@@ -105,15 +115,7 @@ impl Trial {
             .context("no connection within the setup time")??;
 
         let start_time = relay.elapsed() + start.saturating_duration_since(Instant::now());
-        let build_config = |(index, link): (usize, &LinkSpec)| {
-            link.build_config(self.derive_link_seed(index), start_time)
-        };
-        let configs: Vec<_> = case
-            .links
-            .iter()
-            .enumerate()
-            .map(build_config)
-            .collect::<Result<_>>()?;
+        let configs = case.build_link_configs(*seed, start_time)?;
         sleep_until(start.into()).await;
         for (index, config) in configs.into_iter().enumerate() {
             relay.update_link(index, |link, now| link.set_config(now, config));
@@ -161,10 +163,6 @@ impl Trial {
         Ok(outcome)
     }
 
-    fn derive_link_seed(&self, index: usize) -> u64 {
-        derive_seed(self.seed, index as u64)
-    }
-
     fn build_handler(&self, receiver: &Arc<Receiver>, start: Instant) -> StreamHandler {
         let receiver = receiver.clone();
         match self.case.transfer {
@@ -190,7 +188,7 @@ impl Trial {
             .map(|(index, link)| RelayLink {
                 sources: vec![link_addresses[index]],
                 config: link.build_setup_config(),
-                seed: self.derive_link_seed(index),
+                seed: derive_seed(self.seed, index as u64),
             });
         let route = RelayRoute {
             listen: (Ipv4Addr::LOCALHOST, 0).into(),

@@ -12,9 +12,9 @@ use crate::stack::message::{Header, IntegrityError, Progress, receive_messages, 
 use crate::stack::{Connection, FRAME_DEADLINE, Stream};
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
-const SAMPLE_BYTES: u32 = 200;
+pub const SAMPLE_BYTES: u32 = 200;
 /// With the sizes below, 600 kbit/s: most of the slowest recorded uplinks.
-const FRAME_INTERVAL: Duration = Duration::from_millis(40);
+pub const FRAME_INTERVAL: Duration = Duration::from_millis(40);
 const FRAME_BYTES: u32 = 2_778;
 const KEYFRAME_BYTES: u32 = 5 * FRAME_BYTES;
 const FRAMES_PER_KEYFRAME: u32 = 50;
@@ -131,23 +131,25 @@ pub async fn send_feed(mut stream: Stream, start: Instant) -> Result<()> {
     Ok(())
 }
 
+pub fn get_frame_bytes(sequence: u32) -> u32 {
+    if sequence.is_multiple_of(FRAMES_PER_KEYFRAME) {
+        KEYFRAME_BYTES
+    } else {
+        FRAME_BYTES
+    }
+}
+
 /// Sends a frame at every interval, and skips those that backpressure has made late.
 pub async fn send_video(connection: Arc<dyn Connection>, start: Instant) -> Result<()> {
     for sequence in 0.. {
         let time = start + FRAME_INTERVAL * sequence;
         sleep_until(time.into()).await;
         if time.elapsed() < FRAME_DEADLINE / 2 {
-            let is_keyframe = sequence % FRAMES_PER_KEYFRAME == 0;
-            let length = if is_keyframe {
-                KEYFRAME_BYTES
-            } else {
-                FRAME_BYTES
-            };
             let mut frame = Vec::new();
             Header {
                 flow: VIDEO_FLOW,
                 sequence,
-                length,
+                length: get_frame_bytes(sequence),
             }
             .encode_into(&mut frame);
             connection.send_frame(frame, time + FRAME_DEADLINE).await?;
