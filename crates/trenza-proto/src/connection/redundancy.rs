@@ -1,7 +1,7 @@
 //! Sending bytes again before they are known to be lost.
 //!
 //! A realtime chunk is copied to a second path, and repeated in the next packet where two copies are
-//! too few.
+//! too few. Other classes send their retransmissions twice after a failure has left one link.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::{Class, ConnectionStats, Instant, PathId};
 
 /// Redundant realtime bytes that a connection may send, so that a mislabelled upload is not doubled.
 const BUDGET_BYTES_PER_SECOND: u64 = 64 << 10;
+/// Second retransmissions take at most 2% of a link.
+const RETRANSMISSION_RATE_DIVISOR: u64 = 50;
 
 const MAX_QUEUED_COPIES: usize = 32;
 /// Consecutive copies that wait for one path are merged up to this length, which fits any packet.
@@ -31,6 +33,7 @@ const DOUBLE_REPEAT_RATE: u64 = 100_000;
 pub(super) struct Redundancy {
     copies: Vec<(PathId, Chunk)>,
     budget: RateLimit<250>,
+    retransmission_budget: RateLimit<1000>,
 }
 
 impl Redundancy {
@@ -106,7 +109,10 @@ impl Connection {
         written: &WrittenChunk,
     ) {
         let (now, chunk) = (shared.now, written.chunk);
-        if chunk.class != Class::Realtime || !self.redundancy.has_budget(now) {
+        if chunk.class != Class::Realtime {
+            return self.plan_second_retransmission(shared, ranking, written);
+        }
+        if !self.redundancy.has_budget(now) {
             return;
         }
         let mut byte_count = u64::from(written.repeated_bytes);
@@ -114,7 +120,7 @@ impl Connection {
         let second = ranking
             .find_alternative(link)
             .map(|second| self.paths[second.path_index].id);
-        if let Some(path) = second.or_else(|| self.find_failed_path(shared, link)) {
+        if let Some(path) = second.or_else(|| self.find_failed_path(shared, link, chunk.class)) {
             byte_count += u64::from(chunk.length);
             self.redundancy.queue_copy(path, chunk);
         }
@@ -123,14 +129,47 @@ impl Connection {
             .spend(now, byte_count, BUDGET_BYTES_PER_SECOND);
     }
 
-    /// A regular path for realtime data whose link has failed. It may return before `link` delivers.
-    fn find_failed_path(&self, shared: &Shared, link: LinkId) -> Option<PathId> {
+    /// On the last link of several, a retransmission that is lost as well would stall its stream for
+    /// a second round trip.
+    fn plan_second_retransmission(
+        &mut self,
+        shared: &Shared,
+        ranking: &Ranking,
+        written: &WrittenChunk,
+    ) {
+        let ([choice], chunk) = (ranking.choices(), written.chunk) else {
+            return;
+        };
+        let congestion = &shared.links[choice.link].congestion;
+        if written.new_bytes == 0
+            && congestion.loss_rate() > 0.0
+            && self
+                .redundancy
+                .retransmission_budget
+                .is_available(shared.now)
+            && self
+                .find_failed_path(shared, choice.link, chunk.class)
+                .is_some()
+        {
+            let budget = &mut self.redundancy.retransmission_budget;
+            budget.spend(
+                shared.now,
+                chunk.length.into(),
+                congestion.rate().div_ceil(RETRANSMISSION_RATE_DIVISOR),
+            );
+            self.redundancy
+                .queue_copy(self.paths[choice.path_index].id, chunk);
+        }
+    }
+
+    /// A regular path for `class` whose link has failed. It may return before `link` delivers.
+    fn find_failed_path(&self, shared: &Shared, link: LinkId, class: Class) -> Option<PathId> {
         let is_failed = |other: LinkId| {
             other != link && shared.links[other].health.state() == LinkHealth::Failed
         };
         let path = self.paths.iter().find(|path| {
             !path.policy.backup
-                && path.policy.classes.contains(Class::Realtime)
+                && path.policy.classes.contains(class)
                 && path.link_id().is_some_and(is_failed)
         })?;
         Some(path.id)

@@ -177,3 +177,25 @@ fn a_link_that_returns_carries_the_samples_still_in_flight_on_a_slow_one() {
     let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(2));
     assert!(age < milliseconds(60), "{age:?}");
 }
+
+#[test]
+fn the_last_link_repairs_a_loss_in_one_round_trip() {
+    let links = [build_link(10_000, 30, 1.0), build_link(10_000, 60, 1.0)];
+    let mut network = Setup::new(links, 1, 1).start();
+    let mut feeds = [start_upload(&mut network, Class::Bulk)];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+    network.set_black_hole(0, true);
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(1));
+    // About five retransmissions a minute are lost, which takes 135 ms to repair without a second one.
+    let mut last_read = network.instant();
+    let mut long_gap_count = 0;
+    for _ in 0..180_000 / 5 {
+        let before = feeds[0].read;
+        run_feeds(&mut network, &mut feeds, milliseconds(5));
+        if feeds[0].read > before {
+            long_gap_count += u32::from(network.instant() - last_read > milliseconds(125));
+            last_read = network.instant();
+        }
+    }
+    assert!(long_gap_count <= 4, "{long_gap_count}");
+}
