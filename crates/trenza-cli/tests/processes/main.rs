@@ -17,3 +17,5 @@ mod support;
 mod tcp_forwarding;
 mod udp_forwarding;
 mod uploads;
+#[cfg(feature = "xdp")]
+mod xdp;

@@ -187,6 +187,19 @@ fn close_is_unexpected_unless_it_follows_an_outage() {
 }
 
 #[test]
+fn retirement_excuses_only_the_close_that_it_causes() {
+    let plan = create_plan("");
+    for (close_ms, expected) in [(9000, 1.0), (9950, 0.0), (10_050, 0.0)] {
+        let mut recording = record_deliveries(&plan, |_, generated| generated);
+        let close = EventKind::ClosedAtBackend("closed".into());
+        add_event(&mut recording, close_ms * MILLISECOND, UPLOAD, close);
+        add_event(&mut recording, 10 * SECOND, UPLOAD, EventKind::Retired);
+        let count = measure_metric(&plan, &recording, Metric::UnexpectedCloseCount);
+        assert_eq!(count, expected, "close at {close_ms} ms");
+    }
+}
+
+#[test]
 fn path_is_healthy_after_three_usable_seconds() {
     let plan = create_plan(CELL_OUTAGE);
     for (time_s, link, expected) in [

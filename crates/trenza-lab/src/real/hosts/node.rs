@@ -116,14 +116,14 @@ async fn drain_endpoint(endpoint: &Endpoint, clock: Clock, drain_timeout: Durati
     let print_state = |state: &str| {
         let (time_s, count) = (
             clock.now() as f64 / SECOND as f64,
-            endpoint.connections().len(),
+            endpoint.stats().connection_count,
         );
         println!("{time_s:.1} s: {state} with {count} connections");
     };
     print_state("draining");
     endpoint.start_draining();
     let wait_until_empty = async {
-        while !endpoint.connections().is_empty() {
+        while endpoint.stats().connection_count > 0 {
             sleep(DRAIN_POLL_INTERVAL).await;
         }
     };
