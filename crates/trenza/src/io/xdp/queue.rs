@@ -5,6 +5,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::{Duration, Instant};
 
 use nix::errno::Errno;
 use nix::sys::socket::{MsgFlags, send};
@@ -22,6 +23,8 @@ const SEND_FRAME_COUNT: u32 = 1024;
 /// In copy mode one system call sends this many frames (`TX_BATCH_SIZE` in `net/xdp/xsk.c`).
 const FRAMES_PER_CALL: usize = 32;
 const RECEIVE_BURST_COUNT: usize = 64;
+/// The kernel releases the queues of a process that has ended in deferred work (`xp_put_pool`).
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Queue {
     /// Frames taken from the receive ring and not read yet.
@@ -46,12 +49,17 @@ unsafe impl Sync for Queue {}
 impl Queue {
     /// A socket for each queue of the interface, in order.
     pub fn bind_all(interface_index: u32) -> io::Result<Vec<Self>> {
-        let mut queues = Vec::new();
+        let (mut queues, deadline) = (Vec::new(), Instant::now() + RELEASE_TIMEOUT);
         loop {
             match Self::bind(interface_index, queues.len() as u32) {
                 // The queue does not exist (`xsk_reg_pool_at_qid`).
                 Err(error) if error.raw_os_error() == Some(libc::EINVAL) && !queues.is_empty() => {
                     return Ok(queues);
+                }
+                Err(error)
+                    if error.raw_os_error() == Some(libc::EBUSY) && Instant::now() < deadline =>
+                {
+                    std::thread::sleep(RELEASE_TIMEOUT / 100);
                 }
                 result => queues.push(result?),
             }
