@@ -98,6 +98,22 @@ impl<P: Payload> Link<P> {
             .departure_time()
     }
 
+    /// The next downlink packet that has arrived by `now`. With [`poll_departure`](Self::poll_departure)
+    /// it replaces [`poll`](Self::poll).
+    pub fn poll_downlink(&mut self, now: Duration) -> Option<Delivery<P>> {
+        let channel = &mut self.channels[Direction::Downlink as usize];
+        channel.advance(now, self.config.channel(Direction::Downlink));
+        channel.next_arrival().filter(|time| *time <= now)?;
+        let delivery = channel.pop_arrival()?;
+        self.deliver_packet(delivery)
+    }
+
+    /// When to call [`poll_downlink`](Self::poll_downlink) next.
+    pub fn next_downlink_timeout(&self) -> Option<Duration> {
+        self.channels[Direction::Downlink as usize]
+            .next_timeout(self.config.channel(Direction::Downlink))
+    }
+
     /// Translates and counts a packet that leaves the link, unless the NAT drops it.
     fn deliver_packet(&mut self, mut delivery: Delivery<P>) -> Option<Delivery<P>> {
         if delivery.spoofed {

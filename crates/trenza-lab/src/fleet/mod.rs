@@ -33,7 +33,7 @@ use crate::workload::{BUFFER_BYTES, Context};
 pub const GATEWAY_NAME: &str = "gateway.test";
 
 /// A visit may begin this long after its deadline without delaying a packet.
-const VISIT_MARGIN: Time = 2 * MILLISECOND;
+const VISIT_MARGIN: Time = 4 * MILLISECOND;
 
 /// A UDP datagram between a NAT and a node.
 pub type Datagram = Packet<Vec<u8>>;
@@ -140,7 +140,7 @@ impl<'a> Fleet<'a> {
         Ok(fleet)
     }
 
-    /// When to call [`Fleet::visit_next_vehicle`] or [`Fleet::poll_arrival`].
+    /// When to call [`Fleet::visit_vehicles`] or [`Fleet::poll_arrival`].
     pub fn next_timeout(&self) -> Time {
         let action = self.actions.front().map_or(NEVER, |(time, _)| *time);
         action
@@ -148,15 +148,23 @@ impl<'a> Fleet<'a> {
             .min(self.transit.next_arrival())
     }
 
-    /// Runs the vehicle with the earliest deadline up to `now`. Returns false if none is due.
-    pub fn visit_next_vehicle(&mut self, now: Time) -> bool {
-        let position = self.timers.pop_expired(now);
-        position
-            .map(|position| self.visit_vehicle(now, position))
-            .is_some()
+    /// Runs the vehicles whose deadline has passed up to `now`, earliest first, until `should_yield`
+    /// returns true. It is asked after each event, since one visit may hold many handshakes.
+    pub fn visit_vehicles(&mut self, now: Time, should_yield: impl Fn() -> bool) {
+        while let Some(position) = self.timers.pop_expired(now) {
+            self.visit_vehicle(now, position, &should_yield);
+            if should_yield() {
+                return;
+            }
+        }
     }
 
-    fn visit_vehicle(&mut self, now: Time, position: usize) {
+    /// Takes back the payload of a datagram that has been sent.
+    pub fn recycle_buffer(&mut self, buffer: Vec<u8>) {
+        self.transit.spare_buffers.push(buffer);
+    }
+
+    fn visit_vehicle(&mut self, now: Time, position: usize, should_yield: impl Fn() -> bool) {
         let mut context = Context {
             now,
             plan: self.plan,
@@ -168,6 +176,7 @@ impl<'a> Fleet<'a> {
             self.backend,
             &mut self.edges[position],
             (&mut self.transit, position),
+            should_yield,
         );
         self.timers
             .set(position, self.find_deadline(position, event_time));
@@ -233,7 +242,7 @@ impl<'a> Fleet<'a> {
     /// Runs every vehicle to the end of the plan, and moves what they have observed into `recording`.
     pub fn finish(mut self, recording: &std::sync::Mutex<Recording>) {
         for position in 0..self.vehicles.len() {
-            self.visit_vehicle(self.plan.duration - 1, position);
+            self.visit_vehicle(self.plan.duration - 1, position, || false);
         }
         let mut recording = recording
             .lock()

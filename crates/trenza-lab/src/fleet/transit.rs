@@ -54,9 +54,19 @@ pub struct Transit {
     arrivals: BinaryHeap<Reverse<(Time, u64, usize)>>,
     packets: Slab<(Origin, Delivery<Payload>)>,
     sequence: u64,
+    /// Buffers of packets that have been sent. The last is likely to be in the CPU cache.
+    pub spare_buffers: Vec<Vec<u8>>,
 }
 
 impl Transit {
+    pub fn copy_to_buffer(&mut self, bytes: &[u8]) -> Vec<u8> {
+        let mut buffer = self.spare_buffers.pop().unwrap_or_default();
+        buffer.clear();
+        buffer.reserve_exact(bytes.len());
+        buffer.extend_from_slice(bytes);
+        buffer
+    }
+
     pub fn push(&mut self, origin: Origin, delivery: Delivery<Payload>) {
         let time = from_duration(delivery.time);
         let key = self.packets.insert((origin, delivery));

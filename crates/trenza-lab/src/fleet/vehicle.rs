@@ -27,8 +27,10 @@ struct VehicleLink {
     next_state: usize,
     /// The address behind the NAT. It changes with each new socket.
     local_address: SocketAddr,
-    /// The earlier of the model's timeout and the next state, which is costly to compute.
+    /// The earlier of the downlink's timeout and the next state, which is costly to compute.
     timeout: Time,
+    /// Whether the uplink may hold a packet.
+    has_uplink_packets: bool,
 }
 
 impl VehicleLink {
@@ -38,23 +40,48 @@ impl VehicleLink {
             .states
             .get(self.next_state)
             .map_or(NEVER, |state| state.start);
-        self.timeout = state.min(self.model.next_timeout().map_or(NEVER, from_duration));
+        self.timeout = state.min(
+            self.model
+                .next_downlink_timeout()
+                .map_or(NEVER, from_duration),
+        );
     }
 
     fn send(&mut self, now: Time, direction: Direction, packet: Packet<Payload>) {
         tracing::trace!(link = %self.plan.interface, source = %packet.source, destination = %packet.destination, length = packet.payload.bytes.len(), "{direction:?} sent");
         self.model
             .send(Duration::from_nanos(now), direction, packet);
-        self.update_timeout();
+        match direction {
+            Direction::Uplink => self.has_uplink_packets = true,
+            Direction::Downlink => self.update_timeout(),
+        }
+    }
+
+    /// Passes the packets that have left the uplink's queue to `depart`, and returns when the next will.
+    fn drain_uplink(&mut self, now: Time, mut depart: impl FnMut(Delivery<Payload>)) -> Time {
+        if !self.has_uplink_packets {
+            return NEVER;
+        }
+        while let Some(delivery) = self.model.poll_departure(Duration::from_nanos(now)) {
+            depart(delivery);
+        }
+        self.has_uplink_packets = self.model.queued_bytes(Direction::Uplink) > 0;
+        self.model.next_departure().map_or(NEVER, from_duration)
     }
 
     /// Applies the next state if it is due, and returns whether the interface went up or down.
-    fn apply_next_state(&mut self, now: Time) -> Option<bool> {
-        let state = self
-            .plan
+    fn apply_next_state(
+        &mut self,
+        now: Time,
+        depart: impl FnMut(Delivery<Payload>),
+    ) -> Option<bool> {
+        self.plan
             .states
             .get(self.next_state)
             .filter(|state| state.start <= now)?;
+        // The edge decides which of these packets an outage drops.
+        self.drain_uplink(now, depart);
+        let state = &self.plan.states[self.next_state];
         self.next_state += 1;
         tracing::debug!(link = %self.plan.interface, state.is_up, ?state.black_holes, state.is_stalled, ?state.rebind, is_spoofed = state.spoofing.is_some(), "link state");
         let (now, was_up) = (Duration::from_nanos(now), self.model.is_up());
@@ -109,6 +136,7 @@ impl Vehicle {
                 next_state: 0,
                 local_address: (Ipv4Addr::new(10, 0, index as u8, 2), 0).into(),
                 timeout: 0,
+                has_uplink_packets: false,
             });
         Self {
             links: links.collect(),
@@ -142,7 +170,7 @@ impl Vehicle {
             .max(self.now)
     }
 
-    /// Handles every event up to `context.now`, and puts the packets that leave the uplink queues
+    /// Handles the events up to `context.now` or until `should_yield`, and puts the packets that leave the uplink queues
     /// into `transit` under `position`. Returns the time of the next event.
     pub fn advance(
         &mut self,
@@ -150,9 +178,10 @@ impl Vehicle {
         backend: &Backend,
         edge: &mut Edge,
         (transit, position): (&mut Transit, usize),
+        should_yield: impl Fn() -> bool,
     ) -> Time {
         let _span = tracing::info_span!("vehicle", index = self.settings.vehicle).entered();
-        let end = context.now;
+        let mut end = context.now;
         let (mut timeout, mut step_count) = (self.next_event_time(), 0);
         loop {
             let is_next =
@@ -172,37 +201,35 @@ impl Vehicle {
                     "the timeout of a vehicle does not advance past {timeout} ns"
                 );
                 (self.now, context.now) = (timeout, timeout);
-                let depart = |link, delivery| transit.push((position, link), delivery);
-                self.handle_events(context, backend, &mut edge.wire, depart);
+                self.handle_events(context, backend, &mut edge.wire, (transit, position));
                 timeout = self.next_event_time();
+                if should_yield() {
+                    end = self.now;
+                }
             } else {
                 break;
             }
         }
-        let mut next_departure = NEVER;
         for (index, link) in self.links.iter_mut().enumerate() {
-            while let Some(delivery) = link.model.poll_departure(Duration::from_nanos(end)) {
-                transit.push((position, index), delivery);
-            }
-            link.update_timeout();
-            next_departure =
-                next_departure.min(link.model.next_departure().map_or(NEVER, from_duration));
+            let depart = |delivery| transit.push((position, index), delivery);
+            timeout = timeout.min(link.drain_uplink(end, depart));
         }
-        self.next_event_time().min(next_departure)
+        timeout
     }
 
-    /// Does everything that is due at `context.now`. `depart` gets uplink packets with their link's index.
+    /// Does everything that is due at `context.now`.
     fn handle_events(
         &mut self,
         context: &mut Context,
         backend: &Backend,
         wire: &mut WireObserver,
-        mut depart: impl FnMut(usize, Delivery<Payload>),
+        (transit, position): (&mut Transit, usize),
     ) {
         let mut has_input = false;
         for index in 0..self.links.len() {
             if self.links[index].timeout <= context.now {
-                has_input |= self.advance_link(context.now, index, wire, &mut depart);
+                let depart = |delivery| transit.push((position, index), delivery);
+                has_input |= self.advance_link(context.now, index, wire, depart);
             }
         }
         while self.next_transition <= context.now {
@@ -219,7 +246,7 @@ impl Vehicle {
         let mut send = |route: Route, bytes: &[u8]| {
             let link = &mut self.links[usize::from(route.interface.0)];
             let payload = Payload {
-                bytes: bytes.to_vec(),
+                bytes: transit.copy_to_buffer(bytes),
                 sent_time: now,
                 external_address: None,
             };
@@ -243,22 +270,20 @@ impl Vehicle {
         now: Time,
         index: usize,
         wire: &mut WireObserver,
-        depart: &mut impl FnMut(usize, Delivery<Payload>),
+        mut depart: impl FnMut(Delivery<Payload>),
     ) -> bool {
         let mut has_input = false;
-        while let Some(has_changed) = self.links[index].apply_next_state(now) {
+        while let Some(has_changed) = self.links[index].apply_next_state(now, &mut depart) {
             if let Some(client) = self.client.as_mut().filter(|_| has_changed) {
                 self.links[index].notify_client(now, index, client);
                 has_input = true;
             }
         }
-        while let Some(delivery) = self.links[index].model.poll(Duration::from_nanos(now)) {
-            match delivery.direction {
-                Direction::Uplink => depart(index, delivery),
-                Direction::Downlink => {
-                    has_input |= self.deliver_downlink(now, index, wire, delivery.packet)
-                }
-            }
+        while let Some(delivery) = self.links[index]
+            .model
+            .poll_downlink(Duration::from_nanos(now))
+        {
+            has_input |= self.deliver_downlink(now, index, wire, delivery.packet);
         }
         self.links[index].update_timeout();
         has_input

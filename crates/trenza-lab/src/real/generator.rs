@@ -23,7 +23,7 @@ use crate::time::{MILLISECOND, Time};
 
 /// The interval at which a thread serves its sockets. It never waits on them, because the backend
 /// would pay for waking it.
-const TICK: Time = MILLISECOND / 2;
+const TICK: Time = MILLISECOND;
 /// Bounds the work of one visit to a vehicle whose links are all slow.
 pub const MAX_LOOKAHEAD: Time = 20 * MILLISECOND;
 const RECEIVE_BATCH_SIZE: usize = 32;
@@ -90,12 +90,9 @@ impl<'a> Generator<'a> {
             }
             // Vehicles get a share of the time even when the sockets have used up the tick.
             let limit = next_tick.max(clock.now() + TICK / 2);
-            while clock.now() < limit {
-                if !self.fleet.visit_next_vehicle(clock.now().min(end - 1)) {
-                    clock.sleep_until(next_tick);
-                    break;
-                }
-            }
+            self.fleet
+                .visit_vehicles(clock.now().min(end - 1), || clock.now() >= limit);
+            clock.sleep_until(next_tick);
         }
         Ok(())
     }
@@ -157,7 +154,8 @@ impl<'a> Generator<'a> {
             }
         }
         let now = clock.now();
-        for (time, _) in output.drain(..) {
+        for (time, datagram) in output.drain(..) {
+            self.fleet.recycle_buffer(datagram.payload);
             self.lag.record((now - time) / 1000)?;
         }
         Ok(())

@@ -173,7 +173,7 @@ impl<'a> Shard<'a> {
                 self.heap_bytes += measure_heap_change(|| node.advance(&mut context, send));
                 continue;
             }
-            self.fleet.visit_next_vehicle(now);
+            self.fleet.visit_vehicles(now, || false);
             while let Some((_, datagram)) = self.fleet.poll_arrival(now) {
                 if let Some(node) = self
                     .nodes

@@ -2,24 +2,28 @@
 
 const WORD: usize = 8;
 
-/// A bijection of `seed + index`, so no word repeats within a flow.
-fn compute_word(seed: u64, index: u64) -> [u8; WORD] {
-    let value = seed.wrapping_add(index).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    (value ^ (value >> 29)).to_le_bytes()
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// A word from the product of `seed + index` and [`MULTIPLIER`]. Both steps are bijections, so no
+/// word repeats within a flow.
+fn compute_word(product: u64) -> [u8; WORD] {
+    (product ^ (product >> 29)).to_le_bytes()
 }
 
 /// Fills `buffer` with the content from `offset`.
 pub fn fill_content(seed: u64, offset: u64, buffer: &mut [u8]) {
     let skip = offset as usize % WORD;
     let (head, rest) = buffer.split_at_mut(((WORD - skip) % WORD).min(buffer.len()));
-    head.copy_from_slice(&compute_word(seed, offset / WORD as u64)[skip..skip + head.len()]);
-    let mut index = offset.div_ceil(WORD as u64);
+    let multiply = |index: u64| seed.wrapping_add(index).wrapping_mul(MULTIPLIER);
+    head.copy_from_slice(&compute_word(multiply(offset / WORD as u64))[skip..skip + head.len()]);
+    // Additions vectorize on every processor, and 64-bit multiplications do not.
+    let mut product = multiply(offset.div_ceil(WORD as u64));
     let (words, tail) = rest.as_chunks_mut();
     for word in words {
-        *word = compute_word(seed, index);
-        index += 1;
+        *word = compute_word(product);
+        product = product.wrapping_add(MULTIPLIER);
     }
-    tail.copy_from_slice(&compute_word(seed, index)[..tail.len()]);
+    tail.copy_from_slice(&compute_word(product)[..tail.len()]);
 }
 
 /// The offset of the first byte of `data` that differs from the content at `offset`.

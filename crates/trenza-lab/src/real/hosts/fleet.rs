@@ -74,8 +74,8 @@ impl Thread<'_> {
                 self.ports.send_datagram(&datagram)?;
                 self.lag.record((clock.now() - time) / 1000)?;
             }
-            let limit = end.min(clock.now() + TICK);
-            while clock.now() < limit && fleet.visit_next_vehicle(clock.now().min(end - 1)) {}
+            let limit = clock.now() + TICK;
+            fleet.visit_vehicles(clock.now().min(end - 1), || clock.now() >= limit);
             clock.sleep_until(next_tick);
         }
         Ok(())
