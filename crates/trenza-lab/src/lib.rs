@@ -7,6 +7,7 @@
 pub mod bench;
 pub mod compare;
 
+mod chart;
 pub mod checker;
 mod credentials;
 pub mod explore;
@@ -20,5 +21,6 @@ pub mod report;
 pub mod scenario;
 pub mod simulation;
 mod stack;
+pub mod throughput;
 pub mod time;
 pub mod workload;

@@ -13,6 +13,7 @@ use trenza_lab::plan::Plan;
 use trenza_lab::report::Report;
 use trenza_lab::scenario::Scenario;
 use trenza_lab::simulation::{get_virtual_time, simulate};
+use trenza_lab::throughput::plot_throughput;
 use trenza_lab::time::to_seconds;
 use trenza_lab::{bench, compare, real};
 
@@ -74,6 +75,9 @@ struct RunArguments {
     /// Writes the report to this file as JSON.
     #[arg(long)]
     report: Option<PathBuf>,
+    /// Plots the summed rate of the `upload` flows to this file as SVG.
+    #[arg(long)]
+    plot: Option<PathBuf>,
     /// Multiplies every vehicle_count.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
@@ -128,15 +132,15 @@ fn run_scenario(arguments: &RunArguments) -> Result<bool> {
     )?;
     // A path that cannot be written fails before the run, and no earlier report outlives a failure.
     let create_file = |path: &PathBuf| {
-        std::fs::File::create(path)
-            .with_context(|| format!("cannot create report {}", path.display()))
+        std::fs::File::create(path).with_context(|| format!("cannot create {}", path.display()))
     };
     let report_file = arguments.report.as_ref().map(create_file).transpose()?;
+    arguments.plot.as_ref().map(create_file).transpose()?;
     if let Some(filter) = &arguments.log {
         start_tracing(filter)?;
     }
-    let report = if arguments.simulate {
-        Report::new(&plan, simulate(&plan)?, None)
+    let (recording, generator) = if arguments.simulate {
+        (simulate(&plan)?, None)
     } else {
         let options = real::Options {
             program: std::env::current_exe()?,
@@ -145,8 +149,12 @@ fn run_scenario(arguments: &RunArguments) -> Result<bool> {
             thread_count: arguments.threads,
         };
         let (recording, generator) = real::run_processes(&plan, &options)?;
-        Report::new(&plan, recording, Some(generator))
+        (recording, Some(generator))
     };
+    if let Some(path) = &arguments.plot {
+        plot_throughput(&plan, &recording, path)?;
+    }
+    let report = Report::new(&plan, recording, generator);
     if let Some(mut file) = report_file {
         writeln!(file, "{}", serde_json::to_string_pretty(&report)?)?;
     }

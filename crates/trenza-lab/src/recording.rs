@@ -82,6 +82,17 @@ impl Amplification {
     }
 }
 
+/// A fault that gave a link a new external address.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Rebind {
+    /// When the NAT changed.
+    pub time: Time,
+    /// When the first packet from the new address reached the backend.
+    pub first_arrival: Time,
+    /// The link's RTT with empty queues.
+    pub rtt: Time,
+}
+
 /// What crossed one vehicle's links.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct WireRecord {
@@ -91,6 +102,8 @@ pub struct WireRecord {
     pub amplifications: Vec<Option<Amplification>>,
     /// When the sink first got a packet more than 10 s after its last copy.
     pub late_sink_packet: Option<Time>,
+    /// The rebindings by a fault after which the link carried a packet.
+    pub rebinds: Vec<Rebind>,
 }
 
 /// The resource use of all backend processes together.

@@ -10,6 +10,7 @@ use crate::checker::{Incident, Measurement, measure_checks};
 use crate::plan::Plan;
 use crate::recording::{Recording, WireCounters};
 use crate::scenario::{Check, Level, Metric};
+use crate::throughput::RebindRecovery;
 use crate::time::{measure, to_seconds};
 
 /// Incidents that the text shows for each failed check.
@@ -37,6 +38,8 @@ pub struct Report {
     /// The share of copies and repetitions in the stream payload that the vehicles sent in the whole
     /// run, by their transports' own count.
     pub redundant_payload_percent: f64,
+    /// How fast bulk flows regain their rate, if a fault rebinds any.
+    pub rebind_recovery: Option<RebindRecovery>,
     /// The scenario's checks.
     pub checks: Vec<Outcome>,
     /// Every metric over all vehicles, without warm-up and drain.
@@ -159,6 +162,7 @@ impl Report {
             backend: BackendStats::new(plan, &recording),
             redundant_payload_percent: 100.0 * payload.redundant_bytes as f64
                 / payload_bytes.max(1) as f64,
+            rebind_recovery: RebindRecovery::measure(plan, &recording),
             checks,
             metrics,
         }
@@ -306,6 +310,16 @@ impl fmt::Display for Report {
             "Vehicles: {:.2}% of the payload sent is redundant",
             self.redundant_payload_percent
         )?;
+        if let Some(recovery) = &self.rebind_recovery {
+            writeln!(
+                formatter,
+                "Bulk flows after a rebinding: {:.1}% of {} regain their rate within 6 RTT; median {:.1}, p99 {:.1}",
+                recovery.within_6_rtts_percent,
+                recovery.sample_count,
+                recovery.median_rtts,
+                recovery.p99_rtts
+            )?;
+        }
         if let Some(stats) = &self.generator {
             let [user, kernel, generator, machine] = [
                 backend.user_cpu_cores,

@@ -5,21 +5,13 @@ use std::path::Path;
 
 use anyhow::Result;
 use itertools::Itertools;
-use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
-use plotters::prelude::*;
+use plotters::prelude::IntoLogRange;
 
 use super::report::{CaseReport, Row};
 use super::trial::Outcome;
 use super::workload::SAMPLE_INTERVAL;
+use crate::chart::{Series, draw_chart};
 
-/// The Okabe-Ito palette, which stays distinct with color vision deficiency.
-const COLORS: [RGBColor; 5] = [
-    RGBColor(0, 114, 178),
-    RGBColor(86, 180, 233),
-    RGBColor(213, 94, 0),
-    RGBColor(0, 158, 115),
-    RGBColor(204, 121, 167),
-];
 /// Higher ages, and samples that never arrived, are drawn at this value.
 const MAX_AGE_MS: f64 = 10_000.0;
 const MIN_AGE_MS: f64 = 10.0;
@@ -27,8 +19,6 @@ const MIN_AGE_MS: f64 = 10.0;
 const MAX_POINT_COUNT: usize = 600;
 /// Seconds shown before and after a fault.
 const FAULT_WINDOW: Range<f64> = -1.0..6.0;
-
-type Series = (String, Vec<(f64, f64)>);
 
 /// Writes `<case>-age.svg` with each stack's median run, and `<case>-distribution.svg` with all runs.
 pub fn write_plots(report: &CaseReport, directory: &Path) -> Result<()> {
@@ -67,7 +57,7 @@ pub fn write_plots(report: &CaseReport, directory: &Path) -> Result<()> {
         &path,
         &title,
         (times, time_label, f64::to_string),
-        (ages, "sample age, ms"),
+        (ages.log_scale(), "sample age, ms", format_log_tick),
         series,
     )?;
 
@@ -83,7 +73,11 @@ pub fn write_plots(report: &CaseReport, directory: &Path) -> Result<()> {
         &path,
         &title,
         (ages.log_scale(), "sample age, ms", format_log_tick),
-        (0.01..100.0, "samples at least this old, %"),
+        (
+            (0.01..100.0).log_scale(),
+            "samples at least this old, %",
+            format_log_tick,
+        ),
         series,
     )
 }
@@ -143,58 +137,4 @@ fn format_log_tick(value: &f64) -> String {
     } else {
         String::new()
     }
-}
-
-/// Draws lines over a logarithmic vertical axis. Each axis has a range and a label, and the
-/// horizontal one a format for its ticks.
-fn draw_chart<X>(
-    path: &Path,
-    title: &str,
-    x_axis: (X, &str, fn(&f64) -> String),
-    y_axis: (Range<f64>, &str),
-    series: Vec<Series>,
-) -> Result<()>
-where
-    X: AsRangedCoord<Value = f64>,
-    X::CoordDescType: ValueFormatter<f64>,
-{
-    let area = SVGBackend::new(path, (880, 440)).into_drawing_area();
-    area.fill(&WHITE)?;
-    let mut chart = ChartBuilder::on(&area)
-        .caption(title, ("sans-serif", 22))
-        .margin(14)
-        .x_label_area_size(44)
-        .y_label_area_size(64)
-        .build_cartesian_2d(x_axis.0, y_axis.0.log_scale())?;
-    chart
-        .configure_mesh()
-        .max_light_lines(0)
-        .bold_line_style(BLACK.mix(0.12))
-        .x_desc(x_axis.1)
-        .y_desc(y_axis.1)
-        .x_label_formatter(&x_axis.2)
-        .y_label_formatter(&format_log_tick)
-        .label_style(("sans-serif", 16))
-        .draw()?;
-    let first_points = series
-        .first()
-        .map(|series| series.1.clone())
-        .unwrap_or_default();
-    for ((label, points), color) in series.into_iter().zip(COLORS) {
-        let style = color.stroke_width(2);
-        let draw_legend = move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style);
-        chart
-            .draw_series(LineSeries::new(points, style))?
-            .label(label)
-            .legend(draw_legend);
-    }
-    // Trenza comes first in the legend, and would otherwise be hidden by the other lines.
-    chart.draw_series(LineSeries::new(first_points, COLORS[0].stroke_width(3)))?;
-    chart
-        .configure_series_labels()
-        .position(SeriesLabelPosition::UpperRight)
-        .background_style(WHITE.mix(0.85))
-        .label_font(("sans-serif", 16))
-        .draw()?;
-    Ok(area.present()?)
 }

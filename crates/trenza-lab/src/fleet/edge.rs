@@ -9,6 +9,7 @@ use super::Datagram;
 use super::transit::Payload;
 use super::wire::WireObserver;
 use crate::plan::{LinkPlan, LinkState, Plan};
+use crate::recording::Rebind;
 use crate::scenario::Interface;
 use crate::time::{NEVER, Time, from_duration};
 
@@ -19,6 +20,9 @@ struct EdgeLink {
     is_up: bool,
     /// When the link last went down, which dropped every packet on it.
     last_outage: Time,
+    rtt: Time,
+    /// The time of a fault's rebinding that no packet has followed yet.
+    unused_rebind: Option<Time>,
     /// The states that have not begun, and the start of the first.
     states: VecDeque<LinkState>,
     next_state_time: Time,
@@ -31,12 +35,15 @@ impl EdgeLink {
         {
             let start = Duration::from_nanos(state.start);
             self.nat.set_config(start, &state.config);
+            let delays = Direction::BOTH.map(|direction| state.config.channel(direction).delay);
+            self.rtt = from_duration(delays.iter().sum());
             if std::mem::replace(&mut self.is_up, state.is_up) && !state.is_up {
                 self.nat.rebind(start, RebindMode::AddressAndPort);
                 self.last_outage = state.start;
             }
             if let Some(mode) = state.rebind {
                 self.nat.rebind(start, mode);
+                self.unused_rebind = Some(state.start);
             }
             self.next_state_time = self.states.front().map_or(NEVER, |state| state.start);
         }
@@ -76,6 +83,8 @@ impl Edge {
             is_metered: link.is_metered,
             is_up: true,
             last_outage: 0,
+            rtt: 0,
+            unused_rebind: None,
             states: link.states.iter().cloned().collect(),
             next_state_time: 0,
         };
@@ -89,11 +98,11 @@ impl Edge {
         }
     }
 
-    /// The NAT of the link with `index`, after the faults up to `now`.
-    pub fn get_nat(&mut self, now: Time, index: usize) -> &mut Nat {
-        let link = &mut self.links[index];
-        link.apply_states(now);
-        &mut link.nat
+    /// The NAT of the link with `index`, whose addresses the caller changes at `now`.
+    pub fn begin_rebind(&mut self, now: Time, index: usize) -> &mut Nat {
+        self.links[index].apply_states(now);
+        self.links[index].unused_rebind = Some(now);
+        &mut self.links[index].nat
     }
 
     /// Takes a node's packet for the link with `index`.
@@ -121,7 +130,8 @@ impl Edge {
             self.wire
                 .on_downlink_departure(plan, now, (external, source), bytes.len());
         }
-        let nat = self.get_nat(now, index);
+        self.links[index].apply_states(now);
+        let nat = &mut self.links[index].nat;
         let Some(destination) = nat.translate_downlink(Duration::from_nanos(now), external, source)
         else {
             tracing::trace!(%source, %external, "Downlink has no NAT mapping");
@@ -167,6 +177,12 @@ impl Edge {
             source = link
                 .nat
                 .translate_uplink(delivery.time, source, destination)?;
+            let rebind = link.unused_rebind.take().map(|time| Rebind {
+                time,
+                first_arrival: now,
+                rtt: link.rtt,
+            });
+            self.wire.record.rebinds.extend(rebind);
         }
         payload.trace_arrival(now, link.interface, Direction::Uplink, source);
         self.wire.on_uplink_arrival(

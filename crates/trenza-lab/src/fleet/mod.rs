@@ -34,6 +34,7 @@ pub const GATEWAY_NAME: &str = "gateway.test";
 
 /// A visit may begin this long after its deadline without delaying a packet.
 const VISIT_MARGIN: Time = 4 * MILLISECOND;
+const BATCH_EVENT_COUNT: usize = 4096;
 
 /// A UDP datagram between a NAT and a node.
 pub type Datagram = Packet<Vec<u8>>;
@@ -78,6 +79,8 @@ pub struct Fleet<'a> {
     /// For vehicles that swap addresses: who held the address when a connection ID first appeared.
     addressees: FxHashMap<u64, Option<usize>>,
     events: Vec<Event>,
+    /// Earlier events. One growing vector would stall the thread while it is copied.
+    event_batches: Vec<Vec<Event>>,
     buffer: Vec<u8>,
 }
 
@@ -122,6 +125,7 @@ impl<'a> Fleet<'a> {
                 .collect(),
             addressees: FxHashMap::default(),
             events: Vec::new(),
+            event_batches: Vec::new(),
             buffer: vec![0; BUFFER_BYTES],
         };
         for (position, vehicle) in indices.iter().copied().enumerate() {
@@ -178,6 +182,9 @@ impl<'a> Fleet<'a> {
             (&mut self.transit, position),
             should_yield,
         );
+        if self.events.len() >= BATCH_EVENT_COUNT {
+            self.event_batches.push(self.events.drain(..).collect());
+        }
         self.timers
             .set(position, self.find_deadline(position, event_time));
     }
@@ -247,7 +254,7 @@ impl<'a> Fleet<'a> {
         let mut recording = recording
             .lock()
             .expect("no thread panics while it holds the recording");
-        recording.add_events(self.events);
+        recording.add_events(self.event_batches.into_iter().flatten().chain(self.events));
         for (vehicle, edge) in self.vehicles.iter().zip(self.edges) {
             recording.vehicle_stats += vehicle.sum_stats();
             recording.wires[edge.vehicle] = edge.wire.record;
@@ -261,8 +268,8 @@ impl<'a> Fleet<'a> {
             .get_disjoint_mut(positions)
             .expect("a pair has two vehicles");
         let nats = [
-            first.get_nat(now, links[0].1),
-            second.get_nat(now, links[1].1),
+            first.begin_rebind(now, links[0].1),
+            second.begin_rebind(now, links[1].1),
         ];
         for (nat, partner) in nats.iter().zip([links[1], links[0]]) {
             let pool = self.plan.find_pool(nat.pool().first_ipv4.into());

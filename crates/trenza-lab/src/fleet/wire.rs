@@ -45,7 +45,7 @@ impl WireObserver {
             record: WireRecord {
                 counters: vec![WireCounters::default(); window_count],
                 amplifications: vec![None; window_count],
-                late_sink_packet: None,
+                ..WireRecord::default()
             },
             exchanges: FxHashMap::default(),
             unanswered: Vec::new(),

@@ -5,6 +5,7 @@ mod generator;
 pub mod hosts;
 mod library;
 mod node;
+mod prefault;
 mod supervisor;
 pub(crate) mod system;
 
@@ -26,6 +27,7 @@ pub use node::run_node;
 use self::clock::Clock;
 use self::generator::{Generator, MAX_LOOKAHEAD};
 use self::node::{NodeSettings, read_events};
+use self::prefault::prefault_heap;
 use self::supervisor::{NodeRecord, Supervisor};
 use self::system::{
     ProcessUsage, count_backlog_drops, count_socket_drops, list_sample_times, read_machine_time,
@@ -105,6 +107,7 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
         .map(create_generator)
         .collect::<Result<_>>()?;
 
+    prefault_heap(plan, generators.len());
     let backlog_drops = count_backlog_drops()?;
     let (nodes, resources) = run_threads(plan, supervisors, &mut generators)?;
     let mut stats = summarize_generators(&generators)?;
