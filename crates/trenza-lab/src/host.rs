@@ -7,6 +7,8 @@ use trenza_proto::{
     Instant, PathEvent, ReadError, Route, StreamId, WriteError,
 };
 
+use crate::id_loss::IdLoss;
+use crate::plan::Plan;
 use crate::recording::EventKind;
 use crate::time::{NEVER, Time, Timers};
 use crate::workload::{self, Context, Progress, StreamError, Transport};
@@ -44,11 +46,13 @@ pub struct Host {
     timers: Timers,
     /// An event that sending raised, such as a stream becoming writable.
     pending_event: Option<Event>,
+    id_loss: Option<IdLoss>,
 }
 
 impl Host {
-    pub fn new(endpoint: Endpoint) -> Self {
+    pub fn new(plan: &Plan, endpoint: Endpoint, seed: [u8; 32]) -> Self {
         Self {
+            id_loss: IdLoss::new(plan, seed),
             endpoint,
             slots: Vec::new(),
             ready: Vec::new(),
@@ -131,10 +135,23 @@ impl Host {
     pub fn transmit(&mut self, context: &mut Context, mut send: impl FnMut(Route, &[u8])) -> bool {
         let now = Instant::from_nanos(context.now);
         let mut datagram_count = 0;
+        // The loss of connection IDs is drawn for each datagram.
+        let max_segments = if self.id_loss.is_some() {
+            1
+        } else {
+            MAX_SEGMENTS
+        };
         while let Some(transmit) = self
             .endpoint
-            .poll_transmit(now, context.buffer, MAX_SEGMENTS)
+            .poll_transmit(now, context.buffer, max_segments)
         {
+            if self
+                .id_loss
+                .as_mut()
+                .is_some_and(|loss| loss.draw_drop(&self.endpoint))
+            {
+                continue;
+            }
             for datagram in context.buffer[..transmit.length].chunks(transmit.segment_size) {
                 send(transmit.route, datagram);
                 datagram_count += 1;

@@ -13,6 +13,7 @@ mod credentials;
 pub mod explore;
 mod fleet;
 mod host;
+mod id_loss;
 mod percentile;
 pub mod plan;
 pub mod real;

@@ -29,6 +29,8 @@ pub struct EndpointStats {
     pub stateless_resets: u64,
     /// Paths that moved to another address.
     pub migrations: u64,
+    /// Frames sent that issue or retire a connection ID, repeated ones included.
+    pub connection_id_frames: u64,
     /// Payload sent, over all connections.
     pub payload: ConnectionStats,
     /// Connections that exist now, handshaking and closing ones included.
@@ -47,6 +49,7 @@ impl AddAssign for EndpointStats {
         self.refusals += other.refusals;
         self.stateless_resets += other.stateless_resets;
         self.migrations += other.migrations;
+        self.connection_id_frames += other.connection_id_frames;
         self.payload.add(other.payload);
         self.connection_count += other.connection_count;
     }

@@ -10,6 +10,8 @@ use crate::time::{NEVER, Period, SECOND, Time, find_current_or_next, to_millisec
 
 /// A close this soon after an outage belongs to it.
 const OUTAGE_MARGIN: Time = 3 * SECOND;
+/// The longest time that a handshake packet spends on a link.
+const HANDSHAKE_TRANSIT: Time = SECOND;
 /// A path is healthy once its link has been usable for this long.
 const HEALTHY_AFTER: Time = 3 * SECOND;
 
@@ -91,10 +93,16 @@ pub fn list_connections<'a>(
                 .backend_close
                 .take_if(|(time, _)| *time + CLOCK_MARGIN >= end);
         }
-        let downtime = find_current_or_next(
-            &plan.nodes[connection.node].downtimes,
-            connection.accepted.unwrap_or(connection.opened),
-        );
+        // The node may have crashed while its half of the handshake was on the way.
+        let is_rejected = connection.accepted.is_none() && connection.vehicle_close.is_some();
+        let downtimes = &plan.nodes[connection.node].downtimes;
+        let during_handshake = downtimes.iter().find(|downtime| {
+            is_rejected
+                && (downtime.start..downtime.start + HANDSHAKE_TRANSIT).contains(&connection.opened)
+        });
+        let downtime = during_handshake.or_else(|| {
+            find_current_or_next(downtimes, connection.accepted.unwrap_or(connection.opened))
+        });
         connection.node_crash = downtime
             .map(|downtime| downtime.start)
             .filter(|crash| *crash <= end);

@@ -144,6 +144,7 @@ impl Generator {
             stream_receive_window_bytes: self
                 .draw_event(0.1)
                 .then(|| self.choose(&[16 << 10, 64 << 10, 256 << 10])),
+            connection_id_loss_percent: None,
             backend_node_count: node_count,
             link_profiles,
             traffic_profiles,

@@ -25,6 +25,12 @@ pub struct Settings {
     pub vehicle: usize,
 }
 
+/// The secret of `vehicle`, which outlives its crashes.
+pub fn draw_secret(plan: &Plan, vehicle: usize) -> [u8; 32] {
+    plan.create_generator(Concern::VehicleEndpoint, [vehicle, 0])
+        .random()
+}
+
 struct Connection {
     flows: Range<FlowId>,
     progress: Vec<Progress>,
@@ -77,10 +83,6 @@ impl Client {
                 ClassSet::ALL
             },
         });
-        let draw_bytes = |label| {
-            plan.create_generator(Concern::VehicleEndpoint, [vehicle, label])
-                .random()
-        };
         let server_name = GATEWAY_NAME
             .try_into()
             .expect("the gateway's name is a DNS name");
@@ -89,11 +91,14 @@ impl Client {
             server_name,
             gateways,
             interfaces.collect(),
-            draw_bytes(0),
+            draw_secret(plan, vehicle),
         );
         config.transport = plan.build_transport_config().into();
+        let seed = plan
+            .create_generator(Concern::VehicleEndpoint, [vehicle, uptime + 1])
+            .random();
         let mut client = Self {
-            host: Host::new(Endpoint::new_client(config, draw_bytes(uptime + 1))),
+            host: Host::new(plan, Endpoint::new_client(config, seed), seed),
             ranking,
             connections: Vec::new(),
             dial_timers: Timers::default(),

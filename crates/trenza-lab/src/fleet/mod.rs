@@ -4,6 +4,7 @@
 //! therefore run late by a lookahead below that delay, and handle all events of that period in one
 //! visit, while its state is in the CPU cache. Its packets still arrive one by one at their own times.
 
+mod addressee;
 mod client;
 mod edge;
 mod transit;
@@ -15,11 +16,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::Result;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use trenza_emulator::{Cell, Packet};
 use trenza_proto::pki::{Authority, Role};
 use trenza_proto::tls::build_client_tls;
 
+use self::addressee::Addressees;
 use self::client::Settings;
 use self::edge::Edge;
 use self::transit::Transit;
@@ -75,9 +77,7 @@ pub struct Fleet<'a> {
     actions: VecDeque<(Time, Action)>,
     /// The link that holds each address pool now, by the link that started with it.
     holders: FxHashMap<LinkIndex, LinkIndex>,
-    swapping_vehicles: FxHashSet<usize>,
-    /// For vehicles that swap addresses: who held the address when a connection ID first appeared.
-    addressees: FxHashMap<u64, Option<usize>>,
+    addressees: Addressees,
     events: Vec<Event>,
     /// Earlier events. One growing vector would stall the thread while it is copied.
     event_batches: Vec<Vec<Event>>,
@@ -119,11 +119,7 @@ impl<'a> Fleet<'a> {
             timers: Timers::default(),
             actions: actions.into(),
             holders: FxHashMap::default(),
-            swapping_vehicles: swaps
-                .iter()
-                .flat_map(|swap| swap.links.map(|(vehicle, _)| vehicle))
-                .collect(),
-            addressees: FxHashMap::default(),
+            addressees: Addressees::default(),
             events: Vec::new(),
             event_batches: Vec::new(),
             buffer: vec![0; BUFFER_BYTES],
@@ -232,14 +228,9 @@ impl<'a> Fleet<'a> {
             return;
         };
         let edge = &mut self.edges[position];
-        let is_addressee = !self.swapping_vehicles.contains(&index) || {
-            let sender = edge.wire.has_received(endpoints).then_some(index);
-            let addressee = self
-                .addressees
-                .entry(read_connection_id(&datagram.payload))
-                .or_insert(sender);
-            *addressee == Some(index) && sender.is_some()
-        };
+        let is_addressee = self.addressees.is_addressee(index, &datagram.payload, || {
+            edge.wire.has_received(endpoints)
+        });
         edge.pass_downlink(self.plan, now, link, datagram, is_addressee);
         let earliest_arrival = now + edge.min_delay;
         self.timers
@@ -262,6 +253,8 @@ impl<'a> Fleet<'a> {
     }
 
     fn swap_addresses(&mut self, now: Time, links: [LinkIndex; 2]) {
+        self.addressees
+            .record_swap(self.plan, links.map(|(vehicle, _)| vehicle));
         let positions = links.map(|(vehicle, _)| self.positions[&vehicle]);
         let [first, second] = self
             .edges
@@ -278,13 +271,4 @@ impl<'a> Fleet<'a> {
         let [first, second] = nats;
         first.swap_addresses(Duration::from_nanos(now), second);
     }
-}
-
-/// The first 8 bytes of the destination connection ID (RFC 8999 section 5).
-fn read_connection_id(datagram: &[u8]) -> u64 {
-    let has_long_header = datagram.first().is_some_and(|byte| byte & 0x80 != 0);
-    let id = datagram
-        .get(if has_long_header { 6 } else { 1 }..)
-        .and_then(<[u8]>::first_chunk);
-    id.map_or(0, |bytes| u64::from_be_bytes(*bytes))
 }

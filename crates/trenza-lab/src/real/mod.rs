@@ -57,6 +57,10 @@ pub struct Options {
 
 /// Runs `plan`, and returns what was observed and how well the load generator kept its schedule.
 pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, GeneratorStats)> {
+    anyhow::ensure!(
+        plan.scenario.connection_id_loss_percent.is_none(),
+        "connection_id_loss_percent needs --simulate"
+    );
     let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
     let core_count = std::thread::available_parallelism()?.get();

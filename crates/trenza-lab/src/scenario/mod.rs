@@ -50,6 +50,8 @@ pub struct Scenario {
     pub drain_s: f64,
     /// Fixed stream receive window at both ends.
     pub stream_receive_window_bytes: Option<u64>,
+    /// Share of the packets that issue or retire connection IDs that is dropped. Only in a simulation.
+    pub connection_id_loss_percent: Option<f64>,
     /// Number of backend nodes.
     pub backend_node_count: u16,
     /// Link profiles by name.
@@ -143,6 +145,11 @@ impl Scenario {
         check_range("backend_node_count", self.backend_node_count, 1..=64)?;
         let window = self.stream_receive_window_bytes;
         check_range("stream_receive_window_bytes", window, 1..=1 << 32)?;
+        check_range(
+            "connection_id_loss_percent",
+            self.connection_id_loss_percent,
+            0.0..=100.0,
+        )?;
         for (name, profile) in &self.link_profiles {
             let result = profile.validate();
             result.with_context(|| format!("in link_profiles.{name}"))?;

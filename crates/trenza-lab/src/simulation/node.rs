@@ -117,11 +117,8 @@ impl Node {
                     .plan
                     .create_generator(Concern::NodeEndpoint, labels)
                     .random();
-                self.host = Some(Host::new(Endpoint::new_server(
-                    Arc::clone(&self.config),
-                    0,
-                    seed,
-                )));
+                let endpoint = Endpoint::new_server(Arc::clone(&self.config), 0, seed);
+                self.host = Some(Host::new(context.plan, endpoint, seed));
             }
             NodeTransition::Crash => {
                 self.host = None;

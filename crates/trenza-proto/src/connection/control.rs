@@ -125,6 +125,10 @@ impl Connection {
         let fits = packet.writer.put_frame(&frame);
         if fits {
             packet.frames.push(SentFrame::Control(control));
+            shared.stats.connection_id_frames += u64::from(matches!(
+                control,
+                Control::NewId { .. } | Control::RetireId { .. }
+            ));
         }
         fits
     }

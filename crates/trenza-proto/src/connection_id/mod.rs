@@ -82,6 +82,11 @@ impl IdCodec {
         }
     }
 
+    /// The codec of a client, which is one worker behind no load balancer.
+    pub fn for_client(secret: &[u8; 32]) -> Self {
+        Self::new(secret, None, 0, Steering::new(secret, 1), 0)
+    }
+
     /// The ID for `id`, steered to this worker. Each field is cut to its limit's width.
     pub fn encode(&self, id: LocalId) -> ConnectionId {
         let plaintext = u128::from(self.node_id) << NODE_SHIFT

@@ -26,7 +26,7 @@ use crate::connection_id::IdCodec;
 use crate::crypto::{TokenKey, derive_key};
 use crate::link::{LinkId, Peer};
 use crate::timer::{TimerOwner, TimerQueue};
-use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side, Steering};
+use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side};
 
 use client::Client;
 use prefetch::PREFETCH_BATCH;
@@ -62,7 +62,7 @@ pub struct Endpoint {
 impl Endpoint {
     /// A client. `seed` must be unpredictable, except in a simulation.
     pub fn new_client(config: ClientConfig, seed: [u8; 32]) -> Self {
-        let codec = IdCodec::new(&config.secret, None, 0, Steering::new(&config.secret, 1), 0);
+        let codec = IdCodec::for_client(&config.secret);
         let mut shared = Shared::new(Side::Client, config.transport.clone(), codec, seed);
         for _ in &config.gateways {
             shared.links.peers.insert(Peer::default());
