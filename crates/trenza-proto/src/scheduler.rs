@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use crate::link::{Link, LinkHealth, LinkId, Links};
+use crate::link::{Link, LinkHealth, LinkId, Links, SLOW_VERDICT_RTT};
 use crate::path::Path;
 use crate::{Class, Instant};
 
@@ -17,9 +17,6 @@ use crate::{Class, Instant};
 const LOSS_WEIGHTS: [f32; 4] = [1.0, 2.0, 6.0, 12.0];
 /// Added, with two round trips, to the predicted arrival on a link with an overdue packet.
 const SUSPECT_PENALTY: Duration = Duration::from_millis(50);
-/// On a slower link the failure verdict takes too long to wait for it before using a faster backup.
-const SLOW_VERDICT_RTT: Duration = Duration::from_millis(120);
-const SLOW_VERDICT_PERIOD: Duration = Duration::from_secs(2);
 
 /// A path that may carry a class.
 #[derive(Clone, Copy, Debug)]
@@ -80,7 +77,7 @@ impl Ranking {
                 continue;
             };
             let link = &links[link_id];
-            if !path.policy.backup && is_slow_and_silent(now, link) {
+            if !path.policy.backup && link.is_slow_and_silent(now) {
                 backup_rtt_limit = backup_rtt_limit.max(
                     link.rtt
                         .smoothed()
@@ -212,12 +209,4 @@ fn predict_arrival(path: &Path, link: &Link, class: Class) -> Duration {
         arrival += 2 * rtt + SUSPECT_PENALTY;
     }
     arrival + path.get_backoff(rtt)
-}
-
-fn is_slow_and_silent(now: Instant, link: &Link) -> bool {
-    matches!(
-        link.health.state(),
-        LinkHealth::Suspect | LinkHealth::Failed
-    ) && link.rtt.smoothed() > SLOW_VERDICT_RTT
-        && now - link.health.unhealthy_since() < SLOW_VERDICT_PERIOD
 }

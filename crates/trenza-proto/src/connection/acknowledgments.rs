@@ -69,6 +69,10 @@ impl Connection {
                         connection.write_ack_frame(shared, index, packet);
                     }
                     connection.write_pending_acks(shared, carrier, packet);
+                    // The peer's rescue has found a link that works, which our best one may not.
+                    if connection.streams.has_pending_report() {
+                        connection.write_stream_controls(packet);
+                    }
                     connection.request_link_sample(shared, carrier, packet);
                 },
             )

@@ -129,7 +129,14 @@ impl Connection {
                 },
             )?
             .length;
-        shared.links[link].sent_bytes += length as u64;
+        if response.is_some() {
+            shared.links.mark_ready(link);
+        }
+        let link = &mut shared.links[link];
+        link.on_packet_sent(now, length);
+        if response.is_some() {
+            link.health.on_response_sent(now, link.probe_timeout());
+        }
         Some(Transmit::from_datagram(route, length))
     }
 

@@ -75,7 +75,8 @@ impl Connection {
                 frame_type: Some(error.frame_type),
                 reason: truncate_reason(&error.reason),
             }),
-            ConnectionError::GatewayFailed | ConnectionError::ClientRestarted => Some(CloseFrame {
+            // After `ClientRestarted` the closes would only delay the new process's handshakes.
+            ConnectionError::GatewayFailed => Some(CloseFrame {
                 code: ErrorCode::NO_VIABLE_PATH.0,
                 frame_type: Some(0),
                 reason: error.to_string(),

@@ -12,7 +12,7 @@ use crate::path::{IdState, RemoteId};
 use crate::recovery::AckPolicy;
 use crate::stream::Accepted;
 use crate::wire::{Frame, StreamFrame};
-use crate::{ConnectionError, ConnectionEvent, ErrorCode, PathId, Side, TransportError};
+use crate::{ConnectionError, ConnectionEvent, ErrorCode, PathId, Side, StreamId, TransportError};
 
 /// Values of `max_ack_delay` from here on are invalid (RFC 9000 section 18.2).
 const ACK_DELAY_LIMIT: Duration = Duration::from_millis(1 << 14);
@@ -46,14 +46,16 @@ impl Connection {
             Frame::Stream(frame) => {
                 let accepted = self.streams.handle_frame(frame)?;
                 arrival.is_stored &= accepted != Accepted::No;
-                if accepted == Accepted::Stale {
-                    if let (StreamFrame::Data { id, .. }, true) = (frame, self.peer.fleet_extension)
-                    {
-                        self.streams.report_received_offset(id);
+                if let StreamFrame::Received { .. } = frame {
+                    // The latest rescue has missed the bytes that the reader waits for.
+                    self.rescue.next_scan = self.rescue.next_scan.min(shared.now);
+                }
+                match (frame, accepted) {
+                    (StreamFrame::Data { id, .. }, Accepted::Stale) => self.report_progress(id),
+                    (StreamFrame::Data { id, .. }, Accepted::Duplicate) => {
+                        arrival.duplicate_streams.push(id)
                     }
-                    self.paths
-                        .iter_mut()
-                        .for_each(|path| path.received.rearm_repeats());
+                    _ => {}
                 }
             }
             Frame::Ack(ack) => {
@@ -64,6 +66,10 @@ impl Connection {
                 let path = &mut self.paths[arrival.path_index];
                 path.received.request_ack(shared.now);
                 path.is_ack_pinned = true;
+                // A rescue ends with this frame.
+                for id in std::mem::take(&mut arrival.duplicate_streams) {
+                    self.report_progress(id);
+                }
             }
             Frame::Datagram(data) => {
                 let mut limit = shared.config.datagram_buffer;
@@ -119,6 +125,16 @@ impl Connection {
             _ => self.handle_path_frame(shared, frame)?,
         }
         Ok(())
+    }
+
+    /// The peer resends bytes of stream `id` that have arrived, so it has missed acknowledgments.
+    fn report_progress(&mut self, id: StreamId) {
+        if self.peer.fleet_extension {
+            self.streams.report_received_offset(id);
+        }
+        for path in &mut self.paths {
+            path.received.rearm_repeats();
+        }
     }
 
     fn check_frame_allowed(&self, side: Side, frame: &Frame<'_>) -> Result<(), TransportError> {

@@ -170,7 +170,12 @@ impl Connection {
         }
         for frame in packet.frames {
             match frame {
-                SentFrame::Stream(frame) => self.streams.on_acknowledged(now, frame),
+                SentFrame::Stream(frame) => {
+                    if frame.is_credit() {
+                        self.rescue.credit_wait_start = Instant::NEVER;
+                    }
+                    self.streams.on_acknowledged(now, frame)
+                }
                 SentFrame::Control(control) => self.on_control_acknowledged(shared, control),
                 SentFrame::Crypto { offset, length } => {
                     if let Some(tls) = &mut self.tls {

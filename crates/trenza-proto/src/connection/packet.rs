@@ -109,7 +109,7 @@ impl Connection {
         );
         let sealed = self.write_packet(shared, index, destination, buffer, fill)?;
         let (now, link) = (shared.now, &mut shared.links[link_id]);
-        link.sent_bytes += sealed.length as u64;
+        link.on_packet_sent(now, sealed.length);
         if sealed.is_ack_eliciting {
             let size = sealed.length as u16;
             link.bytes_since_immediate_ack = if sealed.requests_immediate_ack {

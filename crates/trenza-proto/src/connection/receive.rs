@@ -1,5 +1,7 @@
 //! 1-RTT packets: decryption, duplicates, and what their arrival says about paths.
 
+use smallvec::SmallVec;
+
 use super::acknowledgments::align_ack;
 use super::{Connection, Phase, Shared};
 use crate::connection_id::LocalId;
@@ -7,7 +9,7 @@ use crate::crypto::{Level, OpenError, Opened};
 use crate::path::{IdState, Path, PathState};
 use crate::qlog::PacketId;
 use crate::wire::Frames;
-use crate::{ConnectionError, Route, Side};
+use crate::{ConnectionError, Route, Side, StreamId};
 
 /// The packet whose frames are being handled.
 pub(super) struct Arrival {
@@ -18,6 +20,7 @@ pub(super) struct Arrival {
     pub(super) is_duplicate: bool,
     /// From a RECEIVE_TIME frame, for the next ACK frame.
     pub(super) receive_time: Option<u32>,
+    pub(super) duplicate_streams: SmallVec<[StreamId; 2]>,
 }
 
 impl Connection {
@@ -61,6 +64,7 @@ impl Connection {
                         is_stored: true,
                         is_duplicate: false,
                         receive_time: None,
+                        duplicate_streams: SmallVec::new(),
                     },
                     local,
                     packet,

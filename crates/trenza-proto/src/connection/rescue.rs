@@ -4,11 +4,17 @@
 //! packets, repeated loss on a slow path, an MTU that has dropped. Whatever the cause, once its
 //! acknowledged offset has stood still for too long, its next bytes are sent in a small packet on the
 //! fastest link. Like a PTO probe (RFC 9002 section 7.5), that packet waits for no window or class.
+//!
+//! The peer's streams may be waiting for us too: for flow control credit, or for the announcement of
+//! a path. Those are rescued in the same way.
 
 use std::time::Duration;
 
+use super::packet::Packet;
+use super::schedule::can_announce;
 use super::{Connection, Shared};
-use crate::link::LinkId;
+use crate::link::{Link, LinkId, ProbeRole, RescueRequest};
+use crate::path::PathState;
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
 use crate::stream::SentStreamFrame;
@@ -18,29 +24,45 @@ use crate::{Class, Instant, PathId, StreamId, Transmit};
 /// It leaves the bound time for several attempts.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 /// Less the time that news of the stall takes on the regular links.
-const BACKUP_STALL_TIMEOUT: Duration = Duration::from_millis(600);
+const BACKUP_STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A stall this long, plus one RTT, has used half of the bound. Longer ones count as equally urgent,
+/// so that a stream whose peer never answers does not keep the others waiting.
+const LATE_STALL: Duration = Duration::from_millis(500);
 const SCAN_INTERVAL: Duration = Duration::from_millis(150);
+/// While many streams are stalled, a rescue is repeated when it is overdue, or else after this long.
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// With more streams or connections waiting, the link is overloaded, and small packets only waste it.
 const MAX_FLOW_COUNT: usize = 256;
 const OVERLOAD_RESCUE_COUNT: usize = 2;
 /// Bytes of each stream: a whole record while few are stalled, and less while many share the link.
 const RECORD_LENGTH: u64 = 256;
-const SHORT_LENGTH: u64 = 48;
-const FEW_STALLED_COUNT: usize = 4;
+const SHORT_LENGTH: u64 = 32;
 const PACKET_SIZE: usize = 600;
 
+/// What a rescue sends.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum Subject {
+    Stream(StreamId),
+    /// The frames that raise the peer's limits.
+    Credit,
+}
+
 pub(super) struct Rescue {
-    /// `NEVER` while every stream is acknowledged.
+    /// `NEVER` while nothing waits for an acknowledgment.
     pub(super) next_scan: Instant,
-    last_rescue: Instant,
-    pending: Vec<(PathId, StreamId)>,
+    /// No scan comes earlier, so that the latest rescue has time to work.
+    earliest_scan: Instant,
+    /// Since when credit has been pending or in flight, with none acknowledged.
+    pub(super) credit_wait_start: Instant,
+    pending: Vec<(PathId, Subject)>,
 }
 
 impl Default for Rescue {
     fn default() -> Self {
         Self {
             next_scan: Instant::NEVER,
-            last_rescue: Instant::ZERO,
+            earliest_scan: Instant::ZERO,
+            credit_wait_start: Instant::NEVER,
             pending: Vec::new(),
         }
     }
@@ -49,51 +71,102 @@ impl Default for Rescue {
 impl Rescue {
     /// A link may have started to work.
     pub(super) fn scan_early(&mut self, now: Instant) {
-        self.next_scan = self
-            .next_scan
-            .min(now.max(self.last_rescue + SCAN_INTERVAL));
+        self.next_scan = self.next_scan.min(now.max(self.earliest_scan));
     }
 }
 
 impl Connection {
     pub(super) fn watch_streams(&mut self, shared: &mut Shared) {
-        if !self.streams.has_unacknowledged_data() {
+        let now = shared.now;
+        if self.rescue.credit_wait_start == Instant::NEVER && self.streams.has_pending_credit() {
+            self.rescue.credit_wait_start = now;
+        }
+        if !self.streams.has_unacknowledged_data()
+            && self.rescue.credit_wait_start == Instant::NEVER
+            && !self.is_announcing(shared)
+        {
             self.rescue.next_scan = Instant::NEVER;
-        } else if self.rescue.next_scan <= shared.now {
-            self.rescue.next_scan = shared.now + SCAN_INTERVAL;
+        } else if self.rescue.next_scan <= now {
+            self.rescue.next_scan = now + SCAN_INTERVAL;
             self.scan_streams(shared);
+            self.repeat_announcement(shared);
         } else {
-            self.rescue.next_scan = self.rescue.next_scan.min(shared.now + STALL_TIMEOUT);
+            self.rescue.next_scan = self.rescue.next_scan.min(now + STALL_TIMEOUT);
+        }
+    }
+
+    /// Whether the server may have no path, until the announcement of our only working one arrives.
+    fn is_announcing(&self, shared: &Shared) -> bool {
+        self.has_single_link
+            && self.paths.iter().any(|path| {
+                path.announcement.is_unacknowledged
+                    && !path.is_unresponsive()
+                    && path
+                        .get_working_link(&shared.links)
+                        .is_some_and(|link| link.probe_role != ProbeRole::Standby)
+            })
+    }
+
+    fn repeat_announcement(&mut self, shared: &mut Shared) {
+        if self.is_announcing(shared) {
+            let paths = self.paths.iter_mut();
+            for path in paths.filter(|path| {
+                path.link_id()
+                    .is_some_and(|link| shared.links[link].probe_role != ProbeRole::Standby)
+            }) {
+                path.announcement.on_lost();
+            }
+        }
+    }
+
+    /// The peer cannot send on a path before it is announced, so a backlog must not hold that up.
+    pub(super) fn rescue_announcement(&mut self, shared: &mut Shared, index: usize) {
+        let path = &self.paths[index];
+        if path.state == PathState::Open && can_announce(shared, path) {
+            let stall = if self.has_single_link {
+                Duration::MAX
+            } else {
+                Duration::ZERO
+            };
+            self.queue_rescue(shared, index, stall);
         }
     }
 
     fn scan_streams(&mut self, shared: &mut Shared) {
         let now = shared.now;
-        let mut stalled = self.streams.list_stalled(now - STALL_TIMEOUT);
-        stalled.truncate(if stalled.len() > MAX_FLOW_COUNT {
+        let mut streams = self.streams.list_stalled(now - STALL_TIMEOUT);
+        streams.truncate(if streams.len() > MAX_FLOW_COUNT {
             OVERLOAD_RESCUE_COUNT
         } else {
             MAX_FLOW_COUNT
         });
+        let credit_wait_start = self.rescue.credit_wait_start;
+        let credit = (credit_wait_start <= now - STALL_TIMEOUT)
+            .then(|| (credit_wait_start, Subject::Credit, self.get_control_class()));
+        let stalled: Vec<_> = streams
+            .into_iter()
+            .map(|(since, id, class)| (since, Subject::Stream(id), class))
+            .chain(credit)
+            .collect();
         // Those that still wait from the last scan keep their turn.
         let is_waiting = |path: PathId| {
             self.paths
                 .iter()
                 .any(|other| other.id == path && other.is_rescue_queued)
         };
-        self.rescue.pending.retain(|(path, stream)| {
-            is_waiting(*path) && stalled.iter().any(|(_, id, _)| id == stream)
+        self.rescue.pending.retain(|(path, subject)| {
+            is_waiting(*path) && stalled.iter().any(|(_, other, _)| other == subject)
         });
-        for (since, stream, class) in stalled {
-            let Some((index, link)) = self.select_rescue_path(shared, stream, class, now - since)
-            else {
+        for (since, subject, class) in stalled {
+            let stall = now - since;
+            let Some(index) = self.select_rescue_path(shared, subject, class, stall) else {
                 continue;
             };
-            let path = &mut self.paths[index];
-            if !self.rescue.pending.contains(&(path.id, stream)) {
-                self.rescue.pending.push((path.id, stream));
+            let entry = (self.paths[index].id, subject);
+            if !self.rescue.pending.contains(&entry) {
+                self.rescue.pending.push(entry);
             }
-            self.queue_rescue(shared, index, link);
+            self.queue_rescue(shared, index, stall);
         }
     }
 
@@ -101,16 +174,19 @@ impl Connection {
     fn select_rescue_path(
         &self,
         shared: &Shared,
-        stream: StreamId,
+        subject: Subject,
         class: Class,
         stall: Duration,
-    ) -> Option<(usize, LinkId)> {
+    ) -> Option<usize> {
         let ranking = Ranking::for_rescue(shared.now, &self.paths, &shared.links, class);
         let is_sole = ranking
             .choices()
             .iter()
             .all(|choice| self.paths[choice.path_index].policy.backup);
-        let is_in_flight = !self.streams.is_head_pending(stream);
+        let is_in_flight = match subject {
+            Subject::Stream(id) => !self.streams.is_head_pending(id),
+            Subject::Credit => !self.streams.has_pending_credit(),
+        };
         let choice = ranking.choices().iter().find(|choice| {
             let link = &shared.links[choice.link];
             let timeout = if self.paths[choice.path_index].policy.backup && !is_sole {
@@ -127,47 +203,57 @@ impl Connection {
             };
             stall >= timeout + round_trip && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
         })?;
-        Some((choice.path_index, choice.link))
+        Some(choice.path_index)
     }
 
-    pub(super) fn queue_rescue(&mut self, shared: &mut Shared, index: usize, link: LinkId) {
-        if !std::mem::replace(&mut self.paths[index].is_rescue_queued, true) {
-            let rescues = &mut shared.links[link].rescues;
-            if self.streams.default_class() == Class::Realtime
-                && self.rescue.last_rescue + SCAN_INTERVAL <= shared.now
-            {
-                rescues.push_front(self.handle);
+    fn queue_rescue(&mut self, shared: &mut Shared, index: usize, stall: Duration) {
+        let (now, path) = (shared.now, &mut self.paths[index]);
+        let Some(link_id) = path.link_id().filter(|_| !path.is_rescue_queued) else {
+            return;
+        };
+        path.is_rescue_queued = true;
+        let link = &mut shared.links[link_id];
+        let late_stall = LATE_STALL + link.rtt.min();
+        let is_first =
+            self.streams.default_class() == Class::Realtime && self.rescue.earliest_scan <= now;
+        link.rescues.push(RescueRequest {
+            connection: self.handle,
+            stall_start: if is_first {
+                Instant::ZERO
             } else {
-                rescues.push_back(self.handle);
-            }
-            shared.links.mark_ready(link);
-        }
+                now - stall.min(late_stall)
+            },
+            is_late: stall >= late_stall && !path.is_unresponsive(),
+        });
+        shared.links.mark_ready(link_id);
     }
 
-    /// Writes one packet with the next bytes of the streams that wait for `link`.
+    /// Writes one packet with everything that waits for the link.
     pub(crate) fn write_rescue(
         &mut self,
         shared: &mut Shared,
-        link: LinkId,
+        link_id: LinkId,
+        is_late: bool,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let index = self
             .paths
             .iter()
-            .position(|path| path.link_id() == Some(link) && path.is_rescue_queued)?;
+            .position(|path| path.link_id() == Some(link_id) && path.is_rescue_queued)?;
         let path = &mut self.paths[index];
         path.is_rescue_queued = false;
         let (id, route) = (path.id, path.route);
-        let is_needed = path.announcement.unsent_count > 0
-            || self.rescue.pending.iter().any(|(path, _)| *path == id);
-        path.get_working_link(&shared.links).filter(|_| is_needed)?;
-        let stalled_count = self.rescue.pending.len() + shared.links[link].rescues.len();
-        let length = if stalled_count <= FEW_STALLED_COUNT {
-            RECORD_LENGTH
-        } else {
-            SHORT_LENGTH
-        };
-        self.rescue.last_rescue = shared.now;
+        let has_pending = |rescue: &Rescue| rescue.pending.iter().any(|(path, _)| *path == id);
+        let is_needed = path.announcement.unsent_count > 0 || has_pending(&self.rescue);
+        let link = path.get_working_link(&shared.links).filter(|_| is_needed)?;
+        let is_one_of_few = link.rescues.has_few_stalled(self.rescue.pending.len());
+        self.rescue.earliest_scan = shared.now + compute_repeat_interval(link, is_one_of_few);
+        self.rescue.next_scan = self.rescue.earliest_scan;
+        if is_late {
+            shared.links[link_id]
+                .rescues
+                .on_late_rescue(shared.now, self.rescue.pending.len().max(1));
+        }
         let packet_length = self.write_tracked_packet(
             shared,
             index,
@@ -175,45 +261,94 @@ impl Connection {
             |connection, shared, packet| {
                 connection.write_announcement(shared, index, packet);
                 connection.write_pending_instance(shared, packet);
-                connection.rescue.pending.retain(|(path, stream)| {
-                    if *path != id || packet.writer.remaining() < length as usize {
-                        return true;
-                    }
-                    // If only the acknowledgments are held up, the reader waits for the first unsent byte.
-                    let is_one_of_few = stalled_count <= FEW_STALLED_COUNT;
-                    for is_unsent in [false, true]
-                        .into_iter()
-                        .take(1 + usize::from(is_one_of_few))
-                    {
-                        let Some(written) = connection.streams.write_head(
-                            *stream,
-                            is_unsent,
-                            length,
-                            &mut packet.writer,
-                        ) else {
-                            continue;
-                        };
-                        tracing::trace!(stream = ?stream, offset = written.chunk.offset, is_unsent, "stream rescued");
- if is_one_of_few {
- connection.streams.continue_rescue(written.chunk);
-                        }
-                        packet
-                            .frames
-                            .push(SentFrame::Stream(SentStreamFrame::Data(written.chunk)));
-                        connection.stats.add(written.count_bytes());
-                        shared.stats.payload.add(written.count_bytes());
-                    }
-                    false
+                let mut pending = std::mem::take(&mut connection.rescue.pending);
+                pending.retain(|(path, subject)| {
+                    *path != id
+                        || !connection.write_subject(shared, *subject, is_one_of_few, packet)
                 });
-                if stalled_count <= FEW_STALLED_COUNT && !packet.frames.is_empty() {
-                    connection.write_ack_request(packet);
+                pending.shrink_to_fit();
+                connection.rescue.pending = pending;
+                if !packet.frames.is_empty() {
+                    if is_one_of_few {
+                        connection.write_ack_request(packet);
+                    }
+                    connection.write_pending_acks(shared, index, packet);
                 }
             },
         );
-        if self.rescue.pending.iter().any(|(path, _)| *path == id) {
-            self.queue_rescue(shared, index, link);
+        if has_pending(&self.rescue) {
+            self.queue_rescue(shared, index, Duration::MAX);
         }
-        self.rescue.pending.shrink_to_fit();
         Some(Transmit::from_datagram(route, packet_length?))
+    }
+
+    /// Returns false if `packet` has no room for `subject`.
+    fn write_subject(
+        &mut self,
+        shared: &mut Shared,
+        subject: Subject,
+        is_one_of_few: bool,
+        packet: &mut Packet<'_>,
+    ) -> bool {
+        let length = if is_one_of_few {
+            RECORD_LENGTH
+        } else {
+            SHORT_LENGTH
+        };
+        if packet.writer.remaining() < length as usize {
+            return false;
+        }
+        let Subject::Stream(stream) = subject else {
+            self.write_credit_again(packet);
+            return true;
+        };
+        let was_unsent = self.streams.is_head_unsent(stream);
+        // If only the acknowledgments are held up, the reader waits for the first unsent byte.
+        for is_unsent in [false, true] {
+            if is_unsent && was_unsent && !is_one_of_few {
+                break;
+            }
+            let Some(written) =
+                self.streams
+                    .write_head(stream, is_unsent, length, &mut packet.writer)
+            else {
+                continue;
+            };
+            let chunk = written.chunk;
+            tracing::trace!(?stream, offset = chunk.offset, is_unsent, "stream rescued");
+            if is_one_of_few {
+                self.streams.continue_rescue(chunk);
+            }
+            packet
+                .frames
+                .push(SentFrame::Stream(SentStreamFrame::Data(chunk)));
+            self.stats.add(written.count_bytes());
+            shared.stats.payload.add(written.count_bytes());
+        }
+        true
+    }
+
+    /// Writes the credit that is pending or in flight.
+    fn write_credit_again(&mut self, packet: &mut Packet<'_>) {
+        for frame in self.paths.iter().flat_map(|path| path.sent.list_frames()) {
+            if let SentFrame::Stream(frame) = *frame
+                && frame.is_credit()
+            {
+                self.streams.on_lost(frame);
+            }
+        }
+        if !self.streams.has_pending_credit() {
+            self.rescue.credit_wait_start = Instant::NEVER;
+        }
+        self.write_stream_controls(packet);
+    }
+}
+
+/// Many streams that each repeat before an acknowledgment can arrive would fill a slow link.
+fn compute_repeat_interval(link: &Link, is_one_of_few: bool) -> Duration {
+    if is_one_of_few {
+        SCAN_INTERVAL
+    } else {
+        (link.probe_timeout() + Duration::from_millis(25)).clamp(SCAN_INTERVAL, MAX_REPEAT_INTERVAL)
     }
 }

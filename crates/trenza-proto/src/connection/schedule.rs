@@ -2,7 +2,7 @@
 
 use super::{Connection, Shared};
 use crate::link::LinkHealth;
-use crate::path::{Path, PathState};
+use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::{Class, ClassSet};
 
@@ -83,15 +83,8 @@ impl Connection {
         }
         let control_path = self.find_control_path(shared);
         for index in 0..self.paths.len() {
-            let must_announce = can_announce(shared, &self.paths[index]);
-            if let Some(link) = self.paths[index]
-                .link_id()
-                .filter(|_| must_announce && self.paths[index].state == PathState::Open)
-            {
-                // The peer cannot send before it has this, so a backlog must not hold it up.
-                self.queue_rescue(shared, index, link);
-            }
-            if control_path == Some(index) || must_announce {
+            self.rescue_announcement(shared, index);
+            if control_path == Some(index) || can_announce(shared, &self.paths[index]) {
                 self.enqueue(shared, index, self.get_control_class(), 0);
             }
         }

@@ -153,10 +153,9 @@ impl Client {
     /// After a change of any of a gateway's links: decides which backup links are on standby.
     pub(super) fn review_gateway(&mut self, shared: &mut Shared, gateway: PeerId) {
         let ids = shared.links.peers[gateway].links.clone();
-        let regular = ids
-            .iter()
-            .map(|id| &shared.links[*id])
-            .filter(|link| !link.policy.backup && link.is_working());
+        let regular = ids.iter().map(|id| &shared.links[*id]).filter(|link| {
+            !link.policy.backup && link.is_working() && !link.is_slow_and_silent(shared.now)
+        });
         let regular_rtt = regular.map(|link| link.rtt.min()).min();
         let is_primary = |link: &Link| {
             link.policy == InterfaceConfig::default() && link.health.state() == LinkHealth::Healthy

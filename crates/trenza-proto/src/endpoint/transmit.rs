@@ -114,21 +114,25 @@ impl Core {
             shared.links.mark_ready(id);
             return connections.modify(prober?)?.write_probe(shared, id, buffer);
         }
-        if link.rescue_limit.is_available(now)
-            && let Some(handle) = link.rescues.pop_front()
-        {
+        if let Some(request) = link.rescues.pop(now) {
             shared.links.mark_ready(id);
-            let transmit = connections
-                .modify(handle)?
-                .write_rescue(shared, id, buffer)?;
+            let transmit = connections.modify(request.connection)?.write_rescue(
+                shared,
+                id,
+                request.is_late,
+                buffer,
+            )?;
             let link = &mut shared.links[id];
-            link.rescue_limit
-                .spend(now, transmit.length as u64, link.get_rescue_rate());
+            link.rescues
+                .on_rescue_sent(now, transmit.length, link.congestion.rate());
             return Some(transmit);
         }
         // Realtime data may pass the pacer, and so may a lower class whose minimum share comes first.
         let is_urgent = link.queue.waiter_count(Class::Realtime) > 0;
-        let send_time = link.congestion.next_send_time(now, is_urgent);
+        let mut send_time = link.congestion.next_send_time(now, is_urgent);
+        if !is_urgent {
+            send_time = send_time.max(link.rescues.next_data_time());
+        }
         let rate = link.congestion.rate();
         let next_class = link.queue.next_class();
         link.busy_since = next_class.map_or(Instant::NEVER, |_| link.busy_since.min(now));
@@ -137,12 +141,8 @@ impl Core {
                 link.congestion.on_app_limited();
             }
             let send_time = next_class.map_or(Instant::NEVER, |_| send_time);
-            let rescue_time = link
-                .rescues
-                .front()
-                .map_or(Instant::NEVER, |_| link.rescue_limit.available_time());
             let deadline = send_time
-                .min(rescue_time)
+                .min(link.rescues.next_rescue_time())
                 .min(probe_time)
                 .min(link.health.failure_deadline(probe_timeout));
             timers.arm(

@@ -68,6 +68,8 @@ pub(crate) struct Health {
     /// Packets received since the last probe or round trip.
     received_count: u32,
     probe_requested: bool,
+    /// When a healthy link is probed at the latest.
+    follow_up_time: Instant,
     failure_count: u64,
 }
 
@@ -85,6 +87,7 @@ impl Health {
             last_received: Instant::ZERO,
             received_count: 0,
             probe_requested: false,
+            follow_up_time: Instant::NEVER,
             failure_count: 0,
         }
     }
@@ -193,7 +196,13 @@ impl Health {
         self.probe_requested |= self.last_probe < time && !self.has_delivered_since(time);
     }
 
+    /// Client: if a response is lost, the server may have no credit left for another challenge.
+    pub(crate) fn on_response_sent(&mut self, now: Instant, probe_timeout: Duration) {
+        self.follow_up_time = now + probe_timeout.min(RECOVERY_PROBE_INTERVAL);
+    }
+
     pub(crate) fn on_probe_sent(&mut self, now: Instant) {
+        self.follow_up_time = Instant::NEVER;
         self.last_probe = now;
         self.received_count = 0;
         self.probe_requested = false;
@@ -242,6 +251,7 @@ impl Health {
                 _ if member_count > SHARED_MEMBER_COUNT => SHARED_PROBE_INTERVAL,
                 _ => IDLE_PROBE_INTERVAL,
             };
+        let idle_time = idle_time.min(self.follow_up_time);
         match (self.state, role) {
             (Healthy, Server | ServerAlone) => Instant::NEVER,
             (Healthy | Failed | Unproven, Standby) => last_evidence + STANDBY_PROBE_INTERVAL,

@@ -9,9 +9,9 @@ mod mtu;
 mod peer;
 mod queue;
 mod reordering;
+mod rescue;
 mod table;
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -23,10 +23,11 @@ pub(crate) use mtu::{BASE_MTU, MtuSearch};
 pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
 pub(crate) use reordering::Reordering;
+pub(crate) use rescue::{RescueQueue, RescueRequest};
 pub(crate) use table::{LinkId, Links, Membership};
 
 use crate::congestion::{Congestion, RttEstimator};
-use crate::rate_limit::RateLimit;
+
 use crate::timer::Armed;
 use crate::{CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
 
@@ -37,10 +38,9 @@ pub(crate) const INITIAL_RTT: Duration = Duration::from_millis(150);
 const MIN_RTT_MARGIN: Duration = Duration::from_millis(6);
 
 const MAX_RTT_MARGIN: Duration = Duration::from_millis(150);
-
-/// 75 small packets take 0.5 and 0.25 s at these rates, in bytes per second.
-const MIN_RESCUE_RATE: u64 = 14_000;
-const MAX_RESCUE_RATE: u64 = 28_000;
+/// On a slower link the failure verdict takes too long to wait for it before turning to a backup.
+pub(crate) const SLOW_VERDICT_RTT: Duration = Duration::from_millis(120);
+const SLOW_VERDICT_PERIOD: Duration = Duration::from_secs(2);
 
 /// Time after which an immediately acknowledged packet is overdue (RFC 9002 section 6.2.1).
 pub(crate) fn compute_probe_timeout(rtt: &RttEstimator) -> Duration {
@@ -82,9 +82,7 @@ pub(crate) struct Link {
     pub(crate) mtu: MtuSearch,
     pub(crate) reordering: Reordering,
     pub(crate) queue: SendQueue,
-    /// Connections with a stalled stream. They pass the queue and the window, within `rescue_limit`.
-    pub(crate) rescues: VecDeque<ConnectionHandle>,
-    pub(crate) rescue_limit: RateLimit<150>,
+    pub(crate) rescues: RescueQueue,
     /// The connections that have a path on this link.
     pub(crate) members: Slab<ConnectionHandle>,
     /// Probes rotate through the members, so that one broken connection cannot fail the link.
@@ -135,8 +133,7 @@ impl Link {
             mtu: MtuSearch::default(),
             reordering: Reordering::default(),
             queue: SendQueue::default(),
-            rescues: VecDeque::new(),
-            rescue_limit: RateLimit::default(),
+            rescues: RescueQueue::default(),
             members: Slab::new(),
             probe_cursor: 0,
             probe_role,
@@ -187,14 +184,22 @@ impl Link {
         self.rtt.smoothed().saturating_sub(self.rtt.min() / 2)
     }
 
-    /// Bytes per second that stalled streams may take. The estimate of a new link may be far too
-    /// high, and that of a congested one far too low.
-    pub(crate) fn get_rescue_rate(&self) -> u64 {
-        (self.congestion.rate() / 2).clamp(MIN_RESCUE_RATE, MAX_RESCUE_RATE)
-    }
-
     pub(crate) fn is_working(&self) -> bool {
         self.health.is_working() && !self.is_down
+    }
+
+    pub(crate) fn is_slow_and_silent(&self, now: Instant) -> bool {
+        matches!(
+            self.health.state(),
+            LinkHealth::Suspect | LinkHealth::Failed
+        ) && self.rtt.smoothed() > SLOW_VERDICT_RTT
+            && now - self.health.unhealthy_since() < SLOW_VERDICT_PERIOD
+    }
+
+    pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize) {
+        self.sent_bytes += length as u64;
+        self.rescues
+            .on_packet_sent(now, length, &self.rtt, &self.health);
     }
 
     /// The member that sends the next probe.

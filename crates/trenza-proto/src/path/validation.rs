@@ -84,6 +84,8 @@ impl Validation {
             .first()
             .map_or(Duration::ZERO, |first| now - first.time);
         let min_age = min_age.max((elapsed / 3).min(MAX_GROWN_SPACING));
+        // The backoff belongs to the time in which the address was silent.
+        self.interval = self.interval.min(3 * min_age);
         if self
             .outstanding
             .last()

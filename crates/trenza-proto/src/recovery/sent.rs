@@ -186,6 +186,10 @@ impl SentPackets {
             .map(|(_, chunk)| chunk)
     }
 
+    pub(crate) fn list_frames(&self) -> impl Iterator<Item = &SentFrame> {
+        self.packets.iter().flat_map(|packet| &packet.frames)
+    }
+
     pub(crate) fn oldest(&self) -> Option<&SentPacket> {
         self.packets.front()
     }

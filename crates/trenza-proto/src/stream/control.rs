@@ -21,6 +21,13 @@ pub enum Control {
 }
 
 impl Control {
+    fn is_credit(self) -> bool {
+        matches!(
+            self,
+            Self::MaxData | Self::MaxStreams(_) | Self::MaxStreamData(_)
+        )
+    }
+
     /// Every frame that concerns only the stream `id`.
     pub(super) fn list_for_stream(id: StreamId) -> [Self; 5] {
         [
@@ -33,7 +40,20 @@ impl Control {
     }
 }
 
+impl SentStreamFrame {
+    /// Whether the frame raises a limit that the peer may be blocked by.
+    pub fn is_credit(self) -> bool {
+        matches!(self, Self::Control(control, _) if control.is_credit())
+    }
+}
+
 impl Streams {
+    /// Whether a frame that raises one of the peer's limits waits to be sent.
+    pub fn has_pending_credit(&self) -> bool {
+        let mut controls = self.controls.iter();
+        controls.any(|control| control.is_credit() && self.build_frame(*control).is_some())
+    }
+
     /// Whether [`Streams::write_control_frames`] has something to write.
     pub fn has_control_frames(&self) -> bool {
         let mut controls = self.controls.iter();
@@ -60,6 +80,11 @@ impl Streams {
     /// Tells a peer that resends old data how much of the stream has arrived.
     pub fn report_received_offset(&mut self, id: StreamId) {
         self.controls.insert(Control::Received(id));
+    }
+
+    /// Whether a frame of [`Streams::report_received_offset`] waits to be sent.
+    pub fn has_pending_report(&self) -> bool {
+        matches!(self.controls.last(), Some(Control::Received(_)))
     }
 
     /// Queues a lost frame again, unless a later one with another value has replaced it.

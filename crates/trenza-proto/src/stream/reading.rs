@@ -102,7 +102,11 @@ impl Streams {
         let half = &mut stream.receive;
         let end = offset + data.len() as u64;
         let new_bytes = half.check_end(id, end, fin)?;
-        let is_stale = end + STALE_DISTANCE < half.buffer.contiguous_end();
+        let accepted = match half.buffer.contiguous_end().checked_sub(end) {
+            Some(STALE_DISTANCE..) => Accepted::Stale,
+            Some(1..) => Accepted::Duplicate,
+            _ => Accepted::Yes,
+        };
         check_connection_limit(&self.receive_credit, new_bytes)?;
         let exceeds_memory = self.budget.has_memory_pressure
             && new_bytes > 0
@@ -124,11 +128,7 @@ impl Streams {
             _ => {}
         }
         self.raise_connection_limit();
-        Ok(if is_stale {
-            Accepted::Stale
-        } else {
-            Accepted::Yes
-        })
+        Ok(accepted)
     }
 
     pub(super) fn handle_reset(

@@ -88,6 +88,13 @@ impl Streams {
         })
     }
 
+    /// Whether the stream's first unacknowledged byte has never been sent.
+    pub fn is_head_unsent(&self, id: StreamId) -> bool {
+        self.table.streams.get(&id).is_some_and(|stream| {
+            stream.send.buffer.sent_offset() == stream.send.buffer.acknowledged_offset()
+        })
+    }
+
     /// Writes up to `max_length` bytes from the stream's acknowledged offset, or from its first unsent byte.
     pub fn write_head(
         &mut self,

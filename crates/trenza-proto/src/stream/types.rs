@@ -74,6 +74,8 @@ pub enum Accepted {
     Yes,
     /// The frame repeats bytes that arrived long before, so the peer lacks their acknowledgment.
     Stale,
+    /// The data and some after it had arrived before.
+    Duplicate,
     /// The stream is too fragmented, or memory is short. The packet must not be acknowledged.
     No,
 }

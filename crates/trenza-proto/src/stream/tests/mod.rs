@@ -81,7 +81,7 @@ impl Peer {
         frames.all(|frame| {
             matches!(
                 self.streams.handle_frame(frame),
-                Ok(Accepted::Yes | Accepted::Stale)
+                Ok(Accepted::Yes | Accepted::Stale | Accepted::Duplicate)
             )
         })
     }

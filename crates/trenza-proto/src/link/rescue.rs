@@ -1,0 +1,152 @@
+//! The connections with a stalled stream that wait for a link. They pass its queue and its window.
+//!
+//! After an outage all of a vehicle's flows are stalled at once. Their backlog would overflow a slow
+//! link's queue before the congestion controller knows its rate, and the rescues would be dropped with
+//! it. A series of late rescues therefore throttles everything on the link, to a rate that starts at
+//! what any usable link carries and grows while no queue shows.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Health;
+use crate::congestion::RttEstimator;
+use crate::rate_limit::RateLimit;
+use crate::{ConnectionHandle, Instant};
+
+/// Rates are in bytes per second with IP headers. Rescues always get at least this one.
+const MIN_RATE: u64 = 16_000;
+const MAX_RATE: u64 = 32_000;
+const IP_OVERHEAD: u64 = 28;
+/// Up to this many stalled streams are separate accidents. More are the aftermath of an outage.
+const FEW_STALLED_COUNT: usize = 4;
+/// Late rescues that follow one another this closely form a series.
+const SERIES_GAP: Duration = Duration::from_millis(30);
+const MIN_THROTTLE_RATE: u64 = 28_000;
+/// A link that is this fast takes any vehicle's backlog of messages within the bound.
+const MAX_THROTTLE_RATE: u64 = 90_000;
+/// After the latest series. The congestion controller has measured the link by then.
+const THROTTLE_DURATION: Duration = Duration::from_secs(3);
+const MIN_THROTTLE_STEP: Duration = Duration::from_millis(100);
+const THROTTLE_QUEUE_TARGET: Duration = Duration::from_millis(40);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RescueRequest {
+    pub(crate) connection: ConnectionHandle,
+    /// Requests are served in the order of this time.
+    pub(crate) stall_start: Instant,
+    /// Whether half of the recovery bound has passed.
+    pub(crate) is_late: bool,
+}
+
+#[derive(Debug)]
+struct Throttle {
+    limit: RateLimit<30>,
+    rate: u64,
+    last_step: Instant,
+    end: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RescueQueue {
+    requests: VecDeque<RescueRequest>,
+    limit: RateLimit<50>,
+    series_length: usize,
+    series_end: Instant,
+    throttle: Option<Throttle>,
+}
+
+impl RescueQueue {
+    /// Whether a connection with `stalled_count` streams has the link's rescue rate nearly to itself.
+    pub(crate) fn has_few_stalled(&self, stalled_count: usize) -> bool {
+        self.throttle.is_none() && stalled_count + self.requests.len() <= FEW_STALLED_COUNT
+    }
+
+    pub(crate) fn push(&mut self, request: RescueRequest) {
+        let index = self
+            .requests
+            .partition_point(|other| other.stall_start <= request.stall_start);
+        self.requests.insert(index, request);
+    }
+
+    pub(crate) fn pop(&mut self, now: Instant) -> Option<RescueRequest> {
+        (self.next_rescue_time() <= now).then(|| self.requests.pop_front())?
+    }
+
+    /// When `pop` next has a request.
+    pub(crate) fn next_rescue_time(&self) -> Instant {
+        match &self.throttle {
+            _ if self.requests.is_empty() => Instant::NEVER,
+            Some(throttle) => throttle
+                .limit
+                .available_time()
+                .min(self.limit.available_time()),
+            None => self.limit.available_time(),
+        }
+    }
+
+    /// When the link may next send data that is neither a rescue nor realtime.
+    pub(crate) fn next_data_time(&self) -> Instant {
+        self.throttle.as_ref().map_or(Instant::ZERO, |throttle| {
+            throttle.limit.available_time().min(throttle.end)
+        })
+    }
+
+    /// Accounts for a rescue of `length` bytes. The `link_rate` of a new link may be far too high, and
+    /// that of a congested one far too low.
+    pub(crate) fn on_rescue_sent(&mut self, now: Instant, length: usize, link_rate: u64) {
+        let rate = match self.throttle {
+            Some(_) => MIN_RATE,
+            None => (link_rate / 2).clamp(MIN_RATE, MAX_RATE),
+        };
+        if self.limit.is_available(now) {
+            self.limit.spend(now, length as u64 + IP_OVERHEAD, rate);
+        }
+    }
+
+    /// A connection with `stalled_count` streams is rescued after half of the recovery bound.
+    pub(crate) fn on_late_rescue(&mut self, now: Instant, stalled_count: usize) {
+        let previous_length = self.series_length * usize::from(now < self.series_end);
+        self.series_length = previous_length + stalled_count;
+        self.series_end = now + SERIES_GAP;
+        if self.series_length > FEW_STALLED_COUNT {
+            let throttle = self.throttle.get_or_insert(Throttle {
+                limit: RateLimit::default(),
+                rate: MIN_THROTTLE_RATE,
+                last_step: now,
+                end: now,
+            });
+            throttle.end = now + THROTTLE_DURATION;
+        }
+    }
+
+    /// Accounts for any packet on the link.
+    pub(crate) fn on_packet_sent(
+        &mut self,
+        now: Instant,
+        length: usize,
+        rtt: &RttEstimator,
+        health: &Health,
+    ) {
+        let Some(throttle) = &mut self.throttle else {
+            return;
+        };
+        // Acknowledgments and realtime data cannot wait, and must not leave a long debt.
+        if throttle.limit.is_available(now + MIN_THROTTLE_STEP) {
+            throttle
+                .limit
+                .spend(now, length as u64 + IP_OVERHEAD, throttle.rate);
+        }
+        // The latest sample has to show the effect of the last step.
+        if health.latest_round_trip() >= throttle.last_step + MIN_THROTTLE_STEP / 2 {
+            throttle.last_step = now;
+            let queue = rtt.latest().saturating_sub(rtt.min());
+            throttle.rate = if queue < THROTTLE_QUEUE_TARGET {
+                throttle.rate * 4 / 3
+            } else {
+                (throttle.rate * 3 / 4).max(MIN_THROTTLE_RATE)
+            };
+        }
+        self.throttle
+            .take_if(|throttle| throttle.end <= now || throttle.rate > MAX_THROTTLE_RATE);
+    }
+}
