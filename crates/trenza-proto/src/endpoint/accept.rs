@@ -77,7 +77,7 @@ impl Server {
             self.handshakes.len() + self.waiting.datagram_count(),
         );
         let is_validated = match key.check_token(time, token, route.remote, destination) {
-            _ if self.is_draining => {
+            _ if self.drain.is_some() => {
                 return Err(refuse(
                     core,
                     route,

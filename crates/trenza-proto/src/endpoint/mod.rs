@@ -4,6 +4,7 @@ mod accept;
 mod client;
 mod config;
 mod dial;
+mod drain;
 mod failover;
 mod greeting;
 mod handshake_queue;
@@ -123,7 +124,10 @@ impl Endpoint {
         let role_deadline = match &self.role {
             Role::Client(client) => client.next_deadline(),
             Role::Server(server) if server.has_waiting_handshakes() => self.core.shared.now,
-            Role::Server(_) => Instant::NEVER,
+            Role::Server(server) => server
+                .drain
+                .as_ref()
+                .map_or(Instant::NEVER, drain::Drain::next_deadline),
         };
         Some(self.core.timers.next_deadline().min(role_deadline))
             .filter(|deadline| *deadline != Instant::NEVER)
@@ -133,6 +137,11 @@ impl Endpoint {
     pub fn handle_timeout(&mut self, now: Instant) {
         self.core.shared.advance_time(now);
         let now = self.core.shared.now;
+        if let Role::Server(server) = &mut self.role
+            && let Some(drain) = &mut server.drain
+        {
+            drain.notify_clients(&mut self.core);
+        }
         loop {
             let expired = std::iter::from_fn(|| self.core.timers.pop_expired(now));
             let batch: SmallVec<[_; PREFETCH_BATCH]> = expired.take(PREFETCH_BATCH).collect();

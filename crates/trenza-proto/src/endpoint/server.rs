@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 
 use rustls::pki_types::CertificateDer;
 
+use super::drain::Drain;
 use super::handshake_queue::HandshakeQueue;
 use super::receive::{Input, Origin, Outcome};
 use super::{Core, Endpoint, Role, ServerConfig};
@@ -37,7 +38,7 @@ pub(super) struct Server {
     pub(super) tls: Arc<rustls::ServerConfig>,
     steering: Steering,
     worker_index: u16,
-    pub(super) is_draining: bool,
+    pub(super) drain: Option<Drain>,
     /// Initial datagrams whose handshakes have not started.
     pub(super) waiting: HandshakeQueue,
     pub(super) started_count: u32,
@@ -61,7 +62,7 @@ impl Server {
             steering: config.steering(),
             config,
             worker_index,
-            is_draining: false,
+            drain: None,
             waiting: HandshakeQueue::default(),
             started_count: 0,
             skipped_round_count: 0,
@@ -224,7 +225,7 @@ impl Server {
         }
 
         connection.establish(shared, identity);
-        if self.is_draining {
+        if self.drain.is_some() {
             connection.queue_control(Control::Drain);
         }
     }
@@ -313,25 +314,17 @@ impl Endpoint {
     }
 
     /// Server: refuses new connections, and asks connected clients to dial another gateway from now on.
+    /// It asks about 5,000 connections of the node a second, and all within 10 s.
     pub fn start_draining(&mut self, now: Instant) {
         self.core.shared.advance_time(now);
         let Role::Server(server) = &mut self.role else {
             return;
         };
-        server.is_draining = true;
-        let established = self
-            .core
-            .connections
-            .iter()
-            .filter(|connection| connection.is_established());
-        for handle in established
-            .map(|connection| connection.handle)
-            .collect::<Vec<_>>()
-        {
-            if let Some(connection) = self.core.connections.modify(handle) {
-                connection.queue_control(Control::Drain);
-            }
-        }
+        let worker_count = server.config.worker_count;
+        let drain = server
+            .drain
+            .get_or_insert_with(|| Drain::new(&self.core, worker_count));
+        drain.notify_clients(&mut self.core);
     }
 
     /// Server: replaces the TLS configuration of later handshakes.

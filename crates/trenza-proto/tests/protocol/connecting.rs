@@ -169,6 +169,33 @@ fn a_draining_gateway_keeps_its_connections_and_passes_on_new_ones() {
 }
 
 #[test]
+fn a_draining_gateway_tells_one_client_after_another() {
+    let mut network = Setup::new([build_link(10_000, 2, 0.0)], 1, 1).start();
+    network.connect(Class::Standard);
+    let credentials = AUTHORITY.issue_credentials(Role::Vehicle, "ambulance-002");
+    let tls = build_client_tls(&credentials.unwrap()).unwrap();
+    network.client_config.tls = tls.into();
+    let other = trenza_proto::Endpoint::new_client(network.client_config.clone(), [1; 32]);
+    let first = std::mem::replace(&mut network.client, other);
+    network.restart_client();
+    for _ in 0..50 {
+        network.connect(Class::Standard);
+    }
+    network.client = first;
+
+    // The other client's 50 connections have the first 10 ms.
+    let now = network.instant();
+    network.nodes[0].workers[0].start_draining(now);
+    for (duration_ms, expected) in [(9, false), (5, true)] {
+        network.run_for(milliseconds(duration_ms));
+        let mut events = network.client_events.iter();
+        let is_told =
+            events.any(|event| matches!(event, Event::Connection(_, ConnectionEvent::Draining)));
+        assert_eq!(is_told, expected);
+    }
+}
+
+#[test]
 fn closed_and_released_connections_leave_nothing() {
     let mut network = Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 0.0)), 1, 3).start();
     let pair = network.connect(Class::Standard);

@@ -1,0 +1,70 @@
+//! Telling a stopping server's clients to leave, a few at a time.
+//!
+//! Told at once, they would all close their connections here and open them elsewhere in the same
+//! second, which delays the live feeds on every node. `journal/several-hosts.md` has the measurements.
+
+use std::time::Duration;
+
+use super::Core;
+use crate::connection::Control;
+use crate::link::PeerId;
+use crate::{ConnectionHandle, Instant};
+
+/// The time for each connection of the whole node, which lets 5,000 move in a second.
+const CONNECTION_INTERVAL: Duration = Duration::from_micros(200);
+/// A node with more connections tells them faster.
+const MAX_DURATION: Duration = Duration::from_secs(10);
+
+pub(super) struct Drain {
+    /// The connections that have not been told, grouped by client.
+    pending: Vec<(Option<PeerId>, ConnectionHandle)>,
+    /// The time for each of this worker's connections.
+    interval: Duration,
+    next_time: Instant,
+}
+
+impl Drain {
+    pub(super) fn new(core: &Core, worker_count: u16) -> Self {
+        let established = core
+            .connections
+            .iter()
+            .filter(|connection| connection.is_established());
+        let mut pending: Vec<_> = established
+            .map(|connection| {
+                (
+                    connection.registration.peer.map(|(peer, _)| peer),
+                    connection.handle,
+                )
+            })
+            .collect();
+        pending.sort_by_key(|(peer, _)| *peer);
+        let max_interval = MAX_DURATION / pending.len().max(1) as u32;
+        Self {
+            pending,
+            interval: (CONNECTION_INTERVAL * worker_count.into()).min(max_interval),
+            next_time: core.shared.now,
+        }
+    }
+
+    pub(super) fn next_deadline(&self) -> Instant {
+        if self.pending.is_empty() {
+            Instant::NEVER
+        } else {
+            self.next_time
+        }
+    }
+
+    /// Tells the clients that are due. Each one's connections move together, since they share links.
+    pub(super) fn notify_clients(&mut self, core: &mut Core) {
+        while self.next_time <= core.shared.now
+            && let Some(&(client, _)) = self.pending.last()
+        {
+            while let Some((_, handle)) = self.pending.pop_if(|(peer, _)| *peer == client) {
+                self.next_time = self.next_time + self.interval;
+                if let Some(connection) = core.connections.modify(handle) {
+                    connection.queue_control(Control::Drain);
+                }
+            }
+        }
+    }
+}
