@@ -88,7 +88,7 @@ fn start_server(
         })?;
     let local_address = sockets[0].local_address();
     let sockets = match &config.xdp_interface {
-        Some(name) => Backend::attach_xdp(name, sockets)
+        Some(name) => Backend::attach_xdp(name, sockets, &proto_config.steering())
             .map_err(|error| EndpointError::Config(format!("xdp_interface {name:?}: {error}")))?,
         None => sockets.into_iter().map(Backend::from).collect(),
     };

@@ -3,6 +3,8 @@
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 
+use trenza_proto::Steering;
+
 use super::{DatagramIo, ReceiveBatch, SendBatch, UdpIo};
 
 /// What a worker sends and receives through.
@@ -11,13 +13,17 @@ pub(crate) struct Backend(Box<dyn DatagramIo + Send + Sync>);
 impl Backend {
     /// Adds AF_XDP on the interface `name` to the sockets of a server's workers.
     #[cfg(feature = "xdp")]
-    pub fn attach_xdp(name: &str, sockets: Vec<UdpIo>) -> io::Result<Vec<Self>> {
-        let workers = super::xdp::XdpIo::attach_group(name, sockets)?;
+    pub fn attach_xdp(
+        name: &str,
+        sockets: Vec<UdpIo>,
+        steering: &Steering,
+    ) -> io::Result<Vec<Self>> {
+        let workers = super::xdp::XdpIo::attach_group(name, sockets, steering)?;
         Ok(workers.into_iter().map(|io| Self(Box::new(io))).collect())
     }
 
     #[cfg(not(feature = "xdp"))]
-    pub fn attach_xdp(_: &str, _: Vec<UdpIo>) -> io::Result<Vec<Self>> {
+    pub fn attach_xdp(_: &str, _: Vec<UdpIo>, _: &Steering) -> io::Result<Vec<Self>> {
         let message = "this program was built without the cargo feature `xdp`";
         Err(io::Error::new(io::ErrorKind::Unsupported, message))
     }

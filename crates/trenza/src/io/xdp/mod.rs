@@ -4,6 +4,7 @@
 //! which hands those of other workers over by connection ID. Whatever the short cut does not cover,
 //! in either direction, takes the UDP socket. `journal/af-xdp.md` has the measurements.
 
+mod exchange;
 mod frame;
 mod netlink;
 mod next_hop;
@@ -13,63 +14,72 @@ mod queue;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::Instant;
 
 use nix::ifaddrs::getifaddrs;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use trenza_proto::Steering;
 
+use self::exchange::Exchange;
 use self::frame::{ETHERNET_HEADER_LENGTH, FrameHeader, parse_frame};
 use self::netlink::{Interface, Netlink};
 use self::next_hop::NextHops;
-use self::program::Program;
+use self::program::{Program, describe_error};
 use self::queue::{MAX_FRAME_LENGTH, Queue};
 use super::batch::Message;
 use super::{DatagramIo, ReceiveBatch, SendBatch, UdpIo};
+
+/// Bounds the time for which other workers' frames can keep a worker from its own connections.
+const MAX_BURST_COUNT: usize = 16;
 
 /// A worker's UDP socket and its share of an interface's queues.
 pub struct XdpIo {
     socket: UdpIo,
     /// The first one also sends. A worker without any uses only its socket.
     queues: Vec<Queue>,
-    /// Readable while the socket or a queue is.
+    exchange: Exchange,
+    /// Readable while the socket, a queue or the exchange is.
     epoll: Epoll,
     interface: Interface,
     next_hops: NextHops,
-    /// The source that the next receive reads first; `queues.len()` stands for the socket.
+    /// The source that the next receive reads first; the exchange and the socket follow the queues.
     first_source: usize,
     /// The program stays attached until the last worker has ended.
     _program: Arc<Program>,
 }
 
-fn add_context<E: Into<io::Error>>(action: &str) -> impl FnOnce(E) -> io::Error {
-    move |error| {
-        let error = error.into();
-        io::Error::new(error.kind(), format!("cannot {action}: {error}"))
-    }
+fn watch_input(epoll: &Epoll, source: impl AsFd) -> nix::Result<()> {
+    epoll.add(source, EpollEvent::new(EpollFlags::EPOLLIN, 0))
 }
 
 impl XdpIo {
     /// Divides the queues of the interface `name` among `sockets`, which share one address.
-    pub fn attach_group(name: &str, sockets: Vec<UdpIo>) -> io::Result<Vec<Self>> {
+    pub fn attach_group(
+        name: &str,
+        sockets: Vec<UdpIo>,
+        steering: &Steering,
+    ) -> io::Result<Vec<Self>> {
         let interface = Netlink::open()?.find_interface(name)?;
         let listen = sockets[0].local_address();
         let ips = list_addresses(name, listen)?;
         let queues =
-            Queue::bind_all(interface.index).map_err(add_context("open an AF_XDP socket"))?;
+            Queue::bind_all(interface.index).map_err(describe_error("open an AF_XDP socket"))?;
         let program = Arc::new(Program::attach(
             interface.index,
             &ips,
             listen.port(),
             &queues,
         )?);
-        let create_worker = |socket: UdpIo| {
+        let create_worker = |(socket, exchange): (UdpIo, Exchange)| {
             let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-            epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+            watch_input(&epoll, &socket)?;
+            watch_input(&epoll, exchange.get_event())?;
             io::Result::Ok(Self {
                 socket,
                 queues: Vec::new(),
+                exchange,
                 epoll,
                 interface,
                 next_hops: NextHops::new(interface.index)?,
@@ -77,18 +87,25 @@ impl XdpIo {
                 _program: program.clone(),
             })
         };
-        let mut workers: Vec<Self> = sockets
-            .into_iter()
-            .map(create_worker)
-            .collect::<Result<_, _>>()?;
+        let workers = sockets.into_iter().zip(Exchange::create_group(steering)?);
+        let mut workers: Vec<Self> = workers.map(create_worker).collect::<Result<_, _>>()?;
         for (queue, index) in queues.into_iter().zip((0..workers.len()).cycle()) {
             let worker = &mut workers[index];
-            worker
-                .epoll
-                .add(&queue, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+            watch_input(&worker.epoll, &queue)?;
             worker.queues.push(queue);
         }
         Ok(workers)
+    }
+
+    /// Reads until the queue is empty or `batch` is full. Returns true if it stopped earlier.
+    fn read_queue(&mut self, index: usize, batch: &mut ReceiveBatch) -> bool {
+        (0..MAX_BURST_COUNT).all(|_| {
+            self.queues[index].receive_frames(batch.count_free_slots(), |frame| {
+                if let Some((addresses, datagram)) = parse_frame(frame, self.interface.index) {
+                    self.exchange.route_datagram(addresses, datagram, batch);
+                }
+            })
+        })
     }
 
     /// Puts the datagrams of `message` on the first queue. Returns false if the socket must send them.
@@ -141,24 +158,14 @@ fn list_addresses(name: &str, listen: SocketAddr) -> io::Result<Vec<IpAddr>> {
 impl DatagramIo for XdpIo {
     fn receive(&mut self, batch: &mut ReceiveBatch) -> io::Result<usize> {
         batch.prepare_receive();
-        let source_count = self.queues.len() + 1;
-        self.first_source = (self.first_source + 1) % source_count;
-        for source in (self.first_source..).take(source_count) {
-            match self.queues.get_mut(source % source_count) {
+        let (queue_count, mut has_more) = (self.queues.len(), false);
+        self.first_source = (self.first_source + 1) % (queue_count + 2);
+        for source in (self.first_source..).take(queue_count + 2) {
+            match source % (queue_count + 2) {
                 _ if batch.is_full() => break,
-                Some(queue) => {
-                    // Invalid frames leave slots free, which would claim that the queue is empty.
-                    while !batch.is_full()
-                        && queue.receive_frames(batch.count_free_slots(), |frame| {
-                            if let Some((addresses, payload)) =
-                                parse_frame(frame, self.interface.index)
-                            {
-                                batch.push(addresses, payload);
-                            }
-                        })
-                    {}
-                }
-                None => match self.socket.append_messages(batch) {
+                index if index < queue_count => has_more |= self.read_queue(index, batch),
+                index if index == queue_count => self.exchange.receive_datagrams(batch),
+                _ => match self.socket.append_messages(batch) {
                     Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
                         tracing::debug!(%error, "cannot receive datagrams");
                     }
@@ -166,6 +173,7 @@ impl DatagramIo for XdpIo {
                 },
             }
         }
+        self.exchange.wake_workers(has_more);
         match batch.message_count() {
             0 => Err(io::ErrorKind::WouldBlock.into()),
             count => Ok(count),

@@ -49,7 +49,7 @@ pub struct Program {
 }
 
 /// Joins the messages of `error` and its sources, the last of which has the `errno`.
-fn describe_error<E: std::error::Error>(action: &str) -> impl FnOnce(E) -> io::Error {
+pub fn describe_error<E: std::error::Error>(action: &str) -> impl FnOnce(E) -> io::Error {
     move |error| {
         let causes = std::iter::successors(error.source(), |cause| cause.source());
         let text = causes.fold(error.to_string(), |text, cause| format!("{text}: {cause}"));
