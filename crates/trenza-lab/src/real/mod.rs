@@ -4,6 +4,7 @@ mod clock;
 mod generator;
 pub mod hosts;
 mod library;
+mod loopback;
 mod node;
 mod prefault;
 mod supervisor;
@@ -26,6 +27,7 @@ pub use node::run_node;
 
 use self::clock::Clock;
 use self::generator::{Generator, MAX_LOOKAHEAD};
+use self::loopback::LoopbackSockets;
 use self::node::{NodeSettings, read_events};
 use self::prefault::prefault_heap;
 use self::supervisor::{NodeRecord, Supervisor};
@@ -104,14 +106,17 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
     };
     let shards = plan.partition_vehicles(options.thread_count.unwrap_or(core_count * 3 / 4).max(1));
     let create_generator = |vehicles: &Vec<usize>| {
-        Generator::new(Fleet::new(plan, &backend, vehicles, MAX_LOOKAHEAD)?)
+        Generator::new(
+            Fleet::new(plan, &backend, vehicles, MAX_LOOKAHEAD)?,
+            LoopbackSockets::bind()?,
+        )
     };
-    let mut generators: Vec<Generator> = shards
+    let mut generators: Vec<Generator<_>> = shards
         .par_iter()
         .map(create_generator)
         .collect::<Result<_>>()?;
 
-    prefault_heap(plan, generators.len());
+    prefault_heap(plan, &shards);
     let backlog_drops = count_backlog_drops()?;
     let (nodes, resources) = run_threads(plan, supervisors, &mut generators)?;
     let mut stats = summarize_generators(&generators)?;
@@ -174,7 +179,7 @@ fn join_threads<T>(threads: Vec<ScopedJoinHandle<Result<T>>>) -> Result<Vec<T>> 
 fn run_threads(
     plan: &Plan,
     supervisors: Vec<Supervisor>,
-    generators: &mut [Generator],
+    generators: &mut [Generator<LoopbackSockets>],
 ) -> Result<(Vec<NodeRecord>, Vec<ResourceSample>)> {
     let start = SystemTime::now() + START_DELAY;
     let (clock, is_aborted) = (Clock::new(start), &AtomicBool::new(false));
@@ -243,12 +248,15 @@ fn sample_machine(
         .collect()
 }
 
-fn summarize_generators(generators: &[Generator]) -> Result<GeneratorStats> {
+fn summarize_generators(generators: &[Generator<LoopbackSockets>]) -> Result<GeneratorStats> {
     let mut lag = Histogram::<u64>::new(3)?;
     generators
         .iter()
         .try_for_each(|generator| lag.add(&generator.lag))?;
-    let ports: Vec<u16> = generators.iter().flat_map(Generator::list_ports).collect();
+    let ports: Vec<u16> = generators
+        .iter()
+        .flat_map(|generator| generator.sockets.list_ports())
+        .collect();
     Ok(GeneratorStats {
         thread_count: generators.len(),
         lag_p999_ms: lag.value_at_quantile(0.999) as f64 / 1e3,

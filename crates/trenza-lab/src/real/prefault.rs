@@ -14,23 +14,18 @@ const THREAD_BYTES: usize = 16 << 20;
 /// Small blocks leave no untouched gaps between them.
 const BLOCK_BYTES: usize = 4 << 10;
 
-/// Touches the memory that `thread_count` threads need for the vehicles of `plan`.
-pub fn prefault_heap(plan: &Plan, thread_count: usize) {
+/// Touches the memory that one thread for each of `shards` needs for its vehicles.
+pub fn prefault_heap(plan: &Plan, shards: &[Vec<usize>]) {
     // Freed memory stays with the allocator.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-    let count_connections = |vehicle: usize| {
-        let uptimes = &plan.vehicles[vehicle].uptimes;
-        uptimes
-            .first()
-            .map_or(0, |_| plan.list_connections(vehicle, 0).len())
+    let flow_bytes = (LOG_BYTES_PER_S * plan.scenario.duration_s) as usize;
+    let estimate_bytes = |vehicle: &usize| {
+        let connections = plan.list_connections(*vehicle, 0).into_iter();
+        let bytes = connections.map(|flows| CONNECTION_BYTES + flow_bytes * flows.len());
+        VEHICLE_BYTES + bytes.sum::<usize>()
     };
-    let estimate_vehicle = |vehicle| VEHICLE_BYTES + CONNECTION_BYTES * count_connections(vehicle);
-    let log_bytes = LOG_BYTES_PER_S * f64::from(plan.flow_count) * plan.scenario.duration_s;
-    let byte_count = (0..plan.vehicles.len())
-        .map(estimate_vehicle)
-        .sum::<usize>()
-        + log_bytes as usize
-        + THREAD_BYTES * thread_count;
+    let byte_count =
+        shards.iter().flatten().map(estimate_bytes).sum::<usize>() + THREAD_BYTES * shards.len();
     rayon::broadcast(|context| {
         let block_count = byte_count.div_ceil(BLOCK_BYTES * context.num_threads());
         std::hint::black_box(vec![vec![1_u8; BLOCK_BYTES]; block_count])

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::net::Ipv4Addr;
 use std::num::NonZeroUsize;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -17,14 +18,12 @@ use super::RunDirectory;
 use super::ports::Ports;
 use crate::fleet::{Backend, Fleet};
 use crate::real::clock::Clock;
-use crate::real::generator::MAX_LOOKAHEAD;
+use crate::real::generator::{Generator, MAX_LOOKAHEAD};
 use crate::real::join_threads;
+use crate::real::prefault::prefault_heap;
 use crate::real::system::{ProcessUsage, count_socket_drops};
 use crate::recording::{Event, Recording, WireRecord};
-use crate::time::{MILLISECOND, SECOND, Time};
-
-/// The longest time for which a thread sleeps, or runs vehicles, without reading its sockets.
-const TICK: Time = MILLISECOND;
+use crate::time::{SECOND, Time};
 
 /// The arguments of `hosts fleet`.
 #[derive(Args)]
@@ -56,32 +55,6 @@ pub struct ShareRecord {
     pub dropped_packets: u64,
 }
 
-struct Thread<'a> {
-    fleet: Fleet<'a>,
-    ports: Ports,
-    /// How late each packet was sent, in microseconds.
-    lag: Histogram<u64>,
-}
-
-impl Thread<'_> {
-    fn run(&mut self, clock: Clock, end: Time) -> Result<()> {
-        clock.sleep_until(0);
-        while clock.now() < end {
-            let (fleet, next_tick) = (&mut self.fleet, end.min(clock.now() + TICK));
-            self.ports
-                .receive_datagrams(|datagram| fleet.receive(clock.now(), datagram))?;
-            while let Some((time, datagram)) = fleet.poll_arrival(clock.now()) {
-                self.ports.send_datagram(&datagram)?;
-                self.lag.record((clock.now() - time) / 1000)?;
-            }
-            let limit = clock.now() + TICK;
-            fleet.visit_vehicles(clock.now().min(end - 1), || clock.now() >= limit);
-            clock.sleep_until(next_tick);
-        }
-        Ok(())
-    }
-}
-
 pub fn run_share(arguments: FleetArguments) -> Result<()> {
     let (settings, plan) = arguments.directory.load_plan()?;
     let (index, share_count) = (arguments.index, settings.share_count);
@@ -109,13 +82,13 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
         .step_by(share_count)
         .collect();
     let create_thread = |vehicles: &Vec<usize>| {
-        Ok(Thread {
-            fleet: Fleet::new(&plan, &backend, vehicles, MAX_LOOKAHEAD)?,
-            ports: Ports::new(arguments.source_ip)?,
-            lag: Histogram::new(3)?,
-        })
+        Generator::new(
+            Fleet::new(&plan, &backend, vehicles, MAX_LOOKAHEAD)?,
+            Ports::new(arguments.source_ip)?,
+        )
     };
-    let mut threads: Vec<Thread> = shards.iter().map(create_thread).collect::<Result<_>>()?;
+    let mut threads: Vec<_> = shards.iter().map(create_thread).collect::<Result<_>>()?;
+    prefault_heap(&plan, &shards);
     let clock = Clock::new(settings.start);
     ensure!(
         clock.now() == 0,
@@ -126,7 +99,9 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
         File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))?;
 
     let cpu_times_s = std::thread::scope(|scope| {
-        let spawn_thread = |thread| scope.spawn(|| Thread::run(thread, clock, plan.duration));
+        let spawn_thread = |thread| {
+            scope.spawn(|| Generator::run(thread, clock, plan.duration, &AtomicBool::new(false)))
+        };
         let handles = threads.iter_mut().map(spawn_thread).collect();
         let cpu_times_s = sample_cpu_times(clock, plan.duration);
         join_threads(handles).and(cpu_times_s)
@@ -139,13 +114,13 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
     };
     let ports: Vec<u16> = threads
         .iter()
-        .flat_map(|thread| thread.ports.list_ports())
+        .flat_map(|thread| thread.sockets.list_ports())
         .collect();
     record.dropped_packets = count_socket_drops(&ports)?;
     let (mut lag, recording) = (Histogram::<u64>::new(3)?, Mutex::new(Recording::new(&plan)));
     for thread in threads {
         lag.add(thread.lag)?;
-        record.dropped_packets += thread.ports.failed_send_count;
+        record.dropped_packets += thread.sockets.failed_send_count;
         thread.fleet.finish(&recording);
     }
     let recording = recording.into_inner()?;

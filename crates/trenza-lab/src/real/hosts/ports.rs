@@ -11,6 +11,7 @@ use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
 
 use crate::fleet::Datagram;
+use crate::real::generator::Sockets;
 
 const EVENT_CAPACITY: usize = 256;
 
@@ -45,7 +46,7 @@ impl Ports {
         sockets.filter_map(|(socket, _)| Some(socket.local_addr().ok()?.port()))
     }
 
-    pub fn send_datagram(&mut self, datagram: &Datagram) -> Result<()> {
+    fn send_datagram(&mut self, datagram: &Datagram) -> Result<()> {
         let index = match self.indices.get(&datagram.source) {
             Some(index) => *index,
             None => self.open_socket(datagram.source).with_context(|| {
@@ -75,9 +76,16 @@ impl Ports {
         self.indices.insert(emulated_address, index);
         Ok(index)
     }
+}
 
-    /// Passes the waiting datagrams to `deliver`, with their emulated destinations.
-    pub fn receive_datagrams(&mut self, mut deliver: impl FnMut(Datagram)) -> Result<()> {
+impl Sockets for Ports {
+    fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()> {
+        datagrams
+            .iter()
+            .try_for_each(|datagram| self.send_datagram(datagram))
+    }
+
+    fn receive_datagrams(&mut self, mut deliver: impl FnMut(Datagram)) -> Result<()> {
         match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
             result => result?,
