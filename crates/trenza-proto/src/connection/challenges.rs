@@ -225,15 +225,21 @@ impl Connection {
         }
     }
 
-    /// Server: tells the client its address (QUIC address discovery).
-    fn write_observation(&mut self, shared: &Shared, route: Route, packet: &mut Packet<'_>) {
-        if shared.side == Side::Server && self.peer.wants_observed_address {
-            packet.writer.put_frame(&Frame::ObservedAddress {
+    /// Server: tells the client its address (QUIC address discovery). Returns whether it did.
+    pub(super) fn write_observation(
+        &mut self,
+        shared: &Shared,
+        route: Route,
+        packet: &mut Packet<'_>,
+    ) -> bool {
+        let is_written = shared.side == Side::Server
+            && self.peer.wants_observed_address
+            && packet.writer.put_frame(&Frame::ObservedAddress {
                 sequence: self.observation_sequence.into(),
                 address: route.remote,
             });
-            self.observation_sequence = self.observation_sequence.saturating_add(1);
-        }
+        self.observation_sequence = self.observation_sequence.saturating_add(is_written.into());
+        is_written
     }
 }
 

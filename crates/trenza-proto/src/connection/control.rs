@@ -20,6 +20,8 @@ pub(crate) enum Control {
     LivenessCheck,
     HandshakeDone,
     NewToken,
+    /// A handshake is the only sign of a rebinding that happened while the link's paths were idle.
+    ObservedAddress,
     AckFrequency,
     NewId {
         path: PathId,
@@ -112,6 +114,18 @@ impl Connection {
         control: Control,
         packet: &mut Packet<'_>,
     ) -> bool {
+        if control == Control::ObservedAddress {
+            let path = self
+                .find_control_path(shared)
+                .map(|index| &self.paths[index]);
+            let is_written = path
+                .map(|path| path.route)
+                .is_some_and(|route| self.write_observation(shared, route, packet));
+            packet
+                .frames
+                .extend(is_written.then_some(SentFrame::Control(control)));
+            return is_written || !self.peer.wants_observed_address;
+        }
         let token = match control {
             // The client files a token under the interface on which it arrives.
             Control::NewToken => self
@@ -141,7 +155,7 @@ impl Connection {
         Some(match control {
             Control::Ping | Control::LivenessCheck => Frame::Ping,
             Control::HandshakeDone => Frame::HandshakeDone,
-            Control::NewToken => return None,
+            Control::NewToken | Control::ObservedAddress => return None,
             Control::AckFrequency => Frame::AckFrequency {
                 sequence: 0,
                 threshold: AckPolicy::REQUESTED.threshold.into(),

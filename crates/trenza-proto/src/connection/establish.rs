@@ -302,6 +302,7 @@ impl Connection {
             self.attach_first_path(shared);
             self.control.push(Control::HandshakeDone);
             self.control.push(Control::NewToken);
+            self.control.push(Control::ObservedAddress);
             self.ids.first_path_retire_prior_to = self.registration.foreign_id.is_some().into();
         }
         if self.peer.fleet_extension {

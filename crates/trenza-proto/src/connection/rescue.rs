@@ -10,11 +10,13 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::packet::Packet;
 use super::schedule::can_announce;
 use super::{Connection, Shared};
 use crate::link::{Link, LinkId, ProbeRole, RescueRequest};
-use crate::path::PathState;
+use crate::path::{Path, PathState};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
 use crate::stream::SentStreamFrame;
@@ -29,6 +31,7 @@ const BACKUP_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// so that a stream whose peer never answers does not keep the others waiting.
 const LATE_STALL: Duration = Duration::from_millis(500);
 const SCAN_INTERVAL: Duration = Duration::from_millis(150);
+const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// While many streams are stalled, a rescue is repeated when it is overdue, or else after this long.
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// With more streams or connections waiting, the link is overloaded, and small packets only waste it.
@@ -159,25 +162,44 @@ impl Connection {
         });
         for (since, subject, class) in stalled {
             let stall = now - since;
-            let Some(index) = self.select_rescue_path(shared, subject, class, stall) else {
-                continue;
-            };
-            let entry = (self.paths[index].id, subject);
-            if !self.rescue.pending.contains(&entry) {
-                self.rescue.pending.push(entry);
+            if stall >= STALL_TIMEOUT + SCAN_INTERVAL {
+                self.probe_failed_backups(shared, class);
             }
-            self.queue_rescue(shared, index, stall);
+            for index in self.select_rescue_paths(shared, subject, class, stall) {
+                let entry = (self.paths[index].id, subject);
+                if !self.rescue.pending.contains(&entry) {
+                    self.rescue.pending.push(entry);
+                }
+                self.queue_rescue(shared, index, stall);
+            }
         }
     }
 
-    /// The bound follows the fastest working link, even if that is a backup.
-    fn select_rescue_path(
+    /// A backup on standby is probed so rarely that it may have returned long ago.
+    fn probe_failed_backups(&self, shared: &mut Shared, class: Class) {
+        let paths = self
+            .paths
+            .iter()
+            .filter(|path| path.policy.classes.contains(class));
+        for id in paths.filter_map(Path::sending_link_id) {
+            let link = &mut shared.links[id];
+            if link.probe_role == ProbeRole::Standby && !link.is_working() {
+                link.health
+                    .request_probe(shared.now - BACKUP_PROBE_INTERVAL);
+                shared.links.mark_ready(id);
+            }
+        }
+    }
+
+    /// The bound follows the fastest working link, even if that is a backup. A late rescue also takes
+    /// the next link, since the first may have failed unnoticed.
+    fn select_rescue_paths(
         &self,
         shared: &Shared,
         subject: Subject,
         class: Class,
         stall: Duration,
-    ) -> Option<usize> {
+    ) -> SmallVec<[usize; 2]> {
         let ranking = Ranking::for_rescue(shared.now, &self.paths, &shared.links, class);
         let is_sole = ranking
             .choices()
@@ -187,7 +209,7 @@ impl Connection {
             Subject::Stream(id) => !self.streams.is_head_pending(id),
             Subject::Credit => !self.streams.has_pending_credit(),
         };
-        let choice = ranking.choices().iter().find(|choice| {
+        let mut due = ranking.choices().iter().filter(|choice| {
             let link = &shared.links[choice.link];
             let timeout = if self.paths[choice.path_index].policy.backup && !is_sole {
                 BACKUP_STALL_TIMEOUT
@@ -201,9 +223,26 @@ impl Connection {
             } else {
                 Duration::ZERO
             };
-            stall >= timeout + round_trip && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
-        })?;
-        Some(choice.path_index)
+            // Ordinary packets clear the backlog of many flows sooner, while the bound leaves them time.
+            let allowance = if link.rescues.is_throttled() {
+                link.rtt.min()
+            } else {
+                Duration::ZERO
+            };
+            stall >= timeout + round_trip + allowance
+                && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
+        });
+        let first = due.next();
+        let second = due.find(|choice| {
+            let link = &shared.links[choice.link];
+            stall >= LATE_STALL + link.rtt.min()
+                && link.rescues.has_few_stalled(self.rescue.pending.len())
+        });
+        first
+            .into_iter()
+            .chain(second)
+            .map(|choice| choice.path_index)
+            .collect()
     }
 
     fn queue_rescue(&mut self, shared: &mut Shared, index: usize, stall: Duration) {
@@ -269,9 +308,7 @@ impl Connection {
                 pending.shrink_to_fit();
                 connection.rescue.pending = pending;
                 if !packet.frames.is_empty() {
-                    if is_one_of_few {
-                        connection.write_ack_request(packet);
-                    }
+                    connection.write_ack_request(packet);
                     connection.write_pending_acks(shared, index, packet);
                 }
             },

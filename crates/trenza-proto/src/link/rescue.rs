@@ -58,7 +58,11 @@ pub(crate) struct RescueQueue {
 impl RescueQueue {
     /// Whether a connection with `stalled_count` streams has the link's rescue rate nearly to itself.
     pub(crate) fn has_few_stalled(&self, stalled_count: usize) -> bool {
-        self.throttle.is_none() && stalled_count + self.requests.len() <= FEW_STALLED_COUNT
+        !self.is_throttled() && stalled_count + self.requests.len() <= FEW_STALLED_COUNT
+    }
+
+    pub(crate) fn is_throttled(&self) -> bool {
+        self.throttle.is_some()
     }
 
     pub(crate) fn push(&mut self, request: RescueRequest) {
