@@ -51,3 +51,38 @@ fn read_connection_id(datagram: &[u8]) -> Option<ConnectionId> {
     let start = if datagram.first()? & 0x80 == 0 { 1 } else { 6 };
     ConnectionId::new(datagram.get(start..start + LOCAL_ID_LENGTH)?)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::explore::generate_scenario;
+
+    #[test]
+    fn packet_counts_for_the_vehicle_that_issued_its_connection_id() {
+        let plan = Plan::new(generate_scenario(0), 1.0, None).unwrap();
+        let mut addressees = Addressees::default();
+        addressees.record_swap(&plan, [0, 1]);
+        addressees.record_swap(&plan, [1, 2]);
+        let build_packet = |vehicle| {
+            let codec = IdCodec::for_client(&draw_secret(&plan, vehicle));
+            // One ID in 65,536 has a codec's format.
+            let mut packets = (0u128..).map(|body| {
+                [
+                    [0x40, LOCAL_ID_LENGTH as u8 - 1].as_slice(),
+                    &body.to_be_bytes(),
+                    &[0],
+                ]
+                .concat()
+            });
+            packets
+                .find(|packet| codec.decode(&read_connection_id(packet).unwrap()).is_some())
+                .unwrap()
+        };
+        for has_sent in [false, true] {
+            let is_addressee = |packet: Vec<u8>| addressees.is_addressee(2, &packet, || has_sent);
+            assert!(is_addressee(build_packet(2)));
+            assert!(!is_addressee(build_packet(1)) && !is_addressee(build_packet(0)));
+            assert_eq!(is_addressee(vec![0x40; 40]), has_sent);
+        }
+    }
+}

@@ -117,6 +117,8 @@ impl Node {
                     .plan
                     .create_generator(Concern::NodeEndpoint, labels)
                     .random();
+                // Virtual time does not restart with the node, so this has to tell its starts apart.
+                Arc::make_mut(&mut self.config).unix_time_at_epoch += Duration::from_nanos(1);
                 let endpoint = Endpoint::new_server(Arc::clone(&self.config), 0, seed);
                 self.host = Some(Host::new(context.plan, endpoint, seed));
             }

@@ -113,6 +113,8 @@ pub(crate) struct Handshake {
     last_progress: Option<Instant>,
     last_ack_eliciting: Instant,
     probe_count: u32,
+    /// How often a client repeats its first flight while nothing answers.
+    pub(crate) max_unanswered_probes: u32,
 }
 
 impl Handshake {
@@ -141,6 +143,7 @@ impl Handshake {
             last_progress: None,
             last_ack_eliciting: now,
             probe_count: 0,
+            max_unanswered_probes: u32::MAX,
         }
     }
 
@@ -394,7 +397,8 @@ impl Handshake {
             .flatten()
             .any(|space| !space.in_flight.is_empty());
         let silence = self.last_ack_eliciting - self.last_progress.unwrap_or(self.start_time);
-        let is_unanswered = self.credit.is_some() && silence > SERVER_PROBE_PERIOD;
+        let is_unanswered = (self.credit.is_some() && silence > SERVER_PROBE_PERIOD)
+            || (self.last_progress.is_none() && self.probe_count >= self.max_unanswered_probes);
         if !self.has_credit()
             || is_unanswered
             || !(has_packets_in_flight || self.side == Side::Client)

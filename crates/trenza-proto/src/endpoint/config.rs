@@ -113,7 +113,8 @@ pub struct ServerConfig {
     pub worker_count: u16,
     /// Limits of each worker.
     pub limits: ServerLimits,
-    /// Wall time at [`Instant::ZERO`](crate::Instant::ZERO), by which tokens expire.
+    /// Wall time at [`Instant::ZERO`](crate::Instant::ZERO), by which tokens expire. It also tells
+    /// the starts of a node apart, so it must differ between them.
     pub unix_time_at_epoch: Duration,
 }
 

@@ -324,7 +324,7 @@ impl Client {
             routes.iter().filter(|(other, _)| *other == stage).count()
         };
         for (_, route) in routes.into_iter().take(count) {
-            match self.start_attempt(core, self.dials.active[position].class, gateway, route) {
+            match self.start_attempt(core, position, gateway, route) {
                 Ok(handle) => self.dials.active[position].attempts.push(Attempt {
                     handle,
                     gateway,
@@ -392,10 +392,11 @@ impl Client {
     fn start_attempt(
         &mut self,
         core: &mut Core,
-        class: Class,
+        position: usize,
         gateway: PeerId,
         route: Route,
     ) -> Result<ConnectionHandle, ConnectionError> {
+        let Dial { class, purpose, .. } = self.dials.active[position];
         let shared = &mut core.shared;
         let handle = core.connections.create_handle(shared).ok_or(
             ErrorCode::INTERNAL_ERROR.with_reason("the endpoint has too many connections"),
@@ -432,6 +433,10 @@ impl Client {
             ids,
             known_rtt.map(|rtt| rtt.smoothed()),
         );
+        if let Purpose::Witness(_) = purpose {
+            // A modem without coverage may queue these packets in front of the data.
+            handshake.max_unanswered_probes = 1;
+        }
         let tokens = &mut self.gateways[gateway].tokens;
         if let Some((_, token)) = tokens
             .iter()

@@ -85,7 +85,13 @@ impl Endpoint {
             config.limits.max_buffered_bytes,
             config.limits.max_buffered_bytes_per_identity,
         );
-        shared.instance = u64::from_be_bytes(derive_key(&config.secret, b"instance"));
+        // The same for all workers, and different after a restart.
+        let label = [
+            b"instance".as_slice(),
+            &config.unix_time_at_epoch.as_nanos().to_be_bytes(),
+        ]
+        .concat();
+        shared.instance = u64::from_be_bytes(derive_key(&config.secret, &label));
         shared.token_issuer = Some((TokenKey::new(&config.secret), config.unix_time_at_epoch));
         Self::new(
             shared,

@@ -154,3 +154,55 @@ impl RescueQueue {
             .take_if(|throttle| throttle.end <= now || throttle.rate > MAX_THROTTLE_RATE);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at_ms(milliseconds: u64) -> Instant {
+        Instant::ZERO + Duration::from_millis(1000 + milliseconds)
+    }
+
+    #[test]
+    fn longest_stall_is_served_first() {
+        let mut queue = RescueQueue::default();
+        for (slot, stall_start) in [(0, 30), (1, 10), (2, 30), (3, 20)] {
+            queue.push(RescueRequest {
+                connection: ConnectionHandle { slot, serial: 0 },
+                stall_start: at_ms(stall_start),
+                is_late: false,
+            });
+        }
+        let order =
+            std::iter::from_fn(|| queue.pop(at_ms(100))).map(|request| request.connection.slot);
+        assert_eq!(order.collect::<Vec<_>>(), [1, 3, 0, 2]);
+    }
+
+    #[test]
+    fn only_a_close_series_of_late_rescues_throttles_the_link() {
+        for (gap_ms, is_throttled) in [(5, true), (50, false)] {
+            let mut queue = RescueQueue::default();
+            (0..20).for_each(|index| queue.on_late_rescue(at_ms(index * gap_ms), 1));
+            assert_eq!(queue.is_throttled(), is_throttled);
+        }
+    }
+
+    #[test]
+    fn throttle_ends_early_only_on_a_link_without_a_queue() {
+        for (latest_rtt_ms, is_throttled) in [(30, false), (200, true)] {
+            let (mut queue, mut health) = (RescueQueue::default(), Health::new(at_ms(0)));
+            let mut rtt = RttEstimator::new(Duration::from_millis(30));
+            for sample in [30, latest_rtt_ms] {
+                rtt.update(at_ms(0), Duration::from_millis(sample), Duration::ZERO);
+            }
+            queue.on_late_rescue(at_ms(0), 75);
+            for now in (0..1000).step_by(10).map(at_ms) {
+                health.on_round_trip(now, now - rtt.latest());
+                queue.on_packet_sent(now, 100, &rtt, &health);
+            }
+            assert_eq!(queue.is_throttled(), is_throttled);
+            queue.on_packet_sent(at_ms(0) + THROTTLE_DURATION, 100, &rtt, &health);
+            assert!(!queue.is_throttled());
+        }
+    }
+}

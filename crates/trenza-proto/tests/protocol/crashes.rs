@@ -47,6 +47,20 @@ fn a_restarted_node_resets_its_old_connections() {
 }
 
 #[test]
+fn a_new_connection_to_a_restarted_node_fails_the_idle_ones_at_once() {
+    let (mut network, _) = connect_to_cluster(1);
+    let pair = network.connect(Class::Standard);
+    network.run_for(Duration::from_secs(1));
+    network.restart_node(0);
+    // Its round trips keep the link healthy, so no probe asks about the old connections.
+    network.connect(Class::Standard);
+    assert_eq!(
+        wait_for_client_error(&mut network, pair, milliseconds(100)),
+        Some(ConnectionError::StatelessReset)
+    );
+}
+
+#[test]
 fn a_node_restarted_without_its_secret_fails_its_old_connections() {
     let (mut network, pair) = connect_to_cluster(1);
     Arc::make_mut(&mut network.nodes[0].config).secret = [9; 32];

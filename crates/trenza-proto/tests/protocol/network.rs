@@ -181,6 +181,7 @@ impl Network {
 
     /// Starts the node afresh, with its configuration but no connections.
     pub fn restart_node(&mut self, node: usize) {
+        Arc::make_mut(&mut self.nodes[node].config).unix_time_at_epoch += Duration::from_nanos(1);
         let config = self.nodes[node].config.clone();
         self.nodes[node].workers = (0..config.worker_count)
             .map(|worker| Endpoint::new_server(config.clone(), worker, self.create_seed()))

@@ -245,6 +245,32 @@ fn record_reported_crash(plan: &Plan) -> Recording {
 }
 
 #[test]
+fn only_a_handshake_that_crossed_the_crash_belongs_to_it() {
+    let plan = create_plan(&NODE_CRASH.replace("duration_s = 5", "duration_s = 0.1"));
+    for (connected_ms, is_accepted, close_count) in [
+        (10_300, false, 0.0),
+        (10_300, true, 1.0),
+        (11_300, false, 1.0),
+    ] {
+        let (mut recording, connected) = (Recording::new(&plan), connected_ms * MILLISECOND);
+        add_event(&mut recording, connected, MONITOR, EventKind::Connected(0));
+        if is_accepted {
+            add_event(&mut recording, connected + 1, MONITOR, EventKind::Accepted);
+        }
+        add_event(
+            &mut recording,
+            connected + SECOND,
+            MONITOR,
+            EventKind::ClosedAtVehicle("reset".into()),
+        );
+        assert_eq!(
+            measure_metric(&plan, &recording, Metric::UnexpectedCloseCount),
+            close_count
+        );
+    }
+}
+
+#[test]
 fn crash_without_an_error_or_with_a_later_delivery_is_unreported() {
     let plan = create_plan(NODE_CRASH);
     let mut recording = record_reported_crash(&plan);
