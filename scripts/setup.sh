@@ -2,7 +2,7 @@
 # shellcheck shell=bash
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
-export PATH="$PWD/.venv/bin:$PATH:$HOME/.cargo/bin"
+export PATH="$PWD/.venv/bin:$PATH"
 
 # Takes COMMAND:PACKAGE pairs, and installs the Debian package of each command that is absent.
 install_packages() {
@@ -31,8 +31,21 @@ install_python_packages() {
     cp requirements-dev.txt .venv/
 }
 
+# Whether cargo is at least the workspace's rust-version. Debian's own is older.
+has_required_rust() {
+    local version
+    version=$(cargo --version 2>/dev/null | cut -d' ' -f2) &&
+        printf '%s\n' "$rust_version" "$version" | sort --check=quiet --version-sort
+}
+
 install_packages cc:build-essential
-if ! command -v cargo >/dev/null; then
+rust_version=$(sed -n 's/^rust-version = "\(.*\)"$/\1/p' Cargo.toml)
+has_required_rust || PATH="${CARGO_HOME:-$HOME/.cargo}/bin:$PATH"
+if ! has_required_rust && command -v rustup >/dev/null; then
+    # The user's default toolchain stays as it is.
+    export RUSTUP_TOOLCHAIN=$rust_version
+    has_required_rust || rustup toolchain install "$rust_version"
+elif ! has_required_rust; then
     install_packages curl:curl update-ca-certificates:ca-certificates
     echo "Installing Rust in ~/.cargo and ~/.rustup"
     curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path
