@@ -5,6 +5,7 @@ mod demo;
 mod emulate;
 mod identity;
 mod link_faults;
+mod manual;
 mod monitoring;
 mod operations;
 mod power_loss;
