@@ -17,7 +17,7 @@ use self::upload::UploadRelay;
 use crate::check::warn_about_credentials;
 use crate::config::{AgentConfig, ClassName, Config, LinkConfig, Role};
 use crate::control::{ControlHandler, ControlListener};
-use crate::daemon::{DaemonArguments, Signals, build_transport_config};
+use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
 use crate::status::{
     AgentLinkStatus, AgentStatus, LinkState, LinkStatus, Status, StatusSource, http,
 };
@@ -65,6 +65,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     http::spawn(http_listener, agent.clone());
     tokio::spawn(control.serve(agent));
     info!("agent started");
+    notify_readiness()?;
 
     let reload = || Ok(endpoint.reload_credentials()?);
     signals.wait_for_termination(reload).await;

@@ -92,6 +92,11 @@ fn parse_log_filter(text: &str) -> Result<EnvFilter> {
     Ok(EnvFilter::try_new(text)?)
 }
 
+/// Ends `systemctl start`, which therefore fails if the process cannot start.
+pub fn notify_readiness() -> Result<()> {
+    sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot write to NOTIFY_SOCKET")
+}
+
 /// The signals that control a daemon.
 pub struct Signals {
     terminate: Signal,

@@ -23,12 +23,15 @@ use self::service::Services;
 use crate::check::warn_about_credentials;
 use crate::config::{Config, GatewayConfig, Role};
 use crate::control::{ControlHandler, ControlListener};
-use crate::daemon::{DaemonArguments, Signals, build_transport_config};
+use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
 use crate::status::{GatewayStatus, Status, StatusSource, http};
 use crate::upload::{Manifest, UploadReceiver};
 
 /// Threads for uploads, status and metrics, which must not delay the endpoint's workers.
 const BACKGROUND_THREAD_COUNT: usize = 4;
+/// Threads for the store's files. Each keeps megabytes of the allocator's huge pages, and tokio's
+/// default allows 512.
+const STORE_THREAD_COUNT: usize = 16;
 
 /// What all connections of a node share.
 struct Node {
@@ -55,6 +58,7 @@ pub fn run(arguments: &DaemonArguments) -> Result<()> {
     arguments.prepare_process()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(BACKGROUND_THREAD_COUNT)
+        .max_blocking_threads(STORE_THREAD_COUNT)
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve(path, config, arguments.key_log));
@@ -89,6 +93,7 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     http::spawn(http_listener, gateway.clone());
     tokio::spawn(control.serve(Arc::clone(&gateway)));
     info!(listen = %gateway.listen, node_id = gateway.config.node_id, "gateway started");
+    notify_readiness()?;
 
     tokio::select! {
         () = signals.wait_for_termination(|| gateway.reload(path)) => {}

@@ -304,15 +304,17 @@ pub enum VehicleState {
     Offline,
 }
 
-/// Orders by state, then by fewest healthy links and most stalls. RTT and loss are left out,
-/// because they would reorder the rows at every sample.
+/// Orders by state, then by longest current stall, fewest healthy links and most stalls. RTT and
+/// loss are left out, because they would reorder the rows at every sample.
 pub fn sort_worst_first(vehicles: &mut [VehicleStatus]) {
     vehicles.sort_by_cached_key(|vehicle| {
         let links = vehicle.links.iter().map(|status| &status.link);
         let healthy = links.filter(|link| link.state == LinkState::Healthy && !link.backup);
         let stall_count = Reverse(vehicle.stall_count);
+        let is_stalled = vehicle.state == VehicleState::Stalled;
         (
             vehicle.state,
+            Reverse(is_stalled.then_some(vehicle.state_duration_s)),
             healthy.count(),
             stall_count,
             vehicle.name.clone(),

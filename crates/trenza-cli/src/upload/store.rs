@@ -17,7 +17,7 @@ use std::collections::HashMap;
 use anyhow::{Result, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::sync::Semaphore;
@@ -76,8 +76,8 @@ impl Store {
         Ok(StoredUpload {
             store: self,
             objects: match &self.backend {
-                Backend::Directory(directory) => &*directory.objects,
-                Backend::S3(s3) => &*s3.objects,
+                Backend::Directory(directory) => &directory.objects,
+                Backend::S3(s3) => &s3.objects,
             },
             vehicle,
             manifest,
@@ -139,8 +139,8 @@ impl StoredUpload<'_> {
         match &self.store.backend {
             Backend::Directory(directory) => {
                 let staged = DirectoryStore::generate_staged_path(&self.work_prefix);
-                self.objects.put(&staged, content.into()).await?;
-                self.publish_staged(directory, &staged).await
+                let write = directory.write_content(&staged, content);
+                self.publish_staged(directory, &staged, write).await
             }
             Backend::S3(s3) => {
                 let create = |path| s3.create_object(path, content.clone());
@@ -172,8 +172,8 @@ impl StoredUpload<'_> {
     async fn assemble_in_directory(&self, directory: &DirectoryStore) -> Result<String> {
         let _lock = directory.lock_staging(&self.part_prefix).await?;
         let staged = DirectoryStore::generate_staged_path(&self.part_prefix);
-        directory.write_chunks(&staged, self.read_parts()).await?;
-        self.publish_staged(directory, &staged).await
+        let write = directory.write_chunks(&staged, self.read_parts());
+        self.publish_staged(directory, &staged, write).await
     }
 
     /// Yields the content in chunks of [`PARTS_PER_WRITE`] parts, and then any [`HashMismatch`].
@@ -196,10 +196,18 @@ impl StoredUpload<'_> {
         })
     }
 
-    async fn publish_staged(&self, directory: &DirectoryStore, staged: &Path) -> Result<String> {
-        let result = (self.publish(|path| directory.link_object(staged, path))).await;
-        if let Err(error) = self.objects.delete(staged).await {
-            warn!(%error, "cannot delete a staged upload");
+    /// Runs `write`, which creates `staged`, and publishes that file.
+    async fn publish_staged(
+        &self,
+        directory: &DirectoryStore,
+        staged: &Path,
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<String> {
+        let publish = |()| self.publish(|path| directory.link_object(staged, path));
+        let result = write.and_then(publish).await;
+        match self.objects.delete(staged).await {
+            Ok(()) | Err(Error::NotFound { .. }) => {}
+            Err(error) => warn!(%error, "cannot delete a staged upload"),
         }
         result
     }

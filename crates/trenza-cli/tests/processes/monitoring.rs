@@ -1,10 +1,11 @@
 //! `trenza status`, metrics, health checks and logs.
 
 use std::io::{Read, Write};
+use std::os::unix::net::UnixDatagram;
 
 use serde_json::Value;
 use toml::toml;
-use trenza_cli::testbed::Service;
+use trenza_cli::testbed::{Service, WAIT_TIMEOUT};
 use trenza_emulator::Direction;
 
 use crate::operations::*;
@@ -95,6 +96,27 @@ fn a_misspelled_log_level_and_a_full_output_device_are_errors() {
         agent.create_command("check").stdout(full_device),
         "No space",
     );
+}
+
+#[test]
+fn both_processes_tell_the_service_manager_when_they_answer() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let path = testbed.directory().join("notify.sock");
+    let socket = UnixDatagram::bind(&path).unwrap();
+    socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    for (node, role) in [
+        (&testbed.gateways[0], "gateway"),
+        (&testbed.agents[0], "agent"),
+    ] {
+        let mut command = node.create_command(role);
+        let _process = node
+            .spawn_logged(command.env("NOTIFY_SOCKET", &path))
+            .unwrap();
+        let mut message = [0; 7];
+        socket.recv(&mut message).unwrap();
+        assert_eq!(&message, b"READY=1");
+        assert_eq!(get_status(node)["role"], role);
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Uploads across a power loss of the store's disk.
+//! Uploads across a power loss of the store's or the spool's disk.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,9 +10,24 @@ use crate::operations::*;
 
 /// An ext4 image on a loop device. The image holds only what has left the page cache, so a copy of
 /// it is what a disk would hold after a power loss.
-struct Mount(PathBuf);
+struct Mount {
+    image: PathBuf,
+    directory: PathBuf,
+}
 
 impl Mount {
+    /// Creates `directory`, and mounts an empty image on it.
+    fn create(directory: &Path) -> Self {
+        let image = directory.with_extension("image");
+        fs::create_dir(directory).unwrap();
+        fs::File::create(&image)
+            .unwrap()
+            .set_len(256 << 20)
+            .unwrap();
+        run_successfully(Command::new("mkfs.ext4").arg(&image));
+        Self::new(&image, directory)
+    }
+
     fn new(image: &Path, directory: &Path) -> Self {
         // The long commit interval keeps ext4 from saving anything that was not synced.
         run_successfully(
@@ -20,13 +35,35 @@ impl Mount {
                 .args(["-o", "loop,commit=600"])
                 .args([image, directory]),
         );
-        Self(directory.to_owned())
+        Self {
+            image: image.to_owned(),
+            directory: directory.to_owned(),
+        }
+    }
+
+    /// Discards the page cache, and mounts what the disk holds.
+    fn cut_power(self) -> Self {
+        let (image, directory) = (self.image.clone(), self.directory.clone());
+        let copy = image.with_extension("copy");
+        fs::write(directory.join(".unsynced"), "content").unwrap();
+        run_successfully(Command::new("cp").args([&image, &copy]));
+        drop(self);
+        fs::rename(&copy, &image).unwrap();
+        let mount = Self::new(&image, &directory);
+        assert!(
+            !directory.join(".unsynced").exists(),
+            "the page cache survived"
+        );
+        mount
     }
 }
 
 impl Drop for Mount {
     fn drop(&mut self) {
-        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+        let _ = Command::new("umount")
+            .arg("--lazy")
+            .arg(&self.directory)
+            .status();
     }
 }
 
@@ -37,16 +74,9 @@ fn no_file_with_a_receipt_is_lost_when_the_store_loses_power() {
     testbed.agents[0]
         .merge_config(toml! { spool_directory = "outbox" })
         .unwrap();
-    let [spool, store, image, survivor] =
-        ["outbox", "uploads", "disk", "survivor"].map(|name| testbed.directory().join(name));
-    [&spool, &store]
-        .iter()
-        .for_each(|path| fs::create_dir(path).unwrap());
-    fs::File::create(&image)
-        .unwrap()
-        .set_len(256 << 20)
-        .unwrap();
-    run_successfully(Command::new("mkfs.ext4").arg(&image));
+    let spool = testbed.directory().join("outbox");
+    fs::create_dir(&spool).unwrap();
+    let mut mount = Mount::create(&testbed.directory().join("uploads"));
     let sizes = (0..300).map(|index| {
         if index % 20 == 0 {
             3 << 20
@@ -69,17 +99,10 @@ fn no_file_with_a_receipt_is_lost_when_the_store_loses_power() {
 
     testbed.agents[0].start().unwrap();
     for pending_count in [250, 200, 150, 100, 50, 10, 5, 0] {
-        let mount = Mount::new(&image, &store);
         testbed.gateways[0].start().unwrap();
         wait_until("receipts", || count_pending() <= pending_count);
         testbed.gateways[0].kill();
-        fs::write(store.join("unsynced"), "content").unwrap();
-        run_successfully(Command::new("cp").args([&image, &survivor]));
-        drop(mount);
-        fs::rename(&survivor, &image).unwrap();
-
-        let _mount = Mount::new(&image, &store);
-        assert!(!store.join("unsynced").exists(), "the page cache survived");
+        mount = mount.cut_power();
         for (name, content) in &files {
             match fs::read(testbed.get_upload_path(0, name)) {
                 Ok(stored) => assert!(stored == *content, "file {name} is damaged"),
@@ -87,4 +110,22 @@ fn no_file_with_a_receipt_is_lost_when_the_store_loses_power() {
             }
         }
     }
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_spooled_file_that_its_producer_did_not_sync_survives_without_coverage() {
+    let mut testbed = create_clean_testbed(1, 1, 100);
+    let spool = testbed.directory().join("outbox");
+    let mount = Mount::create(&spool);
+    let agent = &mut testbed.agents[0];
+    agent
+        .merge_config(toml! { spool_directory = "outbox" })
+        .unwrap();
+    agent.start().unwrap();
+    fs::write(spool.join("report"), "content").unwrap();
+    wait_for_status(agent, "/uploads/active_count", 1);
+    agent.kill();
+    let _mount = mount.cut_power();
+    assert_eq!(fs::read(spool.join("report")).unwrap(), b"content");
 }

@@ -48,7 +48,7 @@ pub fn finish_feeds(testbed: &Testbed, feeds: &[Feed]) {
         let result = feed.wait_for_end();
         let report = feed.get_report();
         println!(
-            "feed {index}: {} bytes, longest gap {:.0?}",
+            "feed {index}: {} bytes, longest gap {:.2?}",
             report.verified_bytes, report.max_gap
         );
         if let Err(error) = testbed.network.check_feed(0, &report).and(result) {

@@ -253,3 +253,19 @@ fn content_and_directories_are_synced_before_the_receipt() {
         }
     }
 }
+
+#[test]
+fn a_metered_link_carries_no_upload() {
+    let testbed = start_direct_testbed(|testbed| {
+        let links =
+            toml! { links = [{ name = "metered", address = "127.9.0.1", classes = ["realtime"] }] };
+        testbed.agents[0].merge_config(links).unwrap();
+    });
+    wait_for_status(&testbed.agents[0], "/links/1/state", "healthy");
+    Upload::start(&testbed, 0, "scan.dcm", 32 * MIB)
+        .unwrap()
+        .verify()
+        .unwrap();
+    let sent_bytes = get_status(&testbed.agents[0])["links"][1]["sent_bytes"].as_u64();
+    assert!(sent_bytes.unwrap() < 100_000, "{sent_bytes:?}");
+}

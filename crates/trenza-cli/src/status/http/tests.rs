@@ -148,3 +148,14 @@ fn series_count_does_not_grow_with_the_fleet() {
         assert!(large.contains(expected), "no {expected:?} in {large}");
     }
 }
+
+#[test]
+fn the_longest_stall_comes_before_more_frequent_ones() {
+    let mut vehicles = [(1, 5), (60, 1)].map(|(state_duration_s, stall_count)| VehicleStatus {
+        state_duration_s,
+        stall_count,
+        ..create_vehicle(1234)
+    });
+    sort_worst_first(&mut vehicles);
+    assert_eq!(vehicles[0].state_duration_s, 60);
+}

@@ -5,9 +5,9 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::sync::Arc;
 
 use anyhow::Result;
+use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -19,7 +19,9 @@ use super::{WORK_PREFIX, expiry};
 const STAGED_NAME_PREFIX: &str = "staged-";
 
 pub struct DirectoryStore {
-    pub objects: Arc<LocalFileSystem>,
+    pub objects: LocalFileSystem,
+    /// For steps that need no sync of a directory, which on ext4 forces a journal commit.
+    unsynced_objects: LocalFileSystem,
     root: PathBuf,
 }
 
@@ -35,8 +37,10 @@ impl DirectoryStore {
             }
         }
         tokio::spawn(expiry::expire_forever(root.join(WORK_PREFIX)));
+        let unsynced_objects = LocalFileSystem::new_with_prefix(&root)?;
         Ok(Self {
-            objects: Arc::new(LocalFileSystem::new_with_prefix(&root)?.with_fsync(true)),
+            objects: unsynced_objects.clone().with_fsync(true),
+            unsynced_objects,
             root,
         })
     }
@@ -64,6 +68,12 @@ impl DirectoryStore {
         Ok(spawn_blocking(lock).await??)
     }
 
+    /// Syncs the content but not the name, which no later attempt reads.
+    pub async fn write_content(&self, path: &Path, content: Bytes) -> Result<()> {
+        self.unsynced_objects.put(path, content.into()).await?;
+        sync_paths([self.root.join(path.as_ref())]).await
+    }
+
     /// After an error, nothing remains at `path`.
     pub async fn write_chunks(
         &self,
@@ -85,18 +95,19 @@ impl DirectoryStore {
         result.map(drop)
     }
 
-    /// Returns `false` if `path` exists.
+    /// Returns `false` if `path` exists. The link is durable after [`Self::sync_directories`].
     pub async fn link_object(&self, staged: &Path, path: Path) -> Result<bool> {
-        super::is_created(self.objects.copy_if_not_exists(staged, &path).await)
+        super::is_created(
+            self.unsynced_objects
+                .copy_if_not_exists(staged, &path)
+                .await,
+        )
     }
 
-    /// object_store syncs the directory entries that it creates. These may instead be the work of
-    /// a concurrent attempt, or of a process that was killed before it synced them.
+    /// Needed before every receipt: an existing file or directory may be the work of a concurrent
+    /// attempt, or of a process that was killed before it synced.
     pub async fn sync_directories(&self, vehicle: &str) -> Result<()> {
-        let directories = [self.root.join(vehicle), self.root.clone()];
-        let sync_all =
-            move || (directories.iter()).try_for_each(|path| fs_err::File::open(path)?.sync_all());
-        Ok(spawn_blocking(sync_all).await??)
+        sync_paths([self.root.join(vehicle), self.root.clone()]).await
     }
 
     /// This includes the temporary files of a crashed node, which a listing hides.
@@ -106,6 +117,11 @@ impl DirectoryStore {
             result => Ok(result?),
         }
     }
+}
+
+async fn sync_paths<const N: usize>(paths: [PathBuf; N]) -> Result<()> {
+    let sync_all = move || (paths.iter()).try_for_each(|path| fs_err::File::open(path)?.sync_all());
+    Ok(spawn_blocking(sync_all).await??)
 }
 
 fn remove_staged_files(directory: &std::path::Path) -> io::Result<()> {

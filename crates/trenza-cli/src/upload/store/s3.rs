@@ -16,7 +16,7 @@ use object_store::{
 };
 
 pub struct S3Store {
-    pub objects: Arc<PrefixStore<AmazonS3>>,
+    pub objects: PrefixStore<AmazonS3>,
     /// For CompleteMultipartUpload only, which object_store itself sends without a condition.
     conditional_objects: PrefixStore<AmazonS3>,
 }
@@ -44,7 +44,7 @@ impl S3Store {
             .with_http_connector(ConditionalConnector)
             .build()?;
         Ok(Self {
-            objects: Arc::new(PrefixStore::new(client, prefix.clone())),
+            objects: PrefixStore::new(client, prefix.clone()),
             conditional_objects: PrefixStore::new(conditional_client, prefix.clone()),
         })
     }
