@@ -13,6 +13,8 @@ use crate::{Class, ConnectionStats, Transmit};
 
 /// An IPv6 header is this much longer than an IPv4 header.
 const IPV6_EXTRA_HEADER: u16 = 20;
+/// About the bytes of a packet that are not stream data: header, tag, STREAM frame header and an ACK.
+const STREAM_PACKET_OVERHEAD: u64 = 64;
 /// A packet with less room left is padded, so that the next can share its segmentation batch.
 const MAX_BATCH_PADDING: usize = 32;
 /// With a smaller window, waiting for the peer's acknowledgment threshold would leave the link idle.
@@ -160,7 +162,8 @@ impl Connection {
             .saturating_sub(header_extra)
             .min(self.peer.max_udp_payload);
         let size = usize::from(link.mtu.next_probe_size(shared.now, limit)?);
-        let is_worthwhile = self.get_backlog(turn.class) > link.mtu.current().into()
+        let is_worthwhile = self.get_backlog(turn.class) + STREAM_PACKET_OVERHEAD
+            > link.mtu.current().into()
             && turn.ranking.find_rank(turn.index).is_some();
         if !is_worthwhile || size > buffer.len() || link.health.state() != LinkHealth::Healthy {
             return None;

@@ -131,3 +131,14 @@ fn batches_of_mixed_packets_are_cut_at_packet_boundaries() {
     }
     assert_eq!(count_dropped(&network), before);
 }
+
+#[test]
+fn search_starts_once_a_message_needs_a_second_packet() {
+    for (message_length, expected_mtu) in [(1000, 1200), (1180, 1472)] {
+        let mut network = Setup::new([build_link_with_mtu(1500, 0.0)], 1, 1).start();
+        let pair = network.connect(Class::Standard);
+        let feed = Feed::start(&mut network, pair, true, message_length, SECOND / 5);
+        crate::feed::run_feeds(&mut network, &mut [feed], 2 * SECOND);
+        assert_eq!(list_mtus(&network), [expected_mtu], "{message_length}");
+    }
+}
