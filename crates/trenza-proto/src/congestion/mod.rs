@@ -15,7 +15,7 @@ pub use flight::{SendState, SentInfo};
 pub use return_delay::encode_timestamp;
 pub use rtt::RttEstimator;
 
-use crate::{CongestionAlgorithm, Instant};
+use crate::{Class, CongestionAlgorithm, Instant};
 use cubic::Cubic;
 use flight::{Batch, ControllerState, Flight};
 use max_filter::MaxFilter;
@@ -86,6 +86,11 @@ trait Controller {
         f32::INFINITY
     }
 
+    /// The seconds by which classes above bulk may exceed the target queue, to fill the link's bursts.
+    fn compute_burst_allowance(&self) -> f32 {
+        0.0
+    }
+
     /// The seconds by which the bottleneck queue is predicted to exceed its target.
     fn compute_excess_queue(&self, _now: Instant) -> f32 {
         f32::NEG_INFINITY
@@ -153,9 +158,11 @@ impl Congestion {
     }
 
     /// When a full packet may go: at most `now` if at once, `Instant::NEVER` if the window is full.
-    /// An `urgent` packet waits for the queue to shrink only if such packets would keep it from
-    /// shrinking, and may run a few packets ahead of both the pacer and the window.
-    pub fn next_send_time(&self, now: Instant, urgent: bool) -> Instant {
+    /// `class` is the highest that waits. A realtime packet is urgent: it waits for the queue to shrink
+    /// only if such packets would keep it from shrinking, and may run a few packets ahead of both the
+    /// pacer and the window.
+    pub fn next_send_time(&self, now: Instant, class: Class) -> Instant {
+        let urgent = class == Class::Realtime;
         let controller = self.controller.get();
         let (mut flight_bytes, mut overdraft) = (self.flight.bytes as f32, 0.0);
         if urgent {
@@ -168,7 +175,7 @@ impl Congestion {
             return Instant::NEVER;
         }
         let pacer_time = self.pacer.next_send_time(now, overdraft);
-        let excess = controller.compute_excess_queue(now);
+        let excess = self.compute_excess_queue(now, class);
         if excess <= 0.0 {
             return pacer_time;
         }
@@ -192,7 +199,7 @@ impl Congestion {
     /// Records an ack-eliciting packet with `size` bytes of UDP payload.
     pub fn on_sent(&mut self, now: Instant, size: u16) -> SendState {
         self.pacer.on_sent(now, size);
-        if self.controller.get().compute_excess_queue(now) > 0.0 {
+        if self.compute_excess_queue(now, Class::Realtime) > 0.0 {
             self.bypass_pacer.on_sent(now, size);
         }
         SendState {
@@ -287,5 +294,15 @@ impl Congestion {
     /// The recent share of lost packets.
     pub fn loss_rate(&self) -> f32 {
         self.flight.loss_rate
+    }
+
+    /// The seconds by which the queue is predicted to exceed the target of `class`.
+    fn compute_excess_queue(&self, now: Instant, class: Class) -> f32 {
+        let controller = self.controller.get();
+        let excess = controller.compute_excess_queue(now);
+        match class {
+            Class::Bulk => excess,
+            _ => excess - controller.compute_burst_allowance(),
+        }
     }
 }

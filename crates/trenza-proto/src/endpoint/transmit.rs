@@ -128,9 +128,13 @@ impl Core {
             return Some(transmit);
         }
         // Realtime data may pass the pacer, and so may a lower class whose minimum share comes first.
-        let is_urgent = link.queue.waiter_count(Class::Realtime) > 0;
-        let mut send_time = link.congestion.next_send_time(now, is_urgent);
-        if !is_urgent {
+        let is_waiting = |class: &Class| link.queue.waiter_count(*class) > 0;
+        let first_class = Class::ALL
+            .into_iter()
+            .find(is_waiting)
+            .unwrap_or(Class::Bulk);
+        let mut send_time = link.congestion.next_send_time(now, first_class);
+        if first_class != Class::Realtime {
             send_time = send_time.max(link.rescues.next_data_time());
         }
         let rate = link.congestion.rate();

@@ -51,6 +51,6 @@ proptest! {
         }
         let latest_allowed = now + (now - Instant::ZERO) + Duration::from_secs(600);
         flight.into_iter().for_each(|packet| congestion.on_discarded(packet));
-        prop_assert!(congestion.next_send_time(now, false) < latest_allowed);
+        prop_assert!(congestion.next_send_time(now, trenza_proto::Class::Bulk) < latest_allowed);
     }
 }

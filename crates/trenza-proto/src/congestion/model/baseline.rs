@@ -39,6 +39,10 @@ const MAX_SMOOTH_CHANGE: f32 = 0.25;
 const LARGE_RISE: f32 = 0.03;
 /// More noise than this comes from a radio link that stalls, not from jitter.
 const ERRATIC_NOISE: f32 = 0.007;
+/// The burst allowance is this multiple of the noise above `BURST_NOISE` (journal/video-on-traces.md).
+const BURST_FACTOR: f32 = 8.0;
+const BURST_NOISE: f32 = 0.005;
+const MAX_BURST_ALLOWANCE: f32 = 0.12;
 
 /// A threshold: seconds, plus a multiple of the noise.
 #[derive(Clone, Copy, Debug)]
@@ -143,6 +147,11 @@ impl Baseline {
 
     pub fn is_erratic(&self) -> bool {
         self.noise > ERRATIC_NOISE
+    }
+
+    /// The seconds by which a link that transmits in bursts is controlled by its window, not its queue.
+    pub fn compute_burst_allowance(&self) -> f32 {
+        (BURST_FACTOR * (self.noise - BURST_NOISE)).clamp(0.0, MAX_BURST_ALLOWANCE)
     }
 
     /// Whether the mean of `count` samples is accurate enough to act on.

@@ -32,7 +32,7 @@ const MIN_JUMP_INTERVAL: Margin = Margin(0.015, 4.0);
 const JUMP_CAUTION: Margin = Margin(0.0, 1.2);
 const MAX_JUMP_FACTOR: f32 = 4.0;
 /// A radio link that stalls often resumes at its old rate.
-const DOWNWARD_JUMP_GAIN: f32 = 0.5;
+const DOWNWARD_JUMP_GAIN: f32 = 0.7;
 const WEIGHT_AFTER_JUMP: f32 = 0.5;
 /// The estimate may pass a limit that loss has shown by this factor, and so keep the pacer busy.
 const CEILING_FACTOR: f32 = 1.1;

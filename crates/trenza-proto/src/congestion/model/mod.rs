@@ -127,11 +127,13 @@ impl Model {
     }
 
     fn compute_desired_window(&self) -> f32 {
-        let duration = self.baseline.rtt()
-            + self.target.compute(&self.baseline)
+        let margin = self.target.compute(&self.baseline)
             + self.return_excess
             + WINDOW_MARGIN
             + WINDOW_NOISE_FACTOR * self.baseline.noise();
+        // A bursty link often stalls, and the feed then waits behind all that is in flight.
+        let duration =
+            self.baseline.rtt() + (margin - self.baseline.compute_burst_allowance()).max(0.0);
         let window = self.rate() * duration + WINDOW_SPARE_PACKETS * PACKET_SIZE;
         let cubic = self.competition.get_active_cubic();
         cubic.map_or(window, Controller::window)
@@ -315,6 +317,10 @@ impl Controller for Model {
         {
             self.handle_sample(feedback, packet, state, rtt);
         }
+    }
+
+    fn compute_burst_allowance(&self) -> f32 {
+        self.baseline.compute_burst_allowance()
     }
 
     fn count_trailing_bytes(&self) -> f32 {

@@ -81,7 +81,7 @@ impl Flow {
         if !self.rtt.has_sample() {
             return Err(self.compute_probe_time());
         }
-        let send_time = self.congestion.next_send_time(now, self.source.is_urgent());
+        let send_time = self.congestion.next_send_time(now, self.source.get_class());
         let wake_time = self.compute_probe_time().min(self.source.next_time());
         if send_time > now {
             return Err(wake_time.min(send_time));

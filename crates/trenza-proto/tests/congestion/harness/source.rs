@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use trenza_proto::Instant;
+use trenza_proto::{Class, Instant};
 
 const PACKET_SIZE: u64 = 1472;
 const FEED_SIZE: u16 = 230;
@@ -66,8 +66,9 @@ impl Source {
         self.next_feed_time.min(self.next_frame_time)
     }
 
-    pub fn is_urgent(&self) -> bool {
-        self.pending_feed_time.is_some()
+    pub fn get_class(&self) -> Class {
+        self.pending_feed_time
+            .map_or(Class::Bulk, |_| Class::Realtime)
     }
 
     /// The size of the next packet, with its generation time if it belongs to the feed.
