@@ -52,6 +52,9 @@ pub(crate) struct RescueQueue {
     limit: RateLimit<50>,
     series_length: usize,
     series_end: Instant,
+    last_connection: Option<ConnectionHandle>,
+    /// Whether the last two rescues were of one connection.
+    is_same_connection: bool,
     throttle: Option<Throttle>,
 }
 
@@ -73,7 +76,10 @@ impl RescueQueue {
     }
 
     pub(crate) fn pop(&mut self, now: Instant) -> Option<RescueRequest> {
-        (self.next_rescue_time() <= now).then(|| self.requests.pop_front())?
+        let request = (self.next_rescue_time() <= now).then(|| self.requests.pop_front())??;
+        self.is_same_connection =
+            self.last_connection.replace(request.connection) == Some(request.connection);
+        Some(request)
     }
 
     /// When `pop` next has a request.
@@ -110,7 +116,12 @@ impl RescueQueue {
     /// A connection with `stalled_count` streams is rescued after half of the recovery bound.
     pub(crate) fn on_late_rescue(&mut self, now: Instant, stalled_count: usize) {
         let previous_length = self.series_length * usize::from(now < self.series_end);
-        self.series_length = previous_length + stalled_count;
+        // Streams that take several packets count once.
+        self.series_length = if self.is_same_connection {
+            previous_length.max(stalled_count)
+        } else {
+            previous_length + stalled_count
+        };
         self.series_end = now + SERIES_GAP;
         if self.series_length > FEW_STALLED_COUNT {
             let throttle = self.throttle.get_or_insert(Throttle {
