@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use trenza_proto::ConnectionError;
+
 use super::VehicleChecker;
 use crate::plan::{Flow, Plan};
 use crate::recording::{Event, EventKind};
@@ -94,7 +96,16 @@ pub fn list_connections<'a>(
                 .take_if(|(time, _)| *time + CLOCK_MARGIN >= end);
         }
         // The node may have crashed while its half of the handshake was on the way.
-        let is_rejected = connection.accepted.is_none() && connection.vehicle_close.is_some();
+        let is_crash_error = |(_, reason): (Time, &str)| {
+            [
+                ConnectionError::StatelessReset,
+                ConnectionError::GatewayFailed,
+            ]
+            .iter()
+            .any(|error| reason == error.to_string())
+        };
+        let is_rejected =
+            connection.accepted.is_none() && connection.vehicle_close.is_some_and(is_crash_error);
         let downtimes = &plan.nodes[connection.node].downtimes;
         let during_handshake = downtimes.iter().find(|downtime| {
             is_rejected

@@ -13,7 +13,7 @@ use crate::link::{BASE_MTU, LinkHealth};
 use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::wire::Frame;
-use crate::{Class, Side, Transmit};
+use crate::{Class, Instant, Side, Transmit};
 
 /// An acknowledgment may take a link whose RTT is this much longer than its own link's.
 const CARRIER_RTT_TOLERANCE: Duration = Duration::from_millis(4);
@@ -82,6 +82,22 @@ impl Connection {
             path.received.cancel_ack();
         }
         Some(Transmit::from_datagram(self.paths[carrier?].route, length?))
+    }
+
+    /// Acknowledges again after an outage of the only link. The peer would otherwise spend a round trip
+    /// on resending bytes that have arrived.
+    pub(super) fn repeat_lost_acks(&mut self, shared: &Shared) {
+        for path in self.paths.iter_mut().filter(|_| self.has_single_link) {
+            let last_ack_time = path.received.last_ack_time();
+            if path
+                .get_working_link(&shared.links)
+                .is_some_and(|link| link.health.is_in_outage(last_ack_time))
+                && last_ack_time > Instant::ZERO
+            {
+                path.received.request_ack(shared.now);
+                path.is_ack_pinned = true;
+            }
+        }
     }
 
     fn select_ack_carrier(&self, shared: &Shared, index: usize) -> Option<usize> {

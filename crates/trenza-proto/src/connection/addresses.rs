@@ -194,8 +194,9 @@ impl Connection {
         let is_unanswered = path
             .link_id()
             .is_some_and(|link| shared.links[link].health.state() != LinkHealth::Healthy);
-        let is_rival =
-            |candidate: &Candidate| candidate.is_target && candidate.route != arrival.route;
+        let is_rival = |candidate: &Candidate| {
+            (candidate.is_target || is_own_address) && candidate.route != arrival.route
+        };
         let contested = path
             .checks
             .as_mut()

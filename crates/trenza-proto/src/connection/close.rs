@@ -75,8 +75,7 @@ impl Connection {
                 frame_type: Some(error.frame_type),
                 reason: truncate_reason(&error.reason),
             }),
-            // After `ClientRestarted` the closes would only delay the new process's handshakes.
-            ConnectionError::GatewayFailed => Some(CloseFrame {
+            ConnectionError::GatewayFailed | ConnectionError::ClientRestarted => Some(CloseFrame {
                 code: ErrorCode::NO_VIABLE_PATH.0,
                 frame_type: Some(0),
                 reason: error.to_string(),
@@ -120,6 +119,11 @@ impl Connection {
             self.detach_path(shared, index);
             self.clear_checks(shared, index);
         }
+        // Unless the old process answers, closes would only delay the new one's handshakes.
+        let next_target = match error {
+            ConnectionError::ClientRestarted => targets.len(),
+            _ => 0,
+        };
         self.tls = None;
         self.flush_stream_events(shared);
         self.emit_event(shared, ConnectionEvent::Closed(error.clone()));
@@ -129,7 +133,7 @@ impl Connection {
             deadline,
             frame,
             targets,
-            next_target: 0,
+            next_target,
             received_count: 0,
         }));
     }

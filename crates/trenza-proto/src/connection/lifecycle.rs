@@ -57,6 +57,7 @@ impl Connection {
         if !self.is_established() {
             return;
         }
+        self.repeat_lost_acks(shared);
         let has_working_path = self
             .paths
             .iter()

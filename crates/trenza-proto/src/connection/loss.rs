@@ -20,6 +20,8 @@ use crate::{ErrorCode, Instant, Route, Side, TransportError};
 const PACKET_THRESHOLD: u64 = 3;
 /// A packet on a silent link is forgotten after this long, which is more than any modem queue.
 const MAX_FLIGHT_TIME: Duration = Duration::from_secs(10);
+/// A packet that is acknowledged later than this, plus the unloaded RTT, may have arrived long before.
+const MAX_ACK_LAG: Duration = Duration::from_millis(150);
 /// Without a round trip on the link itself for this long, acknowledgments on other links measure its RTT.
 const OWN_SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -44,7 +46,7 @@ impl Connection {
         path.sent.validate_ack(ack)?;
         for chunk in path.sent.take_stranded(ack) {
             self.streams
-                .on_acknowledged(shared.now, SentStreamFrame::Data(chunk));
+                .on_acknowledged(Instant::ZERO, SentStreamFrame::Data(chunk));
         }
         let Some(link_id) = path.link_id() else {
             return Ok(());
@@ -168,13 +170,14 @@ impl Connection {
         if let Some(keys) = &mut self.keys {
             keys.on_packet_acknowledged(now, packet.key_generation);
         }
+        let expected_time = now.min(packet.info.time + link.rtt.min() + MAX_ACK_LAG);
         for frame in packet.frames {
             match frame {
                 SentFrame::Stream(frame) => {
                     if frame.is_credit() {
                         self.rescue.credit_wait_start = Instant::NEVER;
                     }
-                    self.streams.on_acknowledged(now, frame)
+                    self.streams.on_acknowledged(expected_time, frame)
                 }
                 SentFrame::Control(control) => self.on_control_acknowledged(shared, control),
                 SentFrame::Crypto { offset, length } => {

@@ -19,7 +19,7 @@ use crate::link::{Link, LinkId, ProbeRole, RescueRequest};
 use crate::path::{Path, PathState};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
-use crate::stream::SentStreamFrame;
+use crate::stream::{RescuePart, SentStreamFrame};
 use crate::{Class, Instant, PathId, StreamId, Transmit};
 
 /// How long a stream may stand still, plus one RTT if its next bytes are in flight.
@@ -339,20 +339,18 @@ impl Connection {
             self.write_credit_again(packet);
             return true;
         };
-        let was_unsent = self.streams.is_head_unsent(stream);
-        // If only the acknowledgments are held up, the reader waits for the first unsent byte.
-        for is_unsent in [false, true] {
-            if is_unsent && was_unsent && !is_one_of_few {
-                break;
-            }
-            let Some(written) =
-                self.streams
-                    .write_head(stream, is_unsent, length, &mut packet.writer)
-            else {
+        let head = RescuePart::Head { length };
+        let tail = RescuePart::Tail {
+            head_length: length,
+            step: (length / 4).max(SHORT_LENGTH),
+        };
+        let has_tail = is_one_of_few || self.streams.has_sent_unacknowledged(stream);
+        for part in [head].into_iter().chain(has_tail.then_some(tail)) {
+            let Some(written) = self.streams.write_rescue(stream, part, &mut packet.writer) else {
                 continue;
             };
             let chunk = written.chunk;
-            tracing::trace!(?stream, offset = chunk.offset, is_unsent, "stream rescued");
+            tracing::trace!(?stream, offset = chunk.offset, "stream rescued");
             if is_one_of_few {
                 self.streams.continue_rescue(chunk);
             }

@@ -9,7 +9,7 @@ use crate::link::{BASE_MTU, Link, LinkHealth, LinkId};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
 use crate::stream::{ChunkRequest, SentStreamFrame};
-use crate::{Class, ConnectionStats, Transmit};
+use crate::{Class, ConnectionStats, Side, Transmit};
 
 /// An IPv6 header is this much longer than an IPv4 header.
 const IPV6_EXTRA_HEADER: u16 = 20;
@@ -19,6 +19,9 @@ const STREAM_PACKET_OVERHEAD: u64 = 64;
 const MAX_BATCH_PADDING: usize = 32;
 /// With a smaller window, waiting for the peer's acknowledgment threshold would leave the link idle.
 const SMALL_WINDOW_PACKETS: u64 = 40;
+
+/// From a new address, a probe with this payload earns the server the credit for two challenges.
+const RECOVERY_PROBE_PAYLOAD: usize = 12;
 
 /// One turn of a connection on a link.
 struct Turn {
@@ -76,6 +79,13 @@ impl Connection {
                 connection.write_ack_request(packet);
                 connection.write_announcement(shared, index, packet);
                 connection.write_own_ack(shared, index, packet);
+                if shared.side == Side::Client
+                    && shared.links[link].health.state() != LinkHealth::Healthy
+                {
+                    packet
+                        .writer
+                        .pad(RECOVERY_PROBE_PAYLOAD.saturating_sub(packet.writer.position()));
+                }
             },
         )?;
         Some(Transmit::from_datagram(self.paths[index].route, length))

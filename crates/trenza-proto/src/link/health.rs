@@ -53,6 +53,8 @@ pub(crate) struct Health {
     state: LinkHealth,
     /// When the link last stopped being healthy.
     unhealthy_since: Instant,
+    /// Send time of the last packet that arrived before the latest outage.
+    outage_start: Instant,
     /// Packets sent before this time were lost to an outage, not to congestion.
     outage_end: Instant,
     /// Send time of the latest packet that was acknowledged on any link.
@@ -78,6 +80,7 @@ impl Health {
         Self {
             state: LinkHealth::Unproven,
             unhealthy_since: now,
+            outage_start: now,
             outage_end: now,
             latest_delivered: Instant::ZERO,
             latest_round_trip: Instant::ZERO,
@@ -107,6 +110,11 @@ impl Health {
 
     pub(crate) fn outage_end(&self) -> Instant {
         self.outage_end
+    }
+
+    /// Whether the latest outage may have taken a packet that was sent at `time`.
+    pub(crate) fn is_in_outage(&self, time: Instant) -> bool {
+        (self.outage_start..self.outage_end).contains(&time)
     }
 
     pub(crate) fn latest_round_trip(&self) -> Instant {
@@ -171,6 +179,9 @@ impl Health {
     pub(crate) fn mark_failed(&mut self, now: Instant) {
         if self.state == LinkHealth::Healthy {
             self.unhealthy_since = now;
+        }
+        if self.state != LinkHealth::Failed {
+            self.outage_start = self.latest_delivered;
         }
         self.state = LinkHealth::Failed;
     }

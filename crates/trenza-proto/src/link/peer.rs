@@ -12,8 +12,20 @@ use crate::{ConnectionHandle, Instant, PeerIdentity};
 
 /// With more live processes than this under one identity, a new one is not taken for a restart.
 const MAX_TRACKED_INSTANCES: usize = 8;
-/// Challenges that one address may get within one interval. Two survive most random loss.
+/// Challenges that one address may get at once. Two survive most random loss.
 const CHALLENGE_BURST: u8 = 2;
+const MAX_CHALLENGE_INTERVAL: Duration = Duration::from_millis(200);
+/// An address that was not challenged for this long gets a burst again.
+const CHALLENGE_MEMORY: Duration = Duration::from_secs(1);
+
+/// The recent challenges of one address.
+#[derive(Clone, Copy)]
+struct Challenges {
+    address: SocketAddr,
+    first_time: Instant,
+    last_time: Instant,
+    count: u8,
+}
 
 /// Index of a peer. On a client it equals the gateway's index.
 pub(crate) type PeerId = usize;
@@ -28,8 +40,8 @@ pub(crate) struct Peer {
     pub(crate) links: SmallVec<[LinkId; 4]>,
     /// The peer's instances, each with its number of connections.
     instances: SmallVec<[(u64, u32); 1]>,
-    /// Server: recently challenged addresses, with the start of the interval and the count.
-    challenged: SmallVec<[(SocketAddr, Instant, u8); 1]>,
+    /// Server: recently challenged addresses.
+    challenged: Vec<Challenges>,
 }
 
 impl Peer {
@@ -67,7 +79,8 @@ impl Peer {
     /// Takes a permit to challenge `address`, or returns when to ask again.
     ///
     /// One validation serves all of the peer's connections, and each challenge costs the link a
-    /// response of 1,200 bytes: 75 of them would fill a satellite link for three seconds.
+    /// response of 1,200 bytes: 75 of them would fill a satellite link for three seconds. The interval
+    /// grows, or a stalled queue would collect as many.
     pub(crate) fn permit_challenge(
         &mut self,
         now: Instant,
@@ -75,19 +88,31 @@ impl Peer {
         interval: Duration,
     ) -> Result<(), Instant> {
         self.challenged
-            .retain(|(_, start, _)| now - *start < interval);
-        match self
+            .retain(|known| now - known.last_time < CHALLENGE_MEMORY.max(interval));
+        let Some(known) = self
             .challenged
             .iter_mut()
-            .find(|(known, ..)| *known == address)
-        {
-            Some((_, start, CHALLENGE_BURST)) => return Err(*start + interval),
-            Some((.., count)) => *count += 1,
-            None => {
-                self.challenged.truncate(3);
-                self.challenged.insert(0, (address, now, 1));
-            }
+            .find(|known| known.address == address)
+        else {
+            self.challenged.truncate(3);
+            self.challenged.insert(
+                0,
+                Challenges {
+                    address,
+                    first_time: now,
+                    last_time: now,
+                    count: 1,
+                },
+            );
+            return Ok(());
+        };
+        let backoff = ((known.last_time - known.first_time) / 2).min(MAX_CHALLENGE_INTERVAL);
+        let next_time = known.last_time + interval.max(backoff);
+        if known.count >= CHALLENGE_BURST && now < next_time {
+            return Err(next_time);
         }
+        known.count = known.count.saturating_add(1);
+        known.last_time = now;
         Ok(())
     }
 }

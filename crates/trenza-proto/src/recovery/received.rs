@@ -166,6 +166,10 @@ impl ReceivedPackets {
         self.deadline = self.deadline.min(now);
     }
 
+    pub(crate) fn last_ack_time(&self) -> Instant {
+        self.last_ack_time
+    }
+
     /// When an ACK frame has to be sent.
     pub(crate) fn deadline(&self) -> Instant {
         self.deadline

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub use receive_buffer::ReceiveBuffer;
 pub use send_buffer::SendBuffer;
 pub use types::{
-    Accepted, Chunk, ChunkRequest, ReadError, SentStreamFrame, StreamEvent, WriteError,
+    Accepted, Chunk, ChunkRequest, ReadError, RescuePart, SentStreamFrame, StreamEvent, WriteError,
     WrittenChunk,
 };
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::credit::SendCredit;
 use super::queue::QueueEntry;
-use super::{Chunk, ChunkRequest, SendBuffer, WriteError, WrittenChunk};
+use super::{Chunk, ChunkRequest, RescuePart, SendBuffer, WriteError, WrittenChunk};
 use crate::wire::Writer;
 use crate::{Class, Instant, StreamId};
 
@@ -130,22 +130,27 @@ impl SendHalf {
         })
     }
 
-    /// Writes up to `max_length` bytes from the acknowledged offset, or else the first that were never sent.
-    pub fn write_head(
+    pub fn write_rescue(
         &mut self,
         id: StreamId,
-        is_unsent: bool,
-        max_length: u64,
+        part: RescuePart,
         writer: &mut Writer<'_>,
     ) -> Option<WrittenChunk> {
-        let start = if is_unsent {
-            self.buffer.first_unsent()?
-        } else {
-            self.buffer.acknowledged_offset()
+        let head = self.buffer.acknowledged_offset();
+        let (start, end) = match part {
+            RescuePart::Head { length } => (head, head + length),
+            RescuePart::Tail { head_length, step } => {
+                let unsent = self.buffer.first_unsent()?;
+                // The previous rescues may have been lost.
+                (
+                    unsent.saturating_sub(3 * step).max(head + head_length),
+                    unsent + step,
+                )
+            }
         };
         let range = self
             .buffer
-            .trim_acknowledged(start..self.buffer.length().min(start + max_length))?;
+            .trim_acknowledged(start..end.min(self.buffer.length()))?;
         let chunk = self.write_range(id, range, writer)?;
         let new_bytes = self.buffer.mark_sent(chunk.range()) as u16;
         Some(WrittenChunk {

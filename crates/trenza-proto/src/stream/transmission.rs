@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::control::Control;
 use super::send_half::{SendHalf, SendState};
-use super::{Chunk, ChunkRequest, SentStreamFrame, StreamEvent, Streams, WrittenChunk};
+use super::{Chunk, ChunkRequest, RescuePart, SentStreamFrame, StreamEvent, Streams, WrittenChunk};
 use crate::wire::Writer;
 use crate::{Class, ClassSet, Instant, StreamId};
 
@@ -88,23 +88,22 @@ impl Streams {
         })
     }
 
-    /// Whether the stream's first unacknowledged byte has never been sent.
-    pub fn is_head_unsent(&self, id: StreamId) -> bool {
+    /// Whether the reader may be ahead of the stream's acknowledged offset.
+    pub fn has_sent_unacknowledged(&self, id: StreamId) -> bool {
         self.table.streams.get(&id).is_some_and(|stream| {
-            stream.send.buffer.sent_offset() == stream.send.buffer.acknowledged_offset()
+            stream.send.buffer.sent_offset() > stream.send.buffer.acknowledged_offset()
         })
     }
 
-    /// Writes up to `max_length` bytes from the stream's acknowledged offset, or from its first unsent byte.
-    pub fn write_head(
+    /// Writes the bytes of a stalled stream at which its reader may be waiting.
+    pub fn write_rescue(
         &mut self,
         id: StreamId,
-        is_unsent: bool,
-        max_length: u64,
+        part: RescuePart,
         writer: &mut Writer<'_>,
     ) -> Option<WrittenChunk> {
         let half = self.table.get_open_sender(id)?;
-        let written = half.write_head(id, is_unsent, max_length, writer)?;
+        let written = half.write_rescue(id, part, writer)?;
         self.queue.update(id, half);
         if self.budget.resume_stream_writer(half) {
             self.events.push_back(StreamEvent::Writable(id));
@@ -137,11 +136,12 @@ impl Streams {
         stream.is_some_and(|stream| stream.send.buffer.is_pending(chunk.range()))
     }
 
-    /// Handles the acknowledgment of a frame, also a repeated one or one after its loss.
-    pub fn on_acknowledged(&mut self, now: Instant, frame: SentStreamFrame) {
+    /// Handles the acknowledgment of a frame, also a repeated one or one after its loss. `expected_time`
+    /// is when it was due: one that comes later is old news, and does not show that the stream moves.
+    pub fn on_acknowledged(&mut self, expected_time: Instant, frame: SentStreamFrame) {
         match frame {
             SentStreamFrame::Data(chunk) => {
-                self.acknowledge_range(chunk.id, chunk.range(), Some(now))
+                self.acknowledge_range(chunk.id, chunk.range(), expected_time)
             }
             SentStreamFrame::Control(Control::Reset(id), _) => self.close_sender(id),
             SentStreamFrame::Control(..) => {}
@@ -202,15 +202,10 @@ impl Streams {
             .first_unsent()
             .unwrap_or(u64::MAX)
             .min(half.buffer.length());
-        self.acknowledge_range(id, 0..offset.min(sent_end), None);
+        self.acknowledge_range(id, 0..offset.min(sent_end), Instant::ZERO);
     }
 
-    fn acknowledge_range(
-        &mut self,
-        id: StreamId,
-        range: Range<u64>,
-        progress_time: Option<Instant>,
-    ) {
+    fn acknowledge_range(&mut self, id: StreamId, range: Range<u64>, progress_time: Instant) {
         let Some(half) = self.table.get_open_sender(id) else {
             return;
         };
@@ -219,10 +214,8 @@ impl Streams {
         self.queue.update(id, half);
         let freed_bytes = previously_buffered - half.buffered_bytes();
         if freed_bytes > 0 {
-            if let Some(now) =
-                progress_time.filter(|_| half.buffer.acknowledged_offset() > half.rescued_end)
-            {
-                half.progress_time = now;
+            if half.buffer.acknowledged_offset() > half.rescued_end {
+                half.progress_time = half.progress_time.max(progress_time);
             }
             self.budget.buffered_bytes -= freed_bytes;
             if self.budget.resume_stream_writer(half) {

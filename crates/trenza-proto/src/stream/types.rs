@@ -80,6 +80,16 @@ pub enum Accepted {
     No,
 }
 
+/// Where the reader of a stalled stream may be waiting.
+#[derive(Clone, Copy, Debug)]
+pub enum RescuePart {
+    /// At the acknowledged offset.
+    Head { length: u64 },
+    /// At the first unsent byte, if only the acknowledgments are held up. This sends `step` new bytes
+    /// after those of the last three steps, and leaves out the first `head_length`.
+    Tail { head_length: u64, step: u64 },
+}
+
 /// What is recorded of a frame until its packet is acknowledged or lost.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum SentStreamFrame {

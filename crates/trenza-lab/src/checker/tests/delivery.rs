@@ -1,5 +1,7 @@
 //! Promises 2 and 3, and the metrics of age and goodput, on constructed recordings.
 
+use trenza_proto::ConnectionError;
+
 use super::*;
 use crate::scenario::{FlowClass, FlowDirection, Pattern, Upload};
 use crate::time::{MILLISECOND, Period, SECOND};
@@ -247,10 +249,16 @@ fn record_reported_crash(plan: &Plan) -> Recording {
 #[test]
 fn only_a_handshake_that_crossed_the_crash_belongs_to_it() {
     let plan = create_plan(&NODE_CRASH.replace("duration_s = 5", "duration_s = 0.1"));
-    for (connected_ms, is_accepted, close_count) in [
-        (10_300, false, 0.0),
-        (10_300, true, 1.0),
-        (11_300, false, 1.0),
+    let [reset, timeout] = [
+        ConnectionError::StatelessReset,
+        ConnectionError::IdleTimeout,
+    ]
+    .map(|error| error.to_string());
+    for (connected_ms, is_accepted, reason, close_count) in [
+        (10_300, false, &reset, 0.0),
+        (10_300, false, &timeout, 1.0),
+        (10_300, true, &reset, 1.0),
+        (11_300, false, &reset, 1.0),
     ] {
         let (mut recording, connected) = (Recording::new(&plan), connected_ms * MILLISECOND);
         add_event(&mut recording, connected, MONITOR, EventKind::Connected(0));
@@ -261,7 +269,7 @@ fn only_a_handshake_that_crossed_the_crash_belongs_to_it() {
             &mut recording,
             connected + SECOND,
             MONITOR,
-            EventKind::ClosedAtVehicle("reset".into()),
+            EventKind::ClosedAtVehicle(reason.as_str().into()),
         );
         assert_eq!(
             measure_metric(&plan, &recording, Metric::UnexpectedCloseCount),
