@@ -87,14 +87,22 @@ fn promises_hold_for_a_few_vehicles_of_each_fault_scenario() {
 #[test]
 fn lookahead_of_vehicles_does_not_change_the_report() {
     let simulate_report = |plan: &Plan, max_lookahead| {
-        let recording = simulate_with_lookahead(plan, max_lookahead).unwrap();
-        Report::new(plan, recording, None)
+        let mut recording = simulate_with_lookahead(plan, max_lookahead).unwrap();
+        let samples = recording.resources.iter_mut();
+        let heap_sizes: Vec<u64> = samples
+            .map(|sample| std::mem::take(&mut sample.memory_bytes))
+            .collect();
+        (Report::new(plan, recording, None), heap_sizes)
     };
     (0..16).into_par_iter().for_each(|seed| {
         let plan = Plan::new(generate_scenario(seed), 1.0, None).unwrap();
-        assert_eq!(
-            simulate_report(&plan, 0),
-            simulate_report(&plan, SECOND),
+        let [(report, heap_sizes), (late_report, late_heap_sizes)] =
+            [0, SECOND].map(|max_lookahead| simulate_report(&plan, max_lookahead));
+        assert_eq!(report, late_report, "seed {seed}");
+        // A library's one-time allocation in the first run can move a size to the next step.
+        let mut pairs = heap_sizes.iter().zip(late_heap_sizes);
+        assert!(
+            pairs.all(|(size, late_size)| size.abs_diff(late_size) <= 64 << 10),
             "seed {seed}"
         );
     });
