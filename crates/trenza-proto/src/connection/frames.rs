@@ -307,17 +307,19 @@ impl Connection {
         sequence: u64,
         address: SocketAddr,
     ) {
-        let path = &self.paths[arrival.path_index];
-        let Some(link_id) = path.link_id().filter(|_| {
-            path.route == arrival.route && sequence >= self.peer.next_observation_sequence
-        }) else {
+        let path = &mut self.paths[arrival.path_index];
+        let sequence = u32::try_from(sequence).unwrap_or(u32::MAX);
+        let Some(link_id) = path
+            .link_id()
+            .filter(|_| path.route == arrival.route && sequence >= path.next_observation_sequence)
+        else {
             return;
         };
-        self.peer.next_observation_sequence = sequence + 1;
+        path.next_observation_sequence = sequence.saturating_add(1);
         let link = &mut shared.links[link_id];
         if link.observed_address.replace(address) != Some(address) {
             link.address_epoch = link.address_epoch.wrapping_add(1);
-            self.paths[arrival.path_index].announcement.epoch = link.address_epoch;
+            path.announcement.epoch = link.address_epoch;
             shared.links.mark_changed(link_id);
         }
     }

@@ -88,7 +88,6 @@ struct PeerSettings {
     idle_timeout: Duration,
     ack_policy: AckPolicy,
     next_ack_policy_sequence: u64,
-    next_observation_sequence: u64,
 }
 
 impl Default for PeerSettings {
@@ -107,7 +106,6 @@ impl Default for PeerSettings {
             idle_timeout: Duration::MAX,
             ack_policy: AckPolicy::DEFAULT,
             next_ack_policy_sequence: 0,
-            next_observation_sequence: 0,
         }
     }
 }

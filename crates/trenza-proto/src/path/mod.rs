@@ -80,6 +80,8 @@ pub(crate) struct Path {
     pub(crate) timeout_count: u8,
     pub(crate) last_timeout: Instant,
     pub(crate) announcement: Announcement,
+    /// Client: earlier OBSERVED_ADDRESS frames are obsolete. Those of other paths may overtake them.
+    pub(crate) next_observation_sequence: u32,
     pub(crate) checks: Option<Box<AddressChecks>>,
 }
 
@@ -103,6 +105,7 @@ impl Path {
             timeout_count: 0,
             last_timeout: Instant::ZERO,
             announcement: Announcement::default(),
+            next_observation_sequence: 0,
             checks: None,
         }
     }

@@ -76,7 +76,7 @@ impl Validation {
         }
     }
 
-    /// A packet from the address shows that a challenge could succeed now, if the last is `min_age` old.
+    /// A packet from the address shows that a challenge could succeed, once the last is `min_age` old.
     /// The spacing grows, or on a path whose RTT has risen each challenge would be forgotten before its response.
     pub(crate) fn on_packet_received(&mut self, now: Instant, min_age: Duration) {
         let elapsed = self
@@ -86,13 +86,11 @@ impl Validation {
         let min_age = min_age.max((elapsed / 3).min(MAX_GROWN_SPACING));
         // The backoff belongs to the time in which the address was silent.
         self.interval = self.interval.min(3 * min_age);
-        if self
+        let earliest = self
             .outstanding
             .last()
-            .is_none_or(|last| now - last.time >= min_age)
-        {
-            self.next_send_time = self.next_send_time.min(now);
-        }
+            .map_or(now, |last| last.time + min_age);
+        self.next_send_time = self.next_send_time.min(earliest);
     }
 
     pub(crate) fn find_challenge(&self, response: u64) -> Option<SentChallenge> {
