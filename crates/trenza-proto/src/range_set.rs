@@ -58,6 +58,13 @@ impl RangeSet {
         value_count
     }
 
+    /// Starts loading the highest range into the CPU cache.
+    pub fn prefetch_last(&self) {
+        if let Some(last) = self.0.last() {
+            crate::prefetch::prefetch_value(last);
+        }
+    }
+
     /// Removes every value below `limit`.
     pub fn remove_below(&mut self, limit: u64) {
         self.remove(0..limit);

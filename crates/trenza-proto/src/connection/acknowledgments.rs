@@ -10,37 +10,69 @@ use super::packet::Packet;
 use super::{Connection, Shared};
 use crate::congestion::encode_timestamp;
 use crate::link::{BASE_MTU, LinkHealth};
-use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::wire::Frame;
-use crate::{Class, Instant, Side, Transmit};
+use crate::{Class, Instant, InterfaceConfig, Side, Transmit};
 
 /// An acknowledgment may take a link whose RTT is this much longer than its own link's.
 const CARRIER_RTT_TOLERANCE: Duration = Duration::from_millis(4);
 /// Holds a RECEIVE_TIME frame and any ACK frame of one range, so that the two are never parted.
 const TIMED_ACK_ROOM: usize = 48;
 
-/// Moves an isolated packet's acknowledgment forward to the next one on its link, so that both leave
-/// in one segmented message, which costs the kernel little more than one datagram.
-pub(super) fn align_ack(shared: &mut Shared, path: &mut Path, is_isolated: bool) {
-    let Some(id) = path.link_id().filter(|_| path.received.is_pending()) else {
-        return;
-    };
-    let link = &mut shared.links[id];
-    if link.members.len() == 1 {
-        return;
-    }
-    if link.next_ack_time <= shared.now {
-        // Distinct times keep each link's acknowledgments together in the timer queue.
-        link.next_ack_time =
-            path.received.deadline() - Duration::from_nanos(id.index() as u64 % 1000);
-    } else if !is_isolated {
-        return;
-    }
-    path.received.request_ack(link.next_ack_time);
-}
+/// A busy server lets this many times the requested number of packets share an acknowledgment.
+const BATCH_THRESHOLD_FACTOR: u32 = 3;
+/// A busy server pads acknowledgments to this length, since a segmented message needs equal datagrams.
+const BATCH_DATAGRAM_LENGTH: usize = 80;
 
 impl Connection {
+    /// Notes a packet that the path at `index` has to acknowledge.
+    pub(super) fn record_packet(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        number: u64,
+        is_ack_eliciting: bool,
+        payload_length: usize,
+    ) {
+        let (is_batching, mut policy) = (self.is_batching(shared), self.peer.ack_policy);
+        if is_batching {
+            policy.threshold *= BATCH_THRESHOLD_FACTOR;
+        }
+        let received = &mut self.paths[index].received;
+        let is_first = !received.is_pending();
+        let is_isolated = received.is_isolated(shared.now);
+        received.insert(shared.now, number, is_ack_eliciting, policy);
+        received.record_payload_length(payload_length);
+        let may_hasten = is_isolated || (is_batching && !received.is_sparse());
+        if shared.side == Side::Server
+            && is_first
+            && received.deadline() > shared.now
+            && is_ack_eliciting
+        {
+            self.align_ack(shared, index, may_hasten);
+        }
+    }
+
+    /// Moves an acknowledgment forward to the next one on its link, so that both leave in one
+    /// segmented message, which costs the kernel little more than one datagram.
+    fn align_ack(&mut self, shared: &mut Shared, index: usize, may_hasten: bool) {
+        let Some(id) = self.paths[index].link_id() else {
+            return;
+        };
+        let (link, received) = (&mut shared.links[id], &mut self.paths[index].received);
+        if link.members.len() == 1 {
+            return;
+        }
+        if link.next_ack_time <= shared.now {
+            // Distinct times keep each link's acknowledgments together in the timer queue.
+            link.next_ack_time =
+                received.deadline() - Duration::from_nanos(id.index() as u64 % 1000);
+        } else if !may_hasten {
+            return;
+        }
+        received.request_ack(link.next_ack_time);
+    }
+
     /// Sends the acknowledgment that is due on the path at `index`. It bypasses congestion control.
     pub(super) fn write_ack_packet(
         &mut self,
@@ -74,11 +106,20 @@ impl Connection {
                         connection.write_stream_controls(packet);
                     }
                     connection.request_link_sample(shared, carrier, packet);
+                    if connection.is_batching(shared)
+                        && connection.paths[carrier].policy == InterfaceConfig::default()
+                    {
+                        packet.writer.pad(
+                            (packet.writer.remaining() + BATCH_DATAGRAM_LENGTH)
+                                .saturating_sub(BASE_MTU.into()),
+                        );
+                    }
                 },
             )
         });
         let path = &mut self.paths[index];
         if path.received.is_pending() {
+            self.streams.release_events();
             path.received.cancel_ack();
         }
         Some(Transmit::from_datagram(self.paths[carrier?].route, length?))
@@ -203,6 +244,7 @@ impl Connection {
 
     fn write_ack_frame(&mut self, shared: &Shared, index: usize, packet: &mut Packet<'_>) -> bool {
         let id = self.encode_path_id(self.paths[index].id);
+        self.streams.release_events();
         let path = &mut self.paths[index];
         let answers_probe = std::mem::take(&mut path.is_ack_pinned);
         path.received

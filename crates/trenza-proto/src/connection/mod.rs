@@ -11,9 +11,9 @@ mod establish;
 mod frames;
 mod handshake;
 mod lifecycle;
+mod load;
 mod loss;
 mod memory;
-mod overload;
 mod packet;
 mod receive;
 mod redundancy;
@@ -30,8 +30,8 @@ use std::time::Duration;
 pub use api::ConnectionRef;
 pub(crate) use control::{Control, ControlQueue};
 pub(crate) use handshake::{Handshake, HandshakeIds, write_initial_close};
+use load::Load;
 pub(crate) use memory::MemoryBudget;
-use overload::Overload;
 pub(crate) use shared::{Notice, Shared};
 
 use crate::crypto::{ApplicationKeys, TlsSession};
@@ -195,6 +195,7 @@ impl Connection {
             timers: timers::Timers::new(shared.now),
             needs_path_review: false,
             is_stalled: false,
+
             has_single_link: true,
             observation_sequence: 0,
             stats: ConnectionStats::default(),
@@ -238,9 +239,22 @@ impl Connection {
         self.watch_streams(shared);
         self.account_memory(shared);
         self.schedule(shared);
-        if self.is_established() {
+        if self.is_established() && !self.defers_events(shared) {
             self.flush_stream_events(shared);
         }
+    }
+
+    /// Only our own clients are known to bear it (`journal/worker-batching.md`).
+    fn is_batching(&self, shared: &Shared) -> bool {
+        shared.load.is_busy() && self.peer.fleet_extension
+    }
+
+    /// A pending acknowledgment bounds the delay, and loads the connection into the cache anyway.
+    fn defers_events(&self, shared: &Shared) -> bool {
+        self.is_batching(shared)
+            && self.streams.default_class() != Class::Realtime
+            && self.streams.can_defer_events()
+            && self.paths.iter().any(|path| path.received.is_pending())
     }
 
     pub(crate) fn prefetch_parts(&self, is_receiving: bool) {
@@ -248,17 +262,20 @@ impl Connection {
         if let Some(keys) = &self.keys {
             keys.prefetch(is_receiving);
         }
-        if is_receiving {
+        if is_receiving || self.streams.has_events() {
             self.streams.prefetch();
         }
     }
 
-    pub(crate) fn prefetch_link(&self, shared: &Shared, id: PathId) {
-        if let Some(link) = self
-            .find_path(id)
-            .and_then(|index| self.paths[index].link_id())
-        {
-            prefetch_value(&shared.links[link]);
+    /// Loads what the path that is about to receive points to, or else the paths that will acknowledge.
+    pub(crate) fn prefetch_path_parts(&self, shared: &Shared, receiving: Option<PathId>) {
+        let is_needed =
+            |path: &&Path| receiving.map_or(path.received.is_pending(), |id| path.id == id);
+        for path in self.paths.iter().filter(is_needed) {
+            path.received.prefetch();
+            if let Some(link) = path.link_id() {
+                prefetch_value(&shared.links[link]);
+            }
         }
     }
 

@@ -2,13 +2,12 @@
 
 use smallvec::SmallVec;
 
-use super::acknowledgments::align_ack;
 use super::{Connection, Phase, Shared};
 use crate::connection_id::LocalId;
 use crate::crypto::{Level, OpenError, Opened};
 use crate::path::{IdState, Path, PathState};
 use crate::qlog::PacketId;
-use crate::wire::Frames;
+use crate::wire::{Frame, Frames};
 use crate::{ConnectionError, Route, Side, StreamId};
 
 /// The packet whose frames are being handled.
@@ -150,9 +149,11 @@ impl Connection {
         }
 
         self.account_memory(shared);
-        self.streams.set_overload(shared.overload.is_active(now));
+        self.streams.set_overload(shared.load.is_overloaded(now));
         let (mut is_ack_eliciting, mut is_probing) = (false, true);
-        for frame in Frames::new(payload) {
+        let is_batching = self.is_batching(shared);
+        let mut frames = Frames::new(payload);
+        while let Some(frame) = frames.next() {
             let frame = frame?;
             is_ack_eliciting |= frame.is_ack_eliciting();
             is_probing &= frame.is_probing();
@@ -164,19 +165,22 @@ impl Connection {
                     }
                     error
                 })?;
+            if let (Frame::Stream(frame), true) = (frame, is_batching) {
+                self.streams.review_urgency(frame, frames.has_length());
+            }
         }
 
         self.account_memory(shared);
-        let path = &mut self.paths[index];
         if arrival.is_stored {
-            let is_isolated = path.received.is_isolated(now);
-            path.received
-                .insert(now, opened.number, is_ack_eliciting, self.peer.ack_policy);
-            path.received.record_payload_length(payload.len());
-            if shared.side == Side::Server {
-                align_ack(shared, path, is_isolated);
-            }
+            self.record_packet(
+                shared,
+                index,
+                opened.number,
+                is_ack_eliciting,
+                payload.len(),
+            );
         }
+        let path = &mut self.paths[index];
         let is_newest = !is_probing && opened.number >= path.next_non_probing;
         if is_newest {
             path.next_non_probing = opened.number + 1;

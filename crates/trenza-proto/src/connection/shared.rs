@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::{MemoryBudget, Overload};
+use super::{Load, MemoryBudget};
 use crate::connection_id::IdCodec;
 use crate::crypto::TokenKey;
 use crate::link::Links;
@@ -44,7 +44,7 @@ pub(crate) struct Shared {
     pub(crate) config: Arc<TransportConfig>,
     pub(crate) links: Links,
     pub(crate) memory: MemoryBudget,
-    pub(crate) overload: Overload,
+    pub(crate) load: Load,
     pub(crate) rng: StdRng,
     pub(crate) codec: IdCodec,
     /// Server: the key of address validation tokens, and the wall time at `Instant::ZERO`.
@@ -76,7 +76,7 @@ impl Shared {
             config,
             links: Links::default(),
             memory: MemoryBudget::new(u64::MAX, u64::MAX),
-            overload: Overload::default(),
+            load: Load::default(),
             instance: rng.random(),
             rng,
             codec,

@@ -121,7 +121,7 @@ impl Endpoint {
     /// of the time, and if the backlog lasts, `bulk` streams get little flow control credit.
     pub fn set_input_backlog(&mut self, has_backlog: bool) {
         if let (Role::Server(_), shared) = (&self.role, &mut self.core.shared) {
-            shared.overload.set_backlog(shared.now, has_backlog);
+            shared.load.set_backlog(shared.now, has_backlog);
         }
     }
 

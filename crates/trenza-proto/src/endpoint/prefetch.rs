@@ -58,9 +58,7 @@ impl Core {
             connection.prefetch_parts(path.is_some());
         }
         for &(connection, path) in &batch {
-            if let Some(path) = path {
-                connection.prefetch_link(&self.shared, path);
-            }
+            connection.prefetch_path_parts(&self.shared, path);
         }
     }
 }

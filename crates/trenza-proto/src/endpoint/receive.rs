@@ -77,6 +77,11 @@ impl Endpoint {
     }
 
     pub(super) fn route_datagram(&mut self, route: Route, datagram: &mut [u8], origin: Origin) {
+        if let (Role::Server(_), core) = (&self.role, &mut self.core) {
+            core.shared
+                .load
+                .set_connection_count(core.connections.len());
+        }
         let datagram_length = datagram.len();
         // Failed decryption destroys the packet.
         let token = datagram

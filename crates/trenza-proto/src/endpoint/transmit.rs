@@ -66,7 +66,7 @@ impl Endpoint {
         let Role::Server(server) = &mut self.role else {
             return false;
         };
-        let Some(datagrams) = server.pop_waiting_handshake(self.core.shared.overload.has_backlog())
+        let Some(datagrams) = server.pop_waiting_handshake(self.core.shared.load.has_backlog())
         else {
             return false;
         };

@@ -106,6 +106,10 @@ impl ReceivedPackets {
         self.next_expected
     }
 
+    pub(crate) fn prefetch(&self) {
+        self.ranges.prefetch_last();
+    }
+
     /// When the packet with the largest number arrived.
     pub(crate) fn largest_time(&self) -> Instant {
         self.largest_time

@@ -1,6 +1,7 @@
 //! Streams and their flow control (RFC 9000 sections 2 to 4).
 
 mod budget;
+mod coalescing;
 mod control;
 mod credit;
 mod frames;
@@ -63,6 +64,7 @@ pub struct Streams {
     window_pool: WindowPool,
     controls: BTreeSet<Control>,
     events: VecDeque<StreamEvent>,
+    has_urgent_event: bool,
     is_overloaded: bool,
 }
 
@@ -80,6 +82,7 @@ impl Streams {
             window_pool: WindowPool::new(config),
             controls: BTreeSet::new(),
             events: VecDeque::new(),
+            has_urgent_event: false,
             is_overloaded: false,
         }
     }
@@ -196,6 +199,7 @@ impl Streams {
     pub fn poll_event(&mut self) -> Option<StreamEvent> {
         let event = self.events.pop_front();
         if event.is_none() {
+            self.has_urgent_event = false;
             self.events.shrink_to(RETAINED_EVENT_CAPACITY);
         }
         event

@@ -37,6 +37,8 @@ pub(super) struct ReceiveHalf {
     /// Whether `credit.used` is the final size.
     pub is_size_known: bool,
     pub is_reader_waiting: bool,
+    /// The end of the data that the sender did not follow with more at once.
+    pub push_offset: u64,
     /// Time and read offset at which the current measurement of the read rate began.
     measurement_start: Option<(Instant, u64)>,
     /// The limit when the window last grew. Being blocked up to it says nothing of the new window.

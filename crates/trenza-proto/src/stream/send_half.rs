@@ -168,8 +168,13 @@ impl SendHalf {
         writer: &mut Writer<'_>,
     ) -> Option<Chunk> {
         let data_length = range.end.min(self.buffer.length()) - range.start;
-        let length = data_length.min(u16::MAX.into());
+        let mut length = data_length.min(u16::MAX.into());
         let fin = range.end > self.buffer.length() && length == data_length;
+        // A frame without Length would tell the receiver to wait for more (see `coalescing`).
+        let is_last = range.end == self.buffer.length() && self.waiting.is_none();
+        if is_last && writer.fits_only_without_length(id, range.start, length as usize) {
+            length = length.checked_sub(1).filter(|length| *length > 0)?;
+        }
         let destination = writer.put_stream(id, range.start, length as usize, fin)?;
         self.buffer.copy(range.start, destination);
         Some(Chunk {

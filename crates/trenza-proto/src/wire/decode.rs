@@ -13,6 +13,7 @@ use crate::{ClassSet, Direction, ErrorCode, PathId, StreamId, TransportError};
 pub struct Frames<'a> {
     reader: Reader<'a>,
     is_empty_packet: bool,
+    has_length: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -53,7 +54,13 @@ impl<'a> Frames<'a> {
         Self {
             reader: Reader::new(payload),
             is_empty_packet: payload.is_empty(),
+            has_length: true,
         }
+    }
+
+    /// Whether the latest STREAM frame had a Length field.
+    pub fn has_length(&self) -> bool {
+        self.has_length
     }
 
     /// RFC 9000 section 12.4.
@@ -183,7 +190,8 @@ impl<'a> Frames<'a> {
                     0 => 0,
                     _ => self.read_varint()?,
                 };
-                let data = self.read_data(kind & STREAM_LENGTH_BIT != 0)?;
+                self.has_length = kind & STREAM_LENGTH_BIT != 0;
+                let data = self.read_data(self.has_length)?;
                 check_end_offset(offset, data)?;
                 StreamFrame::Data {
                     id,

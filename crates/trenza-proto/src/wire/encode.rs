@@ -92,6 +92,23 @@ impl Writer<'_> {
         }
     }
 
+    /// The bytes that remain for the Length field and the data of a STREAM frame.
+    fn get_stream_room(&self, id: StreamId, offset: u64) -> Option<usize> {
+        let offset_length = if offset == 0 {
+            0
+        } else {
+            varint_length(offset)
+        };
+        self.remaining()
+            .checked_sub(1 + varint_length(id.0) + offset_length)
+    }
+
+    /// Whether all `length` bytes fit in a STREAM frame, but only without its Length field.
+    pub fn fits_only_without_length(&self, id: StreamId, offset: u64, length: usize) -> bool {
+        self.get_stream_room(id, offset)
+            .is_some_and(|room| (length..length + varint_length(length as u64)).contains(&room))
+    }
+
     /// Appends the header of a STREAM frame with as many of `length` bytes as fit, and gives the
     /// slice to fill. FIN is set only if all fit. A frame that fills the packet has no Length
     /// field. Gives `None` if there is no room for one byte, or for a frame without data.
@@ -103,14 +120,7 @@ impl Writer<'_> {
         length: usize,
         fin: bool,
     ) -> Option<&mut [u8]> {
-        let offset_length = if offset == 0 {
-            0
-        } else {
-            varint_length(offset)
-        };
-        let room = self
-            .remaining()
-            .checked_sub(1 + varint_length(id.0) + offset_length)?;
+        let room = self.get_stream_room(id, offset)?;
         if room == 0 && length > 0 {
             return None;
         }

@@ -1,6 +1,7 @@
 //! Whole endpoints on emulated links, in virtual time.
 
 mod backup_link;
+mod busy_worker;
 mod connecting;
 mod crashes;
 mod feed;

@@ -1,6 +1,7 @@
 //! Two sets of streams that exchange encoded frames.
 
 mod buffers;
+mod coalescing;
 mod flow_control;
 mod model;
 mod scheduling;

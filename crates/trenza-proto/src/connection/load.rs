@@ -1,28 +1,40 @@
-//! Whether a server worker receives more than it can handle.
+//! How much a server worker has to do, which decides what it trades for CPU time.
 
 use std::time::Duration;
 
 use crate::Instant;
 
+/// With fewer connections, a worker has time to spare.
+const BUSY_CONNECTION_COUNT: usize = 512;
 /// A socket that is never drained for this long holds more than a burst.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(20);
 /// Withheld credit takes effect only once the senders have used what they had.
 const HOLD_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct Overload {
+pub(crate) struct Load {
+    is_busy: bool,
     backlog_start: Option<Instant>,
-    end: Instant,
+    overload_end: Instant,
 }
 
-impl Overload {
+impl Load {
+    pub(crate) fn set_connection_count(&mut self, count: usize) {
+        self.is_busy = count >= BUSY_CONNECTION_COUNT;
+    }
+
+    /// A busy worker acknowledges, and wakes readers, in batches.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
     pub(crate) fn set_backlog(&mut self, now: Instant, has_backlog: bool) {
         self.backlog_start = has_backlog.then(|| self.backlog_start.unwrap_or(now));
         if self
             .backlog_start
             .is_some_and(|start| now - start > MAX_BACKLOG_DURATION)
         {
-            self.end = now + HOLD_TIME;
+            self.overload_end = now + HOLD_TIME;
         }
     }
 
@@ -30,7 +42,8 @@ impl Overload {
         self.backlog_start.is_some()
     }
 
-    pub(crate) fn is_active(&self, now: Instant) -> bool {
-        now < self.end
+    /// An overloaded worker receives more than it can handle.
+    pub(crate) fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overload_end
     }
 }

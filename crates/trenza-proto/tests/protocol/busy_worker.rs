@@ -1,0 +1,54 @@
+//! A worker with so many connections that it acknowledges in batches.
+
+use std::time::Duration;
+
+use trenza_proto::Class;
+
+use crate::feed::{Feed, measure_rate, run_feeds};
+use crate::network::{Network, Setup, build_link, milliseconds};
+
+const BUSY_CONNECTION_COUNT: usize = 512;
+
+fn start_network(idle_count: usize) -> Network {
+    let links = [build_link(10_000, 30, 0.0), build_link(10_000, 60, 0.0)];
+    let mut network = Setup::new(links, 1, 1).start();
+    for _ in 0..idle_count {
+        network.connect(Class::Standard);
+    }
+    network.run_for(Duration::from_secs(3));
+    network
+}
+
+#[test]
+fn upload_keeps_its_rate_with_fewer_acknowledgments() {
+    let [(idle_rate, idle_count), (busy_rate, busy_count)] =
+        [1, BUSY_CONNECTION_COUNT].map(|idle_count| {
+            let mut network = start_network(idle_count);
+            let pair = network.connect(Class::Bulk);
+            let mut feed = Feed::start_transfer(&mut network, pair, true);
+            measure_rate(&mut network, &mut feed, Duration::from_secs(3));
+            let count_sent = |network: &Network| network.nodes[0].workers[0].stats().sent_datagrams;
+            let before = count_sent(&network);
+            let rate = measure_rate(&mut network, &mut feed, Duration::from_secs(10));
+            (rate, count_sent(&network) - before)
+        });
+    assert!(
+        busy_rate > idle_rate * 95 / 100,
+        "{busy_rate} of {idle_rate} kbit/s"
+    );
+    assert!(
+        busy_count < idle_count * 3 / 4,
+        "{busy_count} of {idle_count} datagrams"
+    );
+}
+
+#[test]
+fn feed_survives_the_failure_of_its_faster_link() {
+    let mut network = start_network(BUSY_CONNECTION_COUNT);
+    let pair = network.connect(Class::Realtime);
+    let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+    network.set_black_hole(0, true);
+    let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+    assert!(age < milliseconds(65), "{age:?}");
+}
