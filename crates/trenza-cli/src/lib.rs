@@ -1,3 +1,4 @@
 //! Support for running the `trenza` command, shared by its demo and its tests.
 
+pub mod allocator;
 pub mod testbed;

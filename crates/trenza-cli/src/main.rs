@@ -21,9 +21,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
-/// Its huge pages make the cold state of many connections cheaper to reach.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: trenza_cli::allocator::Allocator = trenza_cli::allocator::Allocator;
 
 /// Threads for file reads and DNS in a process that otherwise runs on its main thread.
 const BLOCKING_THREAD_COUNT: usize = 4;

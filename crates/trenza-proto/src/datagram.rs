@@ -57,19 +57,21 @@ impl Queue {
     }
 }
 
-/// A connection's datagrams in both directions. Holds no heap memory while empty.
+/// A connection's datagrams in both directions.
 #[derive(Debug, Default)]
 pub struct Datagrams {
-    outgoing: [Queue; Class::ALL.len()],
+    /// By class. Absent until the first use, since most connections have none.
+    outgoing: Option<Box<[Queue; Class::ALL.len()]>>,
     incoming: Queue,
 }
 
 impl Datagrams {
     /// Queues `data`. Beyond `limit` bytes, the oldest datagrams of the lowest class are dropped.
     pub fn queue(&mut self, data: Bytes, class: Class, deadline: Instant, limit: usize) {
-        self.outgoing[class.index()].push(data, deadline);
-        while self.outgoing.iter().map(Queue::memory_usage).sum::<usize>() > limit {
-            self.outgoing.iter_mut().rev().find_map(Queue::pop);
+        let outgoing = self.outgoing.get_or_insert_default();
+        outgoing[class.index()].push(data, deadline);
+        while outgoing.iter().map(Queue::memory_usage).sum::<usize>() > limit {
+            outgoing.iter_mut().rev().find_map(Queue::pop);
         }
     }
 
@@ -81,8 +83,10 @@ impl Datagrams {
 
     /// Bytes of `class` that wait to be sent, with one for each frame's type.
     pub fn backlog(&self, class: Class) -> u64 {
-        let queue = &self.outgoing[class.index()];
-        (queue.byte_count + queue.entries.len()) as u64
+        self.outgoing.as_ref().map_or(0, |outgoing| {
+            let queue = &outgoing[class.index()];
+            (queue.byte_count + queue.entries.len()) as u64
+        })
     }
 
     /// Writes the oldest datagram of `class` if it fits, and returns its length.
@@ -96,7 +100,7 @@ impl Datagrams {
         writer: &mut Writer<'_>,
         max_frame_length: usize,
     ) -> Option<usize> {
-        let queue = &mut self.outgoing[class.index()];
+        let queue = &mut self.outgoing.as_mut()?[class.index()];
         loop {
             let (data, deadline) = queue.entries.front()?;
             if *deadline > now {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, UnixTime};
-use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
+use x509_parser::nom::Parser;
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate, X509CertificateParser};
 
 /// An authenticated peer.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -38,13 +39,21 @@ pub(crate) fn parse_certificate<'a>(
     Some(X509Certificate::from_der(certificate).ok()?.1)
 }
 
+/// Several times faster, which counts in a handshake.
+fn parse_without_extensions<'a>(
+    certificate: &'a CertificateDer<'_>,
+) -> Option<X509Certificate<'a>> {
+    let mut parser = X509CertificateParser::new().with_deep_parse_extensions(false);
+    Some(parser.parse(certificate).ok()?.1)
+}
+
 /// The earliest `notAfter` in `chain`. An empty or unparsable chain expired at the epoch.
 pub(crate) fn find_expiry<'a, 'b: 'a>(
     chain: impl IntoIterator<Item = &'a CertificateDer<'b>>,
 ) -> UnixTime {
     let timestamps = chain.into_iter().map(|certificate| {
         u64::try_from(
-            parse_certificate(certificate)?
+            parse_without_extensions(certificate)?
                 .validity()
                 .not_after
                 .timestamp(),
@@ -55,14 +64,14 @@ pub(crate) fn find_expiry<'a, 'b: 'a>(
 }
 
 fn find_name(certificate: &CertificateDer<'_>) -> Option<String> {
-    let certificate = parse_certificate(certificate)?;
-    if let Some(name) = certificate
+    if let Some(name) = parse_without_extensions(certificate)?
         .subject()
         .iter_common_name()
         .find_map(|name| name.as_str().ok())
     {
         return Some(name.to_owned());
     }
+    let certificate = parse_certificate(certificate)?;
     let extension = certificate.subject_alternative_name().ok()??;
     extension
         .value

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-/// Sorted ranges that neither overlap nor touch. Two of them fit without an allocation.
+/// Sorted ranges that neither overlap nor touch. One fits without an allocation.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
-pub struct RangeSet(SmallVec<[Range<u64>; 2]>);
+pub struct RangeSet(SmallVec<[Range<u64>; 1]>);
 
 impl RangeSet {
     /// Adds `range`, and returns whether any of its values is new.

@@ -3,7 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
-use mimalloc::MiMalloc;
+use trenza_cli::allocator::Allocator;
 
 thread_local! {
     /// Bytes allocated minus bytes freed by this thread.
@@ -26,31 +26,30 @@ fn add_to_balance(bytes: isize) {
     BALANCE.set(BALANCE.get().wrapping_add(bytes));
 }
 
-/// mimalloc uses huge pages, which make the cold memory of a large fleet cheaper to reach.
 struct CountingAllocator;
 
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-// SAFETY: every call passes its arguments unchanged to `MiMalloc`, and counting does not allocate.
+// SAFETY: every call passes its arguments unchanged to `Allocator`, and counting does not allocate.
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         add_to_balance(layout.size() as isize);
-        unsafe { MiMalloc.alloc(layout) }
+        unsafe { Allocator.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         add_to_balance(layout.size() as isize);
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { Allocator.alloc_zeroed(layout) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         add_to_balance(-(layout.size() as isize));
-        unsafe { MiMalloc.dealloc(pointer, layout) }
+        unsafe { Allocator.dealloc(pointer, layout) }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         add_to_balance(new_size as isize - layout.size() as isize);
-        unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+        unsafe { Allocator.realloc(pointer, layout, new_size) }
     }
 }

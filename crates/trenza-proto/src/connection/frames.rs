@@ -221,8 +221,9 @@ impl Connection {
             }
             Frame::PathStatus {
                 sequence, backup, ..
-            } if slot.peer_status.is_none_or(|(known, _)| sequence > known) => {
-                slot.peer_status = Some((sequence, backup));
+            } if sequence >= slot.next_status_sequence => {
+                slot.next_status_sequence = sequence + 1;
+                slot.is_peer_backup = backup;
                 self.refresh_policy(shared, path);
             }
             Frame::PathClasses { classes, .. } => {

@@ -386,7 +386,7 @@ impl Connection {
         let Some(link) = path.link_id().map(|link| &mut shared.links[link]) else {
             return;
         };
-        let is_peer_backup = slot.peer_status.is_some_and(|(_, backup)| backup);
+        let is_peer_backup = slot.is_peer_backup;
         path.policy = match shared.side {
             Side::Client => InterfaceConfig {
                 backup: link.policy.backup || is_peer_backup,
@@ -397,7 +397,7 @@ impl Connection {
                 classes: slot.peer_classes,
             },
         };
-        if shared.side == Side::Server && slot.peer_status.is_some() {
+        if shared.side == Side::Server && slot.next_status_sequence > 0 {
             link.policy = path.policy;
         }
     }

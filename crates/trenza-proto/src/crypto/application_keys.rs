@@ -23,7 +23,7 @@ pub struct ApplicationKeys {
     current: PacketKeySet,
     /// Derived at first use, which saves an idle connection two expanded keys, and then kept, so
     /// that forged Key Phase bits cost one derivation and give one timing sample per generation.
-    next: Option<PacketKeySet>,
+    next: Option<Box<PacketKeySet>>,
     previous: Option<Box<PreviousKey>>,
     secrets: Secrets,
     generation: u64,
@@ -198,7 +198,7 @@ impl ApplicationKeys {
         }
         let next = self
             .next
-            .get_or_insert_with(|| self.secrets.next_packet_keys());
+            .get_or_insert_with(|| Box::new(self.secrets.next_packet_keys()));
         if !decrypt_payload(&*next.remote, packet, path, opened) {
             return Err(self.count_failure());
         }
@@ -211,7 +211,7 @@ impl ApplicationKeys {
         let next = self
             .next
             .take()
-            .unwrap_or_else(|| self.secrets.next_packet_keys());
+            .map_or_else(|| self.secrets.next_packet_keys(), |next| *next);
         let replaced = std::mem::replace(&mut self.current, next);
         self.generation += 1;
         self.packets_until_update = compute_update_threshold(&*self.current.local);

@@ -37,6 +37,31 @@ pub(crate) enum IdState {
     },
 }
 
+/// Sequence numbers in a list that is nearly always empty, and then takes one word.
+#[derive(Default)]
+struct RareSequences(Option<Box<SmallVec<[u64; 2]>>>);
+
+impl RareSequences {
+    fn push(&mut self, sequence: u64) {
+        self.0.get_or_insert_default().push(sequence);
+    }
+
+    fn retain(&mut self, is_kept: impl FnMut(&mut u64) -> bool) {
+        self.0.take_if(|sequences| {
+            sequences.retain(is_kept);
+            sequences.is_empty()
+        });
+    }
+}
+
+impl std::ops::Deref for RareSequences {
+    type Target = [u64];
+
+    fn deref(&self) -> &[u64] {
+        self.0.as_deref().map_or(&[], |sequences| sequences)
+    }
+}
+
 /// Everything about one path ID that can exist before and after its path.
 pub(crate) struct IdSlot {
     pub(crate) path: PathId,
@@ -51,11 +76,12 @@ pub(crate) struct IdSlot {
     /// Lower sequence numbers are retired, unless they are in `remote`.
     retired_below: u64,
     /// Sequence numbers from `retired_below` on that we retired ourselves.
-    retired: SmallVec<[u64; 1]>,
-    unacknowledged_retirements: SmallVec<[u64; 1]>,
+    retired: RareSequences,
+    unacknowledged_retirements: RareSequences,
     next_remote: u64,
-    /// The latest PATH_STATUS frame: its sequence number, and whether it said backup.
-    pub(crate) peer_status: Option<(u64, bool)>,
+    /// One more than the sequence number of the latest PATH_STATUS frame; 0 before the first.
+    pub(crate) next_status_sequence: u64,
+    pub(crate) is_peer_backup: bool,
     pub(crate) peer_classes: ClassSet,
 }
 
@@ -69,10 +95,11 @@ impl IdSlot {
             is_issue_acknowledged: false,
             remote: Vec::new(),
             retired_below: 0,
-            retired: SmallVec::new(),
-            unacknowledged_retirements: SmallVec::new(),
+            retired: RareSequences::default(),
+            unacknowledged_retirements: RareSequences::default(),
             next_remote: 0,
-            peer_status: None,
+            next_status_sequence: 0,
+            is_peer_backup: false,
             peer_classes: ClassSet::ALL,
         }
     }
@@ -236,7 +263,7 @@ impl IdSlot {
             release_time: Instant::NEVER,
         };
         self.remote = Vec::new();
-        self.unacknowledged_retirements.clear();
+        self.unacknowledged_retirements = RareSequences::default();
         control.push(Control::Abandon(self.path));
     }
 }

@@ -82,7 +82,7 @@ impl Entry {
     pub fn new(connection: &Connection) -> Self {
         Self {
             streams: SmallVec::new(),
-            waiters: Slab::new(),
+            waiters: Slab::with_capacity(1),
             owner: Arc::downgrade(&connection.0),
             events: None,
             is_stalled: false,
