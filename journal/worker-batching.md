@@ -58,10 +58,9 @@ pause to the header keys together, with `trenza-lab bench` on a quiet machine an
 | mimalloc with `MIMALLOC_ALLOW_THP=0` | | `bench`: 9.6 to 10.0 | |
 
 The programs use mimalloc with huge pages, because the fleet's CPU matters more than memory there. It
-costs each worker about 10 MB of partly used pages, so that S1 misses its 10 KiB unless
-`MIMALLOC_ALLOW_THP=0` is set. Mapping the receive buffers outside the allocator gave no gain that showed
+cost each worker about 10 MB of partly used pages; [connection-memory.md](connection-memory.md) has the remedy. Mapping the receive buffers outside the allocator gave no gain that showed
 through the noise. Giving mimalloc only allocations up to 8 KiB left about 1 KiB more for each connection
-than glibc, which is still too much for S1, and was dropped.
+than glibc, which was still too much for S1 then.
 
 ## What is left
 
@@ -82,4 +81,46 @@ starts one handshake in four rounds. One real run each:
 | Monitor age p99.9 with one node down | 192 ms | 89 ms |
 | Slowest reconnect: monitors, all flows | 3.7 s, 15.8 s | 4.1 s, 13.7 s |
 
-The waiting handshakes are served in order of arrival. A server that knew which are `realtime` could put those first.
+[reconnect-storms.md](reconnect-storms.md) continues this.
+
+## The fleet's load
+
+A node needed about 8.4 µs for each packet of `peak.toml`, and 7 cores for the whole peak allow 4.9. The profile was flat: the
+kernel took 36%, half for receiving and half for sending 0.23 packets for each one received; the cipher 9%, a third of
+it for key expansion; and no function of ours over 3.2%. The hottest instructions were first touches of an object.
+
+The same binary needed 0.88 or 1.19 cores a few minutes apart on an otherwise idle 8-vCPU virtual machine, so alternating
+runs could not show 5%. Three variants therefore ran **at the same time** on one machine, each with one worker, 120
+vehicles and 72,000 packets/s, without the crash. Their ratios repeat within about 2%. Figures are the node's cores.
+
+| Change | Without | With | Kept |
+| --- | --- | --- | --- |
+| Defer a reader's wake-up while packets announce more | 0.554, 0.592, 0.587 | 0.520, 0.563, 0.552 | yes |
+| Then skip the connection's update after such a packet | 0.520, 0.563, 0.552 | 0.518, 0.559, 0.558 | no |
+| Three times the ACK threshold, every ACK aligned to its link's next and padded, and one packet for both copies of a feed | 0.583, 0.574, 0.551 | 0.543, 0.541, 0.517 | in part |
+| Of that, aligning the ACKs of large packets | 0.590, 0.518, 0.571, 0.613 | 0.583, 0.509, 0.570, 0.589 | yes |
+| Aligning those of small packets too | 0.583, 0.509, 0.570, 0.589 | 0.601, 0.503, 0.567, 0.586 | no |
+| Wake-ups 4 ms apart instead of 1 to 2; monitor age +0.6 ms | 0.460, 0.500, 0.473 | 0.446, 0.483, 0.458 | no |
+| 8 ms apart; monitor age +2 ms, and +3 ms at p99.9 | the same | 0.440, 0.472, 0.447 | no |
+| 1,024 expanded keys for each thread instead of 64 | 0.528, 0.573, 0.461 | 0.568, 0.590, 0.474 | no |
+| A whole 8 KiB page for a stream's first large packet | the same | 0.517, 0.559, 0.450 | no: a peer could occupy five times what the memory limits count |
+| Fat instead of thin link-time optimization | 0.596, 0.503, 0.558, 0.496 | 0.581, 0.530, 0.540, 0.473 | no |
+| jemalloc with huge pages | 0.469, 0.459, 0.479 | 0.480, 0.468, 0.490 | no |
+
+- **Deferred wake-ups** were expected to save 15%, the share of the application's side that is paid for each packet.
+  They save 6%, presumably because the data has left the cache when it is read. The signal is a STREAM frame without a Length
+  field. A sender whose last bytes would fit only that way keeps one byte for the next packet; otherwise a message
+  of an unlucky fixed size would always wait 25 ms. It does not while its writer is blocked: with a 32 KiB window that cost
+  some throughput.
+- **ACKs in simulation**, packets/s for 120 vehicles: 16,437 before; 15,202 with the threshold alone; 14,487 with one packet
+  for both copies of a feed alone; 18,424 with all of them aligned. A monitor causes 45 a second, not the 25 that
+  we assumed, because the slower path's deadline often comes first.
+- **One packet for both copies** sent the slower path's ACK on the faster link. When that link fails, both paths lose
+  their ACKs. Over 200 simulated seeds of F1, the worst age at the 98th percentile rose from 77 to 122 ms, and to 92 ms if
+  the faster path had to have received within 25 ms. Dropped. Without it, F1 is unchanged on a busy worker, and F2's
+  median gap is 92 ms instead of 82.
+- **A `max_ack_delay` of 50 ms** for connections that begin on a busy worker reached few of them: the busy connections
+  are the first to connect. The delay cannot change later without a new frame.
+
+Longer batches gain so little that cold connections cannot be the whole cause. What remains is a long tail of about 200
+functions, and the kernel's 2.2 to 2.6 µs.

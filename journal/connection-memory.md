@@ -1,0 +1,31 @@
+# Memory for each connection
+
+## Problem
+
+S1 needed 11.9 to 12.3 KiB for each connection, against a target of 10, and 9.8 with `MIMALLOC_ALLOW_THP=0`, which costs a
+tenth more CPU. In the server's memory, the huge pages that hold small blocks were nearly full. The 36 MB for
+larger blocks were 55% touched, mostly by tables that had since grown: mimalloc keeps a 512 KiB page for each size class and thread.
+
+## Options
+
+KiB for each connection in S1, one figure for each run.
+
+| Option | KiB | Note |
+| --- | --- | --- |
+| Before | 12.0, 11.9, 12.1 | |
+| `MIMALLOC_PURGE_DELAY=0` | 11.6 | |
+| mimalloc built with 32 KiB slices, and with 16 KiB | 11.5; 10.9, 11.1 | Needs an environment variable at build time |
+| jemalloc, and with huge pages | 9.7; 9.9 | S2 took 10% more CPU, with one arena. Its page size is fixed at build time, which matters on ARM vehicles |
+| Smaller structures | 11.3, 12.1 | On a busy machine |
+| Smaller structures, and blocks of 10 to 512 KiB from the system allocator | 9.9, 9.9, 10.0, 10.0 | |
+| And path IDs of 128 bytes, and room for one waiting task instead of four | see `docs/benchmarks.md` | Chosen |
+
+Only a step to a lower size class saves anything:
+
+| Block | Before | After | Class before | Class after |
+| --- | --- | --- | --- | --- |
+| Connection | 1,688 | 1,496 | 1,792 | 1,536 |
+| Four paths | 1,856 | 1,792 | 2,048 | 1,792 |
+| Eight path IDs | 1,344 | 1,024 | 1,536 | 1,024 |
+
+The last two fill their classes exactly, so one more field in either costs 256 bytes for each connection.
