@@ -17,8 +17,8 @@ use crate::recording::{CpuTimes, EventKind, Recording, ResourceSample};
 use crate::report::{GeneratorStats, Report};
 use crate::time::{MILLISECOND, SECOND, Time, to_seconds};
 
-/// How long after its last read a failing node may still deliver data, by another host's clock.
-const CRASH_DELAY: Time = 200 * MILLISECOND;
+/// How far two hosts' clocks may differ.
+const CLOCK_TOLERANCE: Time = 200 * MILLISECOND;
 const TABLE_INTERVAL_S: usize = 10;
 
 /// The arguments of `hosts check`.
@@ -42,7 +42,7 @@ pub fn check_records(arguments: CheckArguments) -> Result<bool> {
         cpu: Some(CpuTimes::default()),
     };
     let mut recording = Recording {
-        crash_delay: CRASH_DELAY,
+        crash_delay: CLOCK_TOLERANCE,
         resources: (0..=plan.duration / SECOND).map(create_sample).collect(),
         ..Recording::new(&plan)
     };
@@ -131,7 +131,11 @@ fn add_node(
         }
         let mut events = Vec::new();
         read_events(&path, |batch| events.extend(batch))?;
-        events.retain(|event| event.time < plan.duration);
+        // By a faster clock, a read whose receipt has reached the vehicle may lie after the end.
+        events.retain(|event| match event.kind {
+            EventKind::Read(_) => event.time < plan.duration + CLOCK_TOLERANCE,
+            _ => event.time < plan.duration,
+        });
         let inputs = events
             .iter()
             .filter(|event| matches!(event.kind, EventKind::Read(_) | EventKind::Accepted));
