@@ -119,6 +119,7 @@ impl Endpoint {
 
     /// Server: whether more datagrams wait in the socket. New handshakes then get a smaller share
     /// of the time, and if the backlog lasts, `bulk` streams get little flow control credit.
+    /// Timers wait for its end, for up to 250 ms.
     pub fn set_input_backlog(&mut self, has_backlog: bool) {
         if let (Role::Server(_), shared) = (&self.role, &mut self.core.shared) {
             shared.load.set_backlog(shared.now, has_backlog);
@@ -135,21 +136,28 @@ impl Endpoint {
                 .as_ref()
                 .map_or(Instant::NEVER, drain::Drain::next_deadline),
         };
-        Some(self.core.timers.next_deadline().min(role_deadline))
-            .filter(|deadline| *deadline != Instant::NEVER)
+        let (shared, mut deadline) = (&self.core.shared, self.core.timers.next_deadline());
+        if deadline != Instant::NEVER {
+            deadline = deadline + (shared.now - shared.overload.get_timer_horizon(shared.now));
+        }
+        Some(deadline.min(role_deadline)).filter(|deadline| *deadline != Instant::NEVER)
     }
 
     /// Handles the timers that have expired.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.core.shared.advance_time(now);
-        let now = self.core.shared.now;
+        let horizon = self
+            .core
+            .shared
+            .overload
+            .get_timer_horizon(self.core.shared.now);
         if let Role::Server(server) = &mut self.role
             && let Some(drain) = &mut server.drain
         {
             drain.notify_clients(&mut self.core);
         }
         loop {
-            let expired = std::iter::from_fn(|| self.core.timers.pop_expired(now));
+            let expired = std::iter::from_fn(|| self.core.timers.pop_expired(horizon));
             let batch: SmallVec<[_; PREFETCH_BATCH]> = expired.take(PREFETCH_BATCH).collect();
             if batch.is_empty() {
                 return;

@@ -223,3 +223,28 @@ fn overloaded_worker_slows_only_bulk_and_only_until_it_recovers() {
     );
     assert!(recovered_rate > standard_rate * 9 / 10, "{recovered_rate}");
 }
+
+#[test]
+fn waiting_input_delays_retransmissions_but_not_past_the_recovery_bound() {
+    let [prompt_age, delayed_age] = [false, true].map(|has_backlog| {
+        let links = [30, 60].map(|rtt| build_link(10_000, rtt, 0.0));
+        let mut network = Setup::new(links, 1, 1).start();
+        let pair = network.connect(Class::Standard);
+        let mut feeds = [Feed::start(
+            &mut network,
+            pair,
+            false,
+            200,
+            milliseconds(500),
+        )];
+        run_feeds(&mut network, &mut feeds, milliseconds(1990));
+        network.nodes[0].workers[0].set_input_backlog(has_backlog);
+        network.set_black_hole(0, true);
+        run_feeds(&mut network, &mut feeds, Duration::from_secs(3))
+    });
+    assert!(
+        prompt_age + milliseconds(100) < delayed_age,
+        "{prompt_age:?}, {delayed_age:?}"
+    );
+    assert!(delayed_age < get_recovery_bound(60), "{delayed_age:?}");
+}
