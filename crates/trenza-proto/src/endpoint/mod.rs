@@ -138,7 +138,7 @@ impl Endpoint {
         };
         let (shared, mut deadline) = (&self.core.shared, self.core.timers.next_deadline());
         if deadline != Instant::NEVER {
-            deadline = deadline + (shared.now - shared.overload.get_timer_horizon(shared.now));
+            deadline = deadline + (shared.now - shared.load.get_timer_horizon(shared.now));
         }
         Some(deadline.min(role_deadline)).filter(|deadline| *deadline != Instant::NEVER)
     }
@@ -149,7 +149,7 @@ impl Endpoint {
         let horizon = self
             .core
             .shared
-            .overload
+            .load
             .get_timer_horizon(self.core.shared.now);
         if let Role::Server(server) = &mut self.role
             && let Some(drain) = &mut server.drain
