@@ -1,7 +1,7 @@
 //! Time, memory and CPU use. With `--ignored --nocapture` these print the figures in docs/.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -103,7 +103,27 @@ fn five_thousand_connections_fit_in_the_agents_memory() {
             "{connection_count} connections: connect {connect_time:.0?}, round trip {round_trip:.0?}, agent {agent_mib} MiB, gateway {gateway_mib} MiB"
         );
         assert!(agent_mib <= 32);
+        let rate_mb_s = measure_throughput(&connections) / 1e6;
+        let agent_mib = get_peak_memory_mib(&testbed.agents[0]);
+        println!("all sending: {rate_mb_s:.0} MB/s, agent {agent_mib} MiB");
     }
+}
+
+/// Writes 10,000 blocks to the connections in turn, and returns the verified bytes per second.
+fn measure_throughput(connections: &[(TcpStream, TcpStream)]) -> f64 {
+    const BLOCK_COUNT: usize = 10_000;
+    let block = generate_bytes(16 << 10);
+    let turns = || connections.iter().cycle().take(BLOCK_COUNT);
+    let start = Instant::now();
+    std::thread::scope(|scope| {
+        scope.spawn(|| turns().for_each(|(client, _)| (&*client).write_all(&block).unwrap()));
+        let mut received = vec![0; block.len()];
+        for (_, server) in turns() {
+            (&*server).read_exact(&mut received).unwrap();
+            assert!(received == block);
+        }
+    });
+    (BLOCK_COUNT * block.len()) as f64 / start.elapsed().as_secs_f64()
 }
 
 fn measure_upload(create_files: impl FnOnce(&Path) -> Vec<PathBuf>) {
