@@ -4,9 +4,10 @@ mod agent;
 mod gateway;
 #[cfg(test)]
 mod tests;
+mod values;
 
 use std::collections::HashSet;
-use std::fmt::{self, Display};
+use std::fmt::Display;
 use std::hash::Hash;
 use std::path::{Path, PathBuf};
 
@@ -17,9 +18,7 @@ use trenza::CredentialFiles;
 
 pub use agent::*;
 pub use gateway::*;
-
-/// Longest name of a service or a link, in bytes.
-const MAX_NAME_LENGTH: usize = 64;
+pub use values::{HostPort, Name};
 
 /// The option that names a configuration file.
 #[derive(clap::Args)]
@@ -145,73 +144,6 @@ fn resolve_paths<const N: usize>(
         *path = directory.join(&path);
     }
     Ok(())
-}
-
-/// The name of a service or a link. It is safe in logs, metric labels and terminals.
-#[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
-#[serde(try_from = "String")]
-pub struct Name(String);
-
-impl Name {
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-}
-
-impl TryFrom<String> for Name {
-    type Error = anyhow::Error;
-
-    fn try_from(name: String) -> Result<Self> {
-        let is_allowed = |character: char| character.is_alphanumeric() || "-_.".contains(character);
-        ensure!(
-            (1..=MAX_NAME_LENGTH).contains(&name.len()) && name.chars().all(is_allowed),
-            "name {name:?} must have 1 to {MAX_NAME_LENGTH} bytes of letters, digits, '-', '_' or '.'"
-        );
-        Ok(Self(name))
-    }
-}
-
-impl Display for Name {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&self.0)
-    }
-}
-
-/// A `host:port` pair whose host is an IP address or a DNS name.
-#[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq)]
-#[serde(try_from = "String")]
-pub struct HostPort(String);
-
-impl HostPort {
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-}
-
-impl TryFrom<String> for HostPort {
-    type Error = anyhow::Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        let is_valid = match text.parse::<std::net::SocketAddr>() {
-            Ok(address) => address.port() != 0,
-            Err(_) => text.rsplit_once(':').is_some_and(|(host, port)| {
-                rustls::pki_types::DnsName::try_from(host).is_ok()
-                    && port.parse::<std::num::NonZeroU16>().is_ok()
-            }),
-        };
-        ensure!(
-            is_valid,
-            "{text:?} must be HOST:PORT, such as \"192.0.2.1:4433\", \"[2001:db8::1]:4433\" or \
-             \"gateway.example:4433\", with a port from 1 to 65535"
-        );
-        Ok(Self(text))
-    }
-}
-
-impl Display for HostPort {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&self.0)
-    }
 }
 
 /// The transport protocol of a forward or a service.

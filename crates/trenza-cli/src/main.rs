@@ -44,7 +44,7 @@ enum Command {
     /// Upload files through the running agent; succeeds only when every file is saved.
     Send(upload::send_command::SendArguments),
     /// Show the state of the running agent or gateway.
-    Status(status::StatusArguments),
+    Status(status::command::StatusArguments),
     /// Create, issue and revoke certificates.
     Cert(cert::CertArguments),
     /// Validate an agent or gateway configuration and its credentials without starting anything.
@@ -75,7 +75,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Gateway(arguments) => gateway::run(&arguments),
         Command::Agent(arguments) => run_on_main_thread(agent::run(&arguments)),
         Command::Send(arguments) => run_on_main_thread(upload::send_command::run(&arguments)),
-        Command::Status(arguments) => run_on_main_thread(status::run(&arguments)),
+        Command::Status(arguments) => run_on_main_thread(status::command::run(&arguments)),
         Command::Cert(arguments) => cert::run(&arguments),
         Command::Check(argument) => check::run(&argument.config),
         Command::Demo(arguments) => demo::run(arguments),

@@ -1,40 +1,19 @@
 //! What a running agent or gateway reports. `trenza status --json` prints these types, and the
 //! text report, the metrics and the fleet page are all derived from them.
 
+pub mod command;
 pub mod http;
 mod metrics;
 mod text;
 
 use std::cmp::Reverse;
-use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use trenza::{EndpointStats, LinkHealth, LinkStats};
 
-use crate::config::{AnyConfig, ClassName, ConfigArgument, Name, Protocol};
-
-/// The command line of `status`.
-#[derive(clap::Args)]
-pub struct StatusArguments {
-    #[command(flatten)]
-    file: ConfigArgument,
-    /// Print JSON.
-    #[arg(long)]
-    json: bool,
-}
-
-pub async fn run(arguments: &StatusArguments) -> Result<()> {
-    let config = AnyConfig::load(&arguments.file.config)?;
-    let status = crate::control::fetch_status(config.get_state_directory()).await?;
-    let report = match arguments.json {
-        true => serde_json::to_string_pretty(&status)?,
-        false => text::format_status(&status),
-    };
-    Ok(writeln!(std::io::stdout(), "{report}")?)
-}
+use crate::config::{ClassName, Name, Protocol};
 
 /// A process that can report its status.
 pub trait StatusSource: Send + Sync + 'static {

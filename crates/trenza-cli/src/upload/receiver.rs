@@ -9,8 +9,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::Semaphore;
 use tracing::{debug, info, warn};
 
+use super::name::validate_file;
 use super::store::{Store, StoredUpload};
-use super::{FailureKind, Manifest, PART_LENGTH, Reply, UploadCounters, validate_file};
+use super::{FailureKind, Manifest, PART_LENGTH, Reply, UploadCounters};
 use crate::config::StoreLocation;
 use crate::protocol::{Stream, write_message};
 use crate::status::UploadStatus;

@@ -11,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use tokio::task::spawn_blocking;
 
-use super::{Manifest, validate_file};
+use super::Manifest;
+use super::name::validate_file;
 
 /// Bytes in one read.
 const CHUNK_LENGTH: u64 = 64 << 10;

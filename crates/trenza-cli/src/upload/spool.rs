@@ -16,9 +16,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tracing::{debug, info, warn};
 
+use super::CONCURRENT_FILE_COUNT;
+use super::name::insert_name_tag;
 use super::sender::{Sender, UploadEvent};
 use super::source::{FileChanged, Fingerprint, SourceFile};
-use super::{CONCURRENT_FILE_COUNT, insert_name_tag};
 use crate::status::SpoolStatus;
 
 /// A file is uploaded once two scans, at least this far apart, find it unchanged.

@@ -25,7 +25,8 @@ use tracing::warn;
 
 use self::directory::DirectoryStore;
 use self::s3::S3Store;
-use super::{MAX_FILE_SIZE, Manifest, PART_LENGTH, insert_name_tag};
+use super::name::insert_name_tag;
+use super::{MAX_FILE_SIZE, Manifest, PART_LENGTH};
 use crate::config::StoreLocation;
 
 /// Holds unfinished uploads. Change the version whenever their layout changes.

@@ -3,7 +3,7 @@ use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 
 use super::*;
-use crate::upload::validate_file;
+use crate::upload::name::validate_file;
 
 const VEHICLE: &str = "ambulance-001";
 
