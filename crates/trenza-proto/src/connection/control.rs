@@ -102,8 +102,10 @@ impl Connection {
 
     /// The peer must not get stream data without knowing whose crash would end it.
     pub(super) fn write_pending_instance(&mut self, shared: &mut Shared, packet: &mut Packet<'_>) {
-        if self.control.0.contains(&Control::Instance) {
-            self.write_control_frame(shared, Control::Instance, packet);
+        if self.is_instance_unacknowledged
+            && self.write_control_frame(shared, Control::Instance, packet)
+        {
+            self.control.remove(Control::Instance);
         }
     }
 
@@ -229,7 +231,7 @@ impl Connection {
     pub(super) fn on_control_acknowledged(&mut self, shared: &mut Shared, control: Control) {
         match control {
             Control::LivenessCheck => self.timers.restart_verdict = Instant::NEVER,
-            Control::Instance => shared
+            Control::Instance if std::mem::take(&mut self.is_instance_unacknowledged) => shared
                 .notices
                 .push_back((self.handle, Notice::InstanceAcknowledged)),
             _ => {}

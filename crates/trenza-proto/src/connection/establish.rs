@@ -307,6 +307,7 @@ impl Connection {
         }
         if self.peer.fleet_extension {
             self.control.push(Control::Instance);
+            self.is_instance_unacknowledged = true;
         }
         if self.peer.ack_frequency {
             self.control.push(Control::AckFrequency);

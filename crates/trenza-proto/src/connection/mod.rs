@@ -155,6 +155,8 @@ pub(crate) struct Connection {
     is_stalled: bool,
     /// Overdue data has no other link to go to, short of a backup.
     has_single_link: bool,
+    /// While set, every packet with stream data carries INSTANCE.
+    is_instance_unacknowledged: bool,
     observation_sequence: u32,
     stats: ConnectionStats,
     trace: Trace,
@@ -197,6 +199,7 @@ impl Connection {
             is_stalled: false,
 
             has_single_link: true,
+            is_instance_unacknowledged: false,
             observation_sequence: 0,
             stats: ConnectionStats::default(),
         }

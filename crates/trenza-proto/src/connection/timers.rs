@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use super::challenges::get_validation_send_time;
 use super::{Connection, Control, Phase, Shared};
+use crate::path::Path;
 use crate::{ConnectionError, Instant, Side};
 
 /// A path that the peer abandoned is replaced after this long, so that a refusal causes no busy loop.
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
 /// How long a connection may stay silent after a new instance of its peer has connected.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A client that has no confirmation of its handshake has given it up after this long.
+const ORPHAN_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(super) struct Timers {
     last_received: Instant,
@@ -104,6 +108,7 @@ impl Connection {
             timers.path_opening,
             timers.restart_verdict,
             tls_expiry,
+            self.get_orphan_time(),
             self.rescue.next_scan,
             self.streams.next_deadline(),
         ]
@@ -118,6 +123,18 @@ impl Connection {
         }
         // RFC 9000 section 10.1.
         deadline.max(self.timers.idle_start + 3 * self.get_largest_probe_timeout(shared))
+    }
+
+    /// Server: when to stop sending to a client that has not been heard since the handshake. If it has
+    /// given up, it cannot say so: a stateless reset needs a token that it never sent.
+    fn get_orphan_time(&self) -> Instant {
+        let is_unheard =
+            |path: &Path| path.membership.is_some() && path.received.next_expected() == 0;
+        if self.registration.is_tentative && self.paths.len() == 1 && is_unheard(&self.paths[0]) {
+            self.timers.last_received + ORPHAN_TIMEOUT
+        } else {
+            Instant::NEVER
+        }
     }
 
     /// A third of the idle timeout leaves the other two for a loss of coverage.
@@ -157,6 +174,10 @@ impl Connection {
                 .checks
                 .as_ref()
                 .is_some_and(|checks| checks.next_review <= now);
+        }
+        if self.get_orphan_time() <= now {
+            // The client may only have lost its uplink. Its next packet brings the path back.
+            self.detach_path(shared, 0);
         }
         if self.timers.path_release <= now {
             self.release_abandoned_paths(shared);

@@ -214,6 +214,9 @@ impl Connection {
         if skip.is_some() && needs_prompt_ack(&shared.links[turn.link]) {
             self.write_ack_request(packet);
         }
+        if has_copies || (skip.is_some() && self.streams.backlog(class) > 0) {
+            self.write_pending_instance(shared, packet);
+        }
         if has_control {
             self.write_control_frames(shared, packet);
         }

@@ -11,6 +11,7 @@ use rand::RngExt;
 use smallvec::SmallVec;
 
 use super::client::Client;
+use super::dial_window::DialWindow;
 use super::handshake_queue::get_initial_id_length;
 use super::{Core, Endpoint, Role};
 use crate::connection::{Connection, Handshake, HandshakeIds};
@@ -27,9 +28,6 @@ use crate::{
 const STAGE_DELAY: Duration = Duration::from_millis(400);
 /// A handshake that has been answered within this time and three RTTs needs no competitor.
 const PROGRESS_MARGIN: Duration = Duration::from_millis(250);
-/// Bytes that one handshake sends, by which a link's window limits how many run at once.
-const HANDSHAKE_BYTES: u64 = 2400;
-const MAX_CONCURRENT_DIALS: u64 = 64;
 /// An unanswered Initial packet on a healthy link was lost, and is sent again, or waits in a busy
 /// gateway's queue, which a competing handshake would only lengthen.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -68,6 +66,7 @@ pub(super) struct Dials {
     waiting: [VecDeque<Dial>; 4],
     active: Vec<Dial>,
     next_id: u64,
+    window: DialWindow,
 }
 
 impl Dials {
@@ -216,6 +215,13 @@ impl Client {
             .active
             .extract_if(.., |dial| dial.deadline <= now)
             .for_each(|dial| dial.fail(core));
+        // Dials whose handshakes have all failed compete for the limit again.
+        let is_idle =
+            |dial: &mut Dial| dial.purpose == Purpose::Application && dial.attempts.is_empty();
+        for dial in self.dials.active.extract_if(.., is_idle) {
+            let queue = &mut self.dials.waiting[dial.class.index()];
+            queue.insert(queue.partition_point(|other| other.id.0 < dial.id.0), dial);
+        }
         for class in Class::ALL {
             while let Some(dial) =
                 self.dials.waiting[class.index()].pop_front_if(|dial| dial.deadline <= now)
@@ -268,13 +274,7 @@ impl Client {
             .map(|id| &links[*id])
             .filter(|link| link.is_working() && link.policy.classes.contains(class));
         let best = healthy.min_by_key(|link| (link.policy.backup, link.rtt.min()));
-        // Handshakes are not congestion controlled, so the window does not grow with them.
-        best.map_or(1, |link| {
-            let min_count = 2 + link.rtt.min().as_millis() as u64 / 150;
-            (link.congestion.window() / HANDSHAKE_BYTES)
-                .max(min_count)
-                .min(MAX_CONCURRENT_DIALS) as usize
-        })
+        best.map_or(1, |link| self.dials.window.compute_limit(link))
     }
 
     fn order_gateways(&self, now: Instant) -> SmallVec<[PeerId; 4]> {
@@ -476,6 +476,17 @@ impl Client {
             .clone();
         let dial = self.dials.active.remove(position);
         dial.close_attempts(core, Some(handle));
+        let links = &core.shared.links;
+        if let Some(attempt) = dial
+            .attempts
+            .iter()
+            .find(|attempt| attempt.handle == handle)
+            && let Some(link) = links.find(gateway, attempt.route)
+        {
+            self.dials
+                .window
+                .on_completed(core.shared.now - attempt.start_time, links[link].rtt.min());
+        }
         self.request_advance();
         let Some(connection) = core.connections.modify(handle) else {
             return;
@@ -516,7 +527,8 @@ impl Client {
             .and_then(Connection::close_reason)
             .cloned()
         {
-            None | Some(ConnectionError::ConnectTimeout | ConnectionError::StatelessReset) => {}
+            Some(ConnectionError::ConnectTimeout) => self.dials.window.on_timeout(),
+            None | Some(ConnectionError::StatelessReset) => {}
             // The NAT rebound the link after a Retry.
             Some(ConnectionError::PeerTransport(error))
                 if error.code == ErrorCode::INVALID_TOKEN =>

@@ -4,6 +4,7 @@ mod accept;
 mod client;
 mod config;
 mod dial;
+mod dial_window;
 mod drain;
 mod failover;
 mod greeting;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use trenza_emulator::Direction;
 use trenza_proto::pki::{Authority, Role};
 use trenza_proto::tls::build_client_tls;
 use trenza_proto::{Class, ConnectionError, ConnectionEvent, ErrorCode, Event};
@@ -232,4 +233,24 @@ fn closed_and_released_connections_leave_nothing() {
             (0, 0, None)
         );
     }
+}
+
+#[test]
+fn server_stops_sending_to_a_client_that_is_silent_after_its_handshake() {
+    let mut network = Setup::new([build_link(10_000, 100, 0.0)], 1, 1).start();
+    network.client.connect(network.instant(), Class::Standard);
+    // The client's Finished message is on its way, and nothing after it gets through.
+    network.run_for(milliseconds(140));
+    network.links[0].set_black_hole(network.now, Direction::Uplink, true);
+    network.run_for(Duration::from_secs(6));
+    assert!(matches!(network.client_events[0], Event::Connected { .. }));
+    let datagram_count = network.server_datagrams.len();
+    network.run_for(Duration::from_secs(60));
+    assert_eq!(network.server_datagrams.len(), datagram_count);
+
+    network.set_black_hole(0, false);
+    assert!(network.run_until(milliseconds(1300), |network| {
+        let mut events = network.server_events.iter();
+        events.any(|(.., event)| matches!(event, Event::Connection(_, ConnectionEvent::Path(_))))
+    }));
 }
