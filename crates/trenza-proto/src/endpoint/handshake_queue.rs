@@ -14,7 +14,7 @@ const INITIAL_ID_LENGTH: usize = 16;
 const REALTIME_ID_LENGTH: usize = 17;
 /// Any client can claim to be `realtime`, so the others get one start after this many.
 const MAX_REALTIME_RUN: u32 = 7;
-/// Holds any ClientHello of a conforming peer. Further datagrams are retransmissions.
+/// Enough for a usual ClientHello. The client sends the rest of a longer one again.
 const MAX_DATAGRAMS: usize = 4;
 
 pub(super) fn get_initial_id_length(class: Class) -> usize {

@@ -66,7 +66,8 @@ impl SentPacket {
 pub(crate) struct SentPackets {
     packets: VecDeque<SentPacket>,
     next_number: u64,
-    largest_acknowledged: Option<u64>,
+    /// One more than the largest acknowledged number.
+    acknowledged_end: u64,
     /// The frames of packets with lower numbers have been queued again, without a loss verdict.
     overdue_below: u64,
     /// A peer that acknowledges a skipped number is guessing (RFC 9000 section 21.4). 0 is never skipped.
@@ -84,7 +85,7 @@ impl SentPackets {
     pub(crate) fn peek_number(&self) -> (u64, usize) {
         (
             self.next_number,
-            packet_number_length(self.next_number, self.largest_acknowledged),
+            packet_number_length(self.next_number, self.largest_acknowledged()),
         )
     }
 
@@ -112,7 +113,7 @@ impl SentPackets {
     }
 
     pub(crate) fn largest_acknowledged(&self) -> Option<u64> {
-        self.largest_acknowledged
+        self.acknowledged_end.checked_sub(1)
     }
 
     /// Checks that `ack` names only packets that were sent (RFC 9000 section 13.1).
@@ -126,7 +127,7 @@ impl SentPackets {
             );
             return Err(ErrorCode::PROTOCOL_VIOLATION.with_reason(reason));
         }
-        self.largest_acknowledged = self.largest_acknowledged.max(Some(ack.largest));
+        self.acknowledged_end = self.acknowledged_end.max(ack.largest + 1);
         Ok(())
     }
 
@@ -150,7 +151,7 @@ impl SentPackets {
         let is_replaceable = self
             .loss_sample
             .is_none_or(|(_, time)| sent_time - time > now - sent_time);
-        if is_replaceable && Some(packet.number) < self.largest_acknowledged {
+        if is_replaceable && Some(packet.number) < self.largest_acknowledged() {
             self.loss_sample = Some((packet.number, sent_time));
         }
     }
