@@ -171,7 +171,10 @@ impl SendHalf {
         let mut length = data_length.min(u16::MAX.into());
         let fin = range.end > self.buffer.length() && length == data_length;
         // A frame without Length would tell the receiver to wait for more (see `coalescing`).
-        let is_last = range.end == self.buffer.length() && self.waiting.is_none();
+        // A retransmission, or a writer that has more, is not worth a further packet.
+        let is_last = range.end == self.buffer.length()
+            && self.buffer.sent_offset() < range.end
+            && self.waiting.is_none();
         if is_last && writer.fits_only_without_length(id, range.start, length as usize) {
             length = length.checked_sub(1).filter(|length| *length > 0)?;
         }
