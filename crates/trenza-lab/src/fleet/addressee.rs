@@ -39,8 +39,15 @@ impl Addressees {
             return true;
         };
         let issuer = read_connection_id(datagram).and_then(|id| {
-            let has_issued = |holder: &&usize| self.vehicles[*holder].0.decode(&id).is_some();
-            [vehicle].iter().chain(holders).find(has_issued).copied()
+            // A foreign codec accepts one ID in 65,536, with a random slot. The issuer's slots are low.
+            let decode_slot = |holder: &usize| {
+                Some((self.vehicles[holder].0.decode(&id)?.handle.index(), *holder))
+            };
+            holders
+                .iter()
+                .filter_map(decode_slot)
+                .min()
+                .map(|(_, holder)| holder)
         });
         issuer.map_or_else(has_sent, |issuer| issuer == vehicle)
     }
@@ -54,8 +61,37 @@ fn read_connection_id(datagram: &[u8]) -> Option<ConnectionId> {
 
 #[cfg(test)]
 mod tests {
+    use trenza_proto::connection_id::LocalId;
+
     use super::*;
     use crate::explore::generate_scenario;
+
+    #[test]
+    fn id_that_two_codecs_accept_counts_for_its_issuer() {
+        let plan = Plan::new(generate_scenario(0), 1.0, None).unwrap();
+        let mut addressees = Addressees::default();
+        addressees.record_swap(&plan, [0, 1]);
+        let [other, issuer] =
+            [0, 1].map(|vehicle| IdCodec::for_client(&draw_secret(&plan, vehicle)));
+        let decode_body = |body: u128| {
+            let bytes = [
+                [LOCAL_ID_LENGTH as u8 - 1].as_slice(),
+                &body.to_be_bytes(),
+                &[0],
+            ]
+            .concat();
+            issuer.decode(&ConnectionId::new(&bytes)?)
+        };
+        let mut local_ids = (0..).filter_map(decode_body);
+        let local = local_ids
+            .find(|local| local.handle.index() < 1 << 19)
+            .unwrap();
+        let mut ids = (0..).map(|sequence| issuer.encode(LocalId { sequence, ..local }));
+        let id = ids.find(|id| other.decode(id).is_some()).unwrap();
+        let packet = [&[0x40], &*id].concat();
+        assert!(addressees.is_addressee(1, &packet, || false));
+        assert!(!addressees.is_addressee(0, &packet, || true));
+    }
 
     #[test]
     fn packet_counts_for_the_vehicle_that_issued_its_connection_id() {
