@@ -19,7 +19,7 @@ pub struct Case {
     pub transfer: Option<Transfer>,
     pub fault: Option<Fault>,
     /// If not zero, the feed and the transfer have a connection each, beside this many idle ones.
-    /// Only Trenza's library runs such a case.
+    /// Only Trenza runs such a case.
     pub idle_connection_count: usize,
     /// Measured time, after the warm-up.
     pub duration_s: f64,

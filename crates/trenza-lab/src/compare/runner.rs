@@ -33,8 +33,7 @@ pub struct Runner {
 
 impl Runner {
     pub async fn run_case(&self, case: Case, stacks: &[Stack]) -> CaseReport {
-        let is_applicable =
-            |stack: &&Stack| case.idle_connection_count == 0 || **stack == Stack::Library;
+        let is_applicable = |stack: &&Stack| case.idle_connection_count == 0 || !stack.is_peer();
         let stacks: Vec<Stack> = stacks.iter().filter(is_applicable).copied().collect();
         let families = stacks.chunk_by(|first, second| first.name() == second.name());
         let results = join_all(families.map(async |settings| {

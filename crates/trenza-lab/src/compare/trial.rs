@@ -221,6 +221,14 @@ impl Trial {
         let connections: Vec<Arc<dyn Connection>> =
             connections.into_iter().map(Arc::from).collect();
         let (first, last) = (&connections[0], &connections[connections.len() - 1]);
+        // The agent learns of a program's connection only from its stream.
+        for connection in connections.iter().skip(1).take(case.idle_connection_count) {
+            let stream = connection.open_stream(Class::Standard).await?;
+            senders.spawn(async move {
+                let _stream = stream;
+                std::future::pending().await
+            });
+        }
         if case.has_feed {
             senders.spawn(workload::send_feed(
                 first.open_stream(Class::Realtime).await?,
