@@ -110,3 +110,43 @@ The recorded links transmit in bursts and stall for up to seconds. The settings 
 With the probe and sample changes, the p99.9 queue at j30 rose from 11 to 19 ms, so those two apply only above 7 ms of
 noise. Together the changes give 85%. On the two ATT uplinks with a feed, 600 kbit/s of video and an upload (full stack),
 late frames fell from 9.0 to 5.7% and goodput rose by 21%. The median age of the feed rose from 42 to 52 ms.
+
+## A link that becomes slower and longer
+
+Five of 100,000 random schedules left messages unread. In each, the RTT of a 256 kbit/s link rose by hundreds of
+milliseconds, and the rate then stayed at its floor. Three faults combined:
+
+- Packets that had all met one queue raised the baseline four times within a second, which passed for a competitor.
+  CUBIC then got a third of a link with 5% loss.
+- CUBIC's turn ended by resetting the baseline to the old minimum. Finding the route's delay again counted as evidence,
+  so the turns never ended.
+- On a slow link, packets of mixed sizes make 7 ms of noise, and an erratic link never raised its baseline.
+
+The `fall` cases reproduce this. Their rate from 10 to 40 s after the change was 64 to 97% (worst seed 7%), and is 91 to
+98% (worst of 40 seeds 83%). Each row removes one mechanism from the final controller, and gives the case that it moves most.
+
+| Mechanism | Without | With |
+| --- | --- | --- |
+| A change of less than one packet from the last level is no evidence of a competitor | Median 80%, worst 59% | 95%, 92% |
+| A rise over 30 ms is confirmed only by a packet sent after it was seen | Worst 36% | 84% |
+| A raised baseline restores at most 1.3 times the rate, and probes for the rest | Worst 59%, and up to 770 ms of queue | 89% |
+| An erratic link adopts a delay that no sample undercuts for 1.5 to 3 s | Goodput of seed 60931's schedule 34 kbit/s | 50 kbit/s |
+| The window at most doubles from what is in use | 86 kB sent into a 32 kB/s link, measured before the limit of 1.3 | No effect beside that limit; it bounds the other jumps of the estimate |
+
+The first row was measured before the third existed. Of 15,000 schedules, 51 failed before and 44 after. The cost is the
+share beside CUBIC: 51% instead of 58% with a 200 ms queue, and 43% instead of 47% with 1 s. In one of 40 seeds the share
+with a 30 ms queue is 24.8%, as before.
+
+Rejected:
+
+- **Confirming every rise from a later packet.** The worst share beside CUBIC fell to 20%: its queue rises all the time.
+- **Two rises after each of CUBIC's turns.** The same, 18%.
+- **A lower score for competition.** At 2.5 instead of 4.5, routes passed for competitors again (median 73%).
+- **Letting the minimum expire during a weak suspicion.** 1.5 points on the `fall` cases, for 15 in the worst share beside CUBIC.
+
+The smaller window exposed an old weakness. A gateway at its memory limit refuses bulk packets, their connections back
+off, and the packets stay in flight for seconds. They filled the window, and the feed stalled for 1.1 s on an empty link.
+For realtime data, only the bytes sent after the newest acknowledged packet count now.
+
+The initial window was left alone. It is 0.5 s of queue at 256 kbit/s, and a smaller one would slow every first
+failover to satellite.

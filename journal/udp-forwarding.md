@@ -35,3 +35,19 @@ default socket buffer that sleeps 0.2 ms for each datagram; three alternating ru
 
 The `realtime` class was at first exempt, to keep its newest sample fresh; the first row is that class. It is now paced
 too, with at most 0.5 ms between datagrams, which adds 25 ms to a one-second backlog of a 50 Hz feed instead of 250 ms.
+
+## The default deadline
+
+A busy vehicle's first failover to satellite dropped 1 to 3 s of video. The wrong guess was a slow controller. In 30
+simulations (1.5 Mbit/s, 650 ms, 3% loss) the oldest datagram arrived after 1.8 to 2.6 s: the failure verdict, two round
+trips for the initial window to grow past the feed's and the video's rate, and one repair. Its acknowledgment takes
+0.33 s more. A deadline of 3 s is therefore missed by little, and the reset then discards everything in flight.
+
+| Option | Result |
+| --- | --- |
+| A larger initial window | Not built: ten packets are already 0.5 s of a 256 kbit/s link |
+| A fixed default of 6 s | Not built: it doubles the delay of video on an overloaded cellular link |
+| Extending configured deadlines too | Not built: it overrides an operator who wants live video |
+| **3 s plus five unloaded round trips of the fastest working link** | 0 of 10 runs lost datagrams, against 3 of 10 (17 to 40 datagrams) |
+
+The runs are of `the_default_deadline_covers_a_busy_vehicles_first_failover_to_satellite`, with real processes.

@@ -73,11 +73,39 @@ asterisk: those ran on top of all four, from about 4.18, 6.18 and 0.29% and 471,
 With 80 seeds, sending the newest frame first raised C2 from 5.7 to 8.1%, and delaying the resend of overdue video until
 300 ms changed nothing.
 
+## Controlling a bursty link by its window
+
+The worst sample ages have one cause: a link that holds 10 to 15 kB slows to a tenth of its rate while the other is
+stalled, and the samples wait behind those bytes. Without any upload the figures were still 3.56, 5.64 and 0.11% and 357,
+225 and 72 ms, so no treatment of bulk closes the gap.
+
+We suspected the rate estimate, which stays low for a second after a stall. A regression over 1,200 mirrored random
+perturbations of 66 constants, and 950 more around the best point, found no free gain: whatever recovers faster raises
+the p99 age by about as much as it lowers late frames. Only a different rule for each class moved both.
+
+Figures are from seeds 101 to 228 on C1, C2, and TMobile-UMTS-driving with ATT-LTE-driving-2016. "Excess" is the noise
+above 5 ms, up to 15 ms. The first block has the same baseline throughout.
+
+| Change | Late frames, % | p99 age, ms | Goodput, kbit/s |
+| --- | --- | --- | --- |
+| None | 3.31, 5.52, 3.09 | 448, 277, 329 | 2,008, 1,387, 1,919 |
+| Video queues 4 times the excess more, the window is 5 (video) or 8 (bulk) times smaller | 2.78, 4.89, 2.59 | 408, 285, 311 | 1,912, 1,400, 1,797 |
+| That, and downward jumps go 70% of the way, not 50% | 2.80, 4.88, 2.66 | 396, 268, 309 | 1,873, 1,392, 1,769 |
+| That second row with an immediate ACK for every two packets | 2.84, 4.82, 2.74 | 425, 282, 335 | 2,034, 1,403, 1,947 |
+| That second row with video filling the feed's packets | 2.78, 4.72, 2.53 | 414, 288, 314 | 1,910, 1,405, 1,807 |
+| **Kept: 8 times for the queue and for every window, and 70%** | 2.78, 4.59, 2.55 | 394, 282, 306 | 1,970, 1,406, 1,832 |
+
+Alone, on 48 other seeds, the longer video queue raised the p99 age by 10 to 15% for 4% fewer late frames, and the
+smaller bulk window lowered it by 0 to 13% for 1 to 9% of the goodput. Switching off all rescues gained 2 to 4%, and a
+lower floor of the rate nothing. The cost of what was kept falls on a lone upload: 80% of the traces' capacity instead of 85%.
+
+Two mistakes each cost more than a tenth of the late frames. Giving the longer queue to video alone made the feed and
+control frames wait for the shorter one, and video behind them. And the throttle for recovering vehicles counted three
+streams in three packets as six, so it held a link at 28 kB/s after each fade.
+
 ## What remains
 
-The target is still missed. Without any upload the figures are 3.56, 5.64 and 0.11% and 357, 225 and 72 ms, so no
-treatment of bulk can close the gap to the limit in C1 and C2. The worst sample ages that were examined have one cause: a
-link that holds 10 to 15 kB slows to a tenth of its rate while the other is stalled, and the samples wait behind those
-bytes in the modem. Only a shorter queue on every link avoids that, at the cost of rate. The timelines also show the rate
-estimate at half of the capacity or less for seconds after a stall, which is a matter of
-[congestion control](congestion-control.md).
+`compare` now prints the limit for its seeds (`compare/limit.rs`). It is stricter than the table above: packets have the
+shortest headers, and the frames are chosen by dynamic programming. Reaching it takes foresight, no second copy of a
+sample, and no share for the upload. In the fade that decides C2's median, the only link carries 3 to 33 kB/s for 1.5 s.
+The 7 to 13 kB that were in flight before it, and 10 kB/s of rescues during it, leave the feed almost nothing.
