@@ -16,5 +16,7 @@ costs two round trips of 60 ms plus detection.
 | Forward error correction | Not built: it costs rate without any loss, and repetition leaves no gap that matters |
 | **Twice only on the last link after a regular one has failed, within 2% of its rate** | 1 of 60 simulated runs of `f2_failover_upload` exceeds 125 ms, against 24 |
 
+Streams that their window limits get one too; see [window-limited-streams.md](window-limited-streams.md).
+
 The cost is the loss rate, up to 2% of the link, and only during a failure. A vehicle with a single link does not pay it,
 and keeps the longer gaps. The age of video after a failover to satellite did not change, since start-up dominates it.

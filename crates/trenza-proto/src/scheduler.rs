@@ -15,7 +15,12 @@ use crate::{Class, Instant};
 
 /// For each class, the packets whose loss delays a reader, as a multiple of one packet's loss rate.
 const LOSS_WEIGHTS: [f32; 4] = [1.0, 2.0, 6.0, 12.0];
-/// Added, with two round trips, to the predicted arrival on a link with an overdue packet.
+/// A slower path skips this multiple of the difference in arrival, so that a bulk packet which it
+/// loses is repaired in time (journal/window-limited-streams.md).
+const BULK_SKIP_FACTOR: f32 = 1.5;
+/// It also skips this many of its RTTs, times the loss rate by which it exceeds a faster path.
+const EXCESS_LOSS_WEIGHT: f32 = 4.0;
+/// Added to the predicted arrival on a link with an overdue packet.
 const SUSPECT_PENALTY: Duration = Duration::from_millis(50);
 
 /// A path that may carry a class.
@@ -155,18 +160,25 @@ impl Ranking {
 
     /// The bytes of one connection that the paths before `rank` deliver before that path delivers one.
     pub(crate) fn compute_skip(&self, now: Instant, links: &Links, rank: usize) -> u64 {
-        // Twice the difference lets a bulk packet that the slower path loses be repaired in time.
-        let factor = if self.class == Class::Bulk { 2.0 } else { 1.0 };
-        let arrival = self.choices[rank].arrival;
+        let (arrival, slower) = (self.choices[rank].arrival, &links[self.choices[rank].link]);
         let count_bytes = |faster: &Choice| {
             let link = &links[faster.link];
-            // A faster link that runs dry is limited by the window or the application, and its rate
-            // estimate is too low. A slower path would only keep the window occupied for longer.
-            if self.class == Class::Bulk && now - link.busy_since < link.rtt.smoothed() {
-                return u64::MAX;
+            let mut lead = (arrival - faster.arrival).as_secs_f32();
+            if self.class == Class::Bulk {
+                // A faster link that runs dry is limited by the window or the application, and its rate
+                // estimate is too low. A slower path would only keep the window occupied for longer,
+                // unless it has twice the rate.
+                if link.has_spare_capacity(now)
+                    && slower.congestion.rate() < 2 * link.congestion.rate()
+                {
+                    return u64::MAX;
+                }
+                let excess_loss =
+                    (slower.congestion.loss_rate() - link.congestion.loss_rate()).max(0.0);
+                lead += EXCESS_LOSS_WEIGHT * excess_loss * slower.rtt.smoothed().as_secs_f32();
+                lead *= BULK_SKIP_FACTOR;
             }
-            let capacity = (arrival - faster.arrival).as_secs_f32()
-                * factor
+            let capacity = lead
                 * link
                     .queue
                     .compute_available_rate(now, self.class, link.congestion.rate());
@@ -187,7 +199,13 @@ pub(crate) fn compute_repair_share(link: &Link, class: Class) -> f32 {
 
 fn predict_arrival(path: &Path, link: &Link, class: Class) -> Duration {
     let rtt = link.rtt.smoothed();
-    let repair_share = compute_repair_share(link, class);
+    // Bulk's full weight would rank a lossless link first even if it is far slower.
+    let weighted_class = if class == Class::Bulk {
+        Class::Standard
+    } else {
+        class
+    };
+    let repair_share = compute_repair_share(link, weighted_class);
     let mut arrival =
         link.one_way_delay() + Duration::from_nanos((rtt.as_nanos() as f32 * repair_share) as u64);
     if class == Class::Video {
@@ -206,7 +224,11 @@ fn predict_arrival(path: &Path, link: &Link, class: Class) -> Duration {
         .oldest()
         .is_some_and(|packet| path.sent.is_overdue(packet) && !packet.is_mtu_probe);
     if link.health.state() == LinkHealth::Suspect || has_overdue_packet {
-        arrival += 2 * rtt + SUSPECT_PENALTY;
+        arrival += SUSPECT_PENALTY;
+        // Bulk that waits for the window often loses its last packet, which says little about the link.
+        if class != Class::Bulk {
+            arrival += 2 * rtt;
+        }
     }
     arrival + path.get_backoff(rtt)
 }

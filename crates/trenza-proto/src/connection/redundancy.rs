@@ -1,7 +1,7 @@
 //! Sending bytes again before they are known to be lost.
 //!
 //! A realtime chunk is copied to a second path, and repeated in the next packet where two copies are
-//! too few. Other classes send their retransmissions twice after a failure has left one link.
+//! too few. Other classes send some retransmissions twice.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use crate::{Class, ConnectionStats, Instant, PathId};
 
 /// Redundant realtime bytes that a connection may send, so that a mislabelled upload is not doubled.
 const BUDGET_BYTES_PER_SECOND: u64 = 64 << 10;
-/// Second retransmissions take at most 2% of a link.
+/// Second retransmissions take at most 2% of the last link.
 const RETRANSMISSION_RATE_DIVISOR: u64 = 50;
 
 const MAX_QUEUED_COPIES: usize = 32;
@@ -110,7 +110,10 @@ impl Connection {
     ) {
         let (now, chunk) = (shared.now, written.chunk);
         if chunk.class != Class::Realtime {
-            return self.plan_second_retransmission(shared, ranking, written);
+            if written.new_bytes == 0 {
+                self.plan_second_retransmission(shared, ranking, rank, chunk);
+            }
+            return;
         }
         if !self.redundancy.has_budget(now) {
             return;
@@ -129,37 +132,40 @@ impl Connection {
             .spend(now, byte_count, BUDGET_BYTES_PER_SECOND);
     }
 
-    /// On the last link of several, a retransmission that is lost as well would stall its stream for
-    /// a second round trip.
+    /// A retransmission that is lost as well stalls its stream for a second round trip. It is sent twice
+    /// if the stream's window leaves capacity unused, or on the last link of several.
     fn plan_second_retransmission(
         &mut self,
         shared: &Shared,
         ranking: &Ranking,
-        written: &WrittenChunk,
+        rank: usize,
+        chunk: Chunk,
     ) {
-        let ([choice], chunk) = (ranking.choices(), written.chunk) else {
-            return;
-        };
-        let congestion = &shared.links[choice.link].congestion;
-        if written.new_bytes == 0
-            && congestion.loss_rate() > 0.0
-            && self
-                .redundancy
-                .retransmission_budget
-                .is_available(shared.now)
-            && self
-                .find_failed_path(shared, choice.link, chunk.class)
-                .is_some()
-        {
+        let (now, own) = (shared.now, ranking.choices()[rank]);
+        let link = &shared.links[own.link];
+        let target = if let Some(other) = ranking.find_alternative(own.link) {
+            let is_timely = shared.links[other.link].rtt.smoothed() < 2 * link.rtt.smoothed();
+            let target = if is_timely { other } else { own };
+            if !self.streams.is_window_full(chunk.id)
+                || !shared.links[target.link].has_spare_capacity(now)
+            {
+                return;
+            }
+            target
+        } else {
+            let is_last_link = self
+                .find_failed_path(shared, own.link, chunk.class)
+                .is_some();
             let budget = &mut self.redundancy.retransmission_budget;
-            budget.spend(
-                shared.now,
-                chunk.length.into(),
-                congestion.rate().div_ceil(RETRANSMISSION_RATE_DIVISOR),
-            );
-            self.redundancy
-                .queue_copy(self.paths[choice.path_index].id, chunk);
-        }
+            if !is_last_link || link.congestion.loss_rate() == 0.0 || !budget.is_available(now) {
+                return;
+            }
+            let rate = link.congestion.rate().div_ceil(RETRANSMISSION_RATE_DIVISOR);
+            budget.spend(now, chunk.length.into(), rate);
+            own
+        };
+        self.redundancy
+            .queue_copy(self.paths[target.path_index].id, chunk);
     }
 
     /// A regular path for `class` whose link has failed. It may return before `link` delivers.

@@ -184,6 +184,11 @@ impl Link {
         self.rtt.smoothed().saturating_sub(self.rtt.min() / 2)
     }
 
+    /// Whether the link has lacked data within the last round trip.
+    pub(crate) fn has_spare_capacity(&self, now: Instant) -> bool {
+        now - self.busy_since < self.rtt.smoothed()
+    }
+
     pub(crate) fn is_working(&self) -> bool {
         self.health.is_working() && !self.is_down
     }

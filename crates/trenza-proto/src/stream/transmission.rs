@@ -40,6 +40,12 @@ impl Streams {
         Some(written)
     }
 
+    /// Whether the application has written all that the peer's window for the stream allows.
+    pub fn is_window_full(&self, id: StreamId) -> bool {
+        let stream = self.table.streams.get(&id);
+        stream.is_some_and(|stream| stream.send.credit.available() == 0)
+    }
+
     pub fn has_unacknowledged_data(&self) -> bool {
         self.budget.buffered_bytes > 0
     }

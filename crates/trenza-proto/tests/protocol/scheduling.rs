@@ -42,6 +42,44 @@ fn measure_upload(links: &[LinkParameters], window: u64) -> u64 {
     feeds[0].read - before
 }
 
+/// Ratio, window and links of the `pairs` that give a stream under 97% of what their better link
+/// gives, with each of `windows`. The lowest ratio is first.
+fn list_harmful_pairs(
+    pairs: &[[LinkParameters; 2]],
+    windows: &[u64],
+) -> Vec<(f64, u64, [LinkParameters; 2])> {
+    let compare = |window: u64| {
+        let mut alone = BTreeMap::new();
+        let mut measure_alone = |link: LinkParameters| {
+            let entry = alone.entry((link.0, link.1, link.2.to_bits()));
+            *entry.or_insert_with(|| measure_upload(&[link], window))
+        };
+        let ratios = pairs.iter().map(|pair| {
+            let best = measure_alone(pair[0]).max(measure_alone(pair[1]));
+            (
+                measure_upload(pair, window) as f64 / best as f64,
+                window,
+                *pair,
+            )
+        });
+        ratios.collect::<Vec<_>>()
+    };
+    let mut results: Vec<_> = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(
+            windows
+                .iter()
+                .map(|window| scope.spawn(|| compare(*window))),
+        );
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap())
+            .collect()
+    });
+    results.sort_by(|first, second| first.0.total_cmp(&second.0));
+    results.retain(|(ratio, ..)| *ratio < 0.97);
+    results
+}
+
 #[test]
 fn adding_a_path_never_lowers_a_streams_rate() {
     let firsts = [(6000, 30, 0.0), (6000, 30, 5.0), (6000, 120, 1.0)];
@@ -53,39 +91,41 @@ fn adding_a_path_never_lowers_a_streams_rate() {
         (2000, 650, 5.0),
         (300, 30, 1.0),
     ];
-    let failures: Vec<String> = std::thread::scope(|scope| {
-        let compare = |window| {
-            let alone = |links: &[LinkParameters]| {
-                links
-                    .iter()
-                    .map(|link| (*link, measure_upload(&[*link], window)))
-                    .collect::<Vec<_>>()
-            };
-            let (firsts, seconds) = (alone(&firsts), alone(&seconds));
-            let pairs = firsts
-                .iter()
-                .flat_map(|first| seconds.iter().map(move |second| (first, second)));
-            let results = pairs.map(|(first, second)| {
-                (
-                    first.0,
-                    second.0,
-                    measure_upload(&[first.0, second.0], window) as f64
-                        / first.1.max(second.1) as f64,
-                )
-            });
-            results
-                .filter(|(.., ratio)| *ratio < 0.97)
-                .map(|result| format!("window {window}: {result:?}"))
-                .collect::<Vec<_>>()
-        };
-        let threads = [32 << 10, 64 << 10, 128 << 10, 256 << 10, 1 << 20, 0]
-            .map(|window| scope.spawn(move || compare(window)));
-        threads
-            .into_iter()
-            .flat_map(|thread| thread.join().unwrap())
-            .collect()
-    });
-    assert!(failures.is_empty(), "{failures:#?}");
+    let pairs = firsts.map(|first| seconds.map(|second| [first, second]));
+    let windows = [32 << 10, 64 << 10, 128 << 10, 256 << 10, 1 << 20, 0];
+    assert_eq!(list_harmful_pairs(pairs.as_flattened(), &windows), []);
+}
+
+#[test]
+fn a_slow_path_does_not_hold_up_a_window_limited_stream_on_a_lossy_one() {
+    let pairs = [
+        [(6000, 150, 5.0), (1000, 650, 0.0)],
+        [(6000, 150, 2.0), (1000, 150, 0.0)],
+        [(6000, 300, 5.0), (1000, 30, 2.0)],
+    ];
+    assert_eq!(list_harmful_pairs(&pairs, &[64 << 10, 128 << 10]), []);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn adding_a_path_rarely_lowers_a_streams_rate_at_any_rtt_or_loss() {
+    let list_links = |rates: &[u64]| {
+        let mut links = Vec::new();
+        for rtt in [30, 60, 150, 300, 650] {
+            for loss in [0.0, 2.0, 5.0] {
+                links.extend(rates.iter().map(|rate| (*rate, rtt, loss)));
+            }
+        }
+        links
+    };
+    let seconds = list_links(&[1000, 6000]);
+    let pairs = list_links(&[6000])
+        .into_iter()
+        .flat_map(|first| seconds.iter().map(move |second| [first, *second]));
+    let windows = [64 << 10, 128 << 10, 256 << 10, 1 << 20, 0];
+    let harmful = list_harmful_pairs(&Vec::from_iter(pairs), &windows);
+    println!("{} of 2,250: {harmful:.3?}", harmful.len());
+    assert!(harmful.len() < 30 && harmful.iter().all(|(ratio, ..)| *ratio > 0.8));
 }
 
 #[test]
