@@ -63,7 +63,7 @@ Seeds 200,000 to 299,999 first gave 379 failures. Sorted by how far they passed 
 
 | Cause | Worst stall past the bound | Change |
 | --- | --- | --- |
-| An idle connection's announcement was acknowledged, but the challenge of its new address was lost in an outage. Nothing restarted the validation | 36 s | The gateway challenges again once the vehicle's other connections are at that address. The schedule, on an overloaded 256 kbit/s link, still stalls 20 s past the bound; why the path does not move earlier is not known |
+| An idle connection's announcement was acknowledged, but the challenge of its new address was lost in an outage. Nothing restarted the validation | 36 s | The gateway challenges again once the vehicle's other connections are at that address. |
 | The lab's backend read the first stream's header before it accepted another, and that stream was `bulk` with only a metered link left | 12 s | A fault of the workload, fixed there |
 | A rebinding and a tenfold RTT together: challenges went out every 20 ms, so the 12 remembered ones were gone before any response | 9 s | The spacing grows to 200 ms |
 | The rate falls with a full queue | 8 s | None |
@@ -72,19 +72,65 @@ Before that run, seed 33 showed a rescue that sent bytes which the reader alread
 by 11 KB after a rebinding, and 256 bytes a time could not catch up. The receiver now answers old data with its contiguous
 offset (STREAM_RECEIVED): 50 to 43 failures of 10,000, which is within noise, but it removes that kind.
 
-Seed 87556 is not fixed. The RTT rises from 100 to 474 ms at 5% loss, and the congestion controller takes the rise for a
+Seed 87556 was fixed later, in the congestion controller. The RTT rises from 100 to 474 ms at 5% loss, and the congestion controller takes the rise for a
 competitor's queue, so it keeps the old minimum. When the competition ends 25 s later, the baseline is reset to that minimum,
 and the rate stays at its floor of 12 kB/s on a 32 kB/s link for the remaining 16 s of the run.
 
 A monitor took 4.8 s to move after a node crash when a satellite packet, sent before the crash, arrived after the other links
 had failed and counted as a sign of life. Silence is now timed from when the last packet was sent: 2.6 s in that run.
 
+## The next 320 failures
+
+Figures are failed schedules. Any change reshuffles the random losses, so that about half of the failing seeds pass and as many
+others fail; the count of one run is good to about 15%. Seeds 0 to 29,999 guided the first five rows, so the rest use new ones.
+
+| Change, cumulative | Of 30,000 | Of 48,000 |
+| --- | --- | --- |
+| Start | 95 | about 154 (320 of 100,000) |
+| Longest stall first; rescues for credit and announcements; all other data paused while late rescues follow one another | 84 | |
+| A throttle in place of the pause, and the first unsent bytes in small rescues too | 59 | |
+| The congestion controller's fix for a step in RTT | 52 | |
+| The reader's offset in answer to any duplicate rescue; a late rescue on two links; the observed address after each handshake | about 50 | |
+| A witness repeats its Initial packet only once | | 103 |
+| Late acknowledgments are no progress; a receiver repeats the acknowledgments that an outage took; a rescue repeats its last three steps | | 66 |
+| Backoff for the challenges of one address; credit for two challenges from one probe | | 63 |
+
+The wrong guess was that rescues needed more priority. A trace of 75 flows on 256 kbit/s showed the opposite: 22 KB went into a
+queue of 6.4 KB in the first 200 ms, since a new link's estimate is four times its rate, and rescues, acknowledgments and data each
+had their own limit. Pausing the data only postponed that burst. One budget for all packets, raised while the RTT stays flat, removed it.
+
+The second largest gain came from the sender's idea of progress. The acknowledgment of a packet that had arrived before the outage
+restarted the stall clock, just when the sender had learned where the reader really waits.
+
+Attaching flow control credit to every acknowledgment that answers a probe sent some of it over the 650 ms path, and cost a
+window-limited upload 4% of its rate. Only the reader's offset rides there now.
+
+Sorting by the length of the stall found these, each in one or two of 50,000 schedules:
+
+| Fault | Effect | Change |
+| --- | --- | --- |
+| Only a new handshake came from a rebound link's new address, so no challenge told the client | An idle receiver stalled for 25 s | The server reports the address after each handshake |
+| Observed addresses were ordered for each connection, so a faster link's report made a slower one's look obsolete | 15 connections had no second path | They are ordered for each path, as the draft says |
+| A new connection revived the link to a node that had restarted with its secret, before an old one had probed it | The old one stayed open until its keep-alive | INSTANCE differs between starts |
+| The packet with INSTANCE was lost, stream data was not, and the vehicle crashed | The gateway never failed the connection | Each data packet carries it until it is acknowledged |
+| 35 handshakes that the client had given up in an outage each resent 1,188 bytes a second | The downlink was full, and new handshakes timed out for the rest of the run | The server falls silent after 4 s; a dial window starts at four |
+| Witness handshakes put 35 KB into a stalled queue | 1.1 s of delay on 256 kbit/s | See the table above |
+
+The two amplification failures and the unexpected close were the checker's. It had guessed a packet's addressee from who held the
+address when the connection ID first appeared, and now decodes the ID. It had also not counted a handshake as hit by a crash when its
+last packet was still on the way.
+
+With half of the packets that issue or retire connection IDs dropped, the day of churn passed at the first attempt.
+
 ## What is left
 
 `docs/promises.md` has the current count. The remaining schedules are of three kinds:
 
-1. A link's capacity falls by a factor of 8 to 20 with its queue full, so that the old data takes longer to drain than the
-   bound allows. No sender can take those packets back.
-2. 75 flows resume together on 256 to 384 kbit/s with an RTT under 100 ms. Announcing the paths and one small packet for
-   each flow take most of the 1.2 s, and one loss takes the rest.
-3. An upload on regular links of 300 to 650 ms stalls while an idle backup link of 30 to 90 ms sets the bound.
+1. A link's capacity falls by a factor of 4 to 20 with a window in flight, or its queue is full when a stall ends. The old data takes
+   longer to drain than the bound allows, and no sender can take those packets back.
+2. 75 flows resume together on one link, and two or three packets of one flow or of the path's validation are lost. On 256 kbit/s
+   each further round for all flows takes 0.4 s, and a new path takes three round trips before the first byte can come down.
+3. An upload on regular links of 300 to 650 ms stalls while another link of 30 to 130 ms sets the bound.
+
+Opening the other connections' paths on an acknowledgment, without waiting for PATH_RESPONSE, would save the second kind a round
+trip. RFC 9000 section 8.2.3 forbids it, so it was not built.
