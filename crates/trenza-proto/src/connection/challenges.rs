@@ -185,6 +185,7 @@ impl Connection {
                             true,
                             &mut packet.writer,
                         );
+                        connection.streams.write_report_copies(&mut packet.writer);
                     } else if shared.side == Side::Client {
                         connection.write_missing_id(shared, path_id, packet);
                     }

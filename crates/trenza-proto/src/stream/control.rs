@@ -87,6 +87,18 @@ impl Streams {
         matches!(self.controls.last(), Some(Control::Received(_)))
     }
 
+    /// Writes those frames as far as they fit, and leaves them pending.
+    pub fn write_report_copies(&self, writer: &mut Writer<'_>) {
+        let reports = self
+            .controls
+            .iter()
+            .rev()
+            .take_while(|control| matches!(control, Control::Received(_)));
+        for (frame, _) in reports.filter_map(|control| self.build_frame(*control)) {
+            writer.put_frame(&Frame::Stream(frame));
+        }
+    }
+
     /// Queues a lost frame again, unless a later one with another value has replaced it.
     pub(super) fn on_control_lost(&mut self, control: Control, value: u64) {
         if matches!(self.build_frame(control), Some((_, current)) if current == value) {
