@@ -12,9 +12,15 @@ Each thread owns its vehicles, a timer queue and 128 sockets, one for each exter
 `IP_PKTINFO` gives every NAT its own loopback addresses. The link model runs in the same thread, so a
 packet crosses the kernel once. `sendmmsg` batches packets of different vehicles, but GSO is not used:
 on loopback its batches would reach the backend as GRO batches that no paced link produces. Threads
-sleep on a 0.5 ms tick instead of waiting on their sockets, since the sender pays for a wake-up.
+sleep on a 1 ms tick instead of waiting on their sockets, since the sender pays for a wake-up.
 
-## Measurements
+A vehicle runs as in a conservative parallel simulation. Nothing that it does reaches the backend before
+its links' least delay has passed, so it may run late by that delay less a 4 ms margin: 11 ms in `peak`.
+One visit handles every event of that period at its exact time. The NATs and the wire observer stay in
+real time, and a heap holds each uplink packet until its arrival. A shared cell or spoofed copies make
+the lookahead zero. A test requires equal simulated reports with and without it.
+
+## First version
 
 The steady part of `peak.toml` at `--scale 0.5` (710,000 packets a second), 24 threads, on an otherwise
 idle machine. One run each, so differences under 5% mean nothing.
@@ -34,9 +40,49 @@ tick, with the library's own wake-up moderation, gave 15.6 cores and a lag of 2.
 The profile is flat: 38% kernel, 11% libc, and about half in the program, most of that in the client's
 protocol code, with no function above 5% except the kernel's wake-up of the receiver (7%).
 
+At full size it took 22 vCPUs and the backend 10 at 1.04 million packets a second, with a lag of 25 ms.
+`nat_reboot.toml` had a lag of 270 ms.
+
+## Second version
+
+All changes together, old and new alternately on a 32-vCPU Zen 3 machine, in the steady part of `peak.toml`
+at `--scale 0.4` (570,000 packets a second):
+
+| | Generator cores | For each uplink packet | Lag p99.9 |
+| --- | --- | --- | --- |
+| First version | 13.0, 13.3, 13.3 | 23 us | 4.4, 2.1, 1.5 ms |
+| Second version | 10.5, 10.5, 10.3 | 18 us | 2.8, 1.8, 1.8 ms |
+
+The single changes ran once each on an 8-vCPU Zen 5 machine at `--scale 0.12`, with the warm-up cut to 16 s.
+The same binary took 3.0 and 3.4 cores there within ten minutes, so only large effects show.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Lookahead, with the user-space changes below | 14% less user time and the same kernel time, with both versions running side by side | Yes |
+| No timeout update for each uplink packet, payload by addition instead of multiplication, reused buffers, 1 ms tick | Each removes 1 to 2% of the profile; none shows through the noise | Yes |
+| A visit yields at the tick, margin 4 ms instead of 2 | No gain in lag by itself (26 ms after, 12 to 19 before). The guess that handshakes caused the lag was wrong | Yes: it bounds a visit |
+| Prefaulted heap | Longest lag 52 and 97 ms before, 17 after. In the whole scenario at 0.1, p99.9 9.5 ms before and 1.9 after | Yes |
+| GSO for a vehicle's packets of one tick, split by the kernel before a node without `UDP_GRO` | 35% fewer messages. With the 1 ms tick, the kernel's share fell from 47 to 39% | No |
+
+- **The lag was page faults.** Nearly every slow tick took 10 ms and had one or two minor faults. The host backs
+  a guest's memory on first touch, and a huge page is 512 such touches. The backend pays the same when it grows.
+- **Cache misses were not the main cost.** The lookahead was expected to halve user time. Callgrind counts
+  about 18,000 instructions for each packet, with no function of the protocol above 3%.
+- **GSO** needs a node that differs from the default, for about 2 us. Only 1.7 packets of a paced vehicle share a tick.
+- **Overload does not degrade gently.** Vehicles no longer slow down with the generator. They see its lag as
+  network delay and retransmit, so the lag grows to seconds. Such a run was invalid before too.
+
+## What the full-size runs found
+
+- `peak_uniform.toml` sent 2.8 million packets a second. The MTU search started only with a backlog above the
+  MTU, so a 1,200-byte message took two packets for ever. It now counts the packet's overhead: 1.6 million.
+- `nat_reboot.toml` reported an infinite amplification ratio for one of 40,000 vehicles. The packet was meant for
+  the address's previous holder, but its connection ID also passed the new holder's codec, as one in 65,536 does.
+
 ## Outcome
 
-Full size is not reached on one 32-vCPU machine. The generator takes 22 vCPUs and the backend 10 at 1.04
-million packets a second, and the run is invalid with a lag of 25 ms. `nat_reboot.toml` at full size is
-invalid too (lag 270 ms, measured before mimalloc). What is left to try: a cheaper client send path,
-injecting packets without the UDP stack, or a generator on a second machine.
+`nat_reboot.toml` is valid at full size. `peak.toml` is not: it would need 26 vCPUs for the generator and 13 for
+the backend. `sendmmsg` with the receive softirq costs 7 us for each packet, and the client's protocol code
+about 6. By the profile, a packet socket in a user namespace would save 2.4 us, so no single step reaches
+the 11 us that 32 vCPUs allow. Not tried: that socket, running vehicles ahead by the downlink's delay, which
+doubles the lookahead, and integer time in the scheduler and the timers, where `Duration` arithmetic is about 5%.

@@ -36,7 +36,7 @@ pub const GATEWAY_NAME: &str = "gateway.test";
 
 /// A visit may begin this long after its deadline without delaying a packet.
 const VISIT_MARGIN: Time = 4 * MILLISECOND;
-const BATCH_EVENT_COUNT: usize = 4096;
+const BATCH_EVENT_COUNT: usize = 1 << 14;
 
 /// A UDP datagram between a NAT and a node.
 pub type Datagram = Packet<Vec<u8>>;
