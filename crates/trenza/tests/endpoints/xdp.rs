@@ -244,9 +244,10 @@ fn unusable_interface_is_an_error_and_a_stopped_server_detaches() {
         .gateway
         .run_script("ip link show eth0 | grep -q xdp");
     run_test(server.shutdown(0, ""));
-    network
-        .gateway
-        .run_script("ip link show eth0 | (! grep -q xdp)");
+    // A process that another test is spawning holds a copy of every descriptor until its `exec`.
+    network.gateway.run_script(
+        "timeout 30 sh -c 'while ip link show eth0 | grep -q xdp; do sleep 0.01; done'",
+    );
     let server = network.start_server("::", "eth0", 2).unwrap();
     network.run_client(
         "ambulance-001",
