@@ -59,10 +59,7 @@ pub struct Options {
 
 /// Runs `plan`, and returns what was observed and how well the load generator kept its schedule.
 pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, GeneratorStats)> {
-    anyhow::ensure!(
-        plan.scenario.connection_id_loss_percent.is_none(),
-        "connection_id_loss_percent needs --simulate"
-    );
+    check_real_time_support(plan)?;
     let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
     let core_count = std::thread::available_parallelism()?.get();
@@ -143,6 +140,14 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
         })?;
     }
     Ok((recording, stats))
+}
+
+fn check_real_time_support(plan: &Plan) -> Result<()> {
+    anyhow::ensure!(
+        plan.scenario.connection_id_loss_percent.is_none(),
+        "connection_id_loss_percent needs --simulate"
+    );
+    Ok(())
 }
 
 /// A new authority, whose certificate and gateway credentials are written to `directory`.

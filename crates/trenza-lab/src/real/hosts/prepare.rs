@@ -11,7 +11,7 @@ use clap::Args;
 
 use super::{RunDirectory, SETTINGS_FILE, Settings, TRACE_DIRECTORY};
 use crate::plan::Plan;
-use crate::real::create_authority;
+use crate::real::{check_real_time_support, create_authority};
 use crate::scenario::{FaultKind, Scenario};
 
 /// The arguments of `hosts prepare`.
@@ -73,6 +73,7 @@ pub fn prepare_run(arguments: PrepareArguments) -> Result<()> {
 }
 
 fn check_support(plan: &Plan, nodes: &[SocketAddr]) -> Result<()> {
+    check_real_time_support(plan)?;
     for (index, address) in nodes.iter().enumerate() {
         ensure!(
             address.is_ipv4() && !address.ip().is_unspecified() && address.port() != 0,
