@@ -35,7 +35,7 @@ struct Agent {
 pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let mut config = AgentConfig::load(&arguments.file.config)?;
     arguments.prepare_process()?;
-    // The allocator's huge pages pay off on a gateway, but would double an agent's memory.
+    // The allocator's huge pages pay off on a gateway, but only cost an agent memory.
     rustix::thread::disable_transparent_huge_pages(true)?;
     let mut signals = Signals::register()?;
     let control = ControlListener::bind(&config.state_directory)?;

@@ -1,11 +1,15 @@
 //! One TCP connection on one stream. Neither direction holds a buffer while it is idle.
 
+use std::future::poll_fn;
 use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
+use std::pin::pin;
+use std::task::{Context, Poll, ready};
 
 use anyhow::{Result, anyhow};
 use socket2::SockRef;
-use tokio::io::Interest;
+use tokio::io::{Interest, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use trenza::{RecvStream, SendStream};
 
@@ -67,18 +71,40 @@ async fn copy_to_stream(
                 return Err(result.map_or_else(Into::into, |()| anyhow!("stream ended early")));
             }
         }
-        let mut chunk = Vec::with_capacity(CHUNK_LENGTH);
-        match socket.try_read_buf(&mut chunk) {
-            Ok(0) => break,
-            Ok(length) => add(&counters.sent_bytes, length),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => continue,
-            Err(error) => return Err(error.into()),
+        match poll_fn(|context| poll_transfer(context, socket, send)).await? {
+            Some(0) => break,
+            Some(length) => add(&counters.sent_bytes, length),
+            None => continue,
         }
-        send.write_all(&chunk).await?;
         tokio::task::consume_budget().await;
     }
     send.finish()?;
     Ok(send.finished().await?)
+}
+
+/// Moves as many bytes as `send` accepts, and returns their number, or `None` if there were none to
+/// read. The rest stays in the socket, so thousands of blocked connections hold no chunk each.
+fn poll_transfer(
+    context: &mut Context<'_>,
+    socket: &TcpStream,
+    send: &mut SendStream,
+) -> Poll<Result<Option<usize>>> {
+    let mut storage = [MaybeUninit::uninit(); CHUNK_LENGTH];
+    let mut chunk = ReadBuf::uninit(&mut storage);
+    let length = match socket.poll_peek(context, &mut chunk)? {
+        Poll::Pending => return Poll::Ready(Ok(None)),
+        Poll::Ready(0) => return Poll::Ready(Ok(Some(0))),
+        Poll::Ready(_) => ready!(pin!(send.write(chunk.filled())).poll(context))?,
+    };
+    // With MSG_TRUNC, TCP discards the bytes instead of copying them (tcp(7)).
+    let discarded_length =
+        SockRef::from(socket).recv_with_flags(&mut storage[..length], libc::MSG_TRUNC)?;
+    Poll::Ready(match discarded_length == length {
+        true => Ok(Some(length)),
+        false => Err(anyhow!(
+            "the socket dropped {discarded_length} of {length} forwarded bytes"
+        )),
+    })
 }
 
 async fn copy_to_socket(

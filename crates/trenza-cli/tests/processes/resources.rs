@@ -106,6 +106,7 @@ fn five_thousand_connections_fit_in_the_agents_memory() {
         let rate_mb_s = measure_throughput(&connections) / 1e6;
         let agent_mib = get_peak_memory_mib(&testbed.agents[0]);
         println!("all sending: {rate_mb_s:.0} MB/s, agent {agent_mib} MiB");
+        assert!(agent_mib <= 128);
     }
 }
 
