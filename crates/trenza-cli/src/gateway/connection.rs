@@ -82,7 +82,10 @@ impl Session {
                 // Boxed to keep the task of a TCP connection small.
                 Box::pin(self.serve_udp(&request, &mut stream)).await
             }
-            Ok(Request::Upload(manifest)) => return self.spawn_upload(manifest, stream),
+            Ok(Request::Upload(manifest)) => {
+                self.apply_class(&mut stream, ClassName::Bulk);
+                return self.spawn_upload(manifest, stream);
+            }
             Ok(Request::Retire) => {
                 self.streams.close();
                 return;
