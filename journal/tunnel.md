@@ -42,3 +42,21 @@ included.
 The fleet page first showed the transport's link health. In the first real-process test, a link that had been cut for
 30 s was still `healthy`: a gateway that sends nothing gets no evidence. Probing from the gateway would double the idle
 traffic on metered links. The agent already probes, so the gateway now reads silence as failure.
+
+## Many connections that all send
+
+5,000 connections had been timed one message at a time, which showed no gap. With all of them sending, the agent held
+185 MiB: each blocked connection kept the 32 KiB that it had read. The relay now peeks, offers the bytes to the stream,
+and discards from the socket only what the stream took. Three alternating runs on 2 cores, whose builds also
+differ by ten minutes of transport changes:
+
+| | One connection | 5,000 connections | Agent's peak memory with 5,000 |
+| --- | --- | --- | --- |
+| Read, then write | 432 to 491 MB/s | 56 to 60 MB/s | 184 to 187 MiB |
+| **Peek, write, discard** | 410 to 470 MB/s | 36 to 45 MB/s | 88 to 89 MiB |
+
+A vehicle runs out of memory long before its links reach either rate, so memory decided.
+
+The rate of 5,000 is about a tenth of one connection's. The profile is flat, and led by the kernel's wake-ups and TCP writes.
+The likely cause is that streams take turns by the packet, so the gateway writes each 1.4 kB separately. It was left: the
+rate is still ten times that of a vehicle's links, and longer turns would delay each stream's next byte.

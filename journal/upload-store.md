@@ -21,9 +21,19 @@ small beside the 400 s that the file takes at 20 Mbit/s.
 ## Publishing without overwriting
 
 Reading object_store's source ruled out two shortcuts. Completing a multipart upload always overwrites. A direct put to
-a directory shows a temporary `name#1` beside the saved files. So a file is staged under `.trenza/` and published with
-`copy_if_not_exists`: a hard link locally, a conditional multipart copy on S3. That copy has one part, hence the 5 GiB
-limit on S3. A claim object for each name would lift the limit, at the price of stale claims after crashes.
+a directory shows a temporary `name#1` beside the saved files. So in a directory, a file is staged under `.trenza/` and
+published with `copy_if_not_exists`, a hard link.
+
+| Option on S3 | Result |
+| --- | --- |
+| Stage, then `copy_if_not_exists` (release 0.1.0) | The copy is one UploadPartCopy, so files stopped at 5 GiB, and the store held three copies |
+| A claim object for each name | Not built: a crash leaves a stale claim |
+| **A multipart upload to the final key, completed with `If-None-Match: *`** | No copy and no limit of its own. 5.6 GB to SeaweedFS took 199 s with all three processes on 2 cores, and 78 MiB in the gateway |
+
+object_store has no conditional completion, so a second client, whose connector adds the header, sends that one request.
+The parts are hashed as they are written, and a mismatch aborts before completion. A test holds back
+CreateMultipartUpload while another object takes the name. Adding that test broke the first one, with a file saved under
+the wrong name. The store was not at fault: two SeaweedFS servers had met at sockets in `/tmp` that are named by port alone.
 
 object_store does not sync by default; `with_fsync` does. Even then a receipt could follow a directory entry that another
 attempt made and never synced, so the gateway syncs the directories again before every receipt.
@@ -32,6 +42,40 @@ A name that is taken by other content gets a suffix. Refusing it would leave a r
 
 A crash test found that a killed node leaves a `00013#1` that object_store's listing hides, so it survived the deletion of
 the parts. Local cleanup now removes the directory itself.
+
+## Small files
+
+A 4 KiB file cost five `fsync` calls: the staged file, its directory, the vehicle's directory twice, and the root. tokio
+also started a thread for each waiting call, and each thread kept megabytes of the allocator's huge pages. The staged
+name's sync and one of the two of the vehicle's directory were needless. They went together with a limit of 16 threads, so
+the gain of each alone was not measured. For 10,000 files on 2 cores, alternating:
+
+| | `trenza send` | Through the spool | Gateway's peak memory |
+| --- | --- | --- | --- |
+| Before | 6.8, 9.8, 10.5, 12.7, 12.8 s | 13.4, 16.7, 17.2 s | 89 to 250 MiB |
+| After | 6.1, 6.3, 6.4, 6.9, 7.1 s | 9.5, 10.2, 10.2 s | 38 to 40 MiB |
+
+Skipping the root's sync for a known vehicle was left out: a consumer may remove and recreate that directory.
+
+## Power loss
+
+Two virtual machines, whose disks dropped unsynced writes at each cut, ran a gateway and a vehicle. Three producers wrote
+files of 1 byte to 9 MiB: one synced them into the spool, one did not, and one called `trenza send`.
+
+| Build | Cuts: gateway, vehicle | Synced or sent files | Lost or damaged | Unsynced files | Saved empty |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 1, 1 | 11,691 | 0 | 3,874 | 38 |
+| With `syncfs`; the disk capped at 1,500 operations a second, and each disk also filled | 6, 3 | 2,787 | 0 | 1,108 | 4 |
+
+The empty files were those that the vehicle's own disk had lost. Without coverage, that would be every unsynced file of the
+kernel's 30 s of write-back. The agent now calls `syncfs` once for each scan that finds newly finished files, which also
+makes their names durable. An `fsync` before each upload was written first, and dropped: it misses the files that wait
+behind the 64 in progress. The two rows do not measure this change, since files left within 2 s in both; a loop-device
+test covers it.
+
+A cut during the join of a 3 GB file left its 2.4 GB staged copy, and 2.3 GiB free. Nothing would have removed that copy, as
+every attempt renews the directory's time. An assembly now holds a shared `flock` on the parts' directory, and one that
+finds no other holder removes the staged files first. That upload then completed.
 
 ## `trenza send` reads the file itself
 
