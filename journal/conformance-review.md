@@ -1,6 +1,6 @@
 # Conformance review
 
-Every MUST and MUST NOT of the multipath draft and of RFC 9000 sections 5, 8, 9 and 10, compared with `trenza-proto`.
+Every MUST and MUST NOT of the multipath and address discovery drafts and of RFC 9000 sections 5, 8, 9 and 10, compared with `trenza-proto`.
 The verdicts are model-labelled. "Met" comes from reading the code; "Fixed" has a test that failed before the fix.
 Deviations are numbered as in [docs/conformance.md](../docs/conformance.md). Files are under `crates/trenza-proto/src`.
 
@@ -34,6 +34,35 @@ for each of the client's.
 
 No reachable panic was found. Links are removed only with their last member, timers and queues look them up with
 `get_mut`, and a path never moves to the link that it is on.
+
+## Second review
+
+A different model read the changes since fa883bd: rescues, the handshake queue, paced draining and the overload throttle.
+It also added the address discovery draft, which the first review had left out.
+
+| Finding | Outcome |
+| --- | --- |
+| The handshake's path never got an OBSERVED_ADDRESS frame | Sent with HANDSHAKE_DONE. Later paths on a validated link still get none: deviation 10 |
+| A server closed a restarted client's connection without a frame, to spare the new process's handshakes. A client that was only paused heard nothing for up to 5 s | The frame is kept, and sent only in answer to a packet |
+| Rescues pass the congestion window (RFC 9002 section 7), and an arriving packet resets the challenge backoff | Listed in deviations 9 and 4 |
+| The first destination ID of a `realtime` connection has 17 bytes, not 16 | No requirement is broken, since the length links no two IDs. An observer learns the class |
+| The handshake queue keeps four datagrams of a ClientHello | Harmless: the client retransmits the rest |
+
+## Address discovery
+
+The text is `draft-ietf-quic-address-discovery.md` of quicwg/address-discovery, at commit b151223. A server only provides
+observations, and a client only requests them.
+
+| Requirement | Verdict | File |
+| --- | --- | --- |
+| A parameter value above 2 is a TRANSPORT_PARAMETER_ERROR | Met | `wire/parameters.rs` |
+| The parameter is remembered for 0-RTT | Not applicable: no 0-RTT | |
+| Sequence numbers increase within a connection | Met | `connection/challenges.rs` |
+| The frame appears only in the application data space | Met | `connection/establish.rs` |
+| It is not sent to a peer that did not request it | Met | `connection/challenges.rs` |
+| Receiving it unrequested is a PROTOCOL_VIOLATION | Met | `connection/frames.rs` |
+| It is sent on every new path, the handshake's included | Deviation 10: after the handshake, and with each challenge of a new address | `connection/establish.rs`, `connection/challenges.rs` |
+| A retransmission takes the same path | Deviation 10: a new observation replaces it, on the path that carries control frames | `connection/control.rs` |
 
 ## Multipath draft
 
@@ -159,7 +188,7 @@ No reachable panic was found. Links are removed only with their last member, tim
 | 10.2.3 | After confirmation, a close is in a 1-RTT packet | Fixed for refusals | `connection/establish.rs`, `connection/close.rs` |
 | 10.2.3 | An application close is converted in long headers | Met | `connection/close.rs` |
 | 10.2.3 | Its reason is cleared | Met | `connection/close.rs` |
-| 10.3 | Errors use CONNECTION_CLOSE, not a reset | Met | `connection/close.rs` |
+| 10.3 | Errors use CONNECTION_CLOSE, not a reset | Met; after a client's restart, only in answer to a packet | `connection/close.rs` |
 | 10.3 | A reset is under three times its trigger | Met | `endpoint/receive.rs` |
 | 10.3 | Packets that are too small are discarded | Met | `wire/header.rs`, `crypto/protection.rs` |
 | 10.3 | Resets have a short header | Met | `endpoint/receive.rs` |
