@@ -18,6 +18,8 @@ const LOSS_WEIGHTS: [f32; 4] = [1.0, 2.0, 6.0, 12.0];
 /// A slower path skips this multiple of the difference in arrival, so that a bulk packet which it
 /// loses is repaired in time (journal/window-limited-streams.md).
 const BULK_SKIP_FACTOR: f32 = 1.5;
+/// Seconds more, for detecting that loss. They matter when the delays are close.
+const BULK_SKIP_MARGIN: f32 = 0.02;
 /// It also skips this many of its RTTs, times the loss rate by which it exceeds a faster path.
 const EXCESS_LOSS_WEIGHT: f32 = 4.0;
 /// Added to the predicted arrival on a link with an overdue packet.
@@ -176,7 +178,7 @@ impl Ranking {
                 let excess_loss =
                     (slower.congestion.loss_rate() - link.congestion.loss_rate()).max(0.0);
                 lead += EXCESS_LOSS_WEIGHT * excess_loss * slower.rtt.smoothed().as_secs_f32();
-                lead *= BULK_SKIP_FACTOR;
+                lead = lead * BULK_SKIP_FACTOR + BULK_SKIP_MARGIN;
             }
             let capacity = lead
                 * link
