@@ -78,6 +78,8 @@ The same binary took 3.0 and 3.4 cores there within ten minutes, so only large e
   MTU, so a 1,200-byte message took two packets for ever. It now counts the packet's overhead: 1.6 million.
 - `nat_reboot.toml` reported an infinite amplification ratio for one of 40,000 vehicles. The packet was meant for
   the address's previous holder, but its connection ID also passed the new holder's codec, as one in 65,536 does.
+- `soak.toml` at 0.1 with 5 threads on 8 vCPUs lagged by 63 ms at p99.9, although the machine was half idle on average.
+  The cause was not traced; the report does not say when the lag occurred.
 
 ## Outcome
 
