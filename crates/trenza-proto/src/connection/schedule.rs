@@ -1,7 +1,7 @@
 //! Entering the connection in the queues of the links that should carry its pending frames.
 
 use super::{Connection, Shared};
-use crate::link::LinkHealth;
+
 use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::{Class, ClassSet};
@@ -105,5 +105,5 @@ pub(super) fn can_announce(shared: &Shared, path: &Path) -> bool {
     path.announcement.unsent_count > 0
         && path
             .sending_link_id()
-            .is_some_and(|link| shared.links[link].health.state() == LinkHealth::Healthy)
+            .is_some_and(|link| shared.links[link].is_working())
 }

@@ -177,8 +177,13 @@ impl Client {
             } else {
                 ProbeRole::Client
             };
-            if std::mem::replace(&mut link.probe_role, role) != role {
+            let previous = std::mem::replace(&mut link.probe_role, role);
+            if previous != role {
                 shared.links.mark_ready(id);
+            }
+            if previous != role && previous == ProbeRole::Standby {
+                // Its paths may have announcements to catch up on.
+                shared.links.mark_changed(id);
             }
         }
         let has_greetings = self

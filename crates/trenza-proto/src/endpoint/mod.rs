@@ -268,8 +268,8 @@ impl Endpoint {
         loop {
             if let Some((handle, notice)) = self.core.shared.notices.pop_front() {
                 self.handle_notice(handle, notice);
-            } else if let Some(link) = self.core.shared.links.pop_changed() {
-                self.handle_link_change(link);
+            } else if let Some((link, needs_review)) = self.core.shared.links.pop_changed() {
+                self.handle_link_change(link, needs_review);
             } else if let Some(handle) = self.core.pop_dirty_connection() {
                 self.update_connection(handle, true);
             } else if let Role::Client(client) = &mut self.role
@@ -289,7 +289,7 @@ impl Endpoint {
         }
     }
 
-    fn handle_link_change(&mut self, link: LinkId) {
+    fn handle_link_change(&mut self, link: LinkId, needs_review: bool) {
         let Core {
             shared,
             connections,
@@ -304,8 +304,12 @@ impl Endpoint {
             }
             _ => &shared.links[link].members,
         };
-        for (_, handle) in members {
-            if let Some(connection) = connections.modify(*handle) {
+        let members = members
+            .iter()
+            .map(|(_, handle)| *handle)
+            .take_while(|_| needs_review);
+        for handle in members.chain(shared.links[link].queue.list_waiters()) {
+            if let Some(connection) = connections.modify(handle) {
                 connection.request_path_review();
             }
         }

@@ -114,6 +114,7 @@ pub(crate) struct Link {
     pub(crate) timer: Armed,
     is_ready: bool,
     is_changed: bool,
+    needs_review: bool,
 }
 
 impl Link {
@@ -153,6 +154,7 @@ impl Link {
             timer: Armed::default(),
             is_ready: false,
             is_changed: false,
+            needs_review: false,
         }
     }
 

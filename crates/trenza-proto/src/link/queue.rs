@@ -89,6 +89,13 @@ impl SendQueue {
             .max(rate as f32 * MIN_SHARE)
     }
 
+    pub(crate) fn list_waiters(&self) -> impl Iterator<Item = ConnectionHandle> {
+        self.classes
+            .iter()
+            .flat_map(|queue| &queue.waiters)
+            .map(|(connection, _)| *connection)
+    }
+
     pub(crate) fn waiter_count(&self, class: Class) -> usize {
         self.classes[class.index()].waiters.len()
     }

@@ -109,7 +109,7 @@ impl Links {
         update: impl FnOnce(&mut Health),
     ) {
         let link = &mut self[id];
-        let previous = link.health.state();
+        let (previous, was_working) = (link.health.state(), link.health.is_working());
         update(&mut link.health);
         let state = link.health.state();
         if state != previous {
@@ -117,7 +117,13 @@ impl Links {
             if previous == LinkHealth::Failed {
                 link.congestion.on_outage_end(now);
             }
-            self.mark_changed(id);
+            // A lost packet makes a link suspect. Visiting its idle members each time would turn a
+            // worker's overload, which loses packets, into more load.
+            if was_working && link.health.is_working() {
+                self.mark_reranked(id);
+            } else {
+                self.mark_changed(id);
+            }
             self.mark_ready(id);
         }
     }
@@ -128,7 +134,14 @@ impl Links {
         }
     }
 
+    /// All members have to review their paths.
     pub(crate) fn mark_changed(&mut self, id: LinkId) {
+        self[id].needs_review = true;
+        self.mark_reranked(id);
+    }
+
+    /// The members that wait to send may prefer another link now.
+    fn mark_reranked(&mut self, id: LinkId) {
         if !std::mem::replace(&mut self[id].is_changed, true) {
             self.changed.push_back(id);
         }
@@ -138,10 +151,12 @@ impl Links {
         pop_flagged(&mut self.ready, &mut self.links, |link| &mut link.is_ready)
     }
 
-    pub(crate) fn pop_changed(&mut self) -> Option<LinkId> {
-        pop_flagged(&mut self.changed, &mut self.links, |link| {
+    /// A changed link, and whether all its members have to review their paths.
+    pub(crate) fn pop_changed(&mut self) -> Option<(LinkId, bool)> {
+        let id = pop_flagged(&mut self.changed, &mut self.links, |link| {
             &mut link.is_changed
-        })
+        })?;
+        Some((id, std::mem::take(&mut self[id].needs_review)))
     }
 
     pub(crate) fn get_stats(&self, id: LinkId) -> LinkStats {
