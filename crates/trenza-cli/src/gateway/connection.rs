@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, Weak};
 use anyhow::{Context, Result, anyhow};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpStream, UdpSocket};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::{debug, warn};
@@ -36,6 +36,8 @@ struct Session {
 
 struct FlowSocket {
     socket: UdpSocket,
+    /// The highest ID among the flow's streams.
+    newest_stream: watch::Sender<u64>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -176,7 +178,17 @@ impl Session {
             }
         };
         let stop = CancellationToken::new();
+        // The reset of an earlier stream may arrive late, and its datagrams would mix with the new ones.
+        let stream_id = stream.send.id().0;
+        flow_socket
+            .newest_stream
+            .send_modify(|newest| *newest = stream_id.max(*newest));
+        let mut newest_stream = flow_socket.newest_stream.subscribe();
         let result = tokio::select! {
+            biased;
+            _ = newest_stream.wait_for(|newest| *newest > stream_id) => {
+                Err(anyhow!("a later stream continues the flow"))
+            }
             result = flow.relay(&self.connection, stream, &mut queue_receiver, &stop) => result,
             result = receive_replies => result,
         };
@@ -202,6 +214,7 @@ impl Session {
         }
         let flow_socket = Arc::new(FlowSocket {
             _permit: self.vehicle.reserve_socket()?,
+            newest_stream: watch::Sender::default(),
             socket: (service.connect_udp().await)
                 .map_err(|error| describe_unreachable(service, error.into()))?,
         });

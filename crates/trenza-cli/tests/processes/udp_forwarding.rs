@@ -229,3 +229,51 @@ fn h264_over_rtp_and_mpeg_ts_decodes_undamaged_through_a_link_failure_at_3_perce
         assert_eq!(read_frame_hashes(&directory.join(name)), expected, "{name}");
     }
 }
+
+/// Opens a stream of flow 0 as the agent does.
+async fn open_flow_stream(
+    connection: &trenza::Connection,
+) -> (trenza::SendStream, trenza::RecvStream) {
+    let request =
+        br#"{"type":"udp","service":"udp-0","class":"video","flow_id":0,"deadline_ms":1000}"#;
+    let (mut send, receive) = connection.open_bi().await.unwrap();
+    let length = (request.len() as u32).to_be_bytes();
+    send.write_all(&[&length, &request[..]].concat())
+        .await
+        .unwrap();
+    (send, receive)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn datagrams_of_a_replaced_stream_do_not_follow_those_of_the_next() {
+    let mut testbed = create_testbed(1, 0.0);
+    let service = bind_socket(add_udp_forward(&mut testbed, 0, None)[1]);
+    testbed.gateways[0].start().unwrap();
+    let pki = testbed.directory().join("pki");
+    let credentials = trenza::CredentialFiles {
+        ca: pki.join("ca.pem"),
+        certificate: pki.join("ambulance-001.pem"),
+        private_key: pki.join("ambulance-001.key"),
+        revocation_list: None,
+    };
+    let gateways = [testbed.get_gateway_address(0).to_string()];
+    let config = trenza::ClientConfig::new(gateways, "gateway.test", credentials);
+    let endpoint = trenza::Endpoint::client(config).unwrap();
+    let connection = endpoint.connect(trenza::Class::Video).await.unwrap();
+    let mut streams = [
+        open_flow_stream(&connection).await,
+        open_flow_stream(&connection).await,
+    ];
+    let mut send_datagram = async |index: usize, payload: u8| {
+        // The gateway may have stopped the first stream by now.
+        let _ = streams[index].0.write_all(&[0, 1, 0, 0, payload]).await;
+    };
+
+    send_datagram(1, 1).await;
+    let (first, source) = receive_datagram(&service);
+    send_datagram(0, 0).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    send_datagram(1, 2).await;
+    assert_eq!(first, [1]);
+    assert_eq!(receive_datagram(&service), (vec![2], source));
+}

@@ -81,7 +81,12 @@ pub fn list_connections<'a>(
             (Some(connection), EventKind::ClosedAtBackend(reason)) => {
                 connection.backend_close = Some((event.time, reason))
             }
-            (Some(connection), EventKind::Retired) => connection.retired = Some(event.time),
+            (Some(connection), EventKind::Retired) if plan.has_operator => {
+                connection.retired = Some(event.time)
+            }
+            (Some(connection), EventKind::Retired) => {
+                connection.vehicle_close = Some((event.time, "a node that nobody drained said so"))
+            }
             (Some(connection), EventKind::PathClosed(link)) => connection
                 .closed_paths
                 .push((event.time, usize::from(*link))),

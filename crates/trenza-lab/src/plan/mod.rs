@@ -58,6 +58,8 @@ pub struct Plan {
     pub vehicles: Vec<VehiclePlan>,
     /// The backend.
     pub nodes: Vec<NodePlan>,
+    /// Whether an operator may have drained nodes. No scenario fault does.
+    pub has_operator: bool,
     /// Shared cells by link profile.
     pub cells: BTreeMap<String, CellPlan>,
     /// Every start and end of a check's window, in order.
@@ -148,6 +150,7 @@ impl Plan {
             cells: BTreeMap::new(),
             window_boundaries: Vec::new(),
             flow_count: 0,
+            has_operator: false,
             group_flows: scenario.vehicle_groups.iter().map(copy_flows).collect(),
             fault_shifts: Vec::new(),
             traces: load_traces(&scenario, trace_directory)?,

@@ -190,8 +190,14 @@ fn close_is_unexpected_unless_it_follows_an_outage() {
 
 #[test]
 fn retirement_excuses_only_the_close_that_it_causes() {
-    let plan = create_plan("");
-    for (close_ms, expected) in [(9000, 1.0), (9950, 0.0), (10_050, 0.0)] {
+    let mut plan = create_plan("");
+    for (has_operator, close_ms, expected) in [
+        (true, 9000, 1.0),
+        (true, 9950, 0.0),
+        (true, 10_050, 0.0),
+        (false, 10_050, 1.0),
+    ] {
+        plan.has_operator = has_operator;
         let mut recording = record_deliveries(&plan, |_, generated| generated);
         let close = EventKind::ClosedAtBackend("closed".into());
         add_event(&mut recording, close_ms * MILLISECOND, UPLOAD, close);

@@ -36,6 +36,7 @@ pub struct CheckArguments {
 
 pub fn check_records(arguments: CheckArguments) -> Result<bool> {
     let (settings, mut plan) = arguments.directory.load_plan()?;
+    plan.has_operator = true;
     let create_sample = |time_s| ResourceSample {
         time: time_s * SECOND,
         memory_bytes: 0,
