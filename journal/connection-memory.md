@@ -18,7 +18,10 @@ KiB for each connection in S1, one figure for each run.
 | jemalloc, and with huge pages | 9.7; 9.9 | S2 took 10% more CPU, with one arena. Its page size is fixed at build time, which matters on ARM vehicles |
 | Smaller structures | 11.3, 12.1 | On a busy machine |
 | Smaller structures, and blocks of 10 to 512 KiB from the system allocator | 9.9, 9.9, 10.0, 10.0 | |
-| And path IDs of 128 bytes, and room for one waiting task instead of four | see `docs/benchmarks.md` | Chosen |
+| And path IDs of 128 bytes, and room for one waiting task instead of four | 9.7, 9.7, 9.7 | Chosen |
+
+Medium blocks from glibc might have slowed bulk forwarding. Three pairs of simultaneous runs gave 5.6, 4.0 and 4.8 Gbit/s for each gateway core,
+against 5.1, 5.9 and 4.2 with mimalloc alone: no difference that shows through that noise.
 
 Only a step to a lower size class saves anything:
 

@@ -37,6 +37,16 @@ generator. One run each; the generator lagged by 6 to 18 ms at p99.9, so half of
 At 324 vehicles, two workers have about as much steady load as they can carry. Withheld credit matters only there, and does
 not make up for a cluster that is too small.
 
+With batching on busy workers and timers that wait for a backlog, three valid runs each gave 2.6 to 2.8 s for monitors, 5.5 to 6.7 s
+for all flows at 240 vehicles and 5.4 to 7.0 s at 324, and no stall. Half of the peak, also shortened, ran three times on 32 vCPUs of a
+busy host, none of them valid:
+
+| Generator lag p99.9, ms | Monitors, s | All flows, s | Stalls past the bound |
+| --- | --- | --- | --- |
+| 15 | 3.02 | 9.7 | 0 |
+| 280 | 2.8 | 8.5 | 0 |
+| 565 | 3.4 | 22.7 | 5,184 |
+
 ## Full handshakes
 
 Of S4's 460 µs, rustls takes 60%: two P-256 verifications 29%, X25519 9%, the signature 6%. The kernel takes 11% and the allocator 7%.
