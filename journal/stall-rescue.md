@@ -99,6 +99,10 @@ The wrong guess was that rescues needed more priority. A trace of 75 flows on 25
 queue of 6.4 KB in the first 200 ms, since a new link's estimate is four times its rate, and rescues, acknowledgments and data each
 had their own limit. Pausing the data only postponed that burst. One budget for all packets, raised while the RTT stays flat, removed it.
 
+The first throttle grew by a third for each round trip and was dropped at 90 kB/s. The independent check then found 200 streams on a
+3 Mbit/s link up to 0.26 s late: the next late rescues started it again from 28 kB/s. Keeping its rate, and doubling it on an empty
+queue, took that case from 83 stalls in 200 vehicles to none. The two were not timed apart.
+
 The second largest gain came from the sender's idea of progress. The acknowledgment of a packet that had arrived before the outage
 restarted the stall clock, just when the sender had learned where the reader really waits.
 

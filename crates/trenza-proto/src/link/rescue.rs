@@ -22,12 +22,14 @@ const FEW_STALLED_COUNT: usize = 4;
 /// Late rescues that follow one another this closely form a series.
 const SERIES_GAP: Duration = Duration::from_millis(30);
 const MIN_THROTTLE_RATE: u64 = 28_000;
-/// A link that is this fast takes any vehicle's backlog of messages within the bound.
+/// A link that is this fast takes any vehicle's backlog of messages within the bound. The rate is
+/// still kept, or the next late rescues would start again from the minimum.
 const MAX_THROTTLE_RATE: u64 = 90_000;
 /// After the latest series. The congestion controller has measured the link by then.
 const THROTTLE_DURATION: Duration = Duration::from_secs(3);
 const MIN_THROTTLE_STEP: Duration = Duration::from_millis(100);
 const THROTTLE_QUEUE_TARGET: Duration = Duration::from_millis(40);
+const EMPTY_QUEUE: Duration = Duration::from_millis(8);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RescueRequest {
@@ -65,7 +67,9 @@ impl RescueQueue {
     }
 
     pub(crate) fn is_throttled(&self) -> bool {
-        self.throttle.is_some()
+        self.throttle
+            .as_ref()
+            .is_some_and(|throttle| throttle.rate < MAX_THROTTLE_RATE)
     }
 
     pub(crate) fn push(&mut self, request: RescueRequest) {
@@ -96,17 +100,21 @@ impl RescueQueue {
 
     /// When the link may next send data that is neither a rescue nor realtime.
     pub(crate) fn next_data_time(&self) -> Instant {
-        self.throttle.as_ref().map_or(Instant::ZERO, |throttle| {
-            throttle.limit.available_time().min(throttle.end)
-        })
+        match &self.throttle {
+            Some(throttle) if self.is_throttled() => {
+                throttle.limit.available_time().min(throttle.end)
+            }
+            _ => Instant::ZERO,
+        }
     }
 
     /// Accounts for a rescue of `length` bytes. The `link_rate` of a new link may be far too high, and
     /// that of a congested one far too low.
     pub(crate) fn on_rescue_sent(&mut self, now: Instant, length: usize, link_rate: u64) {
-        let rate = match self.throttle {
-            Some(_) => MIN_RATE,
-            None => (link_rate / 2).clamp(MIN_RATE, MAX_RATE),
+        let rate = if self.is_throttled() {
+            MIN_RATE
+        } else {
+            (link_rate / 2).clamp(MIN_RATE, MAX_RATE)
         };
         if self.limit.is_available(now) {
             self.limit.spend(now, length as u64 + IP_OVERHEAD, rate);
@@ -155,14 +163,14 @@ impl RescueQueue {
         if health.latest_round_trip() >= throttle.last_step + MIN_THROTTLE_STEP / 2 {
             throttle.last_step = now;
             let queue = rtt.latest().saturating_sub(rtt.min());
-            throttle.rate = if queue < THROTTLE_QUEUE_TARGET {
-                throttle.rate * 4 / 3
-            } else {
-                (throttle.rate * 3 / 4).max(MIN_THROTTLE_RATE)
+            let rate = match queue {
+                _ if queue < EMPTY_QUEUE => throttle.rate * 2,
+                _ if queue < THROTTLE_QUEUE_TARGET => throttle.rate * 4 / 3,
+                _ => throttle.rate * 3 / 4,
             };
+            throttle.rate = rate.clamp(MIN_THROTTLE_RATE, 2 * MAX_THROTTLE_RATE);
         }
-        self.throttle
-            .take_if(|throttle| throttle.end <= now || throttle.rate > MAX_THROTTLE_RATE);
+        self.throttle.take_if(|throttle| throttle.end <= now);
     }
 }
 
