@@ -75,3 +75,18 @@ than twice the normal rate to spare, has a stable congested state. The manual gi
 After the rolling restart of run 5, the first node held 31,725 connections and the last two none. A vehicle could return to its first choice. But the agent
 keeps open TCP connections where they are, so its monitor feed would stay on one node while uploads go to another, and the two would no longer
 share a link's queue. That costs more than the spare capacity does.
+
+## Reviewing only waiting connections
+
+A link that turned suspect or healthy made a worker visit all 75 of its connections. It now visits only those that wait to send.
+On one worker that takes over a crashed node's vehicles, one run each on 8-vCPU machines of unequal speed:
+
+| Connections | Stalls past the bound before | After |
+| --- | --- | --- |
+| 63,000 (two machines) | 0, 0 | 0, 0 |
+| 81,000 | 0, 8,289 | 0, 0 |
+| 99,000 | 18,543, 7,305 | 17,013, 13,424 |
+
+Five of the six earlier runs and one of the later were invalid, so this shows at most a small gain. The profile of a saturated worker
+with the change is flat, and includes handshakes: it keeps admitting connections that it has no time for. Refusing them, so that
+vehicles go to another node, is still untried. `faults_3` was not run again.

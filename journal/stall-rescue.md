@@ -101,7 +101,8 @@ had their own limit. Pausing the data only postponed that burst. One budget for 
 
 The first throttle grew by a third for each round trip and was dropped at 90 kB/s. The independent check then found 200 streams on a
 3 Mbit/s link up to 0.26 s late: the next late rescues started it again from 28 kB/s. Keeping its rate, and doubling it on an empty
-queue, took that case from 83 stalls in 200 vehicles to none. The two were not timed apart.
+queue, took that case from 83 stalls in 200 vehicles to none. Keeping the rate alone left 19. The doubling may cost slow links a
+little: of the same 30,000 schedules, 33 failed before both changes and 48 after.
 
 The second largest gain came from the sender's idea of progress. The acknowledgment of a packet that had arrived before the outage
 restarted the stall clock, just when the sender had learned where the reader really waits.
