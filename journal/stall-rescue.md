@@ -103,6 +103,7 @@ The first throttle grew by a third for each round trip and was dropped at 90 kB/
 3 Mbit/s link up to 0.26 s late: the next late rescues started it again from 28 kB/s. Keeping its rate, and doubling it on an empty
 queue, took that case from 83 stalls in 200 vehicles to none. Keeping the rate alone left 19. The doubling may cost slow links a
 little: of the same 30,000 schedules, 33 failed before both changes and 48 after.
+Doubling only a rate that was used gave 91 against 104 of 50,000, which is within the noise, and was not kept.
 
 The second largest gain came from the sender's idea of progress. The acknowledgment of a packet that had arrived before the outage
 restarted the stall clock, just when the sender had learned where the reader really waits.
@@ -129,7 +130,7 @@ With half of the packets that issue or retire connection IDs dropped, the day of
 
 ## What is left
 
-`docs/promises.md` has the current count. The remaining schedules are of three kinds:
+Two runs of 50,000 new seeds on the way gave 0.13%, and the final 100,000 gave 0.19%. `docs/promises.md` has the current count. The remaining schedules are of three kinds:
 
 1. A link's capacity falls by a factor of 4 to 20 with a window in flight, or its queue is full when a stall ends. The old data takes
    longer to drain than the bound allows, and no sender can take those packets back.
