@@ -107,7 +107,7 @@ pub struct WireRecord {
 }
 
 /// The resource use of all backend processes together.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct ResourceSample {
     /// When it was sampled.
     pub time: Time,
@@ -118,7 +118,7 @@ pub struct ResourceSample {
 }
 
 /// Accumulated CPU time in seconds.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct CpuTimes {
     /// The backend's user time.
     pub user: f64,
@@ -131,7 +131,7 @@ pub struct CpuTimes {
 }
 
 /// The observations of a whole run.
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug)]
 pub struct Recording {
     /// The events of each flow, in any order.
     pub events: Vec<Vec<Event>>,
@@ -142,7 +142,6 @@ pub struct Recording {
     /// The longest time that a killed node took to exit.
     pub crash_delay: Time,
     /// The sum of the counters that the vehicles' transports keep. No check relies on them.
-    #[serde(skip)]
     pub vehicle_stats: EndpointStats,
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
 use crate::checker::resources::{measure_cores, measure_memory};
@@ -47,7 +47,7 @@ pub struct Report {
 }
 
 /// How well the load generator kept its schedule.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct GeneratorStats {
     /// Number of threads.
     pub thread_count: usize,

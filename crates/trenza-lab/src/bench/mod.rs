@@ -13,12 +13,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::Serialize;
 
 use self::catalog::{BENCHMARKS, Benchmark, Figure, Target};
 pub use self::server::run_server;
 use self::usage::Measurement;
+use crate::real::system::raise_file_limit;
 use crate::stack::table::{Summary, build_table, format_figure};
 use crate::stack::{Pki, Stack, select_by_name};
 
@@ -69,8 +69,7 @@ pub fn run_benchmarks(arguments: BenchArguments) -> Result<ExitCode> {
         &arguments.cases,
         |benchmark| benchmark.name,
     )?;
-    let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
+    raise_file_limit()?;
 
     println!("Median (worst) of {} runs.", arguments.runs);
     let mut all_rows = Vec::new();

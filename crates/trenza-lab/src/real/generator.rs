@@ -6,7 +6,9 @@ use anyhow::Result;
 use hdrhistogram::Histogram;
 
 use super::clock::Clock;
+use super::system::count_socket_drops;
 use crate::fleet::{Datagram, Fleet};
+use crate::report::GeneratorStats;
 use crate::time::{MILLISECOND, Time};
 
 /// The interval at which a thread serves its sockets. It never waits on them, because the backend
@@ -17,6 +19,9 @@ pub const MAX_LOOKAHEAD: Time = 20 * MILLISECOND;
 
 /// What carries datagrams between the emulated NATs and the backend.
 pub trait Sockets {
+    /// The UDP ports that it has bound.
+    fn list_ports(&self) -> impl Iterator<Item = u16>;
+
     /// Sends `datagrams`, and may reorder those of different sources.
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()>;
 
@@ -64,4 +69,22 @@ impl<'a, S: Sockets> Generator<'a, S> {
         }
         Ok(())
     }
+}
+
+pub fn summarize_generators(generators: &[Generator<impl Sockets>]) -> Result<GeneratorStats> {
+    let mut lag = Histogram::<u64>::new(3)?;
+    generators
+        .iter()
+        .try_for_each(|generator| lag.add(&generator.lag))?;
+    let ports: Vec<u16> = generators
+        .iter()
+        .flat_map(|generator| generator.sockets.list_ports())
+        .collect();
+    Ok(GeneratorStats {
+        thread_count: generators.len(),
+        lag_p999_ms: lag.value_at_quantile(0.999) as f64 / 1e3,
+        lag_max_ms: lag.max() as f64 / 1e3,
+        dropped_packets: count_socket_drops(&ports)?,
+        backend_dropped_packets: 0,
+    })
 }

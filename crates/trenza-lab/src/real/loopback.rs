@@ -56,15 +56,15 @@ impl LoopbackSockets {
             outgoing: SendBatch::default(),
         })
     }
+}
 
-    pub fn list_ports(&self) -> impl Iterator<Item = u16> {
+impl Sockets for LoopbackSockets {
+    fn list_ports(&self) -> impl Iterator<Item = u16> {
         self.sockets
             .iter()
             .map(|socket| socket.local_address().port())
     }
-}
 
-impl Sockets for LoopbackSockets {
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()> {
         let batch = &mut self.outgoing;
         datagrams.sort_by_key(|datagram| datagram.source.port());

@@ -18,21 +18,19 @@ use std::thread::ScopedJoinHandle;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use hdrhistogram::Histogram;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rayon::prelude::*;
 use trenza_proto::pki::{Authority, Role};
 
 pub use node::run_node;
 
 use self::clock::Clock;
-use self::generator::{Generator, MAX_LOOKAHEAD};
+use self::generator::{Generator, MAX_LOOKAHEAD, summarize_generators};
 use self::loopback::LoopbackSockets;
 use self::node::{NodeSettings, read_events};
 use self::prefault::prefault_heap;
 use self::supervisor::{NodeRecord, Supervisor};
 use self::system::{
-    ProcessUsage, count_backlog_drops, count_socket_drops, list_sample_times, read_machine_time,
+    ProcessUsage, count_backlog_drops, list_sample_times, raise_file_limit, read_machine_time,
 };
 use crate::credentials::{locate_credentials, write_credentials};
 use crate::fleet::{Backend, Fleet, GATEWAY_NAME};
@@ -60,8 +58,7 @@ pub struct Options {
 /// Runs `plan`, and returns what was observed and how well the load generator kept its schedule.
 pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, GeneratorStats)> {
     check_real_time_support(plan)?;
-    let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
+    raise_file_limit()?;
     let core_count = std::thread::available_parallelism()?.get();
     let directory = tempfile::tempdir()?;
     let authority = create_authority(directory.path())?;
@@ -251,22 +248,4 @@ fn sample_machine(
             })
         })
         .collect()
-}
-
-fn summarize_generators(generators: &[Generator<LoopbackSockets>]) -> Result<GeneratorStats> {
-    let mut lag = Histogram::<u64>::new(3)?;
-    generators
-        .iter()
-        .try_for_each(|generator| lag.add(&generator.lag))?;
-    let ports: Vec<u16> = generators
-        .iter()
-        .flat_map(|generator| generator.sockets.list_ports())
-        .collect();
-    Ok(GeneratorStats {
-        thread_count: generators.len(),
-        lag_p999_ms: lag.value_at_quantile(0.999) as f64 / 1e3,
-        lag_max_ms: lag.max() as f64 / 1e3,
-        dropped_packets: count_socket_drops(&ports)?,
-        backend_dropped_packets: 0,
-    })
 }

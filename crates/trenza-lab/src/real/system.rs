@@ -1,8 +1,9 @@
-//! What the kernel counts: CPU time, memory and dropped packets.
+//! What the kernel counts and limits: CPU time, memory, dropped packets and open files.
 
 use std::ops::Add;
 
 use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use procfs::{CurrentSI, KernelStats, WithCurrentSystemInfo};
 
 use crate::plan::Plan;
@@ -15,6 +16,13 @@ pub fn list_sample_times(plan: &Plan) -> impl Iterator<Item = Time> {
     (0..plan.duration)
         .step_by(SAMPLE_INTERVAL as usize)
         .chain([plan.duration])
+}
+
+/// Raises the soft limit on open files to the hard limit.
+pub fn raise_file_limit() -> Result<()> {
+    let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
+    Ok(())
 }
 
 fn convert_ticks(ticks: u64) -> f64 {

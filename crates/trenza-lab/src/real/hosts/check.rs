@@ -93,10 +93,10 @@ fn add_share(path: &Path, recording: &mut Recording, stats: &mut GeneratorStats)
     for (sample, cpu_time_s) in recording.resources.iter_mut().zip(share.cpu_times_s) {
         sample.cpu.get_or_insert_default().generator += cpu_time_s;
     }
-    stats.thread_count += share.thread_count;
-    stats.lag_p999_ms = stats.lag_p999_ms.max(share.lag_p999_ms);
-    stats.lag_max_ms = stats.lag_max_ms.max(share.lag_max_ms);
-    stats.dropped_packets += share.dropped_packets;
+    stats.thread_count += share.stats.thread_count;
+    stats.lag_p999_ms = stats.lag_p999_ms.max(share.stats.lag_p999_ms);
+    stats.lag_max_ms = stats.lag_max_ms.max(share.stats.lag_max_ms);
+    stats.dropped_packets += share.stats.dropped_packets;
     Ok(())
 }
 

@@ -9,8 +9,6 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use hdrhistogram::Histogram;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use trenza_proto::pki::Authority;
 
@@ -18,11 +16,12 @@ use super::RunDirectory;
 use super::ports::Ports;
 use crate::fleet::{Backend, Fleet};
 use crate::real::clock::Clock;
-use crate::real::generator::{Generator, MAX_LOOKAHEAD};
+use crate::real::generator::{Generator, MAX_LOOKAHEAD, summarize_generators};
 use crate::real::join_threads;
 use crate::real::prefault::prefault_heap;
-use crate::real::system::{ProcessUsage, count_socket_drops};
+use crate::real::system::{ProcessUsage, raise_file_limit};
 use crate::recording::{Event, Recording, WireRecord};
+use crate::report::GeneratorStats;
 use crate::time::{SECOND, Time};
 
 /// The arguments of `hosts fleet`.
@@ -42,17 +41,14 @@ pub struct FleetArguments {
 }
 
 /// What one share observed.
-#[derive(Default, Deserialize, Serialize)]
+#[derive(Deserialize, Serialize)]
 pub struct ShareRecord {
     pub events: Vec<Event>,
     /// With the index of each vehicle in the plan.
     pub wires: Vec<(usize, WireRecord)>,
     /// The process's CPU time at each full second.
     pub cpu_times_s: Vec<f64>,
-    pub thread_count: usize,
-    pub lag_p999_ms: f64,
-    pub lag_max_ms: f64,
-    pub dropped_packets: u64,
+    pub stats: GeneratorStats,
 }
 
 pub fn run_share(arguments: FleetArguments) -> Result<()> {
@@ -62,8 +58,7 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
         index < share_count,
         "--index is {index}, expected less than {share_count}"
     );
-    let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
+    raise_file_limit()?;
     let backend = Backend {
         addresses: settings.node_addresses,
         authority: &Authority::from_pem(
@@ -107,30 +102,22 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
         join_threads(handles).and(cpu_times_s)
     })?;
 
-    let mut record = ShareRecord {
-        cpu_times_s,
-        thread_count: threads.len(),
-        ..ShareRecord::default()
-    };
-    let ports: Vec<u16> = threads
-        .iter()
-        .flat_map(|thread| thread.sockets.list_ports())
-        .collect();
-    record.dropped_packets = count_socket_drops(&ports)?;
-    let (mut lag, recording) = (Histogram::<u64>::new(3)?, Mutex::new(Recording::new(&plan)));
+    let mut stats = summarize_generators(&threads)?;
+    let recording = Mutex::new(Recording::new(&plan));
     for thread in threads {
-        lag.add(thread.lag)?;
-        record.dropped_packets += thread.sockets.failed_send_count;
+        stats.dropped_packets += thread.sockets.failed_send_count;
         thread.fleet.finish(&recording);
     }
     let recording = recording.into_inner()?;
-    record.lag_p999_ms = lag.value_at_quantile(0.999) as f64 / 1e3;
-    record.lag_max_ms = lag.max() as f64 / 1e3;
-    record.events = recording.events.into_iter().flatten().collect();
     let vehicles = shards.into_iter().flatten();
-    record.wires = vehicles
-        .map(|vehicle| (vehicle, recording.wires[vehicle].clone()))
-        .collect();
+    let record = ShareRecord {
+        events: recording.events.into_iter().flatten().collect(),
+        wires: vehicles
+            .map(|vehicle| (vehicle, recording.wires[vehicle].clone()))
+            .collect(),
+        cpu_times_s,
+        stats,
+    };
     let mut bytes = Vec::new();
     postcard::to_extend(&record, &mut bytes)?;
     Ok(file.write_all(&bytes)?)

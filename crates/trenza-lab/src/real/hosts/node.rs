@@ -19,7 +19,7 @@ use crate::fleet::GATEWAY_NAME;
 use crate::real::clock::Clock;
 use crate::real::node::Node;
 use crate::real::system::{ProcessUsage, count_socket_drops, read_machine_time};
-use crate::time::{SECOND, Time};
+use crate::time::{SECOND, Time, to_seconds};
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The process outlives the run by this long, so that no vehicle with a slower clock sees it end.
@@ -114,10 +114,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
 
 async fn drain_endpoint(endpoint: &Endpoint, clock: Clock, drain_timeout: Duration) {
     let print_state = |state: &str| {
-        let (time_s, count) = (
-            clock.now() as f64 / SECOND as f64,
-            endpoint.stats().connection_count,
-        );
+        let (time_s, count) = (to_seconds(clock.now()), endpoint.stats().connection_count);
         println!("{time_s:.1} s: {state} with {count} connections");
     };
     print_state("draining");

@@ -41,11 +41,6 @@ impl Ports {
         })
     }
 
-    pub fn list_ports(&self) -> impl Iterator<Item = u16> {
-        let sockets = self.sockets.iter();
-        sockets.filter_map(|(socket, _)| Some(socket.local_addr().ok()?.port()))
-    }
-
     fn send_datagram(&mut self, datagram: &Datagram) -> Result<()> {
         let index = match self.indices.get(&datagram.source) {
             Some(index) => *index,
@@ -79,6 +74,11 @@ impl Ports {
 }
 
 impl Sockets for Ports {
+    fn list_ports(&self) -> impl Iterator<Item = u16> {
+        let sockets = self.sockets.iter();
+        sockets.filter_map(|(socket, _)| Some(socket.local_addr().ok()?.port()))
+    }
+
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()> {
         datagrams
             .iter()
