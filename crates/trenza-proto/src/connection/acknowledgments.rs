@@ -128,7 +128,10 @@ impl Connection {
     /// Acknowledges again after an outage of the only link. The peer would otherwise spend a round trip
     /// on resending bytes that have arrived.
     pub(super) fn repeat_lost_acks(&mut self, shared: &Shared) {
-        for path in self.paths.iter_mut().filter(|_| self.has_single_link) {
+        if !self.has_single_link {
+            return;
+        }
+        for path in &mut self.paths {
             let last_ack_time = path.received.last_ack_time();
             if path
                 .get_working_link(&shared.links)

@@ -197,7 +197,6 @@ impl Connection {
             timers: timers::Timers::new(shared.now),
             needs_path_review: false,
             is_stalled: false,
-
             has_single_link: true,
             is_instance_unacknowledged: false,
             observation_sequence: 0,

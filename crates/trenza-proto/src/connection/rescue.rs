@@ -13,7 +13,6 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::packet::Packet;
-use super::schedule::can_announce;
 use super::{Connection, Shared};
 use crate::link::{Link, LinkId, ProbeRole, RescueRequest};
 use crate::path::{Path, PathState};
@@ -124,8 +123,7 @@ impl Connection {
 
     /// The peer cannot send on a path before it is announced, so a backlog must not hold that up.
     pub(super) fn rescue_announcement(&mut self, shared: &mut Shared, index: usize) {
-        let path = &self.paths[index];
-        if path.state == PathState::Open && can_announce(shared, path) {
+        if self.paths[index].state == PathState::Open {
             let stall = if self.has_single_link {
                 Duration::MAX
             } else {

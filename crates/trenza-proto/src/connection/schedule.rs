@@ -1,7 +1,6 @@
 //! Entering the connection in the queues of the links that should carry its pending frames.
 
 use super::{Connection, Shared};
-
 use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::{Class, ClassSet};
@@ -83,8 +82,11 @@ impl Connection {
         }
         let control_path = self.find_control_path(shared);
         for index in 0..self.paths.len() {
-            self.rescue_announcement(shared, index);
-            if control_path == Some(index) || can_announce(shared, &self.paths[index]) {
+            let must_announce = can_announce(shared, &self.paths[index]);
+            if must_announce {
+                self.rescue_announcement(shared, index);
+            }
+            if control_path == Some(index) || must_announce {
                 self.enqueue(shared, index, self.get_control_class(), 0);
             }
         }

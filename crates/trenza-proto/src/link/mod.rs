@@ -27,7 +27,6 @@ pub(crate) use rescue::{RescueQueue, RescueRequest};
 pub(crate) use table::{LinkId, Links, Membership};
 
 use crate::congestion::{Congestion, RttEstimator};
-
 use crate::timer::Armed;
 use crate::{CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
 
