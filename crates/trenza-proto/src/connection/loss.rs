@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tracing::trace;
 
+use super::rescue::is_awaited_control;
 use super::{Connection, Shared};
 use crate::link::{Link, LinkHealth, LinkId};
 use crate::path::Path;
@@ -116,10 +117,15 @@ impl Connection {
             .as_ref()
             .is_some_and(|checks| checks.is_raced && checks.find_candidate(source).is_some());
         let is_own_link = source == path.route || is_raced_copy;
+        let delay =
+            Duration::from_micros(ack.delay.saturating_mul(1 << self.peer.ack_delay_exponent));
+        // A frame that is repeated after an outage shows neither the RTT nor that the link still delivers.
+        let is_current = delay <= self.peer.max_ack_delay + MAX_ACK_LAG;
         // A faster link may deliver every acknowledgment first. The late one still proves this link.
         let overtaken = path
             .first_overtaken
-            .take_if(|(number, _)| is_own_link && ack.largest >= *number);
+            .take_if(|(number, _)| is_own_link && ack.largest >= *number)
+            .filter(|_| is_current);
         let Some((number, sent_time)) = newest.or(overtaken) else {
             return false;
         };
@@ -127,15 +133,14 @@ impl Connection {
             path.first_overtaken.get_or_insert((number, sent_time));
         }
         let link = &mut shared.links[link_id];
-        let has_sample = number == ack.largest
+        let has_sample = is_current
+            && number == ack.largest
             && (is_own_link
                 || (!self.peer.fleet_extension
                     && now - link.health.latest_round_trip() > OWN_SAMPLE_LIFETIME))
             && sent_time >= shared.last_pause_end
             && link.health.accept_rtt_sample(now, sent_time);
         if has_sample {
-            let delay =
-                Duration::from_micros(ack.delay.saturating_mul(1 << self.peer.ack_delay_exponent));
             link.rtt
                 .update(now, now - sent_time, delay.min(self.peer.max_ack_delay));
         }
@@ -172,13 +177,11 @@ impl Connection {
         }
         let expected_time = now.min(packet.info.time + link.rtt.min() + MAX_ACK_LAG);
         for frame in packet.frames {
+            if is_awaited_control(&frame) {
+                self.rescue.control_wait_start = Instant::NEVER;
+            }
             match frame {
-                SentFrame::Stream(frame) => {
-                    if frame.is_credit() {
-                        self.rescue.credit_wait_start = Instant::NEVER;
-                    }
-                    self.streams.on_acknowledged(expected_time, frame)
-                }
+                SentFrame::Stream(frame) => self.streams.on_acknowledged(expected_time, frame),
                 SentFrame::Control(control) => self.on_control_acknowledged(shared, control),
                 SentFrame::Crypto { offset, length } => {
                     if let Some(tls) = &mut self.tls {
@@ -193,7 +196,7 @@ impl Connection {
         }
     }
 
-    fn requeue_frames(&mut self, index: usize, frames: &[SentFrame]) {
+    pub(super) fn requeue_frames(&mut self, index: usize, frames: &[SentFrame]) {
         for frame in frames {
             match *frame {
                 SentFrame::Stream(frame) => self.streams.on_lost(frame),

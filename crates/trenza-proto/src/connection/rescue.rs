@@ -5,8 +5,8 @@
 //! acknowledged offset has stood still for too long, its next bytes are sent in a small packet on the
 //! fastest link. Like a PTO probe (RFC 9002 section 7.5), that packet waits for no window or class.
 //!
-//! The peer's streams may be waiting for us too: for flow control credit, or for the announcement of
-//! a path. Those are rescued in the same way.
+//! The peer's streams may be waiting for us too: for a control frame such as credit or a reset, or
+//! for the announcement of a path. Those are rescued in the same way.
 
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ const BACKUP_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A stall this long, plus one RTT, has used half of the bound. Longer ones count as equally urgent,
 /// so that a stream whose peer never answers does not keep the others waiting.
 const LATE_STALL: Duration = Duration::from_millis(500);
+/// Frames that concern no stream, such as connection IDs, leave the link to the streams' rescues first.
+const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
 const SCAN_INTERVAL: Duration = Duration::from_millis(150);
 const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// While many streams are stalled, a rescue is repeated when it is overdue, or else after this long.
@@ -45,8 +47,8 @@ const PACKET_SIZE: usize = 600;
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 enum Subject {
     Stream(StreamId),
-    /// The frames that raise the peer's limits.
-    Credit,
+    /// The control frames that are pending or in flight.
+    Control,
 }
 
 pub(super) struct Rescue {
@@ -54,8 +56,8 @@ pub(super) struct Rescue {
     pub(super) next_scan: Instant,
     /// No scan comes earlier, so that the latest rescue has time to work.
     earliest_scan: Instant,
-    /// Since when credit has been pending or in flight, with none acknowledged.
-    pub(super) credit_wait_start: Instant,
+    /// Since when control frames have been pending or in flight, with none acknowledged.
+    pub(super) control_wait_start: Instant,
     pending: Vec<(PathId, Subject)>,
 }
 
@@ -64,7 +66,7 @@ impl Default for Rescue {
         Self {
             next_scan: Instant::NEVER,
             earliest_scan: Instant::ZERO,
-            credit_wait_start: Instant::NEVER,
+            control_wait_start: Instant::NEVER,
             pending: Vec::new(),
         }
     }
@@ -80,11 +82,16 @@ impl Rescue {
 impl Connection {
     pub(super) fn watch_streams(&mut self, shared: &mut Shared) {
         let now = shared.now;
-        if self.rescue.credit_wait_start == Instant::NEVER && self.streams.has_pending_credit() {
-            self.rescue.credit_wait_start = now;
+        if self.rescue.control_wait_start > now && self.has_control_frames() {
+            let delay = if self.streams.has_awaited_control() {
+                Duration::ZERO
+            } else {
+                CONNECTION_CONTROL_DELAY
+            };
+            self.rescue.control_wait_start = self.rescue.control_wait_start.min(now + delay);
         }
         if !self.streams.has_unacknowledged_data()
-            && self.rescue.credit_wait_start == Instant::NEVER
+            && self.rescue.control_wait_start == Instant::NEVER
             && !self.is_announcing(shared)
         {
             self.rescue.next_scan = Instant::NEVER;
@@ -141,13 +148,18 @@ impl Connection {
         } else {
             MAX_FLOW_COUNT
         });
-        let credit_wait_start = self.rescue.credit_wait_start;
-        let credit = (credit_wait_start <= now - STALL_TIMEOUT)
-            .then(|| (credit_wait_start, Subject::Credit, self.get_control_class()));
+        let control_wait_start = self.rescue.control_wait_start;
+        let control = (control_wait_start <= now - STALL_TIMEOUT).then(|| {
+            (
+                control_wait_start,
+                Subject::Control,
+                self.get_control_class(),
+            )
+        });
         let stalled: Vec<_> = streams
             .into_iter()
             .map(|(since, id, class)| (since, Subject::Stream(id), class))
-            .chain(credit)
+            .chain(control)
             .collect();
         // Those that still wait from the last scan keep their turn.
         let is_waiting = |path: PathId| {
@@ -205,7 +217,7 @@ impl Connection {
             .all(|choice| self.paths[choice.path_index].policy.backup);
         let is_in_flight = match subject {
             Subject::Stream(id) => !self.streams.is_head_pending(id),
-            Subject::Credit => !self.streams.has_pending_credit(),
+            Subject::Control => !self.has_control_frames(),
         };
         let mut due = ranking.choices().iter().filter(|choice| {
             let link = &shared.links[choice.link];
@@ -334,7 +346,7 @@ impl Connection {
             return false;
         }
         let Subject::Stream(stream) = subject else {
-            self.write_credit_again(packet);
+            self.write_controls_again(shared, packet);
             return true;
         };
         let head = RescuePart::Head { length };
@@ -361,19 +373,30 @@ impl Connection {
         true
     }
 
-    /// Writes the credit that is pending or in flight.
-    fn write_credit_again(&mut self, packet: &mut Packet<'_>) {
-        for frame in self.paths.iter().flat_map(|path| path.sent.list_frames()) {
-            if let SentFrame::Stream(frame) = *frame
-                && frame.is_credit()
-            {
-                self.streams.on_lost(frame);
-            }
+    /// Writes the control frames that are pending or in flight.
+    fn write_controls_again(&mut self, shared: &mut Shared, packet: &mut Packet<'_>) {
+        for index in 0..self.paths.len() {
+            let frames = self.paths[index].sent.list_frames().copied();
+            let frames: Vec<_> = frames.filter(is_awaited_control).collect();
+            self.requeue_frames(index, &frames);
         }
-        if !self.streams.has_pending_credit() {
-            self.rescue.credit_wait_start = Instant::NEVER;
+        if self.streams.has_awaited_control() {
+            self.write_stream_controls(packet);
+        } else {
+            self.write_control_frames(shared, packet);
         }
-        self.write_stream_controls(packet);
+        if !packet.frames.iter().any(is_awaited_control) {
+            self.rescue.control_wait_start = Instant::NEVER;
+        }
+    }
+}
+
+/// Whether `frame` is a control frame that the peer may wait for.
+pub(super) fn is_awaited_control(frame: &SentFrame) -> bool {
+    match frame {
+        SentFrame::Stream(frame) => frame.is_awaited_control(),
+        SentFrame::Control(_) | SentFrame::Crypto { .. } => true,
+        SentFrame::Announcement(_) => false,
     }
 }
 

@@ -164,6 +164,9 @@ impl Health {
         if !self.is_working() {
             // Later packets may still be on their way.
             self.outage_end = sent_time.min(now);
+            // The packet preceded the failure, and nothing else may be in flight to reveal it again.
+            self.probe_requested |=
+                self.state == LinkHealth::Failed && sent_time < self.unhealthy_since;
         }
         self.state = LinkHealth::Healthy;
     }

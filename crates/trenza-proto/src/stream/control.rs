@@ -21,11 +21,9 @@ pub enum Control {
 }
 
 impl Control {
-    fn is_credit(self) -> bool {
-        matches!(
-            self,
-            Self::MaxData | Self::MaxStreams(_) | Self::MaxStreamData(_)
-        )
+    /// A report only answers the peer's rescue, which the peer repeats by itself.
+    fn is_awaited(self) -> bool {
+        !matches!(self, Self::Received(_))
     }
 
     /// Every frame that concerns only the stream `id`.
@@ -41,17 +39,17 @@ impl Control {
 }
 
 impl SentStreamFrame {
-    /// Whether the frame raises a limit that the peer may be blocked by.
-    pub fn is_credit(self) -> bool {
-        matches!(self, Self::Control(control, _) if control.is_credit())
+    /// Whether this is a control frame that a stream of the peer may wait for.
+    pub fn is_awaited_control(self) -> bool {
+        matches!(self, Self::Control(control, _) if control.is_awaited())
     }
 }
 
 impl Streams {
-    /// Whether a frame that raises one of the peer's limits waits to be sent.
-    pub fn has_pending_credit(&self) -> bool {
+    /// Whether a control frame is unsent that a stream of the peer may wait for.
+    pub fn has_awaited_control(&self) -> bool {
         let mut controls = self.controls.iter();
-        controls.any(|control| control.is_credit() && self.build_frame(*control).is_some())
+        controls.any(|control| control.is_awaited() && self.build_frame(*control).is_some())
     }
 
     /// Whether [`Streams::write_control_frames`] has something to write.

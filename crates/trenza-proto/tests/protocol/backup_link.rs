@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trenza_emulator::Direction;
-use trenza_proto::Class;
+use trenza_proto::{Class, Direction as StreamDirection};
 
 use crate::feed::{Feed, get_recovery_bound, run_feeds};
 use crate::network::{Setup, build_link, milliseconds};
@@ -50,4 +50,77 @@ fn every_class_resumes_within_the_bound_on_a_satellite_link() {
         let gap = measure_longest_gap(seed);
         assert!(gap <= get_recovery_bound(650), "seed {seed}: {gap:?}");
     }
+}
+
+/// How long RESET_STREAM and STOP_SENDING take once both regular links have lost their downlink, 7 s
+/// after an outage of their uplinks. The idle connections repeat acknowledgments from that outage.
+fn measure_reset_delay(seed: u8) -> Duration {
+    let links = [(8000, 30), (5000, 80), (256, 650)];
+    let mut setup = Setup::new(links.map(|(rate, rtt)| build_link(rate, rtt, 3.0)), 1, 1);
+    setup.client.interfaces[2].backup = true;
+    setup.seed = seed;
+    let mut network = setup.start();
+    let [pair, ..] = [Class::Standard; 9].map(|class| network.connect(class));
+    let mut feeds = [true, false]
+        .map(|is_uplink| Feed::start(&mut network, pair, is_uplink, 700, milliseconds(20)));
+    let mut server = network.borrow_server(pair.server);
+    let id = server.open_stream(StreamDirection::Bidirectional).unwrap();
+    server.write(id, b"request").unwrap();
+    run_feeds(&mut network, &mut feeds, milliseconds(3000));
+    for (direction, is_black_hole, duration_ms) in [
+        (Direction::Uplink, true, 7000),
+        (Direction::Uplink, false, 7000),
+        (Direction::Downlink, true, 100 * u64::from(seed % 16)),
+    ] {
+        for link in &mut network.links[..2] {
+            link.set_black_hole(network.now, direction, is_black_hole);
+        }
+        run_feeds(&mut network, &mut feeds, milliseconds(duration_ms));
+    }
+    for link in network.nodes[0].workers[0].link_stats() {
+        assert!(
+            link.backup || link.rtt < milliseconds(250),
+            "seed {seed}: {link:?}"
+        );
+    }
+    network.borrow_server(pair.server).reset(id, 1);
+    network.borrow_server(pair.server).stop(id, 2);
+    let start = network.now;
+    while network.now < start + milliseconds(20_000) {
+        run_feeds(&mut network, &mut feeds, milliseconds(10));
+        let client = network.borrow_client(pair.client);
+        if client.check_receive(id).is_err() && client.check_send(id).is_err() {
+            break;
+        }
+    }
+    network.now - start
+}
+
+#[test]
+fn stream_reset_arrives_within_the_bound_on_a_satellite_link() {
+    for seed in 0..48 {
+        let delay = measure_reset_delay(seed);
+        assert!(delay <= get_recovery_bound(650), "seed {seed}: {delay:?}");
+    }
+}
+
+#[test]
+fn stream_reset_takes_a_fast_backup_before_the_slow_link_is_found_failed() {
+    let mut setup = Setup::new([1200, 30].map(|rtt| build_link(2000, rtt, 0.0)), 1, 1);
+    setup.client.interfaces[1].backup = true;
+    let mut network = setup.start();
+    let pair = network.connect(Class::Standard);
+    let mut server = network.borrow_server(pair.server);
+    let id = server.open_stream(StreamDirection::Unidirectional).unwrap();
+    server.write(id, b"request").unwrap();
+    network.run_for(milliseconds(10_000));
+    network.set_black_hole(0, true);
+    network.borrow_server(pair.server).reset(id, 1);
+    network.run_for(get_recovery_bound(30));
+    assert!(
+        network
+            .borrow_client(pair.client)
+            .check_receive(id)
+            .is_err()
+    );
 }
