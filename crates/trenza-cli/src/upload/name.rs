@@ -31,12 +31,17 @@ pub fn validate_file(name: &str, size: u64) -> Result<()> {
     Ok(())
 }
 
-/// Turns "a.txt" into "a.TAG.txt", shortening the name where the length limit requires it.
+/// Appends `suffix`, shortening the name where the length limit requires it.
+pub fn append_name_suffix(name: &str, suffix: &str) -> String {
+    let length = name.floor_char_boundary(MAX_NAME_LENGTH - suffix.len());
+    format!("{}{suffix}", &name[..length])
+}
+
+/// Turns "a.txt" into "a.TAG.txt".
 pub fn insert_name_tag(name: &str, tag: &str) -> String {
     const MAX_EXTENSION_LENGTH: usize = 16;
     let dot = name.rfind('.');
     let dot = dot.filter(|&dot| dot > 0 && name.len() - dot <= MAX_EXTENSION_LENGTH);
     let (stem, extension) = name.split_at(dot.unwrap_or(name.len()));
-    let stem_length = stem.floor_char_boundary(MAX_NAME_LENGTH - extension.len() - tag.len() - 1);
-    format!("{}.{tag}{extension}", &stem[..stem_length])
+    append_name_suffix(stem, &format!(".{tag}{extension}"))
 }

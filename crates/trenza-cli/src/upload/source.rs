@@ -52,13 +52,17 @@ pub struct SourceFile {
 
 impl SourceFile {
     pub async fn open(path: &Path) -> Result<Self> {
+        let path = path.to_owned();
+        spawn_blocking(move || Self::open_blocking(&path)).await?
+    }
+
+    pub fn open_blocking(path: &Path) -> Result<Self> {
         let name = path.file_name().context("the path has no file name")?;
         let name = name.to_str().context("the file name is not UTF-8")?;
         // Without O_NONBLOCK, opening a FIFO would wait for a writer.
         let mut options = File::options();
         options.read(true).custom_flags(libc::O_NONBLOCK);
-        let path = path.to_owned();
-        let file = spawn_blocking(move || options.open(path)).await??;
+        let file = options.open(path)?;
         let metadata = file.metadata()?;
         ensure!(metadata.is_file(), "not a regular file");
         validate_file(name, metadata.size())?;
@@ -105,6 +109,10 @@ impl SourceFile {
         self.ensure_unchanged()?;
         result?;
         Ok(chunk)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_all()
     }
 
     pub fn ensure_unchanged(&self) -> Result<()> {

@@ -1,5 +1,9 @@
 //! The spool directory: every finished file in it is uploaded, and removed after its receipt.
 
+mod power_cycle;
+mod sync_log;
+mod watcher;
+
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::io::ErrorKind;
@@ -9,22 +13,24 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{CWD, RenameFlags, renameat_with, syncfs};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tracing::{debug, info, warn};
 
+use self::sync_log::{Integrity, SyncLog};
+use self::watcher::spawn_watcher;
 use super::CONCURRENT_FILE_COUNT;
-use super::name::insert_name_tag;
+use super::name::{append_name_suffix, insert_name_tag};
 use super::sender::{Sender, UploadEvent};
 use super::source::{FileChanged, Fingerprint, SourceFile};
 use crate::status::SpoolStatus;
 
 /// A file is uploaded once two scans, at least this far apart, find it unchanged.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval is also at least this much for each file, which keeps a backlog's scans cheap.
+/// The interval is also at least this much for each ready file, so a backlog's scans are cheap.
 const SCAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 /// Delay before an unchanged file whose upload failed is tried again.
 const RETRY_DELAY: Duration = Duration::from_secs(300);
@@ -34,20 +40,22 @@ const MAX_STORE_FAILURE_COUNT: u32 = 13;
 const TEMPORARY_SUFFIXES: [&str; 3] = [".tmp", ".part", ".partial"];
 /// Holds a saved file during its last check, where no producer can open or replace it.
 const REMOVAL_DIRECTORY: &str = ".trenza-removing";
+/// Ends the stored name of a file that a power loss may have truncated.
+const TRUNCATION_SUFFIX: &str = ".possibly-truncated";
+
+type Listing = HashMap<OsString, Fingerprint>;
 
 #[derive(Clone, Copy, PartialEq)]
 enum EntryState {
-    /// One scan has seen the file, which may still be only in the page cache.
-    New,
     Waiting,
     Uploading,
-    Failed {
-        retry_time: Instant,
-    },
+    Failed { retry_time: Instant },
 }
 
+#[derive(Clone, Copy)]
 struct Entry {
     fingerprint: Fingerprint,
+    is_possibly_truncated: bool,
     state: EntryState,
 }
 
@@ -55,17 +63,25 @@ pub struct Spool {
     directory: PathBuf,
     state_directory: PathBuf,
     entries: Mutex<HashMap<OsString, Entry>>,
+    /// Locked during syncs, so only on blocking threads.
+    sync_log: Mutex<SyncLog>,
 }
 
 impl Spool {
     /// Creates `directory` and starts watching it.
     pub fn spawn(directory: &Path, state_directory: &Path) -> Result<Arc<Self>> {
+        let sync_log = restore_removed_files(directory).and_then(|()| SyncLog::open(directory));
         let spool = Arc::new(Self {
             directory: directory.to_owned(),
             state_directory: state_directory.to_owned(),
             entries: Mutex::default(),
+            sync_log: Mutex::new(sync_log.context("spool_directory")?),
         });
-        spool.recover().context("spool_directory")?;
+        let watched_spool = Arc::clone(&spool);
+        if let Err(error) = spawn_watcher(directory, move |names| watched_spool.sync_files(&names))
+        {
+            warn!(%error, "cannot watch spool_directory with inotify, so only scans sync its files");
+        }
         tokio::spawn(Arc::clone(&spool).scan_forever());
         Ok(spool)
     }
@@ -80,24 +96,17 @@ impl Spool {
         }
     }
 
-    /// Returns the files that a crash left in the removal directory to the spool.
-    fn recover(&self) -> Result<()> {
-        let removal_directory = self.directory.join(REMOVAL_DIRECTORY);
-        fs_err::create_dir_all(&removal_directory)?;
-        fs_err::read_dir(removal_directory)?.try_for_each(|entry| self.restore(&entry?.path()))
-    }
-
     async fn scan_forever(self: Arc<Self>) {
         let slots = Arc::new(Semaphore::new(CONCURRENT_FILE_COUNT));
         loop {
             let spool = Arc::clone(&self);
             let scan = spawn_blocking(move || spool.scan()).await;
-            let file_count = self.entries.lock().unwrap().len() as u32;
-            let next_scan = Instant::now() + SCAN_INTERVAL.max(SCAN_INTERVAL_PER_FILE * file_count);
             let ready_names = scan.map_err(Into::into).flatten().unwrap_or_else(|error| {
                 warn!(%error, "cannot scan spool_directory");
                 Vec::new()
             });
+            let interval = SCAN_INTERVAL.max(SCAN_INTERVAL_PER_FILE * ready_names.len() as u32);
+            let next_scan = Instant::now() + interval;
             for name in ready_names {
                 // Without coverage every slot stays taken, and scans must still update the status.
                 let Ok(slot) = timeout_at(next_scan, Arc::clone(&slots).acquire_owned()).await
@@ -117,56 +126,50 @@ impl Spool {
 
     /// Updates the entries, and returns the files that are ready, oldest first.
     fn scan(&self) -> Result<Vec<OsString>> {
-        let mut files = HashMap::new();
-        for entry in fs_err::read_dir(&self.directory)? {
-            let entry = entry?;
-            let name = entry.file_name();
-            if is_temporary(name.as_bytes()) {
-                continue;
-            }
-            match entry.metadata() {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                metadata => drop(files.insert(name, Fingerprint::from(&metadata?))),
-            }
-        }
+        let files = self.list_entries()?;
         let mut entries = self.entries.lock().unwrap();
         entries.retain(|name, entry| {
-            entry.state == EntryState::Uploading || files.get(name) == Some(&entry.fingerprint)
+            entry.state == EntryState::Uploading
+                || files
+                    .get(name)
+                    .is_some_and(|file| file.fingerprint == entry.fingerprint)
         });
         let now = Instant::now();
         let mut ready = Vec::new();
-        let mut has_unsynced_file = false;
-        for entry in (entries.values_mut()).filter(|entry| entry.state == EntryState::New) {
-            entry.state = EntryState::Waiting;
-            has_unsynced_file = true;
-        }
-        for (name, fingerprint) in files {
+        for (name, file) in files {
             match entries.get(&name).map(|entry| entry.state) {
                 Some(EntryState::Uploading) => {}
                 Some(EntryState::Failed { retry_time }) if now < retry_time => {}
-                Some(_) => ready.push((fingerprint.modified, name)),
-                None => {
-                    let state = EntryState::New;
-                    entries.insert(name, Entry { fingerprint, state });
-                }
+                Some(_) => ready.push((file.fingerprint.modified, name)),
+                None => drop(entries.insert(name, file)),
             }
         }
         drop(entries);
-        if has_unsynced_file {
-            self.sync_files();
-        }
         ready.sort_unstable();
-        Ok(ready.into_iter().map(|(_, name)| name).collect())
+        let names: Vec<_> = ready.into_iter().map(|(_, name)| name).collect();
+        // The watcher misses hard links, and files from before the start.
+        self.sync_files(&names);
+        Ok(names)
     }
 
-    /// Few producers sync, and a power loss would empty the files of the last 30 s. One call covers
-    /// the content and the names of any number of files.
-    fn sync_files(&self) {
-        let sync = || anyhow::Ok(syncfs(fs_err::File::open(&self.directory)?)?);
-        // The error may be that of another file on the file system, so uploads continue.
-        if let Err(error) = sync() {
-            warn!(%error, "cannot sync spool_directory");
-        }
+    fn list_entries(&self) -> Result<HashMap<OsString, Entry>> {
+        let files = list_files(&self.directory)?;
+        let sync_log = self.sync_log.lock().unwrap();
+        let create_entry = |(name, fingerprint): (OsString, Fingerprint)| {
+            let integrity = sync_log.get_integrity(&name.to_string_lossy(), fingerprint);
+            let entry = Entry {
+                fingerprint,
+                is_possibly_truncated: integrity == Some(Integrity::PossiblyTruncated),
+                state: EntryState::Waiting,
+            };
+            (name, entry)
+        };
+        Ok(files.into_iter().map(create_entry).collect())
+    }
+
+    fn sync_files(&self, names: &[OsString]) {
+        let names = names.iter().filter(|name| !is_temporary(name.as_bytes()));
+        self.sync_log.lock().unwrap().sync_files(names);
     }
 
     fn set_state(&self, name: &OsStr, state: EntryState) {
@@ -191,13 +194,12 @@ impl Spool {
         let path = self.directory.join(name);
         ensure!(!path.is_symlink(), "symbolic links are not followed");
         let source = SourceFile::open(&path).await?;
-        let scanned = self
-            .entries
-            .lock()
-            .unwrap()
-            .get(name)
-            .map(|entry| entry.fingerprint);
-        ensure!(scanned == Some(source.fingerprint), FileChanged);
+        let entry = self.entries.lock().unwrap().get(name).copied();
+        let entry = entry.filter(|entry| entry.fingerprint == source.fingerprint);
+        let mut upload_source = source.clone();
+        if entry.ok_or(FileChanged)?.is_possibly_truncated {
+            upload_source.name = append_name_suffix(&source.name, TRUNCATION_SUFFIX);
+        }
         ensure_no_writer(&source)?;
         let sender = Sender {
             state_directory: &self.state_directory,
@@ -208,7 +210,10 @@ impl Spool {
                 debug!(file = ?name, reason, "upload attempt failed");
             }
         };
-        let saved_name = sender.upload(&source, log_retry).await?;
+        let saved_name = sender.upload(&upload_source, log_retry).await?;
+        if upload_source.name != source.name {
+            warn!(file = ?name, saved_name, "a power loss may have truncated the file");
+        }
         info!(file = ?name, saved_name, size = source.fingerprint.size, "file saved");
         let spool = Arc::clone(self);
         spawn_blocking(move || spool.remove(&source)).await?
@@ -235,31 +240,49 @@ impl Spool {
         };
         match verify() {
             Ok(()) => Ok(fs_err::remove_file(&path)?),
-            Err(error) => self.restore(&path).and(Err(error)),
+            Err(error) => restore_file(&self.directory, &path).and(Err(error)),
         }
     }
+}
 
-    /// Moves `path` back into the spool, under a new name if a producer has reused its own.
-    fn restore(&self, path: &Path) -> Result<()> {
-        let rename_to = |name: &OsStr| {
-            renameat_with(
-                CWD,
-                path,
-                CWD,
-                self.directory.join(name),
-                RenameFlags::NOREPLACE,
-            )
-        };
-        let name = path.file_name().unwrap_or_default();
-        match rename_to(name) {
-            Err(Errno::EXIST) => {
-                let tag = format!("{:012x}", rand::random::<u64>() >> 16);
-                rename_to(insert_name_tag(&name.to_string_lossy(), &tag).as_ref())
-            }
-            result => result,
+/// Lists everything in `directory` that has no temporary name.
+fn list_files(directory: &Path) -> Result<Listing> {
+    let mut files = Listing::new();
+    for entry in fs_err::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if is_temporary(name.as_bytes()) {
+            continue;
         }
-        .with_context(|| format!("cannot move {} back into the spool", path.display()))
+        match entry.metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            metadata => drop(files.insert(name, Fingerprint::from(&metadata?))),
+        }
     }
+    Ok(files)
+}
+
+/// Returns the files that a crash left in the removal directory to the spool.
+fn restore_removed_files(directory: &Path) -> Result<()> {
+    let removal_directory = directory.join(REMOVAL_DIRECTORY);
+    fs_err::create_dir_all(&removal_directory)?;
+    fs_err::read_dir(removal_directory)?
+        .try_for_each(|entry| restore_file(directory, &entry?.path()))
+}
+
+/// Moves `path` back into `directory`, under a new name if a producer has reused its own.
+fn restore_file(directory: &Path, path: &Path) -> Result<()> {
+    let rename_to =
+        |name: &OsStr| renameat_with(CWD, path, CWD, directory.join(name), RenameFlags::NOREPLACE);
+    let name = path.file_name().unwrap_or_default();
+    match rename_to(name) {
+        Err(Errno::EXIST) => {
+            let tag = format!("{:012x}", rand::random::<u64>() >> 16);
+            rename_to(insert_name_tag(&name.to_string_lossy(), &tag).as_ref())
+        }
+        result => result,
+    }
+    .with_context(|| format!("cannot move {} back into the spool", path.display()))
 }
 
 fn is_temporary(name: &[u8]) -> bool {

@@ -1,10 +1,12 @@
 //! Uploads across a power loss of the store's or the spool's disk.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use toml::toml;
+use trenza_cli::testbed::Testbed;
 
 use crate::operations::*;
 
@@ -112,20 +114,67 @@ fn no_file_with_a_receipt_is_lost_when_the_store_loses_power() {
     }
 }
 
-#[test]
-#[ignore = "needs root and a loop device"]
-fn a_spooled_file_that_its_producer_did_not_sync_survives_without_coverage() {
+/// Starts an agent that has no coverage, with its spool on a loop device.
+fn start_spool_testbed() -> (Testbed, Mount) {
     let mut testbed = create_clean_testbed(1, 1, 100);
-    let spool = testbed.directory().join("outbox");
-    let mount = Mount::create(&spool);
+    let mount = Mount::create(&testbed.directory().join("outbox"));
     let agent = &mut testbed.agents[0];
     agent
         .merge_config(toml! { spool_directory = "outbox" })
         .unwrap();
     agent.start().unwrap();
-    fs::write(spool.join("report"), "content").unwrap();
-    wait_for_status(agent, "/uploads/active_count", 1);
-    agent.kill();
+    (testbed, mount)
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_spooled_file_that_its_producer_did_not_sync_survives_without_coverage() {
+    let (mut testbed, mount) = start_spool_testbed();
+    fs::write(mount.directory.join("report"), "content").unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
+    testbed.agents[0].kill();
     let _mount = mount.cut_power();
-    assert_eq!(fs::read(spool.join("report")).unwrap(), b"content");
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/saved_count", 1);
+    assert_eq!(
+        fs::read(testbed.get_upload_path(0, "report")).unwrap(),
+        b"content"
+    );
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_that_a_power_loss_truncated_is_not_saved_under_its_own_name() {
+    let (mut testbed, mount) = start_spool_testbed();
+    let spool = mount.directory.clone();
+    let mut recording = fs::File::create(spool.join("recording")).unwrap();
+    recording.write_all(b"first half").unwrap();
+    recording.sync_all().unwrap();
+    fs::write(spool.join("marker"), "").unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
+    testbed.agents[0].kill();
+    fs::write(spool.join("report"), "content").unwrap();
+    fs::File::open(&spool).unwrap().sync_all().unwrap();
+    recording.write_all(b", second half").unwrap();
+    drop(recording);
+    let mount = mount.cut_power();
+
+    // The marks outlast another power loss, and a file that arrives between two runs gets none.
+    testbed.agents[0].start().unwrap();
+    testbed.agents[0].kill();
+    let _mount = mount.cut_power();
+    testbed.agents[0].start().unwrap();
+    testbed.agents[0].kill();
+    fs::write(spool.join("later"), "complete").unwrap();
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/saved_count", 4);
+    for (name, expected) in [
+        ("later", "complete"),
+        ("marker", ""),
+        ("recording.possibly-truncated", "first half"),
+        ("report.possibly-truncated", ""),
+    ] {
+        let content = fs::read_to_string(testbed.get_upload_path(0, name));
+        assert_eq!(content.expect(name), expected);
+    }
 }

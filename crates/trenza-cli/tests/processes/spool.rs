@@ -37,7 +37,12 @@ fn no_file_is_lost_or_duplicated_when_both_sides_crash() {
     names
         .iter()
         .for_each(|name| fs::write(spool.join(name), name).unwrap());
-    let count_entries = || fs::read_dir(&spool).unwrap().count();
+    let count_entries = || {
+        let names = fs::read_dir(&spool)
+            .unwrap()
+            .map(|entry| entry.unwrap().file_name());
+        names.filter(|name| name != ".trenza-synced").count()
+    };
     testbed.start().unwrap();
     wait_until("some receipts", || count_entries() < 900);
     testbed.gateways[0].start().unwrap();
