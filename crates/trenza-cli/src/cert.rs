@@ -10,7 +10,6 @@ use clap::{Args, Subcommand};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use trenza::pki::{self, Authority};
-use walkdir::WalkDir;
 
 use crate::config::Role;
 
@@ -147,15 +146,15 @@ impl AuthorityDirectory<'_> {
 
     /// Skips the temporary file of an interrupted `issue`, which would fail every revocation.
     fn list_records(&self, name: &str) -> Result<Vec<PathBuf>> {
+        let directory = self.0.join(ISSUED_DIRECTORY).join(name);
         let mut paths = Vec::new();
-        let entries = WalkDir::new(self.0.join(ISSUED_DIRECTORY)).min_depth(2);
-        for entry in entries {
-            let path = entry?.into_path();
-            let has_name = path.parent().and_then(Path::file_name) == Some(name.as_ref());
-            if has_name && path.extension() == Some("pem".as_ref()) {
-                paths.push(path);
+        // A name such as ".." would select other certificates.
+        if directory.file_name() == Some(name.as_ref()) && fs_err::exists(&directory)? {
+            for entry in fs_err::read_dir(directory)? {
+                paths.push(entry?.path());
             }
         }
+        paths.retain(|path| path.extension() == Some("pem".as_ref()));
         Ok(paths)
     }
 

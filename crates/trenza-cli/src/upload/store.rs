@@ -104,7 +104,7 @@ impl StoredUpload<'_> {
     /// Returns the file's name in the store if an earlier attempt has saved it.
     pub async fn find_saved(&self) -> Result<Option<String>> {
         for name in self.list_names() {
-            if self.has_same_content(&self.build_path(&name)?).await? {
+            if self.compare_content(&self.build_path(&name)?).await? == Some(true) {
                 self.sync_directories().await?;
                 self.delete_parts().await;
                 return Ok(Some(name));
@@ -145,7 +145,8 @@ impl StoredUpload<'_> {
             }
             Backend::S3(s3) => {
                 let create = |path| s3.create_object(path, content.clone());
-                self.publish(create).await
+                self.publish(|path| self.create_or_compare(path, create))
+                    .await
             }
         }
     }
@@ -156,12 +157,15 @@ impl StoredUpload<'_> {
         let result = match &self.store.backend {
             Backend::Directory(directory) => self.assemble_in_directory(directory).await,
             Backend::S3(s3) => {
-                let create = |path| async {
-                    // The conditional request alone would find a taken name only after the copy.
-                    let is_taken = self.find_size(&path).await?.is_some();
-                    Ok(!is_taken && s3.create_large_object(path, self.read_parts()).await?)
+                let create = |path| s3.create_large_object(path, self.read_parts());
+                // The conditional request alone would find a taken name only after the copy.
+                let save = |path| async move {
+                    match self.compare_content(&path).await? {
+                        Some(is_same) => Ok(is_same),
+                        None => self.create_or_compare(path, create).await,
+                    }
                 };
-                self.publish(create).await
+                self.publish(save).await
             }
         };
         if (result.as_ref().err()).is_none_or(anyhow::Error::is::<HashMismatch>) {
@@ -204,7 +208,8 @@ impl StoredUpload<'_> {
         staged: &Path,
         write: impl Future<Output = Result<()>>,
     ) -> Result<String> {
-        let publish = |()| self.publish(|path| directory.link_object(staged, path));
+        let link = |path| directory.link_object(staged, path);
+        let publish = |()| self.publish(|path| self.create_or_compare(path, link));
         let result = write.and_then(publish).await;
         match self.objects.delete(staged).await {
             Ok(()) | Err(Error::NotFound { .. }) => {}
@@ -213,15 +218,13 @@ impl StoredUpload<'_> {
         result
     }
 
-    /// Makes the file visible. `create` is atomic, and returns `false` if the path is taken, so no
-    /// node ever replaces a saved file.
-    async fn publish<F>(&self, create: impl Fn(Path) -> F) -> Result<String>
+    /// Makes the file visible under the first name for which `save` returns `true`.
+    async fn publish<F>(&self, save: impl Fn(Path) -> F) -> Result<String>
     where
         F: Future<Output = Result<bool>>,
     {
         for name in self.list_names() {
-            let path = self.build_path(&name)?;
-            if create(path.clone()).await? || self.has_same_content(&path).await? {
+            if save(self.build_path(&name)?).await? {
                 self.sync_directories().await?;
                 return Ok(name);
             }
@@ -229,17 +232,23 @@ impl StoredUpload<'_> {
         bail!("other files have the names {:?}", self.list_names())
     }
 
-    async fn find_size(&self, path: &Path) -> Result<Option<u64>> {
-        match self.objects.head(path).await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            result => Ok(Some(result?.size)),
-        }
+    /// Returns whether `path` then holds the file. `create` is atomic, and returns `false` if the
+    /// path is taken, so no node ever replaces a saved file.
+    async fn create_or_compare<F>(&self, path: Path, create: impl Fn(Path) -> F) -> Result<bool>
+    where
+        F: Future<Output = Result<bool>>,
+    {
+        Ok(create(path.clone()).await? || self.compare_content(&path).await? == Some(true))
     }
 
-    async fn has_same_content(&self, path: &Path) -> Result<bool> {
-        let size = self.manifest.size;
-        if self.find_size(path).await? != Some(size) {
-            return Ok(false);
+    /// Whether the object at `path` has the file's content, or `None` if there is no object.
+    async fn compare_content(&self, path: &Path) -> Result<Option<bool>> {
+        let size = match self.objects.head(path).await {
+            Err(Error::NotFound { .. }) => return Ok(None),
+            result => result?.size,
+        };
+        if size != self.manifest.size {
+            return Ok(Some(false));
         }
         // One request for a whole large object would exceed the S3 client's timeout.
         let mut hash = digest::Context::new(&SHA256);
@@ -247,7 +256,7 @@ impl StoredUpload<'_> {
             let range = start..size.min(start + PART_LENGTH);
             hash.update(&self.objects.get_range(path, range).await?);
         }
-        Ok(hash.finish().as_ref() == self.manifest.sha256)
+        Ok(Some(hash.finish().as_ref() == self.manifest.sha256))
     }
 
     async fn sync_directories(&self) -> Result<()> {
