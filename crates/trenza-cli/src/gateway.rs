@@ -4,6 +4,7 @@ mod connection;
 mod fleet;
 mod proxy_header;
 mod service;
+mod udp_flow;
 
 use std::net::SocketAddr;
 use std::path::Path;

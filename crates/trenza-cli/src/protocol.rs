@@ -40,9 +40,20 @@ pub struct UdpRequest {
     /// Streams of one connection with the same ID use the same source port at the gateway.
     pub flow_id: u64,
     pub deadline_ms: u32,
-    /// Unloaded round trips of the fastest working link that extend `deadline_ms`.
+    /// The most that stalls add to `deadline_ms`.
     #[serde(default)]
-    pub deadline_rtt_count: u8,
+    pub max_extension_ms: u32,
+    /// Without it, neither end repeats a datagram of an earlier stream.
+    pub resume: Option<ResumePoint>,
+}
+
+/// Where a UDP flow continues on a new stream.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct ResumePoint {
+    /// The index of the agent's first datagram on the stream.
+    pub first_index: u64,
+    /// Replies that the agent has delivered in the whole flow.
+    pub reply_count: u64,
 }
 
 /// Why the gateway refuses a stream. The discriminant is the QUIC application error code.

@@ -17,8 +17,10 @@ use super::dialer::Dialer;
 use crate::backoff::Backoff;
 use crate::config::{ForwardConfig, Protocol};
 use crate::daemon::accept_with_retry;
-use crate::protocol::{Refusal, Request, Stream, UdpRequest};
-use crate::relay::udp::{DeadlineExceeded, Flow, QueueBudget, QueueReceiver, QueueSender};
+use crate::protocol::{Refusal, Request, ResumePoint, Stream, UdpRequest};
+use crate::relay::udp::{
+    DeadlineExceeded, Flow, FlowState, QueueBudget, QueueReceiver, QueueSender,
+};
 use crate::relay::{TrafficCounters, tcp, udp};
 use crate::status::ForwardStatus;
 
@@ -128,7 +130,7 @@ impl Forward {
         flow_id: u64,
         socket: Arc<UdpSocket>,
         source: SocketAddr,
-        mut queue: QueueReceiver,
+        queue: QueueReceiver,
     ) {
         let flow = Flow {
             request: &UdpRequest {
@@ -136,7 +138,8 @@ impl Forward {
                 class: self.config.class,
                 flow_id,
                 deadline_ms: self.config.deadline_ms,
-                deadline_rtt_count: self.config.deadline_rtt_count,
+                max_extension_ms: self.config.max_extension_ms,
+                resume: None,
             },
             socket: &socket,
             destination: source,
@@ -144,6 +147,7 @@ impl Forward {
             counters: &self.counters,
             is_active: AtomicBool::new(false),
         };
+        let mut state = FlowState::new(queue, flow.request);
         let idle = CancellationToken::new();
         let watch_activity = async {
             loop {
@@ -155,10 +159,13 @@ impl Forward {
         };
         let relay_streams = async {
             let mut backoff = Backoff::new(MAX_REOPEN_DELAY);
+            let mut connection_id = None;
             while !idle.is_cancelled() {
                 let start = Instant::now();
                 self.counters.record_open();
-                let result = self.relay_udp(&flow, &mut queue, idle.child_token()).await;
+                let result = self
+                    .relay_udp(&flow, &mut state, &mut connection_id, idle.child_token())
+                    .await;
                 let is_expired = result.as_ref().is_err_and(|e| e.is::<DeadlineExceeded>());
                 self.record_close(source, result);
                 if is_expired || start.elapsed() >= MAX_REOPEN_DELAY {
@@ -169,18 +176,35 @@ impl Forward {
             }
         };
         tokio::join!(watch_activity, relay_streams);
-        self.counters.record_dropped_datagrams(queue.len());
+        self.counters
+            .record_dropped_datagrams(state.backlog.count_datagrams());
     }
 
     /// Relays on one stream. A flow leaves a draining gateway only once another is connected.
     async fn relay_udp(
         &self,
         flow: &Flow<'_>,
-        queue: &mut QueueReceiver,
+        state: &mut FlowState,
+        previous_connection_id: &mut Option<u64>,
         stop: CancellationToken,
     ) -> Result<()> {
         let lease = self.dialer.acquire().await?;
-        let request = Request::Udp(flow.request.clone());
+        let connection_id = lease.connection.id();
+        if previous_connection_id.replace(connection_id) != Some(connection_id) {
+            // Only the previous connection's gateway could recognize duplicates.
+            self.counters
+                .record_dropped_datagrams(state.backlog.drop_sent());
+        }
+        self.counters
+            .record_dropped_datagrams(state.backlog.rewind());
+        let reply_count = state.next_delivery_index;
+        let request = Request::Udp(UdpRequest {
+            resume: Some(ResumePoint {
+                first_index: state.backlog.first_index(),
+                reply_count,
+            }),
+            ..flow.request.clone()
+        });
         let mut stream = Stream::open(&lease.connection, &request).await?;
         let stop_when_replaced = async {
             self.dialer.wait_for_replacement(&lease).await;
@@ -188,7 +212,7 @@ impl Forward {
             std::future::pending().await
         };
         tokio::select! {
-            result = flow.relay(&lease.connection, &mut stream, queue, &stop) => result,
+            result = flow.relay(&mut stream, state, reply_count, &stop) => result,
             result = stop_when_replaced => result,
         }
     }

@@ -17,9 +17,9 @@ const MAX_LINK_COUNT: usize = 16;
 /// `IFNAMSIZ` without the terminator.
 const MAX_INTERFACE_NAME_LENGTH: usize = 15;
 const DEFAULT_DEADLINE_MS: u32 = 3000;
-/// After a failover, a new link needs this many round trips to reach a video's rate, repair a loss and
-/// return the acknowledgment (journal/udp-forwarding.md).
-const DEFAULT_DEADLINE_RTT_COUNT: u8 = 5;
+/// Covers a failover to a satellite link: the stall, the growth of its window, and the repair of
+/// several losses (journal/udp-forwarding.md).
+const DEFAULT_MAX_EXTENSION_MS: u32 = 7000;
 
 /// The vehicle agent's configuration.
 #[derive(Debug, Deserialize, PartialEq)]
@@ -173,8 +173,8 @@ pub struct ForwardConfig {
     pub class: ClassName,
     /// For how long a UDP datagram is retransmitted.
     pub deadline_ms: u32,
-    /// Round trips that extend `deadline_ms`.
-    pub deadline_rtt_count: u8,
+    /// The most that stalls add to `deadline_ms`.
+    pub max_extension_ms: u32,
 }
 
 #[derive(Deserialize)]
@@ -194,8 +194,8 @@ impl TryFrom<ForwardTable> for ForwardConfig {
     fn try_from(table: ForwardTable) -> Result<Self> {
         let keys = "tcp_listen and udp_listen";
         let (protocol, listen) = select_protocol(table.tcp_listen, table.udp_listen, keys)?;
-        let (deadline_ms, deadline_rtt_count) = match (table.deadline_ms, protocol) {
-            (None, _) => (DEFAULT_DEADLINE_MS, DEFAULT_DEADLINE_RTT_COUNT),
+        let (deadline_ms, max_extension_ms) = match (table.deadline_ms, protocol) {
+            (None, _) => (DEFAULT_DEADLINE_MS, DEFAULT_MAX_EXTENSION_MS),
             (Some(value), Protocol::Udp) => (value.get(), 0),
             (Some(value), Protocol::Tcp) => bail!("deadline_ms = {value} requires udp_listen"),
         };
@@ -205,7 +205,7 @@ impl TryFrom<ForwardTable> for ForwardConfig {
             listen,
             class: table.class,
             deadline_ms,
-            deadline_rtt_count,
+            max_extension_ms,
         })
     }
 }

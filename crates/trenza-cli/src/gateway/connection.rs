@@ -2,14 +2,12 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, anyhow};
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpStream, UdpSocket};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
-use tokio_util::sync::CancellationToken;
+use tokio::net::TcpStream;
+use tokio::sync::Mutex;
 use tokio_util::task::TaskTracker;
 use tracing::{debug, warn};
 use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection};
@@ -18,10 +16,10 @@ use super::Node;
 use super::fleet::Vehicle;
 use super::proxy_header::encode_proxy_header;
 use super::service::Service;
+use super::udp_flow::UdpFlow;
 use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::protocol::{MAX_MESSAGE_LENGTH, Refusal, Request, Stream, UdpRequest, read_message};
-use crate::relay::udp::Flow;
-use crate::relay::{tcp, udp};
+use crate::relay::tcp;
 use crate::upload::Manifest;
 
 struct Session {
@@ -31,14 +29,7 @@ struct Session {
     /// The tasks that serve streams. The agent's `Retire` request closes it.
     streams: TaskTracker,
     /// By service and flow ID.
-    flow_sockets: Mutex<HashMap<(Name, u64), Weak<FlowSocket>>>,
-}
-
-struct FlowSocket {
-    socket: UdpSocket,
-    /// The highest ID among the flow's streams.
-    newest_stream: watch::Sender<u64>,
-    _permit: OwnedSemaphorePermit,
+    udp_flows: Mutex<HashMap<(Name, u64), Weak<UdpFlow>>>,
 }
 
 /// Serves `connection` until it closes or the agent retires it.
@@ -55,7 +46,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         node,
         connection,
         streams: TaskTracker::new(),
-        flow_sockets: Mutex::default(),
+        udp_flows: Mutex::default(),
     });
     let accept_streams = async {
         while let Ok((send, receive)) = session.connection.accept_bi().await {
@@ -159,69 +150,33 @@ impl Session {
         request: &UdpRequest,
         stream: &mut Stream,
     ) -> Result<()> {
-        let flow_socket = self.open_flow_socket(service, request).await?;
-        let socket = &flow_socket.socket;
-        let destination = socket.peer_addr()?;
-        let flow = Flow {
-            request,
-            socket,
-            destination,
-            prefix: &self.build_proxy_header(service, destination)?,
-            counters: &service.counters,
-            is_active: AtomicBool::new(false),
-        };
-        let (queue, mut queue_receiver) = mpsc::unbounded_channel();
-        let receive_replies = async {
-            loop {
-                let (payload, _) = udp::receive_datagram(socket).await?;
-                (self.vehicle.datagram_budget).enqueue(&queue, payload, &service.counters);
-            }
-        };
-        let stop = CancellationToken::new();
-        // The reset of an earlier stream may arrive late, and its datagrams would mix with the new ones.
-        let stream_id = stream.send.id().0;
-        flow_socket
-            .newest_stream
-            .send_modify(|newest| *newest = stream_id.max(*newest));
-        let mut newest_stream = flow_socket.newest_stream.subscribe();
-        let result = tokio::select! {
-            biased;
-            _ = newest_stream.wait_for(|newest| *newest > stream_id) => {
-                Err(anyhow!("a later stream continues the flow"))
-            }
-            result = flow.relay(&self.connection, stream, &mut queue_receiver, &stop) => result,
-            result = receive_replies => result,
-        };
-        if result.is_err() && self.connection.close_reason().is_none() {
-            // Keeps the source port for the stream on which the agent continues the flow.
-            tokio::spawn(async move {
-                tokio::time::sleep(udp::IDLE_TIMEOUT).await;
-                drop(flow_socket);
-            });
+        let flow = self.open_udp_flow(service, request).await?;
+        let prefix = self.build_proxy_header(service, flow.socket.peer_addr()?)?;
+        let result = flow.relay(request, &prefix, stream).await;
+        if result.is_err() {
+            tokio::spawn(flow.wait_for_next_stream(self.connection.clone(), stream.send.id()));
         }
         result
     }
 
-    async fn open_flow_socket(
-        &self,
-        service: &Service,
-        request: &UdpRequest,
-    ) -> Result<Arc<FlowSocket>> {
+    async fn open_udp_flow(&self, service: &Service, request: &UdpRequest) -> Result<Arc<UdpFlow>> {
         let key = (request.service.clone(), request.flow_id);
-        let existing = (self.flow_sockets.lock().unwrap().get(&key)).and_then(Weak::upgrade);
-        if let Some(flow_socket) = existing {
-            return Ok(flow_socket);
+        // Held during the lookup, so that two streams of a new flow get the same socket.
+        let mut flows = self.udp_flows.lock().await;
+        if let Some(flow) = flows.get(&key).and_then(Weak::upgrade) {
+            return Ok(flow);
         }
-        let flow_socket = Arc::new(FlowSocket {
-            _permit: self.vehicle.reserve_socket()?,
-            newest_stream: watch::Sender::default(),
-            socket: (service.connect_udp().await)
-                .map_err(|error| describe_unreachable(service, error.into()))?,
-        });
-        let mut flow_sockets = self.flow_sockets.lock().unwrap();
-        flow_sockets.retain(|_, socket| socket.strong_count() > 0);
-        flow_sockets.insert(key, Arc::downgrade(&flow_socket));
-        Ok(flow_socket)
+        let socket = (service.connect_udp().await)
+            .map_err(|error| describe_unreachable(service, error.into()))?;
+        let flow = Arc::new(UdpFlow::new(
+            socket,
+            &self.vehicle,
+            &service.counters,
+            request,
+        )?);
+        flows.retain(|_, flow| flow.strong_count() > 0);
+        flows.insert(key, Arc::downgrade(&flow));
+        Ok(flow)
     }
 
     fn find_service(&self, name: &Name, protocol: Protocol) -> Result<Arc<Service>> {

@@ -1,10 +1,11 @@
 //! The datagrams of one UDP source on one stream: in order, of any size, and retransmitted until
 //! a deadline (journal/udp-forwarding.md).
 
-use std::collections::VecDeque;
+mod backlog;
+mod deadline;
+
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -13,21 +14,18 @@ use bytes::{Buf, BufMut, BytesMut};
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
-use trenza::{Connection, LinkHealth, ReadExactError, RecvStream, SendStream};
+use trenza::{ReadExactError, RecvStream, SendStream};
 
+pub use self::backlog::{Backlog, QueueBudget, QueueReceiver, QueueSender};
 use super::{TrafficCounters, add};
 use crate::config::ClassName;
 use crate::protocol::{Stream, UdpRequest};
 
 /// A flow ends after this long without a datagram in either direction.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Bytes of datagrams that may wait for a stream, in each forward or vehicle.
-const QUEUE_BUDGET: usize = 4 << 20;
-/// What a queued datagram costs besides its payload.
-const QUEUE_ENTRY_OVERHEAD: u32 = 64;
+const RECEIVE_BUFFER_LENGTH: usize = 4 << 20;
 /// Payload length and microseconds since the previous datagram, both 16-bit big-endian.
 const HEADER_LENGTH: usize = 4;
 /// A backlog is delivered at this multiple of its original rate. UDP has no flow control, so
@@ -37,6 +35,8 @@ const CATCH_UP_FACTOR: u32 = 4;
 const MAX_REALTIME_SPACING: Duration = Duration::from_micros(500);
 /// Shorter pacing delays are carried over to the next datagram.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// How often the acknowledged offset is read, which is cheaper than a wake-up for each change.
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A datagram was not acknowledged in time. The flow continues on a new stream.
 #[derive(Debug, thiserror::Error)]
@@ -46,7 +46,7 @@ pub struct DeadlineExceeded(u32);
 /// Binds a socket whose buffer holds a burst such as a video key frame.
 pub async fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind(address).await?;
-    SockRef::from(&socket).set_recv_buffer_size(QUEUE_BUDGET)?;
+    SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
     Ok(socket)
 }
 
@@ -69,41 +69,21 @@ pub async fn receive_datagram(socket: &UdpSocket) -> io::Result<(Vec<u8>, Socket
     }
 }
 
-/// A datagram that waits for a stream.
-pub struct QueuedDatagram {
-    payload: Vec<u8>,
-    arrival: Instant,
-    _budget: OwnedSemaphorePermit,
+/// What one end of a flow keeps from one stream to the next.
+pub struct FlowState {
+    pub backlog: Backlog,
+    /// The index after that of the peer's last delivered datagram.
+    pub next_delivery_index: u64,
 }
 
-/// Bounds the memory of the queues that share it.
-pub struct QueueBudget(Arc<Semaphore>);
-
-impl Default for QueueBudget {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(QUEUE_BUDGET)))
+impl FlowState {
+    pub fn new(queue: QueueReceiver, request: &UdpRequest) -> Self {
+        Self {
+            backlog: Backlog::new(queue, request),
+            next_delivery_index: 0,
+        }
     }
 }
-
-impl QueueBudget {
-    /// Appends `payload` to `queue`, or counts it as dropped if the budget is used up.
-    pub fn enqueue(&self, queue: &QueueSender, payload: Vec<u8>, counters: &TrafficCounters) {
-        let cost = payload.len() as u32 + QUEUE_ENTRY_OVERHEAD;
-        let budget = Arc::clone(&self.0).try_acquire_many_owned(cost);
-        let is_queued = budget.is_ok_and(|budget| {
-            let datagram = QueuedDatagram {
-                payload,
-                arrival: Instant::now(),
-                _budget: budget,
-            };
-            queue.send(datagram).is_ok()
-        });
-        counters.record_dropped_datagrams((!is_queued).into());
-    }
-}
-
-pub type QueueSender = mpsc::UnboundedSender<QueuedDatagram>;
-pub type QueueReceiver = mpsc::UnboundedReceiver<QueuedDatagram>;
 
 /// One end of a flow.
 pub struct Flow<'a> {
@@ -119,101 +99,72 @@ pub struct Flow<'a> {
 
 impl Flow<'_> {
     /// Relays until `stop` is cancelled or the peer finishes, and then finishes both directions.
+    /// The peer's first datagram on `stream` has `first_peer_index`.
     pub async fn relay(
         &self,
-        connection: &Connection,
         stream: &mut Stream,
-        queue: &mut QueueReceiver,
+        state: &mut FlowState,
+        first_peer_index: u64,
         stop: &CancellationToken,
     ) -> Result<()> {
-        let mut unacknowledged = VecDeque::new();
-        let result = tokio::try_join!(
-            self.copy_to_stream(
-                connection,
-                queue,
-                &mut stream.send,
-                &mut unacknowledged,
-                stop
-            ),
-            self.copy_to_socket(&mut stream.receive, stop),
-        );
-        if result.is_err() {
-            self.counters.record_dropped_datagrams(unacknowledged.len());
-        }
-        result.map(drop)
+        let duplicate_count = state.next_delivery_index.saturating_sub(first_peer_index);
+        let next_index = &mut state.next_delivery_index;
+        *next_index = first_peer_index + duplicate_count;
+        tokio::try_join!(
+            self.copy_to_stream(&mut state.backlog, &mut stream.send, stop),
+            self.copy_to_socket(&mut stream.receive, duplicate_count, next_index, stop),
+        )?;
+        Ok(())
     }
 
-    /// The time that `deadline_rtt_count` adds to the deadline at present.
-    fn compute_extension(&self, connection: &Connection) -> Duration {
-        let links = connection.paths().into_iter().map(|path| path.link);
-        let rtts = links
-            .filter(|link| matches!(link.health, LinkHealth::Healthy | LinkHealth::Suspect))
-            .map(|link| link.min_rtt);
-        rtts.min().unwrap_or_default() * self.request.deadline_rtt_count.into()
-    }
-
-    /// `unacknowledged` holds each datagram's end offset and expiry time, without the extension.
     async fn copy_to_stream(
         &self,
-        connection: &Connection,
-        queue: &mut QueueReceiver,
+        backlog: &mut Backlog,
         send: &mut SendStream,
-        unacknowledged: &mut VecDeque<(u64, Instant)>,
         stop: &CancellationToken,
     ) -> Result<()> {
-        let deadline = Duration::from_millis(self.request.deadline_ms.into());
-        let start = Instant::now();
-        let mut previous_arrival = start;
+        let mut previous_arrival = Instant::now();
         let mut unwritten = BytesMut::new();
-        let mut extension = Duration::ZERO;
         loop {
-            let acknowledged = send.acknowledged_offset();
-            unacknowledged.drain(..unacknowledged.partition_point(|entry| entry.0 <= acknowledged));
-            let expiry = unacknowledged.front().map(|entry| entry.1);
-            match expiry.and_then(|expiry| Instant::now().checked_duration_since(expiry)) {
-                None => extension = Duration::ZERO,
-                // It is kept until the backlog is through, even if a faster link returns.
-                Some(lateness) if lateness < extension => {}
-                Some(lateness) => {
-                    extension = self.compute_extension(connection);
-                    ensure!(
-                        lateness < extension,
-                        DeadlineExceeded(self.request.deadline_ms)
-                    );
-                }
-            }
+            backlog.acknowledge(send.acknowledged_offset());
+            let now = Instant::now();
+            let expiry = backlog.compute_expiry(now);
+            ensure!(
+                expiry.is_none_or(|expiry| now < expiry),
+                DeadlineExceeded(self.request.deadline_ms)
+            );
+            let check_time = expiry.unwrap_or(now).min(now + PROGRESS_CHECK_INTERVAL);
             tokio::select! {
                 biased;
+                () = stop.cancelled(), if unwritten.is_empty() => break,
+                Some(datagram) = backlog.take_unwritten(), if unwritten.is_empty() => {
+                    self.is_active.store(true, Relaxed);
+                    let interval = datagram.arrival - previous_arrival;
+                    unwritten = encode_frame(&datagram.payload, interval);
+                    previous_arrival = datagram.arrival;
+                    let end_offset = send.written_offset() + unwritten.len() as u64;
+                    if datagram.end_offset.replace(end_offset).is_none() {
+                        add(&self.counters.sent_bytes, datagram.payload.len());
+                    }
+                }
                 length = send.write(&unwritten), if !unwritten.is_empty() => {
                     unwritten.advance(length?);
                 }
-                () = stop.cancelled(), if unwritten.is_empty() => break,
-                Some(datagram) = queue.recv(), if unwritten.is_empty() => {
-                    self.is_active.store(true, Relaxed);
-                    // A nearly expired backlog would make this stream expire as well.
-                    if datagram.arrival + deadline / 2 < start {
-                        self.counters.record_dropped_datagrams(1);
-                        continue;
-                    }
-                    let interval = datagram.arrival - previous_arrival;
-                    previous_arrival = datagram.arrival;
-                    unwritten = encode_frame(&datagram.payload, interval);
-                    add(&self.counters.sent_bytes, datagram.payload.len());
-                    let end_offset = send.written_offset() + unwritten.len() as u64;
-                    unacknowledged.push_back((end_offset, datagram.arrival + deadline));
-                }
-                () = sleep_until(expiry.unwrap_or(start) + extension), if expiry.is_some() => {}
+                () = sleep_until(check_time), if expiry.is_some() => {}
             }
         }
         send.finish()?;
-        let timeout = deadline + self.compute_extension(connection);
-        let finished = tokio::time::timeout(timeout, send.finished()).await;
+        let finished = tokio::time::timeout(backlog.get_max_age(), send.finished()).await;
+        backlog.acknowledge(send.acknowledged_offset());
         Ok(finished.map_err(|_| DeadlineExceeded(self.request.deadline_ms))??)
     }
 
+    /// Skips the first `duplicate_count` datagrams, which an earlier stream has delivered.
     async fn copy_to_socket(
         &self,
         receive: &mut RecvStream,
+        mut duplicate_count: u64,
+        next_index: &mut u64,
         stop: &CancellationToken,
     ) -> Result<()> {
         let mut due = Instant::now();
@@ -231,6 +182,10 @@ impl Flow<'_> {
             datagram.resize(self.prefix.len() + length, 0);
             let payload = &mut datagram[self.prefix.len()..];
             receive.read_exact(payload).await?;
+            if duplicate_count > 0 {
+                duplicate_count -= 1;
+                continue;
+            }
             self.is_active.store(true, Relaxed);
             add(&self.counters.received_bytes, length);
 
@@ -244,6 +199,7 @@ impl Flow<'_> {
                 sleep_until(due).await;
             }
             let result = self.socket.send_to(&datagram, self.destination).await;
+            *next_index = next_index.saturating_add(1);
             self.counters
                 .record_dropped_datagrams(result.is_err().into());
         }

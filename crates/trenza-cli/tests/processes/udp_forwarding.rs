@@ -9,15 +9,15 @@ use std::time::Duration;
 use rustix::process::Signal;
 use toml::toml;
 use trenza_cli::testbed::{Feed, FeedRate, Process, Service, Testbed, WAIT_TIMEOUT};
-use trenza_emulator::Direction;
+use trenza_emulator::{Direction, RebindMode};
 
 use crate::operations::*;
-use crate::support::{create_testbed, set_outages, start_feeds};
+use crate::support::{ALL_LINKS, create_testbed, set_outages, start_feeds};
 
 const FRAME_COUNT: usize = 200;
 
 /// Forwards port `30000 + offset` to port `31000 + offset`, and returns both addresses.
-fn add_udp_forward(
+pub fn add_udp_forward(
     testbed: &mut Testbed,
     offset: u16,
     deadline_ms: Option<u32>,
@@ -45,7 +45,7 @@ fn add_udp_forward(
     [forward, service]
 }
 
-fn bind_socket(address: SocketAddr) -> UdpSocket {
+pub fn bind_socket(address: SocketAddr) -> UdpSocket {
     let socket = UdpSocket::bind(address).unwrap();
     socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
     socket
@@ -125,6 +125,88 @@ fn the_default_deadline_covers_a_busy_vehicles_first_failover_to_satellite() {
         sleep(Duration::from_millis(40));
     }
     receiver.join().unwrap();
+}
+
+/// Sends `datagram_count` numbered datagrams to an echo service, 40 ms apart at 280 kbit/s, and calls
+/// `inject_fault` before each. Returns the numbers that reached the service, and those that returned.
+fn run_echo_flow(
+    mut testbed: Testbed,
+    deadline_ms: Option<u32>,
+    datagram_count: u16,
+    inject_fault: impl Fn(&mut Testbed, u16),
+) -> [Vec<u16>; 2] {
+    let [forward, service] = add_udp_forward(&mut testbed, 0, deadline_ms);
+    let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
+    let receive_all = |socket: &UdpSocket, is_echo: bool| {
+        let mut indexes = Vec::new();
+        while indexes.last() != Some(&(datagram_count - 1)) {
+            let (payload, source) = receive_datagram(socket);
+            indexes.push(u16::from_be_bytes([payload[0], payload[1]]));
+            if is_echo {
+                socket.send_to(&payload, source).unwrap();
+            }
+        }
+        indexes
+    };
+    std::thread::scope(|scope| {
+        let receivers = [(&service, true), (&client, false)]
+            .map(|(socket, is_echo)| scope.spawn(move || receive_all(socket, is_echo)));
+        for index in 0..datagram_count {
+            inject_fault(&mut testbed, index);
+            client
+                .send_to(&index.to_be_bytes().repeat(700), forward)
+                .unwrap();
+            sleep(Duration::from_millis(40));
+        }
+        receivers.map(|receiver| receiver.join().unwrap())
+    })
+}
+
+#[test]
+fn the_default_deadline_covers_a_satellite_link_that_returns_after_the_others_have_failed() {
+    let received = run_echo_flow(
+        create_testbed(1, 0.03),
+        None,
+        175,
+        |testbed, index| match index {
+            25 => set_outages(testbed, &ALL_LINKS, &Direction::BOTH),
+            75 => {
+                testbed.network.update_link(0, 3, |link, now| {
+                    link.rebind(now, RebindMode::AddressAndPort)
+                });
+                set_outages(testbed, &[3], &[]);
+            }
+            _ => {}
+        },
+    );
+    assert_eq!(received, [0; 2].map(|_| Vec::from_iter(0..175)));
+}
+
+#[test]
+fn an_expiry_drops_only_late_datagrams_and_repeats_none() {
+    for direction in Direction::BOTH {
+        // The outage lasts for 3.6 s. The other direction delivers without acknowledgments.
+        let testbed = create_clean_testbed(1, 1, 200);
+        let received = run_echo_flow(testbed, Some(3000), 150, |testbed, index| match index {
+            10 => set_outages(testbed, &[0], &[direction]),
+            100 => set_outages(testbed, &[0], &[]),
+            _ => {}
+        });
+        assert!(!received[1].contains(&15), "{direction:?}: {received:?}");
+        for indexes in received {
+            assert!(
+                indexes.is_sorted_by(|a, b| a < b),
+                "{direction:?}: {indexes:?}"
+            );
+            // Datagram 78 is 2 s old at the end of the recovery bound.
+            assert!(
+                indexes.ends_with(&Vec::from_iter(78..150)),
+                "{direction:?}: {indexes:?}"
+            );
+        }
+    }
 }
 
 #[test]

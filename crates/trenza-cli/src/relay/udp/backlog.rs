@@ -1,0 +1,169 @@
+//! The datagrams of a flow from their arrival to their acknowledgment, across streams.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::Instant;
+
+use super::deadline::Deadline;
+use crate::protocol::UdpRequest;
+use crate::relay::TrafficCounters;
+
+/// Bytes of unacknowledged datagrams in each forward or vehicle.
+const QUEUE_BUDGET: usize = 8 << 20;
+/// What a queued datagram costs besides its payload.
+const QUEUE_ENTRY_OVERHEAD: usize = size_of::<QueuedDatagram>();
+
+pub struct QueuedDatagram {
+    pub payload: Vec<u8>,
+    pub arrival: Instant,
+    /// Where it ends on the last stream that carried it.
+    pub end_offset: Option<u64>,
+    _budget: OwnedSemaphorePermit,
+}
+
+/// Bounds the memory of the queues that share it.
+pub struct QueueBudget(Arc<Semaphore>);
+
+impl Default for QueueBudget {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(QUEUE_BUDGET)))
+    }
+}
+
+impl QueueBudget {
+    /// Appends `payload` to `queue`, or counts it as dropped if the budget is used up.
+    pub fn enqueue(&self, queue: &QueueSender, payload: Vec<u8>, counters: &TrafficCounters) {
+        let cost = (payload.len() + QUEUE_ENTRY_OVERHEAD) as u32;
+        let budget = Arc::clone(&self.0).try_acquire_many_owned(cost);
+        let is_queued = budget.is_ok_and(|budget| {
+            let datagram = QueuedDatagram {
+                payload,
+                arrival: Instant::now(),
+                end_offset: None,
+                _budget: budget,
+            };
+            queue.send(datagram).is_ok()
+        });
+        counters.record_dropped_datagrams((!is_queued).into());
+    }
+}
+
+pub type QueueSender = mpsc::UnboundedSender<QueuedDatagram>;
+pub type QueueReceiver = mpsc::UnboundedReceiver<QueuedDatagram>;
+
+/// Datagrams are numbered, so that a new stream repeats none that the peer has delivered.
+pub struct Backlog {
+    queue: QueueReceiver,
+    /// Those taken from `queue`, oldest first.
+    datagrams: VecDeque<QueuedDatagram>,
+    /// The index of the first of `datagrams`.
+    first_index: u64,
+    /// How many of `datagrams` the current stream has taken.
+    written_count: usize,
+    deadline: Deadline,
+}
+
+impl Backlog {
+    pub fn new(queue: QueueReceiver, request: &UdpRequest) -> Self {
+        Self {
+            queue,
+            datagrams: VecDeque::new(),
+            first_index: 0,
+            written_count: 0,
+            deadline: Deadline::new(
+                Instant::now(),
+                request.deadline_ms,
+                request.max_extension_ms,
+            ),
+        }
+    }
+
+    pub fn first_index(&self) -> u64 {
+        self.first_index
+    }
+
+    pub fn count_datagrams(&self) -> usize {
+        self.datagrams.len() + self.queue.len()
+    }
+
+    pub fn get_max_age(&self) -> Duration {
+        self.deadline.get_max_age()
+    }
+
+    pub fn compute_expiry(&self, now: Instant) -> Option<Instant> {
+        Some(
+            self.deadline
+                .compute_expiry(now, self.get_oldest_arrival()?),
+        )
+    }
+
+    /// Waits for the next datagram that the current stream has not taken. Cancel-safe.
+    pub async fn take_unwritten(&mut self) -> Option<&mut QueuedDatagram> {
+        if self.written_count == self.datagrams.len() {
+            self.datagrams.push_back(self.queue.recv().await?);
+        }
+        self.written_count += 1;
+        self.datagrams.get_mut(self.written_count - 1)
+    }
+
+    /// Removes the datagrams that end at or before `offset` on the current stream.
+    pub fn acknowledge(&mut self, offset: u64) {
+        let written = self.datagrams.range(..self.written_count);
+        let count = written
+            .take_while(|datagram| datagram.end_offset <= Some(offset))
+            .count();
+        self.remove_oldest(count);
+    }
+
+    /// Prepares for a new stream: drops the late datagrams, and returns their number.
+    pub fn rewind(&mut self) -> usize {
+        self.written_count = 0;
+        self.datagrams
+            .extend(std::iter::from_fn(|| self.queue.try_recv().ok()));
+        let now = Instant::now();
+        let oldest_arrival = self.get_oldest_arrival().unwrap_or(now);
+        let retained_age = self.deadline.compute_retained_age(now, oldest_arrival);
+        let count = self
+            .datagrams
+            .partition_point(|datagram| now - datagram.arrival > retained_age);
+        self.remove_oldest(count);
+        count
+    }
+
+    /// Drops the datagrams that the peer may have delivered, and returns their number.
+    pub fn drop_sent(&mut self) -> usize {
+        let count = self.count_sent();
+        self.remove_oldest(count);
+        count
+    }
+
+    /// Removes the datagrams that the peer has delivered, and gives the next one `next_index`.
+    pub fn resume_at(&mut self, next_index: u64) {
+        let delivered_count = next_index.saturating_sub(self.first_index);
+        self.remove_oldest(delivered_count.min(self.count_sent() as u64) as usize);
+        self.first_index = next_index;
+    }
+
+    fn count_sent(&self) -> usize {
+        self.datagrams
+            .partition_point(|datagram| datagram.end_offset.is_some())
+    }
+
+    fn get_oldest_arrival(&self) -> Option<Instant> {
+        self.datagrams.front().map(|datagram| datagram.arrival)
+    }
+
+    fn remove_oldest(&mut self, count: usize) {
+        let Some(arrival) = self.get_oldest_arrival().filter(|_| count > 0) else {
+            return;
+        };
+        self.datagrams.drain(..count);
+        self.first_index = self.first_index.saturating_add(count as u64);
+        self.written_count = self.written_count.saturating_sub(count);
+        self.deadline
+            .record_progress(Instant::now(), arrival, self.get_oldest_arrival());
+    }
+}
