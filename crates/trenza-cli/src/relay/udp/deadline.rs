@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 /// A longer wait for the next acknowledgment is a stall. It exceeds the repair of one loss on a
 /// cellular link, but not a round trip of a satellite link whose window is still growing.
-const MIN_STALL_DURATION: Duration = Duration::from_millis(200);
+const MIN_STALL_DURATION: Duration = Duration::from_millis(500);
 
 pub struct Deadline {
     base: Duration,
@@ -51,16 +51,26 @@ impl Deadline {
         arrival: Instant,
         next_arrival: Option<Instant>,
     ) {
-        let remaining_age = now - next_arrival.unwrap_or(now);
-        self.extension = self.compute_extension(now, arrival).min(remaining_age);
+        let next_arrival = next_arrival.unwrap_or(now);
+        // The repair of a loss acknowledges what was sent during it, and leaves no backlog.
+        let added_age = self
+            .compute_stall(now, arrival)
+            .saturating_sub(next_arrival - arrival);
+        self.extension = (self.extension + added_age).min(now - next_arrival);
         self.progress_time = now;
     }
 
     fn compute_extension(&self, now: Instant, arrival: Instant) -> Duration {
+        self.max_extension
+            .min(self.extension + self.compute_stall(now, arrival))
+    }
+
+    fn compute_stall(&self, now: Instant, arrival: Instant) -> Duration {
         let wait = now - self.progress_time.max(arrival);
-        match wait < MIN_STALL_DURATION {
-            true => self.extension,
-            false => (self.extension + wait).min(self.max_extension),
+        if wait < MIN_STALL_DURATION {
+            Duration::ZERO
+        } else {
+            wait
         }
     }
 }
