@@ -8,10 +8,11 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use toml::toml;
-use trenza_cli::testbed::{Node, Upload};
+use trenza_cli::testbed::{Node, Testbed, Upload};
 
 use crate::operations::*;
 use crate::support::{finish_feeds, start_feeds, start_testbed};
+use crate::udp_forwarding::{add_udp_forward, bind_socket};
 
 fn read_process_file(node: &Node, name: &str) -> String {
     let id = node.process.as_ref().unwrap().0.id();
@@ -127,11 +128,79 @@ fn measure_throughput(connections: &[(TcpStream, TcpStream)]) -> f64 {
     (BLOCK_COUNT * block.len()) as f64 / start.elapsed().as_secs_f64()
 }
 
-fn measure_upload(create_files: impl FnOnce(&Path) -> Vec<PathBuf>) {
-    let testbed = start_direct_testbed(|_| {});
+#[test]
+#[ignore = "a measurement, which needs a release build and net.core.rmem_max of 4 MiB"]
+fn datagrams_arrive_in_order_at_the_highest_rate() {
+    const DATAGRAM_COUNT: u32 = 500_000;
+    /// Datagrams in transit, which must fit in the socket buffers.
+    const WINDOW: usize = 1024;
+    let mut addresses = None;
+    let testbed =
+        start_direct_testbed(|testbed| addresses = Some(add_udp_forward(testbed, 0, None)));
+    let [forward, service] = addresses.unwrap();
+    let (service, client) = (bind_socket(service), &bind_socket((testbed.ip(), 0).into()));
+    wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
+    socket2::SockRef::from(&service)
+        .set_recv_buffer_size(4 * MIB)
+        .unwrap();
+    let get_cpu_times = || [&testbed.agents[0], &testbed.gateways[0]].map(get_cpu_time);
+    for length in [100, 1316] {
+        let (sender, receiver) = std::sync::mpsc::sync_channel(WINDOW);
+        let (start, start_cpu_times) = (Instant::now(), get_cpu_times());
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                for index in 0..DATAGRAM_COUNT {
+                    let payload = index.to_be_bytes().repeat(length / 4);
+                    client.send_to(&payload, forward).unwrap();
+                    sender.send(payload).unwrap();
+                }
+            });
+            let mut buffer = [0; 2000];
+            for expected in receiver {
+                let length = service.recv(&mut buffer).unwrap();
+                assert!(buffer[..length] == expected);
+            }
+        });
+        let rate = f64::from(DATAGRAM_COUNT) / start.elapsed().as_secs_f64();
+        let [agent, gateway] =
+            [0, 1].map(|index| (get_cpu_times()[index] - start_cpu_times[index]) / DATAGRAM_COUNT);
+        println!(
+            "{length} bytes: {rate:.0} datagrams/s, each {agent:.1?} of the agent, {gateway:.1?} of the gateway"
+        );
+    }
+}
+
+fn send_files(testbed: &Testbed, paths: &[PathBuf]) {
+    run_successfully(testbed.agents[0].create_command("send").args(paths));
+}
+
+fn spool_files(testbed: &Testbed, paths: &[PathBuf]) {
+    let get_spool_path = |path: &Path| {
+        testbed
+            .directory()
+            .join("outbox")
+            .join(path.file_name().unwrap())
+    };
+    for path in paths {
+        fs::copy(path, get_spool_path(path)).unwrap();
+    }
+    for path in paths {
+        wait_until("a receipt", || !get_spool_path(path).exists());
+    }
+}
+
+fn measure_upload(
+    create_files: impl FnOnce(&Path) -> Vec<PathBuf>,
+    upload: fn(&Testbed, &[PathBuf]),
+) {
+    let testbed = start_direct_testbed(|testbed| {
+        testbed.agents[0]
+            .merge_config(toml! { spool_directory = "outbox" })
+            .unwrap();
+    });
     let paths = create_files(testbed.directory());
     let start = Instant::now();
-    run_successfully(testbed.agents[0].create_command("send").args(&paths));
+    upload(&testbed, &paths);
     let duration = start.elapsed();
     let [agent_mib, gateway_mib] =
         [&testbed.agents[0], &testbed.gateways[0]].map(get_peak_memory_mib);
@@ -155,25 +224,32 @@ fn create_random_file(directory: &Path, size_mb: usize) -> Vec<PathBuf> {
 
 #[test]
 fn memory_does_not_grow_with_the_size_of_a_file() {
-    measure_upload(|directory| create_random_file(directory, 250));
+    measure_upload(|directory| create_random_file(directory, 250), send_files);
 }
 
 #[test]
 #[ignore = "needs 15 GB of disk"]
 fn a_5_gb_file_is_saved_in_bounded_memory() {
-    measure_upload(|directory| create_random_file(directory, 5000));
+    measure_upload(|directory| create_random_file(directory, 5000), send_files);
+}
+
+fn create_small_files(directory: &Path) -> Vec<PathBuf> {
+    let create_file = |index: usize| {
+        let path = directory.join(index.to_string());
+        fs::write(&path, generate_bytes(4096)).unwrap();
+        path
+    };
+    (0..10_000).map(create_file).collect()
 }
 
 #[test]
 #[ignore = "a measurement; its duration depends on the disk's fsync time"]
 fn ten_thousand_small_files_are_saved_in_bounded_memory() {
-    measure_upload(|directory| {
-        let paths: Vec<_> = (0..10_000)
-            .map(|index| directory.join(format!("{index}")))
-            .collect();
-        paths
-            .iter()
-            .for_each(|path| fs::write(path, generate_bytes(4096)).unwrap());
-        paths
-    });
+    measure_upload(create_small_files, send_files);
+}
+
+#[test]
+#[ignore = "a measurement; its duration depends on the disk's fsync time"]
+fn ten_thousand_spooled_files_are_saved_in_bounded_memory() {
+    measure_upload(create_small_files, spool_files);
 }
