@@ -64,6 +64,7 @@ impl ConnectionRef<'_> {
         self.connection
             .streams
             .set_send_window((rate as f32 * period.as_secs_f32()) as u64);
+        self.connection.streams.set_send_rate(rate);
         self.connection.account_memory(self.shared);
         self.connection.streams.write(self.shared.now, id, data)
     }

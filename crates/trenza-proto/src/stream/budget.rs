@@ -61,11 +61,15 @@ impl SendBudget {
         self.full_classes |= u8::from(backlog >= 2 * self.send_window) << class.index();
     }
 
+    pub fn is_class_full(&self, class: Class) -> bool {
+        self.full_classes & (1 << class.index()) != 0
+    }
+
     fn get_send_window(&self, class: Class) -> u64 {
-        if self.full_classes & (1 << class.index()) == 0 {
-            self.send_window
-        } else {
+        if self.is_class_full(class) {
             SHARED_SEND_WINDOW
+        } else {
+            self.send_window
         }
     }
 
@@ -120,8 +124,8 @@ impl SendBudget {
 
     /// Removes the first waiting writer if its class has room.
     ///
-    /// All writers of a class resume together, since any one might not use the room. The buffer
-    /// must first have room for many packets, so that this is rare.
+    /// Several writers resume together, since any one might not use the room. The buffer must
+    /// first have room for many packets, so that this is rare.
     pub fn pop_resumable_waiter(&mut self) -> Option<StreamId> {
         let &(class, _, id) = self.waiting.first()?;
         let min_room = (self.buffer_limit / RESERVE_DIVISOR).max(1);

@@ -5,6 +5,13 @@ use std::collections::BTreeSet;
 use super::send_half::SendHalf;
 use crate::{Class, ClassSet, StreamId};
 
+/// A turn lasts for at most 1/2,000 s, which is one packet up to about 20 Mbit/s. On faster links, a
+/// turn for each packet would wake the reader and the writer for each packet (journal/tunnel.md).
+const MIN_TURNS_PER_SECOND: u32 = 2000;
+/// Turns are shorter if all streams would otherwise not get this many.
+const MIN_ROUNDS_PER_SECOND: u32 = 4;
+const MAX_TURN_LENGTH: u32 = 16 << 10;
+
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 enum Group {
     /// Streams with lost data, in turn and before all others.
@@ -28,6 +35,8 @@ struct Position {
 pub(super) struct QueueEntry {
     position: Option<Position>,
     pending_count: u64,
+    /// Bytes sent in the current turn.
+    turn_length: u32,
     /// The stream was predicted to miss its deadline.
     pub is_late: bool,
 }
@@ -37,7 +46,8 @@ pub(super) struct QueueEntry {
 pub(super) struct SendQueue {
     streams: BTreeSet<(Position, StreamId)>,
     backlogs: [u64; Class::ALL.len()],
-
+    /// Bytes per second of the working links.
+    pub send_rate: u32,
     turn_count: u64,
     /// Bit `n` is set if `Class::ALL[n]` last served a stream with a deadline. Such streams
     /// alternate with the others, so that neither group starves.
@@ -89,11 +99,21 @@ impl SendQueue {
         self.reposition(id, half, false);
     }
 
-    /// Like [`SendQueue::update`] after the stream has sent a frame, which ends its turn.
-    pub fn end_turn(&mut self, id: StreamId, half: &mut SendHalf) {
+    /// Like [`SendQueue::update`] after the stream has sent a frame, which may end its turn.
+    pub fn record_frame(&mut self, id: StreamId, half: &mut SendHalf) {
         self.served_deadline &= !(1 << half.class.index());
         self.served_deadline |= u8::from(half.deadline.is_some()) << half.class.index();
-        self.reposition(id, half, self.streams.len() > 1);
+        let stream_count = self.streams.len() as u32;
+        let turn_rate = MIN_TURNS_PER_SECOND.max(MIN_ROUNDS_PER_SECOND * stream_count);
+        let entry = &mut half.queue_entry;
+        entry.turn_length += entry
+            .pending_count
+            .saturating_sub(half.buffer.pending_count()) as u32;
+        if entry.turn_length >= MAX_TURN_LENGTH.min(self.send_rate / turn_rate) {
+            entry.turn_length = 0;
+        }
+        let has_turn_ended = entry.turn_length == 0 && stream_count > 1;
+        self.reposition(id, half, has_turn_ended);
     }
 
     fn reposition(&mut self, id: StreamId, half: &mut SendHalf, has_turn_ended: bool) {

@@ -31,7 +31,7 @@ impl Streams {
         let (id, skip) = self.select_stream(request, writer.remaining())?;
         let half = &mut self.table.streams.get_mut(&id)?.send;
         let written = half.write_pending(id, ChunkRequest { skip, ..request }, writer)?;
-        self.queue.end_turn(id, half);
+        self.queue.record_frame(id, half);
         self.budget
             .record_backlog(half.class, self.queue.backlog(half.class));
         if self.budget.resume_stream_writer(half) {

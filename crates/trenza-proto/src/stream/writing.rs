@@ -115,6 +115,11 @@ impl Streams {
         self.budget.set_send_window(bytes);
     }
 
+    /// Sets the bytes per second that decide the length of a stream's turn.
+    pub fn set_send_rate(&mut self, rate: u64) {
+        self.queue.send_rate = rate.try_into().unwrap_or(u32::MAX);
+    }
+
     /// The earliest deadline of a stream, or [`Instant::NEVER`].
     pub fn next_deadline(&self) -> Instant {
         let first = self.deadlines.first_key_value();
@@ -179,6 +184,13 @@ impl Streams {
             if let Some(half) = self.table.get_open_sender(id) {
                 half.waiting = None;
                 self.events.push_back(StreamEvent::Writable(id));
+                // Each acknowledged frame of the class's backlog resumes one more. Thousands at
+                // once would find the room taken.
+                self.budget
+                    .record_backlog(half.class, self.queue.backlog(half.class));
+                if self.budget.is_class_full(half.class) {
+                    break;
+                }
             }
         }
         self.report_data_blocked();

@@ -47,6 +47,46 @@ fn streams_take_turns_after_retransmissions() {
 }
 
 #[test]
+fn turns_are_longer_on_a_fast_link_unless_a_round_would_take_too_long() {
+    for (stream_count, rate, expected) in [
+        (2, 2_000_000, [0, 1, 0, 1, 0, 1]),
+        (2, 6_000_000, [0, 0, 0, 1, 1, 1]),
+        (1000, 6_000_000, [0, 0, 1, 1, 2, 2]),
+    ] {
+        let mut client = create_sender(stream_count, 10_000);
+        client.streams.set_send_rate(rate);
+        assert_eq!(list_senders(&mut client), expected);
+    }
+}
+
+#[test]
+fn blocked_writers_resume_singly_until_their_class_has_no_backlog() {
+    let config = TransportConfig {
+        max_send_buffer: 1 << 20,
+        ..TransportConfig::default()
+    };
+    let [mut client, mut server] = create_peers(&config);
+    let ids = [(); 200].map(|()| client.open(Class::Video));
+    let blocked_ids: Vec<_> = ids.into_iter().filter(|id| client.fill(*id) == 0).collect();
+    let count_resumed = |client: &mut Peer| {
+        let events = std::iter::from_fn(|| client.streams.poll_event());
+        events
+            .filter(|event| matches!(event, StreamEvent::Writable(id) if blocked_ids.contains(id)))
+            .count()
+    };
+    let first_count = loop {
+        let packet = client.send_packet(1200, 0, 0).unwrap();
+        client.acknowledge(&packet);
+        if let count @ 1.. = count_resumed(&mut client) {
+            break count;
+        }
+    };
+    assert_eq!(first_count, 1);
+    client.flush_to(&mut server);
+    assert_eq!(count_resumed(&mut client), blocked_ids.len() - 1);
+}
+
+#[test]
 fn streams_with_deadlines_go_in_order_and_starve_no_other() {
     let mut client = create_sender(3, 3000);
     client
