@@ -46,3 +46,10 @@ address token names only an IP address. `scenarios/regressions/` keeps examples.
 
 Removing faults, flows and links while the same check still fails left two faults or fewer in most
 of the failures, which made a digest of two lines for each enough to sort them.
+
+## Abandoned frames need a signal
+
+Every frame that was never read completely used to count as abandoned, so a video flow that stopped for good was no stall, and
+an undelivered RESET_STREAM went unseen. Now the receiver must get data or a reset within the bound. Matching each reset to its frame
+was rejected: a reset that overtakes the stream's header names no frame. The stricter rule failed 1 of 4,000 schedules, through
+the workload: it skipped a flow's last frames after a reconnect without any signal. It now opens the last one's stream, which is reset.

@@ -47,6 +47,9 @@ pub enum EventKind {
     SinkValidated,
     /// The vehicle closed the connection to a draining node, after it had connected to the next.
     Retired,
+    /// The receiver saw the reset of a frame's stream. One that precedes the stream's header counts for
+    /// each video flow of the connection.
+    FrameReset,
 }
 
 /// Counters of one vehicle's links between two window boundaries.

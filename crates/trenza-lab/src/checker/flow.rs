@@ -11,8 +11,8 @@ use super::tally::Selection;
 use crate::recording::EventKind;
 use crate::scenario::{FlowClass, Metric};
 use crate::time::{
-    NEVER, Period, SECOND, Time, intersect, measure, merge_periods, subtract_periods,
-    to_milliseconds, to_seconds,
+    NEVER, Period, SECOND, Time, find_current_or_next, intersect, measure, merge_periods,
+    subtract_periods, to_milliseconds, to_seconds,
 };
 
 /// Payload counts for `goodput_percent` if it is read within this time after the window.
@@ -41,6 +41,13 @@ impl FlowChecker<'_, '_, '_> {
         let end = self.vehicle_crash.unwrap_or(self.vehicle.plan.duration);
         let stalls = history.list_stalls(end);
         self.check_recovery(&stalls);
+        let mut unsignaled = history.list_unsignaled_periods(end);
+        // A period within a stall has been counted.
+        unsignaled.retain(|period| {
+            find_current_or_next(&stalls, period.start)
+                .is_none_or(|stall| stall.start > period.start)
+        });
+        self.check_recovery(&unsignaled);
         let final_stall = stalls
             .last()
             .filter(|stall| Some(stall.start) >= history.list_read_times().last());

@@ -143,7 +143,7 @@ impl<'a> History<'a> {
     }
 
     /// The periods, up to `end`, in which generated data was waiting and nothing was read. A frame
-    /// that was never read completely is abandoned, and does not wait.
+    /// that was never read completely does not wait here; see [`Self::list_unsignaled_periods`].
     pub fn list_stalls(&self, end: Time) -> Vec<Period> {
         let mut settled = RangeSet::new();
         if self.flow.deadline().is_some() {
@@ -164,6 +164,27 @@ impl<'a> History<'a> {
         }
         self.add_stalls(previous_read..end, &settled, &mut stalls);
         stalls
+    }
+
+    /// The periods, up to `end`, in which a video flow had generated a frame and its receiver got neither
+    /// data nor a reset. Without that signal, a frame is not abandoned.
+    pub fn list_unsignaled_periods(&self, end: Time) -> Vec<Period> {
+        if self.flow.deadline().is_none() {
+            return Vec::new();
+        }
+        let is_signal =
+            |event: &&Event| matches!(event.kind, EventKind::Read(_) | EventKind::FrameReset);
+        let signals = self.events.iter().filter(is_signal).map(|event| event.time);
+        let gaps = [0]
+            .into_iter()
+            .chain(signals.clone())
+            .zip(signals.chain([end]));
+        gaps.filter_map(|(previous, next)| {
+            let frame = self.flow.count_units_before(previous + 1);
+            Some(self.flow.get_generation_time(frame)?..next.min(end))
+        })
+        .filter(|period| !period.is_empty())
+        .collect()
     }
 
     /// When a connection first delivered data that was generated after `time`.

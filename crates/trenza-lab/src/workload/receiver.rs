@@ -123,8 +123,11 @@ impl<R> Receiver<R> {
         while let Some((stream, cursor)) = self.items.get_mut(index) {
             let start = cursor.remaining.start;
             let result = cursor.read(context, scope, transport, stream);
-            if result == Err(StreamError::Reset) && scope.flow.deadline().is_none() {
-                cursor.report_error(context, scope, "reset of a file's stream".into());
+            if result == Err(StreamError::Reset) {
+                match scope.flow.deadline() {
+                    Some(_) => context.record(scope, EventKind::FrameReset),
+                    None => cursor.report_error(context, scope, "reset of a file's stream".into()),
+                }
             }
             let range = start..cursor.remaining.start;
             self.record_read(context, scope, range);

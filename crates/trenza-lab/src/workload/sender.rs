@@ -127,7 +127,10 @@ impl<S> Sender<S> {
         let deadline = flow.deadline().and_then(|deadline| {
             Some(flow.get_generation_time(flow.find_unit(self.offset))? + deadline)
         });
-        if deadline.is_some_and(|deadline| deadline <= now) {
+        // The next frame's header signals a skipped frame. Without one, the reset of its own stream does.
+        if deadline.is_some_and(|deadline| deadline <= now)
+            && flow.find_stream_end(self.offset) < self.find_limit(flow, now)
+        {
             return Err(StreamError::Reset);
         }
         if let Pattern::Upload(upload) = flow.profile.pattern

@@ -257,10 +257,20 @@ impl<S, R> Session<S, R> {
                 (Ok(Some(_)), None) | (Err(StreamError::Blocked), _) => index += 1,
                 (result, _) => {
                     self.new_items.remove(index);
-                    if result.is_ok() {
-                        self.report_invalid_header(context);
+                    match result {
+                        Ok(_) => self.report_invalid_header(context),
+                        Err(StreamError::Reset) => self.record_frame_reset(context),
+                        Err(_) => {}
                     }
                 }
+            }
+        }
+    }
+
+    fn record_frame_reset(&self, context: &mut Context) {
+        for end in &self.flows {
+            if matches!(end.role, Role::Receiver(_)) && end.flow.deadline().is_some() {
+                context.record_event(end.flow.id, self.attempt, EventKind::FrameReset);
             }
         }
     }

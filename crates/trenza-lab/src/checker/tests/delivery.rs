@@ -79,17 +79,29 @@ fn flow_that_never_resumes_is_a_violation_with_undelivered_messages() {
 }
 
 #[test]
-fn abandoned_frames_are_late_but_no_stall() {
+fn unread_frames_are_a_stall_unless_their_streams_are_reset() {
     let plan = create_plan("");
     let is_abandoned =
         |flow, generated| flow == VIDEO && (10 * SECOND..16 * SECOND).contains(&generated);
-    let recording = record_deliveries(&plan, |flow, generated| {
+    let mut recording = record_deliveries(&plan, |flow, generated| {
         if is_abandoned(flow, generated) {
             NEVER
         } else {
             generated
         }
     });
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::RecoveryViolationCount),
+        1.0
+    );
+    for second in 11..16 {
+        add_event(
+            &mut recording,
+            second * SECOND,
+            VIDEO,
+            EventKind::FrameReset,
+        );
+    }
     assert_eq!(
         measure_metric(&plan, &recording, Metric::RecoveryViolationCount),
         0.0
