@@ -122,6 +122,11 @@ impl Connection {
             self.streams.release_events();
             path.received.cancel_ack();
         }
+        // A suspect link has usually lost only one packet, and the carrier may be much slower.
+        if carrier != Some(index) && path.get_working_link(&shared.links).is_some() {
+            path.received.request_ack(shared.now);
+            path.is_ack_pinned = true;
+        }
         Some(Transmit::from_datagram(self.paths[carrier?].route, length?))
     }
 

@@ -45,6 +45,8 @@ impl Connection {
         };
         let path = &mut self.paths[index];
         path.sent.validate_ack(ack)?;
+        path.sent
+            .record_largest_acknowledged(ack, source == path.route);
         for chunk in path.sent.take_stranded(ack) {
             self.streams
                 .on_acknowledged(Instant::ZERO, SentStreamFrame::Data(chunk));

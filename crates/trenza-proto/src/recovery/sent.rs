@@ -117,7 +117,7 @@ impl SentPackets {
     }
 
     /// Checks that `ack` names only packets that were sent (RFC 9000 section 13.1).
-    pub(crate) fn validate_ack(&mut self, ack: &Ack<'_>) -> Result<(), TransportError> {
+    pub(crate) fn validate_ack(&self, ack: &Ack<'_>) -> Result<(), TransportError> {
         let is_skipped =
             |range: Range<u64>| self.last_skipped > 0 && range.contains(&self.last_skipped);
         if ack.largest >= self.next_number || ack.ranges().any(is_skipped) {
@@ -127,8 +127,18 @@ impl SentPackets {
             );
             return Err(ErrorCode::PROTOCOL_VIOLATION.with_reason(reason));
         }
-        self.acknowledged_end = self.acknowledged_end.max(ack.largest + 1);
         Ok(())
+    }
+
+    /// Raises the largest acknowledged number, below which packets count as lost. A frame from another
+    /// link may have overtaken those that report lower numbers, so it counts only if it reaches back to
+    /// the oldest packet.
+    pub(crate) fn record_largest_acknowledged(&mut self, ack: &Ack<'_>, is_own_link: bool) {
+        let is_reached =
+            |oldest: &SentPacket| ack.ranges().any(|range| range.start <= oldest.number);
+        if is_own_link || self.oldest().is_none_or(is_reached) {
+            self.acknowledged_end = self.acknowledged_end.max(ack.largest + 1);
+        }
     }
 
     /// Moves the packets that `ack` covers to `acknowledged`, in ascending order.
