@@ -15,13 +15,11 @@ use crate::{Class, Instant};
 
 /// For each class, the packets whose loss delays a reader, as a multiple of one packet's loss rate.
 const LOSS_WEIGHTS: [f32; 4] = [1.0, 2.0, 6.0, 12.0];
-/// A slower path skips this multiple of the difference in arrival, so that a bulk packet which it
-/// loses is repaired in time (journal/window-limited-streams.md).
-const BULK_SKIP_FACTOR: f32 = 1.5;
-/// Seconds more, for detecting that loss. They matter when the delays are close.
+/// A slower path skips this many seconds more of bulk data, for detecting a loss. They matter when the
+/// delays are close (journal/window-limited-streams.md).
 const BULK_SKIP_MARGIN: f32 = 0.02;
-/// It also skips this many of its RTTs, times the loss rate by which it exceeds a faster path.
-const EXCESS_LOSS_WEIGHT: f32 = 4.0;
+/// For that skip, the lossier of two links is later by this many of its RTTs times the difference in loss.
+const EXCESS_LOSS_WEIGHT: f32 = 6.0;
 /// Added to the predicted arrival on a link with an overdue packet.
 const SUSPECT_PENALTY: Duration = Duration::from_millis(50);
 
@@ -175,10 +173,10 @@ impl Ranking {
                 {
                     return u64::MAX;
                 }
-                let excess_loss =
-                    (slower.congestion.loss_rate() - link.congestion.loss_rate()).max(0.0);
-                lead += EXCESS_LOSS_WEIGHT * excess_loss * slower.rtt.smoothed().as_secs_f32();
-                lead = lead * BULK_SKIP_FACTOR + BULK_SKIP_MARGIN;
+                let excess_loss = slower.congestion.loss_rate() - link.congestion.loss_rate();
+                let lossier = if excess_loss > 0.0 { slower } else { link };
+                lead += EXCESS_LOSS_WEIGHT * excess_loss * lossier.rtt.smoothed().as_secs_f32();
+                lead = lead.max(0.0) + BULK_SKIP_MARGIN;
             }
             let capacity = lead
                 * link
@@ -203,7 +201,7 @@ fn predict_arrival(path: &Path, link: &Link, class: Class) -> Duration {
     let rtt = link.rtt.smoothed();
     // Bulk's full weight would rank a lossless link first even if it is far slower.
     let weighted_class = if class == Class::Bulk {
-        Class::Standard
+        Class::Video
     } else {
         class
     };

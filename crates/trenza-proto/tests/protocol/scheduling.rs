@@ -17,8 +17,8 @@ fn start_upload(network: &mut Network, class: Class) -> Feed {
     Feed::start(network, pair, true, 1 << 40, Duration::from_secs(3600))
 }
 
-/// Bytes that one stream delivers in a fixed time after its start-up. `window` 0 tunes itself.
-fn measure_upload(links: &[LinkParameters], window: u64) -> u64 {
+/// A network whose gateway has a stream receive window of `window` bytes. 0 tunes itself.
+fn start_network(links: &[LinkParameters], window: u64, seed: u8) -> Network {
     let mut setup = Setup::new(
         links
             .iter()
@@ -34,7 +34,13 @@ fn measure_upload(links: &[LinkParameters], window: u64) -> u64 {
         };
         setup.servers[0].transport = Arc::new(config);
     }
-    let mut network = setup.start();
+    setup.seed = seed;
+    setup.start()
+}
+
+/// Bytes that one stream delivers in a fixed time after its start-up.
+fn measure_upload(links: &[LinkParameters], window: u64, seed: u8) -> u64 {
+    let mut network = start_network(links, window, seed);
     let mut feeds = [start_upload(&mut network, Class::Bulk)];
     run_feeds(&mut network, &mut feeds, Duration::from_secs(15));
     let before = feeds[0].read;
@@ -43,24 +49,26 @@ fn measure_upload(links: &[LinkParameters], window: u64) -> u64 {
 }
 
 /// Ratio, window and links of the `pairs` that give a stream under 97% of what their better link
-/// gives, with each of `windows`. The lowest ratio is first.
+/// gives, with each of `windows`, in the sum of `seed_count` runs. The lowest ratio is first.
 fn list_harmful_pairs(
     pairs: &[[LinkParameters; 2]],
     windows: &[u64],
+    seed_count: u8,
 ) -> Vec<(f64, u64, [LinkParameters; 2])> {
     let compare = |window: u64| {
+        let measure = |links: &[LinkParameters]| -> u64 {
+            (0..seed_count)
+                .map(|seed| measure_upload(links, window, seed))
+                .sum()
+        };
         let mut alone = BTreeMap::new();
         let mut measure_alone = |link: LinkParameters| {
             let entry = alone.entry((link.0, link.1, link.2.to_bits()));
-            *entry.or_insert_with(|| measure_upload(&[link], window))
+            *entry.or_insert_with(|| measure(&[link]))
         };
         let ratios = pairs.iter().map(|pair| {
             let best = measure_alone(pair[0]).max(measure_alone(pair[1]));
-            (
-                measure_upload(pair, window) as f64 / best as f64,
-                window,
-                *pair,
-            )
+            (measure(pair) as f64 / best as f64, window, *pair)
         });
         ratios.collect::<Vec<_>>()
     };
@@ -93,7 +101,7 @@ fn adding_a_path_never_lowers_a_streams_rate() {
     ];
     let pairs = firsts.map(|first| seconds.map(|second| [first, second]));
     let windows = [32 << 10, 64 << 10, 128 << 10, 256 << 10, 1 << 20, 0];
-    assert_eq!(list_harmful_pairs(pairs.as_flattened(), &windows), []);
+    assert_eq!(list_harmful_pairs(pairs.as_flattened(), &windows, 1), []);
 }
 
 #[test]
@@ -103,12 +111,35 @@ fn a_slow_path_does_not_hold_up_a_window_limited_stream_on_a_lossy_one() {
         [(6000, 150, 2.0), (1000, 150, 0.0)],
         [(6000, 300, 5.0), (1000, 30, 2.0)],
     ];
-    assert_eq!(list_harmful_pairs(&pairs, &[64 << 10, 128 << 10]), []);
+    assert_eq!(list_harmful_pairs(&pairs, &[64 << 10, 128 << 10], 1), []);
+}
+
+#[test]
+fn a_fast_lossy_path_does_not_hold_up_a_window_limited_stream_on_a_lossless_one() {
+    let pairs = [
+        [(6000, 150, 0.0), (1000, 60, 5.0)],
+        [(6000, 650, 0.0), (1000, 300, 5.0)],
+    ];
+    assert_eq!(list_harmful_pairs(&pairs, &[128 << 10, 256 << 10], 1), []);
+}
+
+#[test]
+fn acknowledgments_that_overtake_each_other_cause_no_spurious_loss() {
+    for other in [(1000, 30, 0.0), (1000, 650, 5.0)] {
+        let mut network = start_network(&[(6000, 300, 5.0), other], 0, 0);
+        let mut feeds = [start_upload(&mut network, Class::Bulk)];
+        for _ in 0..600 {
+            run_feeds(&mut network, &mut feeds, milliseconds(100));
+            for link in network.client.link_stats() {
+                assert!(link.loss_rate < 0.12, "{other:?}: {link:?}");
+            }
+        }
+    }
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn adding_a_path_rarely_lowers_a_streams_rate_at_any_rtt_or_loss() {
+fn adding_a_path_never_lowers_a_streams_rate_at_any_rtt_or_loss() {
     let list_links = |rates: &[u64]| {
         let mut links = Vec::new();
         for rtt in [30, 60, 150, 300, 650] {
@@ -123,9 +154,13 @@ fn adding_a_path_rarely_lowers_a_streams_rate_at_any_rtt_or_loss() {
         .into_iter()
         .flat_map(|first| seconds.iter().map(move |second| [first, *second]));
     let windows = [64 << 10, 128 << 10, 256 << 10, 1 << 20, 0];
-    let harmful = list_harmful_pairs(&Vec::from_iter(pairs), &windows);
-    println!("{} of 2,250: {harmful:.3?}", harmful.len());
-    assert!(harmful.len() < 30 && harmful.iter().all(|(ratio, ..)| *ratio > 0.8));
+    let doubtful = list_harmful_pairs(&Vec::from_iter(pairs), &windows, 1);
+    println!("under 97% with one seed: {doubtful:.3?}");
+    // Random loss moves the rate of a single window-limited run by up to 5%.
+    let harmful = doubtful
+        .into_iter()
+        .flat_map(|(_, window, pair)| list_harmful_pairs(&[pair], &[window], 16));
+    assert_eq!(Vec::from_iter(harmful), []);
 }
 
 #[test]
