@@ -10,11 +10,15 @@ use trenza_proto::CongestionAlgorithm::{Cubic, MaxFilter, Model};
 
 /// Asserts `is_expected` of the default controller on each case whose name starts with `group`.
 fn check_group(group: &str, is_expected: impl Fn(&Outcome) -> bool) {
+    check_group_with_seeds(group, 3, is_expected);
+}
+
+fn check_group_with_seeds(group: &str, seed_count: u64, is_expected: impl Fn(&Outcome) -> bool) {
     let mut cases = list_cases();
     cases.retain(|(name, _)| name.starts_with(group));
     assert!(!cases.is_empty(), "no case name starts with {group:?}");
     for (name, case) in cases {
-        for seed in 0..3 {
+        for seed in 0..seed_count {
             let outcome = run_case(&case, Model, seed);
             let delays = [0.5, 0.95, 0.999].map(|quantile| outcome.get_delay_quantile(quantile));
             let summary = Outcome {
@@ -89,6 +93,11 @@ fn queues_no_more_than_the_initial_window_on_the_slowest_link() {
     check_group("start 256k", |outcome| {
         outcome.get_delay_quantile(1.0) < 550.0
     });
+}
+
+#[test]
+fn regains_its_rate_after_heavy_random_loss() {
+    check_group_with_seeds("after", 30, |outcome| outcome.utilization > 0.9);
 }
 
 #[test]

@@ -37,6 +37,10 @@ const MAX_GROWTH: f32 = 0.2;
 /// a cut, the loss has another cause, and the ceiling is void after this many packets without loss.
 const STEADY_DELIVERY_SHARE: f32 = 0.75;
 const RECOVERY_PACKETS: u32 = 12;
+/// Those packets may be a pause in the loss, so this share of the peak delivery rate outlasts them.
+const PEAK_DECAY: f32 = 0.9;
+/// No supported link delivers less because of a rate limit.
+const MIN_LIMITED_RATE: f32 = 0.85 * MIN_CEILING;
 /// The sender may probe if the ceiling is the first multiple of its rate. At the second it is void.
 const HEADROOM_FACTOR: f32 = 1.2;
 const VOID_FACTOR: f32 = 2.0;
@@ -54,8 +58,10 @@ pub struct LossLimit {
     lost_count: u32,
     /// The delivery rate of the previous interval, if its loss was excessive.
     lossy_rate: Option<f32>,
-    /// The delivery rate at the last cut, unless an interval without excessive loss followed.
-    cut_rate: Option<f32>,
+    /// Whether the loss has been excessive ever since the last cut.
+    is_cutting: bool,
+    /// The highest delivery rate at a recent cut.
+    peak_cut_rate: f32,
     /// The packets since the last loss, if the cuts have not cured the loss.
     recovery_count: Option<u32>,
 }
@@ -72,7 +78,8 @@ impl LossLimit {
             packet_count: 0,
             lost_count: 0,
             lossy_rate: None,
-            cut_rate: None,
+            is_cutting: false,
+            peak_cut_rate: 0.0,
             recovery_count: None,
         }
     }
@@ -101,7 +108,10 @@ impl LossLimit {
             }
         });
         if self.recovery_count >= Some(RECOVERY_PACKETS) {
-            *self = Self::new(feedback.now);
+            *self = Self {
+                peak_cut_rate: PEAK_DECAY * self.peak_cut_rate,
+                ..Self::new(feedback.now)
+            };
         }
         self.acknowledged_bytes += batch.acknowledged_bytes as f32;
         self.packet_count += batch.acknowledged_count + batch.lost_count;
@@ -143,24 +153,29 @@ impl LossLimit {
     }
 
     fn cut_ceiling(&mut self, delivery_rate: f32, rate: f32) {
-        let previous_rate = self.cut_rate.replace(delivery_rate);
-        if previous_rate.is_some_and(|previous| delivery_rate < STEADY_DELIVERY_SHARE * previous) {
+        self.peak_cut_rate = self.peak_cut_rate.max(delivery_rate);
+        if delivery_rate < (STEADY_DELIVERY_SHARE * self.peak_cut_rate).max(MIN_LIMITED_RATE) {
             self.recovery_count = Some(0);
         }
-        let min_share = previous_rate.map_or(FIRST_CUT_SHARE, |_| FURTHER_CUT_SHARE);
+        let min_share = if std::mem::replace(&mut self.is_cutting, true) {
+            FURTHER_CUT_SHARE
+        } else {
+            FIRST_CUT_SHARE
+        };
         self.limit = (delivery_rate / (1.0 - self.random_loss)).clamp(min_share * rate, rate);
         self.ceiling = (BACKOFF * self.limit).max(MIN_CEILING);
         self.growth = 0.0;
     }
 
     fn raise_ceiling(&mut self, duration: f32, rate: f32) {
-        self.cut_rate = None;
+        self.is_cutting = false;
         for _ in 0..(duration / STEP_DURATION).clamp(1.0, MAX_STEPS) as u8 {
             self.growth = (self.growth * GROWTH_FACTOR + ACCELERATION).min(MAX_GROWTH);
             self.ceiling *= 1.0 + self.growth;
         }
         if self.ceiling > VOID_FACTOR * rate {
             (self.ceiling, self.limit) = (f32::INFINITY, f32::INFINITY);
+            self.peak_cut_rate = 0.0;
         }
     }
 }

@@ -107,6 +107,16 @@ impl Case {
         self
     }
 
+    /// The link has `loss_percent` from 5 to 10 s. The measurement covers 2 to 4 s after that.
+    fn with_loss_phase(mut self, loss_percent: u8) -> Self {
+        let lossy = self.clone().with_noise(loss_percent, 0).link;
+        self.changes = vec![
+            (millis(5000), Change::Link(lossy.into())),
+            (millis(10_000), Change::Link(self.link.clone().into())),
+        ];
+        self.with_period(12_000..14_000)
+    }
+
     /// A black hole ends at 10 s, at a new address if `port_only` is given. The measurement covers
     /// the third to the sixth RTT after it.
     fn with_outage(mut self, port_only: Option<bool>) -> Self {
@@ -168,6 +178,8 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("step 130ms to 30ms", Case::new(10_000, 130).with_step(10_000, 30).with_period(10_000..20_000)),
         ("step 60% loss to none", cell().with_noise(60, 0).with_recovery().with_period(12_000..15_000)),
         ("step policer to none", cell().with_policer(2000, 30_000).with_recovery().with_period(15_000..18_000)),
+        ("after 25% loss 10M 70ms 3%", Case::new(10_000, 70).with_noise(3, 0).with_loss_phase(25)),
+        ("after 40% loss 10M 70ms 3%", Case::new(10_000, 70).with_noise(3, 0).with_loss_phase(40)),
         ("fall 5M 100ms to 256k 470ms 5%", Case::new(5000, 100).with_noise(2, 9).with_fall(Case::new(256, 470).with_queue(200).with_noise(5, 0))),
         ("fall 5M 30ms to 256k 270ms 2%", Case::new(5000, 30).with_fall(Case::new(256, 270).with_queue(200).with_noise(2, 0))),
         ("fall 2M 380ms to 256k 650ms 4%", Case::new(2000, 380).with_fall(Case::new(256, 650).with_noise(4, 10))),
