@@ -196,7 +196,7 @@ impl Forward {
                 .record_dropped_datagrams(state.backlog.drop_sent());
         }
         self.counters
-            .record_dropped_datagrams(state.backlog.rewind());
+            .record_dropped_datagrams(state.backlog.rewind(&lease.connection));
         let reply_count = state.next_delivery_index;
         let request = Request::Udp(UdpRequest {
             resume: Some(ResumePoint {

@@ -152,7 +152,7 @@ impl Session {
     ) -> Result<()> {
         let flow = self.open_udp_flow(service, request).await?;
         let prefix = self.build_proxy_header(service, flow.socket.peer_addr()?)?;
-        let result = flow.relay(request, &prefix, stream).await;
+        let result = flow.relay(&self.connection, request, &prefix, stream).await;
         if result.is_err() {
             tokio::spawn(flow.wait_for_next_stream(self.connection.clone(), stream.send.id()));
         }

@@ -49,6 +49,7 @@ impl UdpFlow {
     /// Relays on `stream`, and puts `prefix` before each payload for the service.
     pub async fn relay(
         &self,
+        connection: &Connection,
         request: &UdpRequest,
         prefix: &[u8],
         stream: &mut Stream,
@@ -65,7 +66,7 @@ impl UdpFlow {
         let relay = async {
             let mut state = self.state.lock().await;
             self.counters
-                .record_dropped_datagrams(state.backlog.rewind());
+                .record_dropped_datagrams(state.backlog.rewind(connection));
             match request.resume {
                 Some(resume) => state.backlog.resume_at(resume.reply_count),
                 None => self
@@ -95,7 +96,10 @@ impl UdpFlow {
             let backlog = &mut self.state.lock().await.backlog;
             // The agent may repeat datagrams until their deadline.
             let timeout = udp::IDLE_TIMEOUT.max(backlog.get_max_age());
-            let drop_late = || self.counters.record_dropped_datagrams(backlog.rewind());
+            let drop_late = || {
+                self.counters
+                    .record_dropped_datagrams(backlog.rewind(&connection))
+            };
             tokio::time::timeout(timeout, self.receive_replies(drop_late)).await?
         };
         tokio::select! {

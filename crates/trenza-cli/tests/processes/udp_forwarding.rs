@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use toml::toml;
 use trenza_cli::testbed::{Feed, FeedRate, Process, Service, Testbed, WAIT_TIMEOUT};
-use trenza_emulator::{Direction, RebindMode};
+use trenza_emulator::{Direction, LinkConfig, RebindMode};
 
 use crate::operations::*;
 use crate::support::{ALL_LINKS, create_testbed, set_outages, start_feeds};
@@ -130,12 +130,12 @@ fn the_default_deadline_covers_a_busy_vehicles_first_failover_to_satellite() {
 /// Sends `datagram_count` numbered datagrams to an echo service, 40 ms apart at 280 kbit/s, and calls
 /// `inject_fault` before each. Returns the numbers that reached the service, and those that returned.
 fn run_echo_flow(
-    mut testbed: Testbed,
+    testbed: &mut Testbed,
     deadline_ms: Option<u32>,
     datagram_count: u16,
     inject_fault: impl Fn(&mut Testbed, u16),
 ) -> [Vec<u16>; 2] {
-    let [forward, service] = add_udp_forward(&mut testbed, 0, deadline_ms);
+    let [forward, service] = add_udp_forward(testbed, 0, deadline_ms);
     let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
     testbed.start().unwrap();
     wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
@@ -154,7 +154,7 @@ fn run_echo_flow(
         let receivers = [(&service, true), (&client, false)]
             .map(|(socket, is_echo)| scope.spawn(move || receive_all(socket, is_echo)));
         for index in 0..datagram_count {
-            inject_fault(&mut testbed, index);
+            inject_fault(testbed, index);
             client
                 .send_to(&index.to_be_bytes().repeat(700), forward)
                 .unwrap();
@@ -166,21 +166,22 @@ fn run_echo_flow(
 
 #[test]
 fn the_default_deadline_covers_a_satellite_link_that_returns_after_the_others_have_failed() {
-    let received = run_echo_flow(
-        create_testbed(1, 0.03),
-        None,
-        175,
-        |testbed, index| match index {
-            25 => set_outages(testbed, &ALL_LINKS, &Direction::BOTH),
-            75 => {
-                testbed.network.update_link(0, 3, |link, now| {
-                    link.rebind(now, RebindMode::AddressAndPort)
-                });
-                set_outages(testbed, &[3], &[]);
-            }
-            _ => {}
-        },
-    );
+    let received =
+        run_echo_flow(
+            &mut create_testbed(1, 0.03),
+            None,
+            175,
+            |testbed, index| match index {
+                25 => set_outages(testbed, &ALL_LINKS, &Direction::BOTH),
+                75 => {
+                    testbed.network.update_link(0, 3, |link, now| {
+                        link.rebind(now, RebindMode::AddressAndPort)
+                    });
+                    set_outages(testbed, &[3], &[]);
+                }
+                _ => {}
+            },
+        );
     assert_eq!(received, [0; 2].map(|_| Vec::from_iter(0..175)));
 }
 
@@ -188,7 +189,7 @@ fn the_default_deadline_covers_a_satellite_link_that_returns_after_the_others_ha
 fn an_expiry_drops_only_late_datagrams_and_repeats_none() {
     for direction in Direction::BOTH {
         // The outage lasts for 3.6 s. The other direction delivers without acknowledgments.
-        let testbed = create_clean_testbed(1, 1, 200);
+        let testbed = &mut create_clean_testbed(1, 1, 200);
         let received = run_echo_flow(testbed, Some(3000), 150, |testbed, index| match index {
             10 => set_outages(testbed, &[0], &[direction]),
             100 => set_outages(testbed, &[0], &[]),
@@ -207,6 +208,28 @@ fn an_expiry_drops_only_late_datagrams_and_repeats_none() {
             );
         }
     }
+}
+
+#[test]
+fn a_flow_stops_expiring_after_an_outage_when_the_rtt_is_half_of_its_deadline() {
+    let testbed = &mut create_clean_testbed(1, 1, 200);
+    let config = LinkConfig::new(20_000_000, 20_000_000, Duration::from_millis(400));
+    testbed
+        .network
+        .update_link(0, 0, |link, now| link.set_config(now, config));
+    run_echo_flow(testbed, Some(800), 250, |testbed, index| match index {
+        10 => set_outages(testbed, &[0], &Direction::BOTH),
+        35 => set_outages(testbed, &[0], &[]),
+        _ => {}
+    });
+    // Expiring without end would reset a stream every 200 ms, over 40 in all.
+    let failed_count = get_status(&testbed.agents[0])["forwards"][4]["failed_count"]
+        .as_u64()
+        .unwrap();
+    assert!(
+        (1..25).contains(&failed_count),
+        "{failed_count} streams expired"
+    );
 }
 
 #[test]

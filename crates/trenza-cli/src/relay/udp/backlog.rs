@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
+use trenza::{Connection, LinkHealth};
 
 use super::deadline::Deadline;
 use crate::protocol::UdpRequest;
@@ -119,13 +120,20 @@ impl Backlog {
     }
 
     /// Prepares for a new stream: drops the late datagrams, and returns their number.
-    pub fn rewind(&mut self) -> usize {
+    pub fn rewind(&mut self, connection: &Connection) -> usize {
         self.written_count = 0;
         self.datagrams
             .extend(std::iter::from_fn(|| self.queue.try_recv().ok()));
         let now = Instant::now();
         let oldest_arrival = self.get_oldest_arrival().unwrap_or(now);
-        let retained_age = self.deadline.compute_retained_age(now, oldest_arrival);
+        let links = connection.paths().into_iter().map(|path| path.link);
+        let working_links =
+            links.filter(|link| matches!(link.health, LinkHealth::Healthy | LinkHealth::Suspect));
+        let rtt = working_links
+            .map(|link| link.min_rtt)
+            .min()
+            .unwrap_or_default();
+        let retained_age = self.deadline.compute_retained_age(now, oldest_arrival, rtt);
         let count = self
             .datagrams
             .partition_point(|datagram| now - datagram.arrival > retained_age);

@@ -1,5 +1,5 @@
-//! When a flow's oldest datagram expires. A stall extends the deadline, and an overloaded link does
-//! not, so video survives a failover without lagging more on a link that is too slow for it.
+//! When a flow's oldest datagram expires. Stalls extend the deadline for as long as their backlog
+//! lasts, so that video survives a failover.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 /// A longer wait for the next acknowledgment is a stall. It exceeds the repair of one loss on a
 /// cellular link, but not a round trip of a satellite link whose window is still growing.
-const MIN_STALL_DURATION: Duration = Duration::from_millis(500);
+const MIN_STALL_DURATION: Duration = Duration::from_millis(200);
 
 pub struct Deadline {
     base: Duration,
@@ -36,11 +36,17 @@ impl Deadline {
         arrival + self.base + self.compute_extension(now, arrival)
     }
 
-    /// The age up to which datagrams continue on a new stream. Those that are about to expire would
-    /// only make that stream expire too.
-    pub fn compute_retained_age(&self, now: Instant, oldest_arrival: Instant) -> Duration {
+    /// The age up to which datagrams continue on a new stream. Those that expire before their
+    /// acknowledgment can return would make that stream expire too, and so on for ever.
+    pub fn compute_retained_age(
+        &self,
+        now: Instant,
+        oldest_arrival: Instant,
+        rtt: Duration,
+    ) -> Duration {
         let expiry_age = self.base + self.compute_extension(now, oldest_arrival);
-        self.base.min(expiry_age * 3 / 4)
+        let margin = (2 * rtt).clamp(expiry_age / 4, expiry_age * 7 / 8);
+        self.base.min(expiry_age - margin)
     }
 
     /// Records that the oldest datagram, from `arrival`, has left the backlog. The extension lasts
