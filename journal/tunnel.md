@@ -57,6 +57,16 @@ differ by ten minutes of transport changes:
 
 A vehicle runs out of memory long before its links reach either rate, so memory decided.
 
-The rate of 5,000 is about a tenth of one connection's. The profile is flat, and led by the kernel's wake-ups and TCP writes.
-The likely cause is that streams take turns by the packet, so the gateway writes each 1.4 kB separately. It was left: the
-rate is still ten times that of a vehicle's links, and longer turns would delay each stream's next byte.
+The rate of 5,000 was then a tenth of one connection's. The profile was flat, and led by wake-ups and the copy of the peek.
+Both causes were in the transport's streams. Three alternating runs on 8 cores:
+
+| | One connection | 5,000 connections | Agent's peak memory |
+| --- | --- | --- | --- |
+| Before | 342 to 451 MB/s | 41, 42, 42 MB/s | 91 MiB |
+| One blocked writer resumes for each acknowledged frame | 340 to 405 MB/s | 65, 68, 71 MB/s | 91 MiB |
+| **And a stream's turn lasts for several packets** | 311 to 363 MB/s | 228, 245, 281 MB/s | 75 MiB |
+
+Each freed MiB of the send buffer had woken every blocked writer, and each peeked 32 KiB to find the room taken. They still
+all resume when their class has no backlog, since no further acknowledgment may come. A turn for each packet made the gateway
+wake a task and write to a socket for each 1.4 kB. A fixed turn of 16 KiB would be half a second at 256 kbit/s, so its length
+follows the rate: at most 0.5 ms, and at most what gives every stream four turns a second. Below 20 Mbit/s nothing changes.

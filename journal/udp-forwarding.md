@@ -15,8 +15,7 @@ Only the last was built; the others fail on arithmetic.
 | A stream for each datagram, with a deadline | Reliable, but every retransmission and every change of path reorders. A reordering buffer would rebuild a stream |
 | **A stream for each source, reset when a datagram is overdue** | In order and of any size. A loss delays later datagrams by one recovery, which an in-order decoder waits for anyway |
 
-After a reset, the flow continues on a new stream with the same flow ID, and the gateway keeps its source port. Queued
-datagrams older than half the deadline are dropped then, because they would make the new stream expire at once.
+After a reset, the flow continues on a new stream with the same flow ID, and the gateway keeps its source port.
 
 With this, 200 frames of H.264 over RTP and over MPEG-TS decode to the source's hashes through a link failure at 3% loss.
 
@@ -48,6 +47,41 @@ trips for the initial window to grow past the feed's and the video's rate, and o
 | A larger initial window | Not built: ten packets are already 0.5 s of a 256 kbit/s link |
 | A fixed default of 6 s | Not built: it doubles the delay of video on an overloaded cellular link |
 | Extending configured deadlines too | Not built: it overrides an operator who wants live video |
-| **3 s plus five unloaded round trips of the fastest working link** | 0 of 10 runs lost datagrams, against 3 of 10 (17 to 40 datagrams) |
+| 3 s plus five unloaded round trips of the fastest working link (replaced below) | 0 of 10 runs lost datagrams, against 3 of 10 (17 to 40 datagrams) |
 
 The runs are of `the_default_deadline_covers_a_busy_vehicles_first_failover_to_satellite`, with real processes.
+
+## A deadline that follows stalls
+
+That extension came from link health, read when the 3 s had passed. In a handover no link is known to work at that moment,
+or only the fast one that has just failed, so the extension was nearly zero when it was needed. The flow now measures its own
+stalls, as gaps between acknowledgments, and keeps their extension until their backlog is gone.
+
+24 agents each echoed 280 kbit/s beside three TCP flows, over Wi-Fi, cellular and satellite (650 ms, 1.5 Mbit/s) at 3% loss.
+A run has 72 cases. *Churn*: one link works, and every 3 to 6 s another replaces it, satellite at a new address. *Move*: 40% loss
+moves from Wi-Fi to cellular. *Overload*: 450 kbit/s for all flows, where every design drops about 60%.
+
+| Extension | Churn: cases with loss | Move: cases with loss | Overload: median age |
+| --- | --- | --- | --- |
+| Five round trips of a working link | 17 of 72 | 1 of 72 | 2.3 s |
+| Gaps of 200 ms or more | 0 of 72 | 0 of 72 | 5.5 s |
+| The backlog that gaps of 500 ms or more leave | 0 of 72 | 1 of 72 | 3.6 s |
+| **The same from 200 ms** | 0 of 72 | 0 of 288 | 5.1 s |
+| Gaps from 100 ms, less twice the time that they acknowledge | 0 of 72 | 0 of 288 | 5.4 s |
+
+The wrong guess was that gaps would tell a stall from overload. They do on a clean link, but on a slow and lossy one the repairs
+are stalls too. A lost datagram damages video and a late one does not, so the default accepts the delay. The oldest datagram
+under churn was 6.9 s old, which ruled out a limit of 6 s. A single handover from a settled link did not reproduce the loss
+(0 of 72 before the change). With 40% loss on the only regular link for 14 s, every design drops datagrams: the link counts as
+working, and carries less than the flow.
+
+## What an expiry drops
+
+A reset discarded everything unacknowledged, in both directions, however young. The flow now keeps datagrams until their
+acknowledgment and repeats the young ones. Some of those have arrived, so the request says where each direction resumes.
+An index in every frame would have changed the format; dropping only from the queue, without a reset, would deliver the
+transport's 64 KiB of stale data after every tunnel. Outages of 5, 9 and 13 s lost 4.4, 8.2 and 11.6 s of datagrams before
+both changes, and 0, 0.2 and 7.0 s after them.
+
+Keeping all that had a quarter of the deadline left has a flaw: with an RTT above that quarter, no repeated datagram is
+acknowledged in time, and the flow resets for ever. The margin is now at least two round trips.

@@ -77,6 +77,31 @@ A cut during the join of a 3 GB file left its 2.4 GB staged copy, and 2.3 GiB fr
 every attempt renews the directory's time. An assembly now holds a shared `flock` on the parts' directory, and one that
 finds no other holder removes the staged files first. That upload then completed.
 
+## Files that a power loss may have truncated
+
+Syncing at the second scan left 2 s in which a cut emptied a file, and the empty file was then saved under its name.
+inotify now starts the sync at the close or rename: a 100 kB file is logged after 1.7 ms (median of 200; at worst 9.2 ms).
+No sync closes the window, and a file that is open at the cut has none. The agent must therefore know afterwards which
+files it can vouch for.
+
+| Option | Result |
+| --- | --- |
+| Distrust empty files | Misses a file cut at a write-back; blames files that are meant to be empty |
+| A checkpoint time, compared with `ctime` | A half-written file keeps the timestamp of its last write-back, which precedes the checkpoint |
+| An extended attribute on each file | Needs write access to another user's file |
+| Keep doubtful files on the vehicle | Nobody looks there, and most of a cut recording is useful |
+| Rename doubtful files at start | A rename can fail on a full disk, and then either blocks uploads or loses the mark |
+| **A log of name, size and `mtime`; a suffix on the stored name of files without a record** | A failed write errs towards marking |
+
+Only a power cycle makes a missing record suspicious, so a killed agent marks nothing. The boot ID shows a reboot, and the
+kernel's disk sequence number a disk that lost power alone. A file from after the boot is trusted only with a hardware clock,
+because a clock that resumes from a saved time repeats the timestamps of the last minute. The cost is a false mark on a file
+that its producer synced in the last milliseconds, or wrote while no agent ran around a reboot.
+
+Up to eight files get an `fsync` each, since `syncfs` also waits for a video recorder's dirty pages. Keeping whole `Metadata`
+values in the listing took the agent to 33 MiB with 10,000 files; fingerprints take it to 28. The scan interval counted new
+files too, which delayed the first of 10,000 by 4 s. It now counts those that are ready.
+
 ## `trenza send` reads the file itself
 
 Passing a path to the agent would let any user of the socket upload the agent's private key, and would fail for files that
