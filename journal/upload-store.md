@@ -94,7 +94,8 @@ files it can vouch for.
 | **A log of name, size and `mtime`; a suffix on the stored name of files without a record** | A failed write errs towards marking |
 
 Only a power cycle makes a missing record suspicious, so a killed agent marks nothing. The boot ID shows a reboot, and the
-kernel's disk sequence number a disk that lost power alone. A file from after the boot is trusted only with a hardware clock,
+kernel's disk sequence number a disk that lost power alone. A test machine then dropped unsynced writes with neither changing, by
+mounting the same device again, so the mount's identity counts too. A file from after the boot is trusted only with a hardware clock,
 because a clock that resumes from a saved time repeats the timestamps of the last minute. The cost is a false mark on a file
 that its producer synced in the last milliseconds, or wrote while no agent ran around a reboot.
 

@@ -178,3 +178,37 @@ fn a_file_that_a_power_loss_truncated_is_not_saved_under_its_own_name() {
         assert_eq!(content.expect(name), expected);
     }
 }
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_new_mount_of_a_disk_that_stayed_attached_counts_as_a_power_cycle() {
+    let (mut testbed, mount) = start_spool_testbed();
+    testbed.agents[0].kill();
+    fs::write(mount.directory.join("report"), "").unwrap();
+    let device = run_successfully(
+        Command::new("findmnt")
+            .args(["-no", "SOURCE"])
+            .arg(&mount.directory),
+    );
+    let _attachment = fs::File::open(device.trim()).unwrap();
+    // A concurrent test's child process can hold the file open until its exec.
+    wait_until("the unmount", || {
+        Command::new("umount")
+            .arg(&mount.directory)
+            .status()
+            .unwrap()
+            .success()
+    });
+    run_successfully(
+        Command::new("mount")
+            .arg(device.trim())
+            .arg(&mount.directory),
+    );
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/saved_count", 1);
+    assert!(
+        testbed
+            .get_upload_path(0, "report.possibly-truncated")
+            .exists()
+    );
+}

@@ -9,12 +9,13 @@ use rustix::fs::{major, minor};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-/// Changes when the host restarts, and when the disk is attached again.
+/// Changes when the host restarts, the disk is attached again, or the file system is mounted again.
 #[derive(Deserialize, PartialEq, Serialize)]
 pub struct PowerCycleId {
     boot_id: String,
     /// `None` before Linux 5.15, and for a file system without a block device of its own.
     disk_sequence: Option<u64>,
+    mount_sequence: Option<u64>,
 }
 
 impl PowerCycleId {
@@ -28,6 +29,7 @@ impl PowerCycleId {
         Ok(Self {
             boot_id: boot_id.trim().to_owned(),
             disk_sequence: disk_sequence.ok().and_then(|text| text.trim().parse().ok()),
+            mount_sequence: find_mount_sequence(device.as_ref()),
         })
     }
 
@@ -42,4 +44,13 @@ impl PowerCycleId {
         let is_new_boot = self.boot_id != previous.boot_id && previous_file.ctime() < boot_time;
         (has_hardware_clock && is_new_boot).then_some(boot_time)
     }
+}
+
+/// ext4, XFS and F2FS create `/sys/fs/<type>/<device>` at each mount, with a new inode number. A mount
+/// ID would also change with the mount namespace, which systemd renews at each start.
+fn find_mount_sequence(device: &Path) -> Option<u64> {
+    let device = device.read_link().ok()?;
+    let name = device.file_name()?;
+    let mut types = std::fs::read_dir("/sys/fs").ok()?.flatten();
+    types.find_map(|entry| Some(entry.path().join(name).metadata().ok()?.ino()))
 }
