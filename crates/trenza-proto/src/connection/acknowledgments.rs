@@ -19,6 +19,8 @@ const CARRIER_RTT_TOLERANCE: Duration = Duration::from_millis(4);
 /// Holds a RECEIVE_TIME frame and any ACK frame of one range, so that the two are never parted.
 const TIMED_ACK_ROOM: usize = 48;
 
+const YIELDING_ACK_DELAY: Duration = Duration::from_millis(300);
+
 /// A busy server lets this many times the requested number of packets share an acknowledgment.
 const BATCH_THRESHOLD_FACTOR: u32 = 3;
 /// A busy server pads acknowledgments to this length, since a segmented message needs equal datagrams.
@@ -80,6 +82,9 @@ impl Connection {
         index: usize,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
+        if self.yield_to_rescues(shared, index) {
+            return None;
+        }
         if let Some(checks) = self.paths[index]
             .checks
             .as_mut()
@@ -128,6 +133,23 @@ impl Connection {
             path.is_ack_pinned = true;
         }
         Some(Transmit::from_datagram(self.paths[carrier?].route, length?))
+    }
+
+    /// Postpones an acknowledgment while many late rescues wait for its link. It takes as much of a
+    /// slow link as a rescue does, and may then ride on one. Returns whether it was postponed.
+    fn yield_to_rescues(&mut self, shared: &mut Shared, index: usize) -> bool {
+        let path = &mut self.paths[index];
+        let deadline = path.received.largest_time() + YIELDING_ACK_DELAY;
+        let must_yield = path.link_id().is_some_and(|link| {
+            deadline > shared.now
+                && path.checks.is_none()
+                && path.received.is_sparse()
+                && !shared.links[link].rescues.permit_ack(shared.now)
+        });
+        if must_yield {
+            path.received.postpone_ack(deadline);
+        }
+        must_yield
     }
 
     /// Acknowledges again after an outage of the only link. The peer would otherwise spend a round trip

@@ -20,6 +20,8 @@ pub(super) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 /// One challenge of a link's old address serves all the migrations that appear within this time.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A challenge that took longer has waited in a stalled queue, and does not measure the link.
+const MAX_CHALLENGE_RTT: Duration = Duration::from_secs(2);
 /// Enough for one challenge without padding.
 const REVIVAL_CREDIT: u64 = 120;
 /// A link that has been silent for longer is validated again before it gets a new path.
@@ -29,7 +31,7 @@ const VALIDATION_LIFETIME: Duration = Duration::from_secs(30);
 pub(super) fn confirm_link(shared: &mut Shared, link_id: LinkId, rtt: Option<Duration>) {
     let now = shared.now;
     let link = &mut shared.links[link_id];
-    if let Some(rtt) = rtt {
+    if let Some(rtt) = rtt.filter(|rtt| *rtt < MAX_CHALLENGE_RTT) {
         link.rtt.update(now, rtt, Duration::ZERO);
         link.congestion.on_ack_end(now, &link.rtt, true);
     }
@@ -53,18 +55,25 @@ fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
 }
 
 impl Connection {
-    /// Server: a link at `route` that the path may join without a challenge of its own. A new path
-    /// may join any working link of the same identity (multipath section 3.1). An open path may only
-    /// follow a rebinding that another connection on its link has validated.
+    /// A link at `route` that the path may join without a challenge of its own. A new path may join
+    /// any working link of the same identity (multipath section 3.1), and so may one that leaves a
+    /// silent link with a new connection ID. Any other may only follow a rebinding that another
+    /// connection on its link has validated.
     pub(super) fn find_validated_link(
         &self,
         shared: &Shared,
         index: usize,
         route: Route,
+        has_new_id: bool,
     ) -> Option<LinkId> {
         let link_id = shared.links.find(self.registration.peer?.0, route)?;
         let link = &shared.links[link_id];
         let is_allowed = match self.paths[index].link_id() {
+            _ if shared.side == Side::Client => link.is_validated && link.is_working(),
+            Some(current) if has_new_id => {
+                link.is_working()
+                    && shared.now - shared.links[current].health.last_received() > RECHECK_INTERVAL
+            }
             Some(current) => link.lineage.is_successor_of(shared.links[current].lineage),
             None => link.is_working(),
         };
@@ -258,6 +267,19 @@ impl Connection {
         }
     }
 
+    /// Whether another connection's validation lets the path at `index` move to `candidate`.
+    fn is_validated_by_another(
+        &self,
+        shared: &Shared,
+        index: usize,
+        candidate: &Candidate,
+    ) -> bool {
+        (!candidate.needs_own_id || candidate.own_id.is_some())
+            && self
+                .find_validated_link(shared, index, candidate.route, candidate.needs_own_id)
+                .is_some()
+    }
+
     /// Moves the path to a target whose address is validated. Returns whether it moved.
     fn settle_candidates(&mut self, shared: &mut Shared, index: usize) -> bool {
         let path = &self.paths[index];
@@ -282,15 +304,10 @@ impl Connection {
             }
             return false;
         }
-        let is_adoptable = |candidate: &Candidate| {
-            shared.side == Side::Server
-                && !candidate.needs_own_id
-                && self
-                    .find_validated_link(shared, index, candidate.route)
-                    .is_some()
-        };
         let is_ready = |candidate: &Candidate| {
-            candidate.is_target && (candidate.proof.is_some() || is_adoptable(candidate))
+            candidate.is_target
+                && (candidate.proof.is_some()
+                    || self.is_validated_by_another(shared, index, candidate))
         };
         let Some(position) = checks.candidates.iter().rposition(is_ready) else {
             return false;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use super::lifecycle::MIGRATION_CHALLENGE_INTERVAL;
 use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
 use super::receive::Arrival;
 use super::{Connection, Shared};
@@ -15,6 +16,9 @@ use crate::{Instant, Route, Side, Transmit};
 /// Credit for the smallest packet with a challenge and an observed address.
 const MIN_CREDIT: u64 = SHORT_PACKET_OVERHEAD as u64 + 24;
 const PADDED_LENGTH: usize = BASE_MTU as usize;
+/// With more connections, their rescues need the capacity that each padded response takes.
+const CROWDED_CONNECTION_COUNT: usize = 8;
+const CROWDED_SPACING: Duration = Duration::from_millis(150);
 
 /// Least time between the challenges that arriving packets cause. Repeating within a round trip
 /// keeps one lost packet from costing a satellite link most of a second.
@@ -186,6 +190,9 @@ impl Connection {
                             &mut packet.writer,
                         );
                         connection.streams.write_report_copies(&mut packet.writer);
+                        if limit == PADDED_LENGTH && challenge.is_some() {
+                            connection.write_rescue_copies(shared, index, packet);
+                        }
                     } else if shared.side == Side::Client {
                         connection.write_missing_id(shared, path_id, packet);
                     }
@@ -200,27 +207,26 @@ impl Connection {
         Some(Transmit::from_datagram(route, length))
     }
 
-    /// Server: postpones a due challenge if other connections have just challenged the same address.
+    /// Postpones a due challenge if other connections have just challenged the same address.
     fn defer_shared_challenge(&mut self, shared: &mut Shared, index: usize, position: usize) {
-        let Some((peer, _)) = self
-            .registration
-            .peer
-            .filter(|_| shared.side == Side::Server)
-        else {
+        let Some((peer, _)) = self.registration.peer else {
             return;
         };
-        let spacing = get_challenge_spacing(self.get_path_probe_timeout(shared, index));
+        let mut spacing = get_challenge_spacing(self.get_path_probe_timeout(shared, index));
+        if shared.links.peers[peer].members.len() > CROWDED_CONNECTION_COUNT {
+            spacing = spacing.max(match shared.side {
+                Side::Server => CROWDED_SPACING,
+                Side::Client => MIGRATION_CHALLENGE_INTERVAL,
+            });
+        }
         let candidate = &mut self.paths[index].get_checks_mut().candidates[position];
         if candidate.credit >= MIN_CREDIT
             && let Some(validation) = candidate
                 .validation
                 .as_mut()
                 .filter(|validation| validation.next_send_time <= shared.now)
-            && let Err(retry_time) = shared.links.peers[peer].permit_challenge(
-                shared.now,
-                candidate.route.remote,
-                spacing,
-            )
+            && let Err(retry_time) =
+                shared.links.peers[peer].permit_challenge(shared.now, candidate.route, spacing)
         {
             validation.next_send_time = retry_time;
         }

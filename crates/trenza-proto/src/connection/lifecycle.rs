@@ -21,7 +21,7 @@ pub(super) const PATH_UNSTABLE_OR_POOR: u64 = 0x3e76;
 /// a longer time only saves path IDs and, on a metered link, 1,200 bytes for each challenge.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKUP_OPENING_TIMEOUT: Duration = Duration::from_secs(120);
-const MIGRATION_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const MIGRATION_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
 /// On a slower link an announcement is sent twice, since repeating it later would take too long.
 const DOUBLE_ANNOUNCEMENT_RTT: Duration = Duration::from_millis(150);
 
@@ -44,7 +44,9 @@ impl Connection {
                 }
             }
             self.review_broken_path(shared, index);
-            self.open_if_validated(shared, index);
+            if shared.side == Side::Client {
+                self.advance_opening(shared, index);
+            }
             self.review_addresses(shared, index);
             self.detect_losses(shared, index);
         }
@@ -82,18 +84,31 @@ impl Connection {
         }
     }
 
-    /// Client: a handshake may have validated the link while this path's challenges were lost.
-    fn open_if_validated(&mut self, shared: &mut Shared, index: usize) {
+    /// Client: opens the path once any connection or handshake has validated its link, and starts
+    /// that validation if no other connection has.
+    fn advance_opening(&mut self, shared: &mut Shared, index: usize) {
         let path = &mut self.paths[index];
-        if shared.side == Side::Client
-            && path.state == PathState::Opening
-            && path
-                .link_id()
-                .is_some_and(|link| shared.links[link].is_validated)
-        {
-            path.get_checks_mut().validation = None;
-            path.announce(1);
+        let Some(link) = path.link_id().filter(|_| path.state == PathState::Opening) else {
+            return;
+        };
+        let link = &mut shared.links[link];
+        if link.is_validated {
+            if let Some(checks) = &mut path.checks
+                && checks.validation.take().is_some()
+            {
+                path.announce(1);
+            }
             self.mark_path_open(shared, index);
+        } else if link.validator.is_none() {
+            link.validator = Some(self.handle);
+            let timeout = if link.policy.backup {
+                BACKUP_OPENING_TIMEOUT
+            } else {
+                OPENING_TIMEOUT
+            };
+            path.announce(0);
+            path.get_checks_mut().validation =
+                Some(Validation::new(1, 3 * INITIAL_RTT, timeout, timeout));
         }
     }
 
@@ -163,8 +178,10 @@ impl Connection {
                 .paths
                 .iter()
                 .any(|path| path.link_id() == Some(link_id));
+            // An announcement is no data, so it need not wait for the validation (multipath section 3.1).
+            let may_announce = !has_working_path && link.is_working();
             if is_covered
-                || link.validator.is_some()
+                || (link.validator.is_some() && !may_announce)
                 || (has_working_path && self.timers.is_path_opening_delayed(shared.now))
             {
                 continue;
@@ -211,21 +228,8 @@ impl Connection {
         };
         let index = self.add_path(shared, Path::new(id, shared.links[link_id].route));
         self.attach_path(shared, index, link_id);
-        let link = &mut shared.links[link_id];
-        if link.is_validated {
-            self.paths[index].announce(get_announcement_count(link));
-            self.mark_path_open(shared, index);
-        } else {
-            link.validator = Some(self.handle);
-            let timeout = if link.policy.backup {
-                BACKUP_OPENING_TIMEOUT
-            } else {
-                OPENING_TIMEOUT
-            };
-            self.paths[index].announce(0);
-            self.paths[index].get_checks_mut().validation =
-                Some(Validation::new(1, 3 * INITIAL_RTT, timeout, timeout));
-        }
+        self.paths[index].announce(get_announcement_count(&shared.links[link_id]));
+        self.advance_opening(shared, index);
         true
     }
 

@@ -171,6 +171,8 @@ impl Connection {
             link.mtu.on_probe_acknowledged(packet.info.size);
         }
         link.mtu.on_acknowledged(packet.info.time, packet.info.size);
+        link.rescues
+            .on_packet_acknowledged(now, packet.info.size, &link.rtt);
         if packet.is_in_flight {
             link.congestion.on_acknowledged(now, packet.info);
         }

@@ -114,7 +114,7 @@ impl Connection {
                 ..Path::new(local.path, route)
             },
         );
-        if let Some(link) = self.find_validated_link(shared, index, route) {
+        if let Some(link) = self.find_validated_link(shared, index, route, false) {
             self.move_path(shared, index, link);
         }
         index
@@ -192,6 +192,9 @@ impl Connection {
             .link_id()
             .filter(|_| self.paths[index].route == arrival.route)
         {
+            if shared.links[link_id].health.detect_return(now) {
+                shared.links.mark_changed(link_id);
+            }
             let link = &mut shared.links[link_id];
             link.received_bytes += packet.len() as u64;
             let rtt = &link.rtt;

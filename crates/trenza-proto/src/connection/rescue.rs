@@ -33,14 +33,16 @@ const LATE_STALL: Duration = Duration::from_millis(500);
 const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
 const SCAN_INTERVAL: Duration = Duration::from_millis(150);
 const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// While many streams are stalled, a rescue is repeated when it is overdue, or else after this long.
-const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// Many streams that each repeat sooner would fill a slow link.
+const CROWDED_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+const TOLERATED_QUEUE: Duration = Duration::from_millis(300);
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// With more streams or connections waiting, the link is overloaded, and small packets only waste it.
 const MAX_FLOW_COUNT: usize = 256;
 const OVERLOAD_RESCUE_COUNT: usize = 2;
 /// Bytes of each stream: a whole record while few are stalled, and less while many share the link.
 const RECORD_LENGTH: u64 = 256;
-const SHORT_LENGTH: u64 = 32;
+const SHORT_LENGTH: u64 = 24;
 const PACKET_SIZE: usize = 600;
 
 /// What a rescue sends.
@@ -59,6 +61,7 @@ pub(super) struct Rescue {
     /// Since when control frames have been pending or in flight, with none acknowledged.
     pub(super) control_wait_start: Instant,
     pending: Vec<(PathId, Subject)>,
+    was_short: bool,
 }
 
 impl Default for Rescue {
@@ -68,6 +71,7 @@ impl Default for Rescue {
             earliest_scan: Instant::ZERO,
             control_wait_start: Instant::NEVER,
             pending: Vec::new(),
+            was_short: true,
         }
     }
 }
@@ -130,7 +134,7 @@ impl Connection {
 
     /// The peer cannot send on a path before it is announced, so a backlog must not hold that up.
     pub(super) fn rescue_announcement(&mut self, shared: &mut Shared, index: usize) {
-        if self.paths[index].state == PathState::Open {
+        {
             let stall = if self.has_single_link {
                 Duration::MAX
             } else {
@@ -248,10 +252,19 @@ impl Connection {
             stall >= LATE_STALL + link.rtt.min()
                 && link.rescues.has_few_stalled(self.rescue.pending.len())
         });
+        // Waiting for the proof that a link has returned would cost a round trip, through full queues.
+        let returning = self.paths.iter().position(|path| {
+            path.state == PathState::Open
+                && path.policy.classes.contains(class)
+                && path
+                    .sending_link_id()
+                    .is_some_and(|link| shared.links[link].health.is_returning(shared.now))
+        });
         first
             .into_iter()
             .chain(second)
             .map(|choice| choice.path_index)
+            .chain(returning.filter(|_| stall >= LATE_STALL))
             .collect()
     }
 
@@ -272,7 +285,11 @@ impl Connection {
             } else {
                 now - stall.min(late_stall)
             },
-            is_late: stall >= late_stall && !path.is_unresponsive(),
+            late_time: if path.is_unresponsive() {
+                Instant::NEVER
+            } else {
+                now + late_stall.saturating_sub(stall)
+            },
         });
         shared.links.mark_ready(link_id);
     }
@@ -294,9 +311,23 @@ impl Connection {
         let (id, route) = (path.id, path.route);
         let has_pending = |rescue: &Rescue| rescue.pending.iter().any(|(path, _)| *path == id);
         let is_needed = path.announcement.unsent_count > 0 || has_pending(&self.rescue);
-        let link = path.get_working_link(&shared.links).filter(|_| is_needed)?;
+        let link = Some(&shared.links[link_id]).filter(|link| {
+            is_needed && (link.is_working() || link.health.is_returning(shared.now))
+        })?;
         let is_one_of_few = link.rescues.has_few_stalled(self.rescue.pending.len());
-        self.rescue.earliest_scan = shared.now + compute_repeat_interval(link, is_one_of_few);
+        // Late rescues go twice as often, and every second one is short enough for a nearly full queue.
+        let is_short = !is_one_of_few || (is_late && !self.rescue.was_short);
+        self.rescue.was_short = is_short;
+        let interval = match (is_one_of_few, is_late) {
+            (true, true) => SCAN_INTERVAL / 2,
+            (true, false) => SCAN_INTERVAL,
+            (false, _) => (link
+                .probe_timeout()
+                .clamp(SCAN_INTERVAL, CROWDED_REPEAT_INTERVAL)
+                + get_excess_delay(link))
+            .min(MAX_REPEAT_INTERVAL),
+        };
+        self.rescue.earliest_scan = shared.now + interval;
         self.rescue.next_scan = self.rescue.earliest_scan;
         if is_late {
             shared.links[link_id]
@@ -312,8 +343,7 @@ impl Connection {
                 connection.write_pending_instance(shared, packet);
                 let mut pending = std::mem::take(&mut connection.rescue.pending);
                 pending.retain(|(path, subject)| {
-                    *path != id
-                        || !connection.write_subject(shared, *subject, is_one_of_few, packet)
+                    *path != id || !connection.write_subject(shared, *subject, !is_short, packet)
                 });
                 pending.shrink_to_fit();
                 connection.rescue.pending = pending;
@@ -327,6 +357,37 @@ impl Connection {
             self.queue_rescue(shared, index, Duration::MAX);
         }
         Some(Transmit::from_datagram(route, packet_length?))
+    }
+
+    /// Server: replaces a challenge's padding with the next bytes of stalled streams, which then need
+    /// not wait for the response. They stay pending, since the address may be forged.
+    pub(super) fn write_rescue_copies(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        packet: &mut Packet<'_>,
+    ) {
+        let Some(classes) = self
+            .ids
+            .get(self.paths[index].id)
+            .map(|slot| slot.peer_classes)
+        else {
+            return;
+        };
+        let stalled = self.streams.list_stalled(shared.now - STALL_TIMEOUT);
+        let head = RescuePart::Head {
+            length: (packet.writer.remaining() as u64 / (2 * stalled.len() as u64 + 1))
+                .clamp(1, SHORT_LENGTH),
+        };
+        for (_, id, class) in stalled {
+            if classes.contains(class)
+                && let Some(written) = self.streams.write_rescue(id, head, &mut packet.writer)
+            {
+                self.streams.on_lost(SentStreamFrame::Data(written.chunk));
+                self.stats.add(written.count_bytes());
+                shared.stats.payload.add(written.count_bytes());
+            }
+        }
     }
 
     /// Returns false if `packet` has no room for `subject`.
@@ -346,13 +407,13 @@ impl Connection {
             return false;
         }
         let Subject::Stream(stream) = subject else {
-            self.write_controls_again(shared, packet);
+            self.write_controls_again(shared, is_one_of_few, packet);
             return true;
         };
         let head = RescuePart::Head { length };
         let tail = RescuePart::Tail {
             head_length: length,
-            step: (length / 4).max(SHORT_LENGTH),
+            step: if is_one_of_few { length / 4 } else { 1 },
         };
         let has_tail = is_one_of_few || self.streams.has_sent_unacknowledged(stream);
         for part in [head].into_iter().chain(has_tail.then_some(tail)) {
@@ -374,13 +435,18 @@ impl Connection {
     }
 
     /// Writes the control frames that are pending or in flight.
-    fn write_controls_again(&mut self, shared: &mut Shared, packet: &mut Packet<'_>) {
+    fn write_controls_again(
+        &mut self,
+        shared: &mut Shared,
+        is_one_of_few: bool,
+        packet: &mut Packet<'_>,
+    ) {
         for index in 0..self.paths.len() {
             let frames = self.paths[index].sent.list_frames().copied();
             let frames: Vec<_> = frames.filter(is_awaited_control).collect();
             self.requeue_frames(index, &frames);
         }
-        if self.streams.has_awaited_control() {
+        if !is_one_of_few || self.streams.has_awaited_control() {
             self.write_stream_controls(packet);
         } else {
             self.write_control_frames(shared, packet);
@@ -400,11 +466,9 @@ pub(super) fn is_awaited_control(frame: &SentFrame) -> bool {
     }
 }
 
-/// Many streams that each repeat before an acknowledgment can arrive would fill a slow link.
-fn compute_repeat_interval(link: &Link, is_one_of_few: bool) -> Duration {
-    if is_one_of_few {
-        SCAN_INTERVAL
-    } else {
-        (link.probe_timeout() + Duration::from_millis(25)).clamp(SCAN_INTERVAL, MAX_REPEAT_INTERVAL)
-    }
+/// The part of the link's queueing delay that repeating a packet would only make longer.
+fn get_excess_delay(link: &Link) -> Duration {
+    link.rtt
+        .latest()
+        .saturating_sub(link.rtt.min() + TOLERATED_QUEUE)
 }

@@ -174,6 +174,8 @@ impl Client {
                 ProbeRole::Standby
             } else if primary.is_some_and(|primary| primary < (link.rtt.min(), id)) {
                 ProbeRole::Secondary
+            } else if regular_rtt.is_none() {
+                ProbeRole::Stalled
             } else {
                 ProbeRole::Client
             };

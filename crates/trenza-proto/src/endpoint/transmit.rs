@@ -119,7 +119,7 @@ impl Core {
             let transmit = connections.modify(request.connection)?.write_rescue(
                 shared,
                 id,
-                request.is_late,
+                request.late_time <= now,
                 buffer,
             )?;
             let link = &mut shared.links[id];
@@ -133,10 +133,10 @@ impl Core {
             .into_iter()
             .find(is_waiting)
             .unwrap_or(Class::Bulk);
-        let mut send_time = link.congestion.next_send_time(now, first_class);
-        if first_class != Class::Realtime {
-            send_time = send_time.max(link.rescues.next_data_time());
-        }
+        let send_time = link
+            .congestion
+            .next_send_time(now, first_class)
+            .max(link.rescues.next_data_time());
         let rate = link.congestion.rate();
         let next_class = link.queue.next_class();
         link.busy_since = next_class.map_or(Instant::NEVER, |_| link.busy_since.min(now));

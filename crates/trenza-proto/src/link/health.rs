@@ -15,6 +15,7 @@ const SECONDARY_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const STANDBY_PROBE_INTERVAL: Duration = Duration::from_secs(25);
 /// Longest interval between the probes of a link that does not answer.
 const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(120);
 /// After this silence a server leaves the probing to the client, whose address has probably changed.
 const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(2);
 const SERVER_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,6 +39,8 @@ pub enum LinkHealth {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum ProbeRole {
     Client,
+    /// A client's link while no regular one works, so that every flow waits for the next answer.
+    Stalled,
     /// A client's link while a faster one is healthy. It is probed at once when that one is not.
     Secondary,
     /// A client's backup link while a regular one works: only its NAT mapping is kept.
@@ -67,6 +70,8 @@ pub(crate) struct Health {
     last_progress: Instant,
     last_probe: Instant,
     last_received: Instant,
+    /// When packets last began to arrive on the failed link after a silence.
+    return_time: Instant,
     /// Packets received since the last probe or round trip.
     received_count: u32,
     probe_requested: bool,
@@ -88,6 +93,7 @@ impl Health {
             last_progress: Instant::ZERO,
             last_probe: now,
             last_received: Instant::ZERO,
+            return_time: Instant::NEVER,
             received_count: 0,
             probe_requested: false,
             follow_up_time: Instant::NEVER,
@@ -189,6 +195,23 @@ impl Health {
         self.state = LinkHealth::Failed;
     }
 
+    /// Whether a failed link has just been heard again, so that it probably delivers too.
+    pub(crate) fn is_returning(&self, now: Instant) -> bool {
+        self.state == LinkHealth::Failed
+            && self.return_time <= now
+            && now - self.return_time < SERVER_PROBE_PERIOD
+    }
+
+    /// Returns true if a packet that arrives now is the first after the silence of a failure.
+    pub(crate) fn detect_return(&mut self, now: Instant) -> bool {
+        let has_returned =
+            self.state == LinkHealth::Failed && now - self.last_received > IDLE_PROBE_INTERVAL;
+        if has_returned {
+            self.return_time = now;
+        }
+        has_returned
+    }
+
     /// Returns true if the time of the next probe may have moved earlier.
     pub(crate) fn on_received(
         &mut self,
@@ -270,11 +293,22 @@ impl Health {
             (Healthy, Server | ServerAlone) => Instant::NEVER,
             (Healthy | Failed | Unproven, Standby) => last_evidence + STANDBY_PROBE_INTERVAL,
             // A flow that stops may have lost its NAT mapping together with our last acknowledgments.
-            (Healthy, Client | Secondary) if self.received_count >= FLOW_PACKET_COUNT => {
+            (Healthy, Client | Stalled | Secondary) if self.received_count >= FLOW_PACKET_COUNT => {
                 idle_time.min(self.last_received + probe_timeout)
             }
-            (Healthy, Client | Secondary) => idle_time,
-            (Failed, Server) if silence > SERVER_PROBE_PERIOD => Instant::NEVER,
+            (Healthy, Client | Stalled | Secondary) => idle_time,
+            (Failed, Server)
+                if silence > SERVER_PROBE_PERIOD
+                    && self.last_probe - self.last_received > IDLE_PROBE_INTERVAL =>
+            {
+                Instant::NEVER
+            }
+            (_, Stalled) => {
+                self.last_probe
+                    + (silence / 4)
+                        .max(probe_timeout / 2)
+                        .min(STALLED_PROBE_INTERVAL)
+            }
             (Failed, ServerAlone) if silence > SERVER_PROBE_PERIOD => {
                 self.last_probe + SERVER_SAMPLE_INTERVAL
             }

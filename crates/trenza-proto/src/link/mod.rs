@@ -204,8 +204,7 @@ impl Link {
 
     pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize) {
         self.sent_bytes += length as u64;
-        self.rescues
-            .on_packet_sent(now, length, &self.rtt, &self.health);
+        self.rescues.on_packet_sent(now, length);
     }
 
     /// The member that sends the next probe.

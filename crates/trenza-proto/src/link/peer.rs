@@ -1,6 +1,5 @@
 //! Peers: a client's gateways, or the client identities that a server worker has connections from.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +7,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::LinkId;
-use crate::{ConnectionHandle, Instant, PeerIdentity};
+use crate::{ConnectionHandle, Instant, PeerIdentity, Route};
 
 /// With more live processes than this under one identity, a new one is not taken for a restart.
 const MAX_TRACKED_INSTANCES: usize = 8;
@@ -21,7 +20,7 @@ const CHALLENGE_MEMORY: Duration = Duration::from_secs(1);
 /// The recent challenges of one address.
 #[derive(Clone, Copy)]
 struct Challenges {
-    address: SocketAddr,
+    route: Route,
     first_time: Instant,
     last_time: Instant,
     count: u8,
@@ -40,7 +39,7 @@ pub(crate) struct Peer {
     pub(crate) links: SmallVec<[LinkId; 4]>,
     /// The peer's instances, each with its number of connections.
     instances: SmallVec<[(u64, u32); 1]>,
-    /// Server: recently challenged addresses.
+    /// Recently challenged addresses.
     challenged: Vec<Challenges>,
 }
 
@@ -84,7 +83,7 @@ impl Peer {
     pub(crate) fn permit_challenge(
         &mut self,
         now: Instant,
-        address: SocketAddr,
+        route: Route,
         interval: Duration,
     ) -> Result<(), Instant> {
         self.challenged
@@ -92,13 +91,13 @@ impl Peer {
         let Some(known) = self
             .challenged
             .iter_mut()
-            .find(|known| known.address == address)
+            .find(|known| known.route == route)
         else {
             self.challenged.truncate(3);
             self.challenged.insert(
                 0,
                 Challenges {
-                    address,
+                    route,
                     first_time: now,
                     last_time: now,
                     count: 1,

@@ -8,7 +8,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Health;
 use crate::congestion::RttEstimator;
 use crate::rate_limit::RateLimit;
 use crate::{ConnectionHandle, Instant};
@@ -27,7 +26,7 @@ const MIN_THROTTLE_RATE: u64 = 28_000;
 const MAX_THROTTLE_RATE: u64 = 90_000;
 /// After the latest series. The congestion controller has measured the link by then.
 const THROTTLE_DURATION: Duration = Duration::from_secs(3);
-const MIN_THROTTLE_STEP: Duration = Duration::from_millis(100);
+const THROTTLE_STEP: Duration = Duration::from_millis(100);
 const THROTTLE_QUEUE_TARGET: Duration = Duration::from_millis(40);
 const EMPTY_QUEUE: Duration = Duration::from_millis(8);
 
@@ -36,8 +35,8 @@ pub(crate) struct RescueRequest {
     pub(crate) connection: ConnectionHandle,
     /// Requests are served in the order of this time.
     pub(crate) stall_start: Instant,
-    /// Whether half of the recovery bound has passed.
-    pub(crate) is_late: bool,
+    /// When half of the recovery bound has passed.
+    pub(crate) late_time: Instant,
 }
 
 #[derive(Debug)]
@@ -45,6 +44,8 @@ struct Throttle {
     limit: RateLimit<30>,
     rate: u64,
     last_step: Instant,
+    /// Acknowledged since `last_step`.
+    delivered_bytes: u64,
     end: Instant,
 }
 
@@ -52,6 +53,7 @@ struct Throttle {
 pub(crate) struct RescueQueue {
     requests: VecDeque<RescueRequest>,
     limit: RateLimit<50>,
+    last_ack_time: Instant,
     series_length: usize,
     series_end: Instant,
     last_connection: Option<ConnectionHandle>,
@@ -86,19 +88,34 @@ impl RescueQueue {
         Some(request)
     }
 
+    /// Whether a packet with only an acknowledgment may go now. Some always do, to measure the link.
+    pub(crate) fn permit_ack(&mut self, now: Instant) -> bool {
+        let is_crowded = self
+            .requests
+            .get(FEW_STALLED_COUNT)
+            .is_some_and(|request| request.late_time <= now);
+        if is_crowded && now - self.last_ack_time < SERIES_GAP {
+            return false;
+        }
+        self.last_ack_time = now;
+        true
+    }
+
     /// When `pop` next has a request.
     pub(crate) fn next_rescue_time(&self) -> Instant {
+        let Some(first) = self.requests.front() else {
+            return Instant::NEVER;
+        };
+        let own_time = self.limit.available_time();
         match &self.throttle {
-            _ if self.requests.is_empty() => Instant::NEVER,
-            Some(throttle) => throttle
-                .limit
-                .available_time()
-                .min(self.limit.available_time()),
-            None => self.limit.available_time(),
+            Some(throttle) if self.is_throttled() => {
+                own_time.min(throttle.limit.available_time().max(first.late_time))
+            }
+            _ => own_time,
         }
     }
 
-    /// When the link may next send data that is neither a rescue nor realtime.
+    /// When the link may next send data other than rescues.
     pub(crate) fn next_data_time(&self) -> Instant {
         match &self.throttle {
             Some(throttle) if self.is_throttled() => {
@@ -136,6 +153,7 @@ impl RescueQueue {
                 limit: RateLimit::default(),
                 rate: MIN_THROTTLE_RATE,
                 last_step: now,
+                delivered_bytes: 0,
                 end: now,
             });
             throttle.end = now + THROTTLE_DURATION;
@@ -143,34 +161,37 @@ impl RescueQueue {
     }
 
     /// Accounts for any packet on the link.
-    pub(crate) fn on_packet_sent(
-        &mut self,
-        now: Instant,
-        length: usize,
-        rtt: &RttEstimator,
-        health: &Health,
-    ) {
-        let Some(throttle) = &mut self.throttle else {
-            return;
-        };
-        // Acknowledgments and realtime data cannot wait, and must not leave a long debt.
-        if throttle.limit.is_available(now + MIN_THROTTLE_STEP) {
+    pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize) {
+        self.throttle.take_if(|throttle| throttle.end <= now);
+        // Packets that cannot wait must not leave a long debt.
+        if let Some(throttle) = &mut self.throttle
+            && throttle.limit.is_available(now + THROTTLE_STEP)
+        {
             throttle
                 .limit
                 .spend(now, length as u64 + IP_OVERHEAD, throttle.rate);
         }
-        // The latest sample has to show the effect of the last step.
-        if health.latest_round_trip() >= throttle.last_step + MIN_THROTTLE_STEP / 2 {
-            throttle.last_step = now;
-            let queue = rtt.latest().saturating_sub(rtt.min());
-            let rate = match queue {
-                _ if queue < EMPTY_QUEUE => throttle.rate * 2,
-                _ if queue < THROTTLE_QUEUE_TARGET => throttle.rate * 4 / 3,
-                _ => throttle.rate * 3 / 4,
-            };
-            throttle.rate = rate.clamp(MIN_THROTTLE_RATE, 2 * MAX_THROTTLE_RATE);
+    }
+
+    /// Derives the throttle's rate from what the link has delivered, so that it never runs far ahead.
+    pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, length: u16, rtt: &RttEstimator) {
+        let Some(throttle) = &mut self.throttle else {
+            return;
+        };
+        throttle.delivered_bytes += u64::from(length) + IP_OVERHEAD;
+        let elapsed = now - throttle.last_step;
+        if elapsed < THROTTLE_STEP {
+            return;
         }
-        self.throttle.take_if(|throttle| throttle.end <= now);
+        throttle.last_step = now;
+        let delivery_rate =
+            std::mem::take(&mut throttle.delivered_bytes) * 1000 / elapsed.as_millis() as u64;
+        throttle.rate = match rtt.latest().saturating_sub(rtt.min()) {
+            queue if queue < EMPTY_QUEUE => throttle.rate.max(2 * delivery_rate),
+            queue if queue < THROTTLE_QUEUE_TARGET => throttle.rate.max(delivery_rate * 4 / 3),
+            _ => (throttle.rate * 3 / 4).max(MIN_THROTTLE_RATE),
+        }
+        .min(2 * MAX_THROTTLE_RATE);
     }
 }
 
@@ -189,7 +210,7 @@ mod tests {
             queue.push(RescueRequest {
                 connection: ConnectionHandle { slot, serial: 0 },
                 stall_start: at_ms(stall_start),
-                is_late: false,
+                late_time: Instant::NEVER,
             });
         }
         let order =
@@ -207,20 +228,21 @@ mod tests {
     }
 
     #[test]
-    fn throttle_ends_early_only_on_a_link_without_a_queue() {
-        for (latest_rtt_ms, is_throttled) in [(30, false), (200, true)] {
-            let (mut queue, mut health) = (RescueQueue::default(), Health::new(at_ms(0)));
+    fn throttle_ends_early_only_on_a_fast_link_without_a_queue() {
+        for (latest_rtt_ms, length, is_throttled) in
+            [(30, 1000, false), (200, 1000, true), (30, 300, true)]
+        {
+            let mut queue = RescueQueue::default();
             let mut rtt = RttEstimator::new(Duration::from_millis(30));
             for sample in [30, latest_rtt_ms] {
                 rtt.update(at_ms(0), Duration::from_millis(sample), Duration::ZERO);
             }
             queue.on_late_rescue(at_ms(0), 75);
             for now in (0..1000).step_by(10).map(at_ms) {
-                health.on_round_trip(now, now - rtt.latest());
-                queue.on_packet_sent(now, 100, &rtt, &health);
+                queue.on_packet_acknowledged(now, length, &rtt);
             }
             assert_eq!(queue.is_throttled(), is_throttled);
-            queue.on_packet_sent(at_ms(0) + THROTTLE_DURATION, 100, &rtt, &health);
+            queue.on_packet_sent(at_ms(0) + THROTTLE_DURATION, 100);
             assert!(!queue.is_throttled());
         }
     }

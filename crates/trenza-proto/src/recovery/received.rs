@@ -170,6 +170,10 @@ impl ReceivedPackets {
         self.deadline = self.deadline.min(now);
     }
 
+    pub(crate) fn postpone_ack(&mut self, deadline: Instant) {
+        self.deadline = deadline;
+    }
+
     pub(crate) fn last_ack_time(&self) -> Instant {
         self.last_ack_time
     }

@@ -53,21 +53,27 @@ impl Streams {
     /// The streams whose acknowledged offset has stood still since `time` or earlier, longest first.
     /// Those with a deadline are frames of one flow, so only the oldest stands for them.
     pub fn list_stalled(&self, time: Instant) -> Vec<(Instant, StreamId, Class)> {
-        let halves = self
-            .table
-            .streams
-            .iter()
-            .map(|(id, stream)| (*id, &stream.send));
-        let stalled = halves.filter(|(_, half)| {
-            half.is_open() && half.buffered_bytes() > 0 && half.progress_time <= time
+        let list_waiting = || {
+            self.table
+                .streams
+                .iter()
+                .map(|(id, stream)| (*id, &stream.send))
+                .filter(|(_, half)| half.is_open() && half.buffered_bytes() > 0)
+        };
+        let has_moving_frame = list_waiting().any(|(_, half)| {
+            half.deadline.is_some()
+                && half.progress_time > time
+                && half.buffer.acknowledged_offset() > 0
         });
+        let stalled = list_waiting().filter(|(_, half)| half.progress_time <= time);
         let describe = |(id, half): (StreamId, &SendHalf)| (half.progress_time, id, half.class);
         let (frames, others): (Vec<_>, Vec<_>) =
             stalled.partition(|(_, half)| half.deadline.is_some());
+        let oldest_frame = frames.into_iter().map(describe).min();
         let mut list: Vec<_> = others
             .into_iter()
             .map(describe)
-            .chain(frames.into_iter().map(describe).min())
+            .chain(oldest_frame.filter(|_| !has_moving_frame))
             .collect();
         list.sort_unstable();
         list
