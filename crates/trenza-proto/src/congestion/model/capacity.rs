@@ -18,6 +18,8 @@ const MIN_BURST_BYTES: f32 = 2.5 * PACKET_SIZE;
 const BUSY_SHARE: f32 = 0.55;
 /// The margin by which a queue has to outlast a pause, for the link to count as busy throughout.
 const CARRY_OVER: Margin = Margin(0.0, 3.0);
+const ROUTE_CHANGE: Margin = Margin(0.01, 6.0);
+const MAX_JITTER: f32 = 0.04;
 /// A queue is long if it exceeds this multiple of the target by a packet.
 const LONG_QUEUE_FACTOR: f32 = 2.0;
 /// An interval normally lasts this long, and at least one RTT.
@@ -102,6 +104,13 @@ impl Capacity {
         let Some(previous) = self.previous.replace(current) else {
             return;
         };
+        // A delay that falls by more than the queue is a shorter route. Its acknowledgments arrive
+        // together, which would look like a far higher rate.
+        let fall = previous.delay.subtract(current.delay, self.rate) - previous.queue;
+        if fall > ROUTE_CHANGE.compute(baseline.noise()).min(MAX_JITTER) {
+            self.interval = Interval::default();
+            return;
+        }
         let target = compute_base_target(baseline);
         let busy_queue = BUSY_SHARE * target;
         let send_interval = count_seconds(previous.send_time, current.send_time);
