@@ -108,7 +108,7 @@ impl Connection {
                     connection.write_pending_acks(shared, carrier, packet);
                     // The peer's rescue has found a link that works, which our best one may not.
                     if connection.streams.has_pending_report() {
-                        connection.write_stream_controls(packet);
+                        connection.write_first_stream_controls(packet);
                     }
                     connection.request_link_sample(shared, carrier, packet);
                     if connection.is_batching(shared)

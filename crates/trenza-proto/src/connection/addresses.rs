@@ -203,6 +203,12 @@ impl Connection {
         let is_unanswered = path
             .link_id()
             .is_some_and(|link| shared.links[link].health.state() != LinkHealth::Healthy);
+        if let Some(link) = path.link_id().filter(|_| is_own_address && is_unanswered) {
+            shared.links[link]
+                .health
+                .request_probe(shared.now - REVIEW_INTERVAL / 2);
+            shared.links.mark_ready(link);
+        }
         let is_rival = |candidate: &Candidate| {
             (candidate.is_target || is_own_address) && candidate.route != arrival.route
         };

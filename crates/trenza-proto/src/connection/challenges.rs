@@ -16,8 +16,9 @@ use crate::{Instant, Route, Side, Transmit};
 /// Credit for the smallest packet with a challenge and an observed address.
 const MIN_CREDIT: u64 = SHORT_PACKET_OVERHEAD as u64 + 24;
 const PADDED_LENGTH: usize = BASE_MTU as usize;
-/// With more connections, their rescues need the capacity that each padded response takes.
-const CROWDED_CONNECTION_COUNT: usize = 8;
+/// Congestion control for padded responses. A stalled queue releases a dozen challenges at once.
+const RESPONSES_PER_SECOND: u64 = 7;
+/// With many connections, their rescues need the capacity that each padded response takes.
 const CROWDED_SPACING: Duration = Duration::from_millis(150);
 
 /// Least time between the challenges that arriving packets cause. Repeating within a round trip
@@ -60,7 +61,12 @@ fn get_candidate_send_time(path: &Path, candidate: &Candidate) -> Instant {
 fn get_own_send_time(path: &Path) -> Instant {
     match (&path.checks, path.sending_link_id()) {
         (Some(checks), Some(_)) => {
-            get_send_time(checks.validation.as_ref(), !checks.responses.is_empty())
+            let challenge_time = get_send_time(checks.validation.as_ref(), false);
+            if checks.responses.is_empty() {
+                challenge_time
+            } else {
+                challenge_time.min(checks.response_time)
+            }
         }
         _ => Instant::NEVER,
     }
@@ -114,8 +120,17 @@ impl Connection {
             return None;
         }
         let checks = path.get_checks_mut();
-        let response = checks.responses.pop();
         let challenge = start_challenge(shared, checks.validation.as_mut(), true);
+        if shared.side == Side::Client && self.peer.fleet_extension && challenge.is_none() {
+            let limit = &mut shared.links[link].response_limit;
+            checks.response_time = limit.available_time();
+            if !limit.is_available(now) {
+                return None;
+            }
+            limit.spend(now, 1, RESPONSES_PER_SECOND);
+        }
+        let mut responses = std::mem::take(&mut checks.responses);
+        let response = responses.pop();
         let length = self
             .write_packet(
                 shared,
@@ -124,6 +139,9 @@ impl Connection {
                 &mut buffer[..PADDED_LENGTH],
                 |connection, shared, packet| {
                     write_validation_frames(packet, response, challenge);
+                    while let Some(earlier) = responses.pop() {
+                        packet.writer.put_frame(&Frame::PathResponse(earlier));
+                    }
                     connection.write_announcement(shared, index, packet);
                     // RFC 9000 section 9.3.3: a non-probing frame moves the path back from a forged address.
                     if response.is_some() && !connection.write_own_ack(shared, index, packet) {
@@ -213,7 +231,7 @@ impl Connection {
             return;
         };
         let mut spacing = get_challenge_spacing(self.get_path_probe_timeout(shared, index));
-        if shared.links.peers[peer].members.len() > CROWDED_CONNECTION_COUNT {
+        if shared.links.peers[peer].is_crowded() {
             spacing = spacing.max(match shared.side {
                 Side::Server => CROWDED_SPACING,
                 Side::Client => MIGRATION_CHALLENGE_INTERVAL,

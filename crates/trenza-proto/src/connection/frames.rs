@@ -48,7 +48,7 @@ impl Connection {
                 arrival.is_stored &= accepted != Accepted::No;
                 if let StreamFrame::Received { .. } = frame {
                     // The latest rescue has missed the bytes that the reader waits for.
-                    self.rescue.next_scan = self.rescue.next_scan.min(shared.now);
+                    self.rescue.on_miss(shared.now);
                 }
                 match (frame, accepted) {
                     (StreamFrame::Data { id, .. }, Accepted::Stale) => self.report_progress(id),

@@ -25,8 +25,10 @@ pub(super) const MIGRATION_CHALLENGE_INTERVAL: Duration = Duration::from_millis(
 /// On a slower link an announcement is sent twice, since repeating it later would take too long.
 const DOUBLE_ANNOUNCEMENT_RTT: Duration = Duration::from_millis(150);
 
-fn get_announcement_count(link: &Link) -> u8 {
-    1 + u8::from(link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT)
+fn get_announcement_count(shared: &Shared, link: &Link) -> u8 {
+    1 + u8::from(
+        !shared.links.peers[link.peer].is_crowded() && link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT,
+    )
 }
 
 impl Connection {
@@ -157,7 +159,7 @@ impl Connection {
                 && link.probe_role != ProbeRole::Standby
             {
                 path.announcement.epoch = link.address_epoch;
-                path.announce(get_announcement_count(link));
+                path.announce(get_announcement_count(shared, link));
             }
         }
     }
@@ -228,7 +230,7 @@ impl Connection {
         };
         let index = self.add_path(shared, Path::new(id, shared.links[link_id].route));
         self.attach_path(shared, index, link_id);
-        self.paths[index].announce(get_announcement_count(&shared.links[link_id]));
+        self.paths[index].announce(get_announcement_count(shared, &shared.links[link_id]));
         self.advance_opening(shared, index);
         true
     }

@@ -86,8 +86,9 @@ impl Connection {
                 self.streams.cancel_retransmission(chunk);
             }
         }
+        let is_indirect = self.peer.fleet_extension && source != self.paths[index].route;
         for packet in packets.drain(..) {
-            self.on_packet_acknowledged(shared, index, link_id, packet);
+            self.on_packet_acknowledged(shared, index, link_id, packet, is_indirect);
         }
         shared.acknowledged = packets;
         self.declare_losses(shared, index, link_id);
@@ -165,14 +166,18 @@ impl Connection {
         index: usize,
         link_id: LinkId,
         packet: SentPacket,
+        is_indirect: bool,
     ) {
         let (now, link) = (shared.now, &mut shared.links[link_id]);
         if packet.is_mtu_probe {
             link.mtu.on_probe_acknowledged(packet.info.size);
         }
         link.mtu.on_acknowledged(packet.info.time, packet.info.size);
-        link.rescues
-            .on_packet_acknowledged(now, packet.info.size, &link.rtt);
+        link.rescues.on_packet_acknowledged(
+            now,
+            packet.info.size,
+            (now - packet.info.time).saturating_sub(link.rtt.min()),
+        );
         if packet.is_in_flight {
             link.congestion.on_acknowledged(now, packet.info);
         }
@@ -193,9 +198,9 @@ impl Connection {
                     }
                     self.drop_finished_tls(shared);
                 }
-                SentFrame::Announcement(epoch) => {
-                    self.paths[index].announcement.on_acknowledged(epoch)
-                }
+                SentFrame::Announcement(epoch) => self.paths[index]
+                    .announcement
+                    .on_acknowledged(epoch, is_indirect),
             }
         }
     }

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::packet::Packet;
 use super::{Connection, Shared};
-use crate::link::{Link, LinkId, ProbeRole, RescueRequest};
+use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkId, ProbeRole, RescueRequest};
 use crate::path::{Path, PathState};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
@@ -24,6 +24,7 @@ use crate::{Class, Instant, PathId, StreamId, Transmit};
 /// How long a stream may stand still, plus one RTT if its next bytes are in flight.
 /// It leaves the bound time for several attempts.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
+const INITIAL_STALL_TIMEOUT: Duration = Duration::from_millis(20);
 /// Less the time that news of the stall takes on the regular links.
 const BACKUP_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A stall this long, plus one RTT, has used half of the bound. Longer ones count as equally urgent,
@@ -32,7 +33,6 @@ const LATE_STALL: Duration = Duration::from_millis(500);
 /// Frames that concern no stream, such as connection IDs, leave the link to the streams' rescues first.
 const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
 const SCAN_INTERVAL: Duration = Duration::from_millis(150);
-const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Many streams that each repeat sooner would fill a slow link.
 const CROWDED_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const TOLERATED_QUEUE: Duration = Duration::from_millis(300);
@@ -61,7 +61,11 @@ pub(super) struct Rescue {
     /// Since when control frames have been pending or in flight, with none acknowledged.
     pub(super) control_wait_start: Instant,
     pending: Vec<(PathId, Subject)>,
+    /// When the connection first had a backlog.
+    start_time: Instant,
     was_short: bool,
+    /// The latest rescue sent bytes that the reader already had.
+    has_missed: bool,
 }
 
 impl Default for Rescue {
@@ -71,12 +75,28 @@ impl Default for Rescue {
             earliest_scan: Instant::ZERO,
             control_wait_start: Instant::NEVER,
             pending: Vec::new(),
+            start_time: Instant::NEVER,
             was_short: true,
+            has_missed: false,
         }
     }
 }
 
 impl Rescue {
+    /// How long a stream's next bytes may stay unsent. A new connection often replaces a failed one,
+    /// so its streams have all been waiting, and the first would fill the queue of an unmeasured link.
+    fn get_unsent_timeout(&self, now: Instant) -> Duration {
+        if self.start_time == Instant::NEVER {
+            return STALL_TIMEOUT;
+        }
+        ((now - self.start_time) / 2).clamp(INITIAL_STALL_TIMEOUT, STALL_TIMEOUT)
+    }
+
+    pub(super) fn on_miss(&mut self, now: Instant) {
+        self.has_missed = true;
+        self.next_scan = self.next_scan.min(now);
+    }
+
     /// A link may have started to work.
     pub(super) fn scan_early(&mut self, now: Instant) {
         self.next_scan = self.next_scan.min(now.max(self.earliest_scan));
@@ -104,7 +124,15 @@ impl Connection {
             self.scan_streams(shared);
             self.repeat_announcement(shared);
         } else {
-            self.rescue.next_scan = self.rescue.next_scan.min(now + STALL_TIMEOUT);
+            let mut timeout = STALL_TIMEOUT;
+            if self.streams.backlog(Class::Standard) > PACKET_SIZE as u64 {
+                self.rescue.start_time = self.rescue.start_time.min(now);
+                timeout = self.rescue.get_unsent_timeout(now);
+            }
+            self.rescue.next_scan = self
+                .rescue
+                .next_scan
+                .min((now + timeout).max(self.rescue.earliest_scan));
         }
     }
 
@@ -146,7 +174,9 @@ impl Connection {
 
     fn scan_streams(&mut self, shared: &mut Shared) {
         let now = shared.now;
-        let mut streams = self.streams.list_stalled(now - STALL_TIMEOUT);
+        let mut streams = self
+            .streams
+            .list_stalled(now - self.rescue.get_unsent_timeout(now));
         streams.truncate(if streams.len() > MAX_FLOW_COUNT {
             OVERLOAD_RESCUE_COUNT
         } else {
@@ -223,14 +253,25 @@ impl Connection {
             Subject::Stream(id) => !self.streams.is_head_pending(id),
             Subject::Control => !self.has_control_frames(),
         };
-        let mut due = ranking.choices().iter().filter(|choice| {
+        let mut choices = SmallVec::<[_; 4]>::from_slice(ranking.choices());
+        choices.sort_by_key(|choice| {
+            let is_spare = self.paths[choice.path_index].policy.backup
+                && choice.path_index != ranking.choices()[0].path_index;
+            (
+                is_spare,
+                choice.arrival + shared.links[choice.link].rescues.predict_wait(),
+            )
+        });
+        let mut due = choices.iter().filter(|choice| {
             let link = &shared.links[choice.link];
             let timeout = if self.paths[choice.path_index].policy.backup && !is_sole {
                 BACKUP_STALL_TIMEOUT
                     .saturating_sub(self.window_rtt / 2)
                     .max(STALL_TIMEOUT)
-            } else {
+            } else if is_in_flight {
                 STALL_TIMEOUT
+            } else {
+                self.rescue.get_unsent_timeout(shared.now)
             };
             let round_trip = if is_in_flight {
                 link.rtt.min()
@@ -238,19 +279,19 @@ impl Connection {
                 Duration::ZERO
             };
             // Ordinary packets clear the backlog of many flows sooner, while the bound leaves them time.
-            let allowance = if link.rescues.is_throttled() {
-                link.rtt.min()
-            } else {
-                Duration::ZERO
-            };
+            let allowance =
+                if link.rescues.is_throttled() && shared.links.peers[link.peer].is_crowded() {
+                    link.rtt.min()
+                } else {
+                    Duration::ZERO
+                };
             stall >= timeout + round_trip + allowance
                 && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
         });
         let first = due.next();
         let second = due.find(|choice| {
             let link = &shared.links[choice.link];
-            stall >= LATE_STALL + link.rtt.min()
-                && link.rescues.has_few_stalled(self.rescue.pending.len())
+            stall >= LATE_STALL + link.rtt.min() && !link.rescues.has_late_crowd(shared.now)
         });
         // Waiting for the proof that a link has returned would cost a round trip, through full queues.
         let returning = self.paths.iter().position(|path| {
@@ -276,8 +317,8 @@ impl Connection {
         path.is_rescue_queued = true;
         let link = &mut shared.links[link_id];
         let late_stall = LATE_STALL + link.rtt.min();
-        let is_first =
-            self.streams.default_class() == Class::Realtime && self.rescue.earliest_scan <= now;
+        let is_first = std::mem::take(&mut self.rescue.has_missed) && stall >= late_stall
+            || self.streams.default_class() == Class::Realtime && self.rescue.earliest_scan <= now;
         link.rescues.push(RescueRequest {
             connection: self.handle,
             stall_start: if is_first {
@@ -367,18 +408,19 @@ impl Connection {
         index: usize,
         packet: &mut Packet<'_>,
     ) {
-        let Some(classes) = self
-            .ids
-            .get(self.paths[index].id)
-            .map(|slot| slot.peer_classes)
-        else {
+        // A probing packet does not say which classes its link may carry.
+        let path = &self.paths[index];
+        let is_announced = path.received.next_expected() == path.next_non_probing;
+        let Some(slot) = self.ids.get(path.id).filter(|_| is_announced) else {
             return;
         };
+        let classes = slot.peer_classes;
         let stalled = self.streams.list_stalled(shared.now - STALL_TIMEOUT);
         let head = RescuePart::Head {
             length: (packet.writer.remaining() as u64 / (2 * stalled.len() as u64 + 1))
                 .clamp(1, SHORT_LENGTH),
         };
+        let start = packet.writer.position();
         for (_, id, class) in stalled {
             if classes.contains(class)
                 && let Some(written) = self.streams.write_rescue(id, head, &mut packet.writer)
@@ -387,6 +429,9 @@ impl Connection {
                 self.stats.add(written.count_bytes());
                 shared.stats.payload.add(written.count_bytes());
             }
+        }
+        if packet.writer.position() > start {
+            self.write_ack_request(packet);
         }
     }
 
@@ -447,7 +492,7 @@ impl Connection {
             self.requeue_frames(index, &frames);
         }
         if !is_one_of_few || self.streams.has_awaited_control() {
-            self.write_stream_controls(packet);
+            self.write_first_stream_controls(packet);
         } else {
             self.write_control_frames(shared, packet);
         }
@@ -468,7 +513,7 @@ pub(super) fn is_awaited_control(frame: &SentFrame) -> bool {
 
 /// The part of the link's queueing delay that repeating a packet would only make longer.
 fn get_excess_delay(link: &Link) -> Duration {
-    link.rtt
-        .latest()
+    link.health
+        .latest_delivery_delay()
         .saturating_sub(link.rtt.min() + TOLERATED_QUEUE)
 }

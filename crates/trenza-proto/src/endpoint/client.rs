@@ -10,7 +10,7 @@ use super::failover::Watch;
 use super::greeting::Greeting;
 use super::{ClientConfig, Core, Endpoint, Role};
 use crate::connection::{Connection, Control, Notice, Shared};
-use crate::link::{Link, LinkHealth, PeerId, ProbeRole};
+use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, PeerId, ProbeRole};
 use crate::rate_limit::RateLimit;
 use crate::{
     ConnectionError, ConnectionHandle, Families, Instant, InterfaceConfig, InterfaceId, Route,
@@ -22,6 +22,7 @@ const MAX_STORED_TOKENS: usize = 16;
 /// A backup link that is this much faster than the regular ones is probed like them: their failure
 /// would be noticed too late for the bound that its own RTT sets.
 const STANDBY_RTT_MARGIN: Duration = Duration::from_millis(150);
+const FAST_BACKUP_RTT: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Gateway {
@@ -179,7 +180,13 @@ impl Client {
             } else {
                 ProbeRole::Client
             };
-            let previous = std::mem::replace(&mut link.probe_role, role);
+            // A fast backup sets a bound that leaves no time to find a rebinding after the verdict.
+            if role == ProbeRole::Standby && primary.is_none() && link.rtt.min() < FAST_BACKUP_RTT {
+                link.health
+                    .request_probe(shared.now - BACKUP_PROBE_INTERVAL);
+                shared.links.mark_ready(id);
+            }
+            let previous = std::mem::replace(&mut shared.links[id].probe_role, role);
             if previous != role {
                 shared.links.mark_ready(id);
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::peer::CROWDED_MEMBER_COUNT;
 use crate::Instant;
 
 /// A NAT rebinding on a silent link is found by the next probe, and the promise leaves one second
@@ -9,10 +10,11 @@ use crate::Instant;
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(600);
 /// Many connections take longer to announce themselves, and share the cost of a probe.
 const SHARED_PROBE_INTERVAL: Duration = Duration::from_millis(400);
-const SHARED_MEMBER_COUNT: usize = 8;
 const SECONDARY_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Below the 30 s after which NATs may drop a mapping (RFC 9000 section 10.1.2).
 const STANDBY_PROBE_INTERVAL: Duration = Duration::from_secs(25);
+/// For a backup on standby that may soon be needed.
+pub(crate) const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest interval between the probes of a link that does not answer.
 const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(120);
@@ -151,6 +153,15 @@ impl Health {
         self.recovery_time.is_none()
     }
 
+    /// How long the latest packet took to be acknowledged, less the time that it waited in an outage.
+    pub(crate) fn latest_delivery_delay(&self) -> Duration {
+        self.last_progress
+            - self
+                .recovery_time
+                .unwrap_or(Instant::ZERO)
+                .max(self.latest_delivered)
+    }
+
     pub(crate) fn last_progress(&self) -> Instant {
         self.last_progress
     }
@@ -285,7 +296,7 @@ impl Health {
         let idle_time = last_evidence
             + match role {
                 Secondary => SECONDARY_PROBE_INTERVAL,
-                _ if member_count > SHARED_MEMBER_COUNT => SHARED_PROBE_INTERVAL,
+                _ if member_count > CROWDED_MEMBER_COUNT => SHARED_PROBE_INTERVAL,
                 _ => IDLE_PROBE_INTERVAL,
             };
         let idle_time = idle_time.min(self.follow_up_time);

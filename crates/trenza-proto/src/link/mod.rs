@@ -18,7 +18,7 @@ use std::time::Duration;
 use slab::Slab;
 
 pub use health::LinkHealth;
-pub(crate) use health::{Health, ProbeRole};
+pub(crate) use health::{BACKUP_PROBE_INTERVAL, Health, ProbeRole};
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
 pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
@@ -27,6 +27,7 @@ pub(crate) use rescue::{RescueQueue, RescueRequest};
 pub(crate) use table::{LinkId, Links, Membership};
 
 use crate::congestion::{Congestion, RttEstimator};
+use crate::rate_limit::RateLimit;
 use crate::timer::Armed;
 use crate::{CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
 
@@ -99,6 +100,8 @@ pub(crate) struct Link {
     pub(crate) observed_address: Option<SocketAddr>,
     /// Client: changes with `observed_address`. Each path then announces itself.
     pub(crate) address_epoch: u8,
+    /// Client: paces the packets with PATH_RESPONSE frames.
+    pub(crate) response_limit: RateLimit<200>,
     pub(crate) lineage: Lineage,
     /// Server: when a path last challenged this address because of an apparent migration.
     pub(crate) last_recheck: Option<Instant>,
@@ -143,6 +146,7 @@ impl Link {
             is_down: false,
             observed_address: None,
             address_epoch: 0,
+            response_limit: RateLimit::default(),
             lineage: Lineage::default(),
             last_recheck: None,
             bytes_since_immediate_ack: 0,

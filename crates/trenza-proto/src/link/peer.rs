@@ -11,6 +11,7 @@ use crate::{ConnectionHandle, Instant, PeerIdentity, Route};
 
 /// With more live processes than this under one identity, a new one is not taken for a restart.
 const MAX_TRACKED_INSTANCES: usize = 8;
+pub(super) const CROWDED_MEMBER_COUNT: usize = 8;
 /// Challenges that one address may get at once. Two survive most random loss.
 const CHALLENGE_BURST: u8 = 2;
 const MAX_CHALLENGE_INTERVAL: Duration = Duration::from_millis(200);
@@ -49,6 +50,11 @@ impl Peer {
             identity: Some(identity),
             ..Self::default()
         }
+    }
+
+    /// Whether a packet for each connection is a noticeable load on a slow link.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.members.len() > CROWDED_MEMBER_COUNT
     }
 
     /// Counts a connection of the process `instance`. Returns true if that process is new beside others.

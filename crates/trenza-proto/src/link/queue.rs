@@ -11,7 +11,7 @@ const MIN_SHARE: f32 = 1.0 / 16.0;
 const WAITER_RATE: f32 = 200.0;
 const MAX_SHARE: f32 = 0.5;
 /// Bytes per second that a class earns even on a slow link, or its turns would be 0.7 s apart.
-const MIN_CLASS_RATE: f32 = 5000.0;
+const MIN_CLASS_RATE: f32 = 3000.0;
 /// Credit with which a class is served out of turn.
 const CREDIT_THRESHOLD: u32 = 1200;
 /// Seconds over which the load of a class is averaged.

@@ -8,13 +8,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::congestion::RttEstimator;
 use crate::rate_limit::RateLimit;
 use crate::{ConnectionHandle, Instant};
 
 /// Rates are in bytes per second with IP headers. Rescues always get at least this one.
 const MIN_RATE: u64 = 16_000;
+const LATE_RATE: u64 = 24_000;
 const MAX_RATE: u64 = 32_000;
+const SHORT_RESCUE_DURATION: Duration = Duration::from_millis(4);
 const IP_OVERHEAD: u64 = 28;
 /// Up to this many stalled streams are separate accidents. More are the aftermath of an outage.
 const FEW_STALLED_COUNT: usize = 4;
@@ -46,6 +47,7 @@ struct Throttle {
     last_step: Instant,
     /// Acknowledged since `last_step`.
     delivered_bytes: u64,
+    least_queue: Duration,
     end: Instant,
 }
 
@@ -88,13 +90,20 @@ impl RescueQueue {
         Some(request)
     }
 
+    /// About how long a new request waits for its turn.
+    pub(crate) fn predict_wait(&self) -> Duration {
+        SHORT_RESCUE_DURATION * self.requests.len() as u32
+    }
+
+    pub(crate) fn has_late_crowd(&self, now: Instant) -> bool {
+        self.requests
+            .get(FEW_STALLED_COUNT)
+            .is_some_and(|request| request.late_time <= now)
+    }
+
     /// Whether a packet with only an acknowledgment may go now. Some always do, to measure the link.
     pub(crate) fn permit_ack(&mut self, now: Instant) -> bool {
-        let is_crowded = self
-            .requests
-            .get(FEW_STALLED_COUNT)
-            .is_some_and(|request| request.late_time <= now);
-        if is_crowded && now - self.last_ack_time < SERIES_GAP {
+        if self.has_late_crowd(now) && now - self.last_ack_time < SERIES_GAP {
             return false;
         }
         self.last_ack_time = now;
@@ -129,7 +138,11 @@ impl RescueQueue {
     /// that of a congested one far too low.
     pub(crate) fn on_rescue_sent(&mut self, now: Instant, length: usize, link_rate: u64) {
         let rate = if self.is_throttled() {
-            MIN_RATE
+            if self.has_late_crowd(now) {
+                LATE_RATE
+            } else {
+                MIN_RATE
+            }
         } else {
             (link_rate / 2).clamp(MIN_RATE, MAX_RATE)
         };
@@ -154,6 +167,7 @@ impl RescueQueue {
                 rate: MIN_THROTTLE_RATE,
                 last_step: now,
                 delivered_bytes: 0,
+                least_queue: Duration::MAX,
                 end: now,
             });
             throttle.end = now + THROTTLE_DURATION;
@@ -174,11 +188,12 @@ impl RescueQueue {
     }
 
     /// Derives the throttle's rate from what the link has delivered, so that it never runs far ahead.
-    pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, length: u16, rtt: &RttEstimator) {
+    pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, length: u16, queue: Duration) {
         let Some(throttle) = &mut self.throttle else {
             return;
         };
         throttle.delivered_bytes += u64::from(length) + IP_OVERHEAD;
+        throttle.least_queue = throttle.least_queue.min(queue);
         let elapsed = now - throttle.last_step;
         if elapsed < THROTTLE_STEP {
             return;
@@ -186,7 +201,7 @@ impl RescueQueue {
         throttle.last_step = now;
         let delivery_rate =
             std::mem::take(&mut throttle.delivered_bytes) * 1000 / elapsed.as_millis() as u64;
-        throttle.rate = match rtt.latest().saturating_sub(rtt.min()) {
+        throttle.rate = match std::mem::replace(&mut throttle.least_queue, Duration::MAX) {
             queue if queue < EMPTY_QUEUE => throttle.rate.max(2 * delivery_rate),
             queue if queue < THROTTLE_QUEUE_TARGET => throttle.rate.max(delivery_rate * 4 / 3),
             _ => (throttle.rate * 3 / 4).max(MIN_THROTTLE_RATE),
@@ -229,17 +244,13 @@ mod tests {
 
     #[test]
     fn throttle_ends_early_only_on_a_fast_link_without_a_queue() {
-        for (latest_rtt_ms, length, is_throttled) in
-            [(30, 1000, false), (200, 1000, true), (30, 300, true)]
+        for (queue_ms, length, is_throttled) in
+            [(0, 1000, false), (170, 1000, true), (0, 300, true)]
         {
             let mut queue = RescueQueue::default();
-            let mut rtt = RttEstimator::new(Duration::from_millis(30));
-            for sample in [30, latest_rtt_ms] {
-                rtt.update(at_ms(0), Duration::from_millis(sample), Duration::ZERO);
-            }
             queue.on_late_rescue(at_ms(0), 75);
             for now in (0..1000).step_by(10).map(at_ms) {
-                queue.on_packet_acknowledged(now, length, &rtt);
+                queue.on_packet_acknowledged(now, length, Duration::from_millis(queue_ms));
             }
             assert_eq!(queue.is_throttled(), is_throttled);
             queue.on_packet_sent(at_ms(0) + THROTTLE_DURATION, 100);

@@ -16,6 +16,7 @@ use crate::{ClassSet, Instant, InterfaceConfig, PathId, Route};
 
 /// Consecutive timeouts on a working link that random loss explains.
 const TOLERATED_TIMEOUTS: u8 = 3;
+const MAX_INDIRECT_ACKS: u8 = 4;
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -38,13 +39,18 @@ pub(crate) struct Announcement {
     pub(crate) unsent_count: u8,
     /// Path Status Sequence Number; 0 while the status is the default and was never sent.
     pub(crate) status_sequence: u32,
+    /// Acknowledgments that came on other links.
+    indirect_ack_count: u8,
 }
 
 impl Announcement {
-    pub(crate) fn on_acknowledged(&mut self, epoch: u8) {
-        if epoch == self.epoch {
-            self.is_unacknowledged = false;
-            self.unsent_count = 0;
+    /// An acknowledgment that `is_indirect` came on another link, so the server may have seen only a
+    /// forged copy's address.
+    pub(crate) fn on_acknowledged(&mut self, epoch: u8, is_indirect: bool) {
+        if epoch == self.epoch && self.is_unacknowledged {
+            self.indirect_ack_count += u8::from(is_indirect);
+            self.is_unacknowledged = is_indirect && self.indirect_ack_count < MAX_INDIRECT_ACKS;
+            self.unsent_count = self.is_unacknowledged.into();
         }
     }
 
@@ -177,6 +183,7 @@ impl Path {
     pub(crate) fn announce(&mut self, count: u8) {
         self.announcement.is_unacknowledged = true;
         self.announcement.unsent_count = count;
+        self.announcement.indirect_ack_count = 0;
     }
 }
 

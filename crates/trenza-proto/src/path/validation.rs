@@ -174,6 +174,8 @@ pub(crate) struct AddressChecks {
     pub(crate) validation: Option<Validation>,
     /// To challenges that came from the path's own address.
     pub(crate) responses: Responses,
+    /// The link has no room for a response before this time.
+    pub(crate) response_time: Instant,
     pub(crate) candidates: Vec<Candidate>,
     /// Whether anything, a duplicate included, came from the path's own address after the last
     /// packet that made a candidate the target.

@@ -6,6 +6,8 @@ use super::{SentStreamFrame, Streams};
 use crate::wire::{Frame, StreamFrame, Writer};
 use crate::{Direction, StreamId};
 
+const FIRST_CONTROL_COUNT: usize = 8;
+
 /// A control frame without its values, which are read when it is sent. Earlier variants go first.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Control {
@@ -75,6 +77,21 @@ impl Streams {
         }
     }
 
+    /// Writes the first few control frames and all reports. After an outage, hundreds of video frames
+    /// may wait to be reset.
+    pub fn write_first_controls(
+        &mut self,
+        writer: &mut Writer<'_>,
+        record: impl FnMut(SentStreamFrame),
+    ) {
+        let others = self.controls.iter().copied().skip(FIRST_CONTROL_COUNT);
+        let others: Vec<_> = others.filter(|control| control.is_awaited()).collect();
+        self.controls
+            .retain(|control| others.binary_search(control).is_err());
+        self.write_control_frames(writer, record);
+        self.controls.extend(others);
+    }
+
     /// Tells a peer that resends old data how much of the stream has arrived.
     pub fn report_received_offset(&mut self, id: StreamId) {
         self.controls.insert(Control::Received(id));
@@ -99,7 +116,9 @@ impl Streams {
 
     /// Queues a lost frame again, unless a later one with another value has replaced it.
     pub(super) fn on_control_lost(&mut self, control: Control, value: u64) {
-        if matches!(self.build_frame(control), Some((_, current)) if current == value) {
+        if control.is_awaited()
+            && matches!(self.build_frame(control), Some((_, current)) if current == value)
+        {
             self.controls.insert(control);
         }
     }
