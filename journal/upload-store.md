@@ -99,6 +99,9 @@ mounting the same device again, so the mount's identity counts too. A file from 
 because a clock that resumes from a saved time repeats the timestamps of the last minute. The cost is a false mark on a file
 that its producer synced in the last milliseconds, or wrote while no agent ran around a reboot.
 
+Four cuts then hit four producers: one synced, one renamed, one wrote in place, and one paused with its file open. Of 2,645 saved
+files, 2,640 had their own names and were complete. Five were marked: four truncated ones, and one that its producer had synced.
+
 Up to eight files get an `fsync` each, since `syncfs` also waits for a video recorder's dirty pages. Keeping whole `Metadata`
 values in the listing took the agent to 33 MiB with 10,000 files; fingerprints take it to 28. The scan interval counted new
 files too, which delayed the first of 10,000 by 4 s. It now counts those that are ready.

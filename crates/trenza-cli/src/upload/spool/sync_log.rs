@@ -172,7 +172,9 @@ impl SyncLog {
 
     fn append(&mut self, records: Records) {
         self.records.extend(records.clone());
-        let result = match self.file.take() {
+        // A producer may have emptied or replaced the directory.
+        let has_log = self.directory.join(LOG_NAME).exists();
+        let result = match self.file.take().filter(|_| has_log) {
             Some(file) if self.records.len() < self.rewrite_threshold => {
                 write_records(file, &records)
             }
@@ -192,7 +194,10 @@ impl SyncLog {
         });
         self.rewrite_threshold = 2 * self.records.len() + MIN_REWRITE_THRESHOLD;
         let path = self.directory.join(LOG_NAME);
-        let mut file = File::create(path.with_extension("tmp"))?;
+        // Producers can write here, so an existing entry may be a link to one of the agent's files.
+        let temporary_path = path.with_extension("tmp");
+        let _ = fs_err::remove_file(&temporary_path);
+        let mut file = File::create_new(temporary_path)?;
         writeln!(file, "{}", serde_json::to_string(&self.cycle_id)?)?;
         let file = write_records(file, &self.records)?;
         fs_err::rename(file.path(), path)?;
@@ -267,6 +272,19 @@ mod tests {
             get_integrity(&log, "old"),
             Some(Integrity::PossiblyTruncated)
         );
+    }
+
+    #[test]
+    fn a_removed_log_is_written_again_without_following_a_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, key_path] = [LOG_NAME, "key"].map(|name| directory.path().join(name));
+        let mut log = SyncLog::open(directory.path()).unwrap();
+        fs::remove_file(&path).unwrap();
+        fs::write(&key_path, "content").unwrap();
+        std::os::unix::fs::symlink(&key_path, path.with_extension("tmp")).unwrap();
+        log.append(Records::new());
+        assert!(path.exists());
+        assert_eq!(fs::read(key_path).unwrap(), b"content");
     }
 
     #[test]
