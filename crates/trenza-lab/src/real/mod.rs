@@ -1,6 +1,7 @@
 //! Runs a plan in real time: each node is a process, and this process is the load generator.
 
 mod clock;
+mod event_log;
 mod generator;
 pub mod hosts;
 mod library;
@@ -24,9 +25,10 @@ use trenza_proto::pki::{Authority, Role};
 pub use node::run_node;
 
 use self::clock::Clock;
+use self::event_log::read_events;
 use self::generator::{Generator, MAX_LOOKAHEAD, summarize_generators};
 use self::loopback::LoopbackSockets;
-use self::node::{NodeSettings, read_events};
+use self::node::NodeSettings;
 use self::prefault::prefault_heap;
 use self::supervisor::{NodeRecord, Supervisor};
 use self::system::{
@@ -128,12 +130,8 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
         .for_each(|generator| generator.fleet.finish(&recording));
     let mut recording = recording.into_inner()?;
     for path in event_paths {
-        read_events(&path, |events| {
-            recording.add_events(
-                events
-                    .into_iter()
-                    .filter(|event| event.time < plan.duration),
-            )
+        read_events(&path, |event| {
+            recording.add_events((event.time < plan.duration).then_some(event))
         })?;
     }
     Ok((recording, stats))

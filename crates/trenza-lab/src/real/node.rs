@@ -1,26 +1,25 @@
 //! A backend node: a process that serves the workload through the async library.
 //!
 //! It reads its settings from standard input, prints its address, and reads the start time of the
-//! run. When standard input ends, it writes out its events and kills itself.
+//! run. When standard input ends, it kills itself.
 
-use std::fs::File;
+use std::cell::RefCell;
 use std::future::poll_fn;
-use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::OnceLock;
 use std::task::Poll;
 
 use anyhow::{Context as _, Result};
 use nix::sys::signal::{Signal, raise};
-use postcard::{DecodeError, DeserializerError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use thread_local::ThreadLocal;
 use trenza::{Connection, ConnectionEvent, Endpoint, PathEvent, ServerConfig};
 
 use super::clock::Clock;
+use super::event_log::{Block, EventLog};
 use super::library::{LibraryTransport, PendingCalls};
 use crate::credentials::locate_credentials;
 use crate::fleet::GATEWAY_NAME;
@@ -29,8 +28,7 @@ use crate::recording::Event;
 use crate::scenario::{FaultKind, Scenario};
 use crate::workload::{BUFFER_BYTES, Context, Session};
 
-/// A worker writes its events to the file in batches of this size.
-const BATCH_EVENT_COUNT: usize = 2048;
+const LOG_ERROR: &str = "cannot write the node's events";
 
 /// What a node is started with.
 #[derive(Clone, Deserialize, Serialize)]
@@ -53,8 +51,9 @@ impl NodeSettings {
     }
 }
 
-/// One worker's scratch space, and its events that are not in the file yet.
+/// One worker's scratch space, and its position in the log.
 struct Recorder {
+    block: Block,
     events: Vec<Event>,
     buffer: Vec<u8>,
 }
@@ -62,33 +61,24 @@ struct Recorder {
 pub struct Node {
     pub plan: Plan,
     pub clock: OnceLock<Clock>,
-    /// A worker writes its events to the file once it has this many.
-    batch_event_count: usize,
-    recorders: ThreadLocal<Mutex<Recorder>>,
-    file: Mutex<File>,
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the process")
+    recorders: ThreadLocal<RefCell<Recorder>>,
+    log: EventLog,
 }
 
 impl Node {
     /// The process's node, which appends its events to `events_path`.
-    pub fn new(plan: Plan, events_path: &Path, batch_event_count: usize) -> Result<&'static Self> {
+    pub fn new(plan: Plan, events_path: &Path) -> Result<&'static Self> {
         // A worker that has panicked must not leave a node that half works.
         let print_panic = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |information| {
             print_panic(information);
             std::process::abort();
         }));
-        let file = File::options().create(true).append(true).open(events_path);
-        let file = file.with_context(|| format!("cannot open {}", events_path.display()))?;
         Ok(Box::leak(Box::new(Self {
             plan,
             clock: OnceLock::new(),
-            batch_event_count,
             recorders: ThreadLocal::new(),
-            file: file.into(),
+            log: EventLog::open(events_path)?,
         })))
     }
 
@@ -106,31 +96,29 @@ impl Node {
     }
 
     fn with_context<T>(&self, run: impl FnOnce(&mut Context) -> T) -> T {
-        let mut recorder = lock(self.recorders.get_or(|| {
-            Mutex::new(Recorder {
+        let recorder = self.recorders.get_or(|| {
+            RefCell::new(Recorder {
+                block: self.log.allocate_block().expect(LOG_ERROR),
                 events: Vec::new(),
                 buffer: vec![0; BUFFER_BYTES],
             })
-        }));
-        let Recorder { events, buffer } = &mut *recorder;
+        });
+        let Recorder {
+            block,
+            events,
+            buffer,
+        } = &mut *recorder.borrow_mut();
         let result = run(&mut Context {
             now: self.clock.wait().now(),
             plan: &self.plan,
             events,
             buffer,
         });
-        if events.len() >= self.batch_event_count {
-            self.write_events(events)
-                .expect("cannot write the node's events");
+        // The same thread sends the receipts afterwards, so none leaves for a read that is not logged.
+        for event in events.drain(..) {
+            self.log.append_event(block, &event).expect(LOG_ERROR);
         }
         result
-    }
-
-    fn write_events(&self, events: &mut Vec<Event>) -> Result<()> {
-        let mut bytes = Vec::with_capacity(events.len() * 32);
-        postcard::to_extend(events, &mut bytes)?;
-        events.clear();
-        Ok(lock(&self.file).write_all(&bytes)?)
     }
 
     /// Only a run with spoofed copies pays for a subscription on every connection.
@@ -191,7 +179,7 @@ pub fn run_node() -> Result<()> {
         settings.scale,
         settings.trace_directory.as_deref(),
     )?;
-    let node = Node::new(plan, &settings.get_events_path(), BATCH_EVENT_COUNT)?;
+    let node = Node::new(plan, &settings.get_events_path())?;
     let endpoint = node.start_endpoint(ServerConfig {
         node_id: settings.index,
         state_directory: Some(settings.directory.join(format!("node-{}", settings.index))),
@@ -212,26 +200,5 @@ pub fn run_node() -> Result<()> {
     node.clock.get_or_init(|| clock);
 
     std::io::copy(&mut std::io::stdin(), &mut std::io::sink())?;
-    // The locks stop every application, so no receipt leaves for a read that is not in the file.
-    let mut recorders: Vec<_> = node.recorders.iter().map(lock).collect();
-    recorders
-        .iter_mut()
-        .try_for_each(|recorder| node.write_events(&mut recorder.events))?;
     Ok(raise(Signal::SIGKILL)?)
-}
-
-/// The events that the processes of one node have written.
-pub fn read_events(path: &Path, mut add_batch: impl FnMut(Vec<Event>)) -> Result<()> {
-    let bytes = std::fs::read(path)?;
-    let mut rest = bytes.as_slice();
-    while !rest.is_empty() {
-        let events;
-        (events, rest) = match postcard::take_from_bytes(rest) {
-            // The process was killed during its last write.
-            Err(DeserializerError::Decode(DecodeError::Pop(_))) => break,
-            result => result?,
-        };
-        add_batch(events);
-    }
-    Ok(())
 }

@@ -12,7 +12,7 @@ use super::fleet::ShareRecord;
 use super::node::UsageSample;
 use super::outages::locate_outage;
 use crate::plan::{NodePlan, Plan};
-use crate::real::node::read_events;
+use crate::real::event_log::read_events;
 use crate::recording::{CpuTimes, EventKind, Recording, ResourceSample};
 use crate::report::{GeneratorStats, Report};
 use crate::time::{MILLISECOND, SECOND, Time, to_seconds};
@@ -131,7 +131,7 @@ fn add_node(
             continue;
         }
         let mut events = Vec::new();
-        read_events(&path, |batch| events.extend(batch))?;
+        read_events(&path, |event| events.push(event))?;
         // By a faster clock, a read whose receipt has reached the vehicle may lie after the end.
         events.retain(|event| match event.kind {
             EventKind::Read(_) => event.time < plan.duration + CLOCK_TOLERANCE,

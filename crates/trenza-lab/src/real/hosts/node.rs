@@ -74,8 +74,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let records = arguments.directory.locate_node_records(index);
     fs::create_dir_all(&records)?;
     let path = records.join(format!("{:016x}", rand::random::<u64>()));
-    // Each read is in the file before its receipt leaves, since a killed process writes no more.
-    let node = Node::new(plan, &path.with_extension("events"), 1)?;
+    let node = Node::new(plan, &path.with_extension("events"))?;
     node.clock.get_or_init(|| clock);
     let defaults = ServerConfig::new(
         arguments.listen.unwrap_or(settings.node_addresses[index]),
