@@ -128,14 +128,17 @@ impl<P: Payload> Channel<P> {
         self.in_flight.pop_front()
     }
 
-    pub fn next_timeout(&self, config: &ChannelConfig) -> Option<Duration> {
-        // A departure needs its own timeout only if it has an effect before the packet arrives.
-        let is_observable = config.cell.is_some() || self.spoofing.is_some();
-        let delay = if is_observable {
+    /// How long a departure has no effect outside the channel.
+    pub fn get_hidden_delay(&self, config: &ChannelConfig) -> Duration {
+        if config.cell.is_some() || self.spoofing.is_some() {
             Duration::ZERO
         } else {
             config.delay
-        };
+        }
+    }
+
+    pub fn next_timeout(&self, config: &ChannelConfig) -> Option<Duration> {
+        let delay = self.get_hidden_delay(config);
         let departure = self.bottleneck.departure_time().map(|time| time + delay);
         departure.into_iter().chain(self.next_arrival()).min()
     }

@@ -99,10 +99,12 @@ impl<P: Payload> Link<P> {
     }
 
     /// The next downlink packet that has arrived by `now`. With [`poll_departure`](Self::poll_departure)
-    /// it replaces [`poll`](Self::poll).
+    /// it replaces [`poll`](Self::poll). Unless the link is in a cell, later calls of [`send`](Self::send)
+    /// may precede `now` by up to the downlink's delay.
     pub fn poll_downlink(&mut self, now: Duration) -> Option<Delivery<P>> {
         let channel = &mut self.channels[Direction::Downlink as usize];
-        channel.advance(now, self.config.channel(Direction::Downlink));
+        let config = self.config.channel(Direction::Downlink);
+        channel.advance(now.saturating_sub(channel.get_hidden_delay(config)), config);
         channel.next_arrival().filter(|time| *time <= now)?;
         let delivery = channel.pop_arrival()?;
         self.deliver_packet(delivery)

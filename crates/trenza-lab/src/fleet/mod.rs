@@ -1,8 +1,8 @@
 //! Vehicles with their emulated links, driven by a caller that supplies time and the backend.
 //!
-//! Nothing that a vehicle does reaches the backend before its links' delay has passed. A vehicle may
-//! therefore run late by a lookahead below that delay, and handle all events of that period in one
-//! visit, while its state is in the CPU cache. Its packets still arrive one by one at their own times.
+//! Nothing passes between a vehicle and the backend in less than its links' delay. A vehicle may
+//! therefore run late or early by a lookahead within that delay, and handle all events of that period in
+//! one visit, while its state is in the CPU cache. Its packets still arrive one by one at their own times.
 
 mod addressee;
 mod client;
@@ -165,8 +165,13 @@ impl<'a> Fleet<'a> {
     }
 
     fn visit_vehicle(&mut self, now: Time, position: usize, should_yield: impl Fn() -> bool) {
+        let lookahead = self.edges[position].min_delay.min(self.max_lookahead);
+        // A link's next state must wait for the downlink packets that are sent before it.
+        let limit = self.vehicles[position]
+            .next_state_time()
+            .min(self.plan.duration);
         let mut context = Context {
-            now,
+            now: (now + lookahead).min(limit.saturating_sub(1)).max(now),
             plan: self.plan,
             events: &mut self.events,
             buffer: &mut self.buffer,

@@ -1,7 +1,7 @@
 //! A vehicle's links up to their NATs, and the process that uses them.
 //!
-//! A vehicle has a clock of its own, which follows the fleet's by up to its lookahead. Each of its
-//! events is handled at its exact time on that clock, so a late call changes nothing.
+//! A vehicle has a clock of its own, which differs from the fleet's by up to its lookahead. Each of its
+//! events is handled at its exact time on that clock, so the time of a call changes nothing.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -34,13 +34,13 @@ struct VehicleLink {
 }
 
 impl VehicleLink {
+    fn next_state_time(&self) -> Time {
+        let state = self.plan.states.get(self.next_state);
+        state.map_or(NEVER, |state| state.start)
+    }
+
     fn update_timeout(&mut self) {
-        let state = self
-            .plan
-            .states
-            .get(self.next_state)
-            .map_or(NEVER, |state| state.start);
-        self.timeout = state.min(
+        self.timeout = self.next_state_time().min(
             self.model
                 .next_downlink_timeout()
                 .map_or(NEVER, from_duration),
@@ -159,6 +159,12 @@ impl Vehicle {
             stats += client.host.endpoint.stats();
         }
         stats
+    }
+
+    /// When one of the links next changes its state.
+    pub fn next_state_time(&self) -> Time {
+        let times = self.links.iter().map(VehicleLink::next_state_time);
+        times.fold(NEVER, Time::min)
     }
 
     /// The time of the next event other than an uplink packet's departure.

@@ -67,7 +67,7 @@ impl Sockets for LoopbackSockets {
 
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()> {
         let batch = &mut self.outgoing;
-        datagrams.sort_by_key(|datagram| datagram.source.port());
+        datagrams.sort_by_cached_key(|datagram| datagram.source.port());
         for run in datagrams.chunk_by(|first, second| first.source.port() == second.source.port()) {
             let socket = &mut self.sockets[usize::from(run[0].source.port() - Plan::FIRST_PORT)];
             for (index, datagram) in run.iter().enumerate() {

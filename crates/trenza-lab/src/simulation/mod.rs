@@ -46,7 +46,7 @@ pub fn simulate(plan: &Plan) -> Result<Recording> {
     simulate_with_lookahead(plan, 0)
 }
 
-/// Lets vehicles run up to `max_lookahead` late, as in real time. That changes only the order of a trace.
+/// Lets vehicles run up to `max_lookahead` late or early, as in real time. That changes only the order of a trace.
 pub fn simulate_with_lookahead(plan: &Plan, max_lookahead: Time) -> Result<Recording> {
     let authority = Authority::from_seed([0; 32])?;
     let gateway = authority.issue_credentials(Role::Gateway, GATEWAY_NAME)?;
