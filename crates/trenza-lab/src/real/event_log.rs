@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{Ordering, compiler_fence};
 
 use anyhow::{Context, Result, ensure};
-use memmap2::{MmapMut, MmapOptions};
+use memmap2::{Advice, MmapMut, MmapOptions};
 
 use crate::recording::Event;
 
@@ -39,10 +39,11 @@ impl EventLog {
     pub fn allocate_block(&self) -> Result<Block> {
         let file = self.0.lock().expect("a panic ends the process");
         let offset = file.metadata()?.len();
-        // Unlike `set_len`, this reports a full disk as an error and not later as SIGBUS.
-        nix::fcntl::posix_fallocate(&*file, offset.try_into()?, BLOCK_BYTES.try_into()?)?;
+        file.set_len(offset + BLOCK_BYTES as u64)?;
         // SAFETY: nothing else maps this new range, and the file is never truncated.
         let bytes = unsafe { MmapOptions::new().offset(offset).map_mut(&*file) }?;
+        // This saves a fault for each page, and reports a full disk as an error instead of SIGBUS.
+        bytes.advise(Advice::PopulateWrite)?;
         Ok(Block { bytes, length: 0 })
     }
 
