@@ -47,7 +47,7 @@ impl Connection {
             .get_checks_mut()
             .validation
             .get_or_insert_with(|| {
-                Validation::new(2, probe_timeout / 2, MAX_CHALLENGE_INTERVAL, timeout)
+                Validation::new(3, probe_timeout, MAX_CHALLENGE_INTERVAL, timeout)
             });
         if validation.deadline() > now {
             return;
