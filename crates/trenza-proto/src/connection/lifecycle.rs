@@ -51,6 +51,7 @@ impl Connection {
             }
             self.review_addresses(shared, index);
             self.detect_losses(shared, index);
+            self.hand_over_flight(shared, index);
         }
         self.refresh_window_rtt(shared);
         let regular = self.paths.iter().filter(|path| !path.policy.backup);

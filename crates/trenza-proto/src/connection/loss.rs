@@ -77,9 +77,10 @@ impl Connection {
                 .add_receive_time(shared.now, newest.info.time, time);
         }
         if self.has_single_link
-            && packets
-                .last()
-                .is_some_and(|newest| self.paths[index].sent.is_overdue(newest))
+            && packets.last().is_some_and(|newest| {
+                self.paths[index].sent.is_overdue(newest)
+                    && !self.has_new_faster_link(shared, link_id, newest.info.time)
+            })
         {
             // The link was only slow, so the packets behind this one are still on their way too.
             for chunk in self.paths[index].sent.revive_overdue(ack.largest) {

@@ -9,6 +9,7 @@ mod close;
 mod control;
 mod establish;
 mod frames;
+mod handover;
 mod handshake;
 mod lifecycle;
 mod load;

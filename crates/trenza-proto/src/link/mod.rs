@@ -109,6 +109,8 @@ pub(crate) struct Link {
     pub(crate) bytes_since_immediate_ack: u64,
     /// Since when data has been waiting without interruption; `NEVER` while none is.
     pub(crate) busy_since: Instant,
+    /// When the link last started to work.
+    pub(crate) working_since: Instant,
     /// Server: when some connection next acknowledges on this link.
     pub(crate) next_ack_time: Instant,
     pub(crate) sent_bytes: u64,
@@ -151,6 +153,7 @@ impl Link {
             last_recheck: None,
             bytes_since_immediate_ack: 0,
             busy_since: Instant::NEVER,
+            working_since: Instant::ZERO,
             next_ack_time: Instant::ZERO,
             sent_bytes: 0,
             received_bytes: 0,

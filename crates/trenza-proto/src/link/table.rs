@@ -114,6 +114,9 @@ impl Links {
         let state = link.health.state();
         if state != previous {
             debug!(interface = link.route.interface.0, remote = %link.route.remote, ?previous, ?state, "link health changed");
+            if !was_working && link.health.is_working() {
+                link.working_since = now;
+            }
             if previous == LinkHealth::Failed {
                 link.congestion.on_outage_end(now);
             }

@@ -124,3 +124,29 @@ fn stream_reset_takes_a_fast_backup_before_the_slow_link_is_found_failed() {
             .is_err()
     );
 }
+
+#[test]
+fn fast_link_that_replaces_the_satellite_takes_over_its_flight() {
+    for seed in 0..16 {
+        let links = [(8000, 30), (1500, 650)];
+        let mut setup = Setup::new(links.map(|(rate, rtt)| build_link(rate, rtt, 3.0)), 1, 1);
+        setup.client.interfaces[1].backup = true;
+        setup.seed = seed;
+        let mut network = setup.start();
+        let pair = network.connect(Class::Video);
+        let upload = network.connect(Class::Bulk);
+        let mut feeds = [
+            Feed::start(&mut network, pair, seed % 2 == 0, 1400, milliseconds(40)),
+            Feed::start_transfer(&mut network, upload, true),
+        ];
+        run_feeds(&mut network, &mut feeds, milliseconds(3000));
+        network.set_black_hole(0, true);
+        run_feeds(&mut network, &mut feeds, milliseconds(5000));
+        network.set_black_hole(0, false);
+        network.set_black_hole(1, true);
+        // Less than the satellite link's round trip, so its last packets are not overdue yet.
+        run_feeds(&mut network, &mut feeds, milliseconds(600));
+        let read = feeds[0].read;
+        assert!(read >= 8000 / 40 * 1400, "seed {seed}: {read} bytes");
+    }
+}
