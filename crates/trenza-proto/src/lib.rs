@@ -18,6 +18,7 @@ mod event;
 mod gateway_ranking;
 mod identity;
 mod ids;
+mod keyed_map;
 mod link;
 mod path;
 #[cfg(feature = "pki")]

@@ -1,6 +1,6 @@
 //! The part of an endpoint that its connections read and write.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,8 @@ use rand::{RngExt, SeedableRng};
 use super::{Load, MemoryBudget};
 use crate::connection_id::IdCodec;
 use crate::crypto::TokenKey;
+use crate::crypto::derive_key;
+use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::Links;
 use crate::recovery::SentPacket;
 use crate::wire::ResetToken;
@@ -52,7 +54,7 @@ pub(crate) struct Shared {
     /// Tells this endpoint from a predecessor: random on a client, from the secret on a server.
     pub(crate) instance: u64,
     /// The tokens of the peers' connection IDs that are in use (RFC 9000 section 10.3.1).
-    pub(crate) reset_tokens: HashMap<ResetToken, ConnectionHandle>,
+    pub(crate) reset_tokens: KeyedMap<ResetToken, ConnectionHandle>,
     pub(crate) events: VecDeque<Event>,
     pub(crate) notices: VecDeque<(ConnectionHandle, Notice)>,
     pub(crate) stats: EndpointStats,
@@ -68,20 +70,21 @@ impl Shared {
         seed: [u8; 32],
     ) -> Self {
         let mut rng = StdRng::from_seed(seed);
+        let hash_key = HashKey(derive_key(&seed, b"hash"));
         Self {
             now: Instant::ZERO,
             last_pause_end: Instant::ZERO,
             expected_call: Instant::NEVER,
             side,
             config,
-            links: Links::default(),
+            links: Links::new(hash_key),
             memory: MemoryBudget::new(u64::MAX, u64::MAX),
             load: Load::default(),
             instance: rng.random(),
             rng,
             codec,
             token_issuer: None,
-            reset_tokens: HashMap::new(),
+            reset_tokens: KeyedMap::with_hasher(hash_key),
             events: VecDeque::new(),
             notices: VecDeque::new(),
             stats: EndpointStats::default(),

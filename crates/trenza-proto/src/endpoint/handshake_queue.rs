@@ -1,11 +1,12 @@
 //! Initial datagrams that wait for their handshake to start, `realtime` first.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 
 use smallvec::{SmallVec, smallvec};
 
+use crate::keyed_map::{HashKey, KeyedMap};
 use crate::wire::ConnectionId;
 use crate::{Class, Route};
 
@@ -33,9 +34,8 @@ pub(super) type Datagrams = SmallVec<[(Route, Vec<u8>); 1]>;
 
 /// The datagrams of one handshake leave together. A retransmission that waited by itself would
 /// start a second handshake after the first has ended.
-#[derive(Default)]
 pub(super) struct HandshakeQueue {
-    datagrams: HashMap<Key, Datagrams>,
+    datagrams: KeyedMap<Key, Datagrams>,
     datagram_count: usize,
     realtime: VecDeque<Key>,
     others: VecDeque<Key>,
@@ -43,6 +43,16 @@ pub(super) struct HandshakeQueue {
 }
 
 impl HandshakeQueue {
+    pub(super) fn new(hash_key: HashKey) -> Self {
+        Self {
+            datagrams: KeyedMap::with_hasher(hash_key),
+            datagram_count: 0,
+            realtime: VecDeque::new(),
+            others: VecDeque::new(),
+            realtime_run: 0,
+        }
+    }
+
     pub(super) fn datagram_count(&self) -> usize {
         self.datagram_count
     }
@@ -102,7 +112,7 @@ mod tests {
 
     #[test]
     fn realtime_goes_first_without_starving_the_others() {
-        let mut queue = HandshakeQueue::default();
+        let mut queue = HandshakeQueue::new(HashKey([0; 16]));
         (100..103).for_each(|index| push_initial(&mut queue, Class::Bulk, index));
         (0..9).for_each(|index| push_initial(&mut queue, Class::Realtime, index));
         let order: Vec<u8> = std::iter::from_fn(|| Some(queue.pop()?[0].1[0])).collect();
@@ -111,7 +121,7 @@ mod tests {
 
     #[test]
     fn retransmissions_leave_with_the_first_datagram() {
-        let mut queue = HandshakeQueue::default();
+        let mut queue = HandshakeQueue::new(HashKey([0; 16]));
         for index in [1, 2, 1, 1, 1, 1] {
             push_initial(&mut queue, Class::Standard, index);
         }

@@ -94,10 +94,8 @@ impl Endpoint {
         .concat();
         shared.instance = u64::from_be_bytes(derive_key(&config.secret, &label));
         shared.token_issuer = Some((TokenKey::new(&config.secret), config.unix_time_at_epoch));
-        Self::new(
-            shared,
-            Role::Server(Box::new(Server::new(config, worker_index))),
-        )
+        let server = Server::new(config, worker_index, *shared.reset_tokens.hasher());
+        Self::new(shared, Role::Server(Box::new(server)))
     }
 
     fn new(shared: Shared, role: Role) -> Self {

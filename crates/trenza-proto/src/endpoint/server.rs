@@ -3,7 +3,7 @@
 //! A handshake runs on whichever worker the client's random connection ID selects. The connection
 //! then moves to the worker of its identity, where it can share links with the vehicle's others.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
@@ -15,6 +15,7 @@ use super::receive::{Input, Origin, Outcome};
 use super::{Core, Endpoint, Role, ServerConfig};
 use crate::connection::{Connection, Control, Notice, Registration};
 use crate::connection_id::LocalId;
+use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::{Peer, PeerId};
 use crate::rate_limit::RateLimit;
 use crate::wire::{ConnectionId, Header, ResetToken};
@@ -45,31 +46,31 @@ pub(super) struct Server {
     pub(super) skipped_round_count: u32,
     /// Unfinished handshakes. The address is part of the key, so a copy of an Initial packet from
     /// a forged source cannot capture the original's handshake.
-    pub(super) handshakes: HashMap<(ConnectionId, SocketAddr), ConnectionHandle>,
-    identities: HashMap<CertificateDer<'static>, PeerId>,
+    pub(super) handshakes: KeyedMap<(ConnectionId, SocketAddr), ConnectionHandle>,
+    identities: KeyedMap<CertificateDer<'static>, PeerId>,
     /// Handshake IDs of the connections that moved here.
-    adopted: HashMap<ConnectionId, ConnectionHandle>,
+    adopted: KeyedMap<ConnectionId, ConnectionHandle>,
     /// Handshake IDs of the connections that moved away, with their workers, while they exist.
-    forwards: HashMap<ConnectionId, (u16, Weak<()>)>,
+    forwards: KeyedMap<ConnectionId, (u16, Weak<()>)>,
     outbox: VecDeque<(u16, Handover)>,
     shared_token_limit: RateLimit<100>,
 }
 
 impl Server {
-    pub(super) fn new(config: Arc<ServerConfig>, worker_index: u16) -> Self {
+    pub(super) fn new(config: Arc<ServerConfig>, worker_index: u16, hash_key: HashKey) -> Self {
         Self {
             tls: config.tls.clone(),
             steering: config.steering(),
             config,
             worker_index,
             drain: None,
-            waiting: HandshakeQueue::default(),
+            waiting: HandshakeQueue::new(hash_key),
             started_count: 0,
             skipped_round_count: 0,
-            handshakes: HashMap::new(),
-            identities: HashMap::new(),
-            adopted: HashMap::new(),
-            forwards: HashMap::new(),
+            handshakes: KeyedMap::with_hasher(hash_key),
+            identities: KeyedMap::with_hasher(hash_key),
+            adopted: KeyedMap::with_hasher(hash_key),
+            forwards: KeyedMap::with_hasher(hash_key),
             outbox: VecDeque::new(),
             shared_token_limit: RateLimit::default(),
         }

@@ -1,12 +1,13 @@
 //! All links and peers of an endpoint, and the work that they have pending.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
 use slab::Slab;
 use tracing::debug;
 
 use super::{Health, Link, LinkHealth, Peer, PeerId};
+use crate::keyed_map::{HashKey, KeyedMap};
 use crate::{ConnectionHandle, Instant, LinkStats, Route};
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -25,11 +26,9 @@ pub(crate) struct Membership {
     key: u32,
 }
 
-#[derive(Default)]
 pub(crate) struct Links {
     links: Slab<Link>,
-    /// The standard hasher is secretly keyed, so clients cannot choose colliding addresses.
-    by_route: HashMap<(PeerId, Route), LinkId>,
+    by_route: KeyedMap<(PeerId, Route), LinkId>,
     pub(crate) peers: Slab<Peer>,
     /// Links that may be able to send, or whose timer may have to move.
     ready: VecDeque<LinkId>,
@@ -39,6 +38,17 @@ pub(crate) struct Links {
 }
 
 impl Links {
+    pub(crate) fn new(hash_key: HashKey) -> Self {
+        Self {
+            links: Slab::new(),
+            by_route: KeyedMap::with_hasher(hash_key),
+            peers: Slab::new(),
+            ready: VecDeque::new(),
+            changed: VecDeque::new(),
+            created_count: 0,
+        }
+    }
+
     pub(crate) fn insert(&mut self, mut link: Link) -> LinkId {
         self.created_count += 1;
         link.lineage.origin = self.created_count;
