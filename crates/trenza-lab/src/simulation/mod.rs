@@ -12,8 +12,10 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
+use rustls::pki_types::UnixTime;
+use rustls::time_provider::TimeProvider;
 use trenza_proto::pki::{Authority, Role};
-use trenza_proto::tls::{Credentials, build_server_tls};
+use trenza_proto::tls::{Credentials, build_server_with_clock};
 
 use self::heap::measure_heap_change;
 use self::node::Node;
@@ -85,6 +87,16 @@ pub fn simulate_with_lookahead(plan: &Plan, max_lookahead: Time) -> Result<Recor
     Ok(recording)
 }
 
+/// Keeps real time from expiring the nodes' TLS caches, which would change their heap size.
+#[derive(Debug)]
+struct FixedClock(UnixTime);
+
+impl TimeProvider for FixedClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(self.0)
+    }
+}
+
 /// Some vehicles, and an instance of every node that serves only them.
 struct Shard<'a> {
     plan: &'a Plan,
@@ -103,7 +115,8 @@ impl<'a> Shard<'a> {
         vehicles: &[usize],
         max_lookahead: Time,
     ) -> Result<Self> {
-        let tls = Arc::new(build_server_tls(gateway, Some([0; 32]))?);
+        let clock = Arc::new(FixedClock(UnixTime::now()));
+        let tls = Arc::new(build_server_with_clock(gateway, Some([0; 32]), clock)?);
         let addresses = backend.addresses.iter().enumerate();
         let nodes =
             addresses.map(|(index, address)| Node::new(plan, index, *address, Arc::clone(&tls)));

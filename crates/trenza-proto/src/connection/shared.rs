@@ -10,8 +10,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::{Load, MemoryBudget};
 use crate::connection_id::IdCodec;
-use crate::crypto::TokenKey;
-use crate::crypto::derive_key;
+use crate::crypto::{TokenKey, derive_key};
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::Links;
 use crate::recovery::SentPacket;

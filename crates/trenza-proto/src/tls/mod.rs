@@ -89,7 +89,8 @@ fn build_client_with_clock(
     Ok(config)
 }
 
-fn build_server_with_clock(
+/// As [`build_server_tls`], with the time for certificates and tickets from `clock`.
+pub fn build_server_with_clock(
     credentials: &Credentials,
     ticket_secret: Option<[u8; 32]>,
     clock: Arc<dyn TimeProvider>,
