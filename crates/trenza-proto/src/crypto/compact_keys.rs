@@ -2,7 +2,7 @@
 //!
 //! Expanded, a connection's four keys take over 2 KB, and on a node with many connections they are
 //! out of the processor's caches at each use. Expanding 16 bytes again is faster than loading that;
-//! a small cache for each thread spares busy connections the expansion. See
+//! each thread keeps its latest expansions for the next packet of a batch. See
 //! `journal/compact-keys.md`.
 
 use std::cell::RefCell;
@@ -34,14 +34,15 @@ pub(crate) static AES_128_GCM_SUITE: LazyLock<Tls13CipherSuite> = LazyLock::new(
 });
 
 const KEY_LENGTH: usize = 16;
-const CACHE_LENGTH: usize = 64;
 
-/// Direct-mapped by the key's serial number, so that no address depends on a secret.
-type Cache<T> = RefCell<[Option<(u64, T)>; CACHE_LENGTH]>;
+/// The latest expanded key, with its serial number. The entries of a larger cache would leave the
+/// processor's caches, and replacing one would cost more than the expansion.
+type Cache<T> = RefCell<Option<(u64, T)>>;
 
 thread_local! {
-    static PACKET_KEYS: Cache<LessSafeKey> = const { RefCell::new([const { None }; CACHE_LENGTH]) };
-    static HEADER_KEYS: Cache<Aes128Enc> = const { RefCell::new([const { None }; CACHE_LENGTH]) };
+    static SEALING_KEY: Cache<LessSafeKey> = const { RefCell::new(None) };
+    static OPENING_KEY: Cache<LessSafeKey> = const { RefCell::new(None) };
+    static HEADER_KEY: Cache<Aes128Enc> = const { RefCell::new(None) };
 }
 
 struct RawKey {
@@ -69,8 +70,7 @@ impl RawKey {
         expand: impl FnOnce(&[u8]) -> T,
         apply: impl FnOnce(&T) -> R,
     ) -> R {
-        cache.with_borrow_mut(|entries| {
-            let entry = &mut entries[self.serial as usize % CACHE_LENGTH];
+        cache.with_borrow_mut(|entry| {
             entry.take_if(|(serial, _)| *serial != self.serial);
             apply(
                 &entry
@@ -109,6 +109,7 @@ impl CompactPacketKey {
     #[inline]
     fn with_cipher<R>(
         &self,
+        cache: &'static LocalKey<Cache<LessSafeKey>>,
         path: u32,
         number: u64,
         apply: impl FnOnce(&LessSafeKey, aead::Nonce) -> R,
@@ -118,7 +119,7 @@ impl CompactPacketKey {
             LessSafeKey::new(UnboundKey::new(&AES_128_GCM, bytes).expect("a 16-byte key"))
         };
         self.key
-            .with_expanded(&PACKET_KEYS, expand, |key| apply(key, nonce))
+            .with_expanded(cache, expand, |key| apply(key, nonce))
     }
 }
 
@@ -139,7 +140,7 @@ impl PacketKey for CompactPacketKey {
         header: &[u8],
         payload: &mut [u8],
     ) -> Result<Tag, Error> {
-        self.with_cipher(path, number, |key, nonce| {
+        self.with_cipher(&SEALING_KEY, path, number, |key, nonce| {
             key.seal_in_place_separate_tag(nonce, Aad::from(header), payload)
         })
         .map(|tag| Tag::from(tag.as_ref()))
@@ -162,7 +163,7 @@ impl PacketKey for CompactPacketKey {
         header: &[u8],
         payload: &'a mut [u8],
     ) -> Result<&'a [u8], Error> {
-        self.with_cipher(path, number, |key, nonce| {
+        self.with_cipher(&OPENING_KEY, path, number, |key, nonce| {
             key.open_in_place(nonce, Aad::from(header), payload)
         })
         .map(|plaintext| &*plaintext)
@@ -199,7 +200,7 @@ impl CompactHeaderKey {
         let expand = |bytes: &[u8]| Aes128Enc::new_from_slice(bytes).expect("a 16-byte key");
         let mut mask = aes::Block::try_from(sample).map_err(|_| Error::DecryptError)?;
         self.0
-            .with_expanded(&HEADER_KEYS, expand, |key| key.encrypt_block(&mut mask));
+            .with_expanded(&HEADER_KEY, expand, |key| key.encrypt_block(&mut mask));
         let original = *first_byte;
         *first_byte ^= mask[0]
             & if original & LONG_HEADER_BIT == 0 {
