@@ -11,9 +11,11 @@ const LOCALITY: i32 = 0;
 #[inline]
 pub fn prefetch_bytes<T: ?Sized>(start: *const T, length: usize) {
     let start = start.cast::<u8>();
-    for offset in (0..length + start.addr() % CACHE_LINE).step_by(CACHE_LINE) {
+    // A constant `length` unrolls this into a fixed number of instructions.
+    let offsets = (0..length.div_ceil(CACHE_LINE)).map(|line| line * CACHE_LINE);
+    offsets.chain(length.checked_sub(1)).for_each(|offset| {
         branches::prefetch_read_data::<u8, LOCALITY>(start.wrapping_add(offset));
-    }
+    });
 }
 
 /// Starts loading `value`, but not what it points to.

@@ -60,8 +60,8 @@ impl RangeSet {
 
     /// Starts loading the highest range into the CPU cache.
     pub fn prefetch_last(&self) {
-        if let Some(last) = self.0.last() {
-            crate::prefetch::prefetch_value(last);
+        if self.0.spilled() {
+            crate::prefetch::prefetch_value(&self.0[self.0.len().saturating_sub(4)..]);
         }
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -12,8 +12,8 @@ use trenza_proto::{ConnectionHandle, ConnectionRef, Direction, StreamId};
 
 use crate::worker::{Entry, SendEnd, Topic, Worker};
 use crate::{
-    Class, ConnectionError, ConnectionStats, Events, PathStats, PeerIdentity, RecvStream,
-    SendDatagramError, SendStream, WriteError,
+    Class, ConnectionError, ConnectionStats, Events, PathStats, PeerIdentity, ReadError,
+    RecvStream, SendDatagramError, SendStream, WriteError,
 };
 
 /// An authenticated connection over every link that works.
@@ -238,6 +238,14 @@ impl Connection {
             }
         });
         poll_fn(|context| {
+            // A task that waits for several things polls them all when one is ready.
+            if let Some(key) = *key
+                && let (_, Some(waker)) =
+                    &mut self.0.worker.lock_state().get_entry(self.0.handle).waiters[key]
+            {
+                waker.clone_from(context.waker());
+                return Poll::Pending;
+            }
             self.update(|connection, entry| {
                 if let Some(key) = key.take() {
                     entry.waiters.remove(key);
@@ -291,6 +299,25 @@ impl Connection {
             }
             Some(id)
         })
+    }
+
+    pub(crate) fn poll_read_stream(
+        &self,
+        context: &Context,
+        id: StreamId,
+        buffer: &mut [u8],
+    ) -> Poll<Result<Option<usize>, ReadError>> {
+        let (mut state, now) = self.0.worker.lock();
+        let result = state.endpoint.read_stream(now, self.0.handle, id, buffer);
+        if state.endpoint.has_pending_work() {
+            state.wake_driver();
+        }
+        if let Err(ReadError::Blocked) = result {
+            state.get_entry(self.0.handle).get_held_stream(id).reader =
+                Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(result)
     }
 
     fn build_halves(&self, id: StreamId) -> (SendStream, RecvStream) {

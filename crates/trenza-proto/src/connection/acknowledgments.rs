@@ -10,9 +10,10 @@ use super::packet::Packet;
 use super::{Connection, Shared};
 use crate::congestion::encode_timestamp;
 use crate::link::{BASE_MTU, LinkHealth};
+use crate::recovery::MAX_ACK_DELAY;
 use crate::scheduler::Ranking;
 use crate::wire::Frame;
-use crate::{Class, Instant, InterfaceConfig, Side, Transmit};
+use crate::{Class, Instant, InterfaceConfig, PathId, Side, Transmit};
 
 /// An acknowledgment may take a link whose RTT is this much longer than its own link's.
 const CARRIER_RTT_TOLERANCE: Duration = Duration::from_millis(4);
@@ -41,38 +42,57 @@ impl Connection {
             policy.threshold *= BATCH_THRESHOLD_FACTOR;
         }
         let received = &mut self.paths[index].received;
-        let is_first = !received.is_pending();
         let is_isolated = received.is_isolated(shared.now);
         received.insert(shared.now, number, is_ack_eliciting, policy);
         received.record_payload_length(payload_length);
-        let may_hasten = is_isolated || (is_batching && !received.is_sparse());
-        if shared.side == Side::Server
-            && is_first
-            && received.deadline() > shared.now
-            && is_ack_eliciting
+        let (deadline, path) = (received.deadline(), &mut self.paths[index]);
+        // With a longer delay, a group could outlast the deadline of a later, shorter policy.
+        if !is_ack_eliciting
+            || deadline <= shared.now
+            || policy.max_delay > MAX_ACK_DELAY
+            || shared.side == Side::Client
         {
-            self.align_ack(shared, index, may_hasten);
+            return;
+        }
+        if let Some(link) = path.link_id().filter(|_| !path.is_ack_grouped)
+            && (is_batching || (is_isolated && shared.links[link].members.len() > 1))
+        {
+            path.is_ack_grouped = true;
+            shared
+                .ack_groups
+                .add_member(link, deadline, (self.handle.slot, path.id));
         }
     }
 
-    /// Moves an acknowledgment forward to the next one on its link, so that both leave in one
-    /// segmented message, which costs the kernel little more than one datagram.
-    fn align_ack(&mut self, shared: &mut Shared, index: usize, may_hasten: bool) {
-        let Some(id) = self.paths[index].link_id() else {
-            return;
+    /// Sends the acknowledgment of path `id`, whose group is due. Also returns whether that has left
+    /// the connection in no need of an update.
+    pub(crate) fn write_grouped_ack(
+        &mut self,
+        shared: &mut Shared,
+        id: PathId,
+        buffer: &mut [u8],
+    ) -> (Option<Transmit>, bool) {
+        let Some(index) = self.find_path(id) else {
+            return (None, true);
         };
-        let (link, received) = (&mut shared.links[id], &mut self.paths[index].received);
-        if link.members.len() == 1 {
-            return;
+        let path = &mut self.paths[index];
+        if !std::mem::take(&mut path.is_ack_grouped) || !path.received.is_pending() {
+            return (None, true);
         }
-        if link.next_ack_time <= shared.now {
-            // Distinct times keep each link's acknowledgments together in the timer queue.
-            link.next_ack_time =
-                received.deadline() - Duration::from_nanos(id.index() as u64 % 1000);
-        } else if !may_hasten {
-            return;
+        path.received.request_ack(shared.now);
+        if !self.is_established() || !self.maintain_keys(shared) {
+            return (None, false);
         }
-        received.request_ack(link.next_ack_time);
+        let (route, sent_count) = (self.paths[index].route, self.paths[index].sent.len());
+        let transmit = self.write_ack_packet(shared, index, buffer);
+        let path = &self.paths[index];
+        let is_ack_only = transmit
+            .as_ref()
+            .is_some_and(|transmit| transmit.route == route)
+            && path.sent.len() == sent_count
+            && !path.received.is_pending()
+            && path.checks.is_none();
+        (transmit, is_ack_only && self.try_short_update(shared))
     }
 
     /// Sends the acknowledgment that is due on the path at `index`. It bypasses congestion control.

@@ -46,6 +46,7 @@ impl ConnectionRef<'_> {
     /// Buffers a prefix of `data`, and returns its length.
     pub fn write(&mut self, id: StreamId, data: &[u8]) -> Result<usize, WriteError> {
         self.check_open().map_err(WriteError::Connection)?;
+        self.connection.prefetch_for_writer(self.shared);
         // A slower path sends bytes that lie ahead of the faster ones by twice the difference in delay.
         let links = self
             .connection

@@ -1,5 +1,6 @@
 //! One connection. Its state is declared here; each submodule handles one kind of input or output.
 
+mod ack_groups;
 mod acknowledgments;
 mod addresses;
 mod api;
@@ -16,6 +17,7 @@ mod load;
 mod loss;
 mod memory;
 mod packet;
+mod prefetch;
 mod receive;
 mod redundancy;
 mod remote_ids;
@@ -33,13 +35,14 @@ pub(crate) use control::{Control, ControlQueue};
 pub(crate) use handshake::{Handshake, HandshakeIds, write_initial_close};
 use load::Load;
 pub(crate) use memory::MemoryBudget;
+pub(crate) use prefetch::{Access, PREFETCH_DEPTH};
+pub(crate) use receive::Reception;
 pub(crate) use shared::{Notice, Shared};
 
 use crate::crypto::{ApplicationKeys, TlsSession};
 use crate::datagram::Datagrams;
 use crate::link::PeerId;
 use crate::path::{IdTable, Path, PathState};
-use crate::prefetch::prefetch_value;
 use crate::qlog::Trace;
 use crate::recovery::{AckPolicy, MAX_ACK_DELAY};
 use crate::stream::{ReceiveBuffer, SendBuffer, Streams};
@@ -242,9 +245,21 @@ impl Connection {
         self.watch_streams(shared);
         self.account_memory(shared);
         self.schedule(shared);
-        if self.is_established() && !self.defers_events(shared) {
-            self.flush_stream_events(shared);
+        self.flush_due_events(shared);
+    }
+
+    /// Stands in for `update` after stream data was received, read or acknowledged, which moves no
+    /// deadline earlier. Returns false if there is anything to send, and `update` is needed after all.
+    pub(crate) fn try_short_update(&mut self, shared: &mut Shared) -> bool {
+        if self.streams.has_queued_controls()
+            || self.streams.has_unacknowledged_data()
+            || !self.is_established()
+        {
+            return false;
         }
+        self.account_memory(shared);
+        self.flush_due_events(shared);
+        true
     }
 
     /// Only our own clients are known to bear it (`journal/worker-batching.md`).
@@ -260,25 +275,9 @@ impl Connection {
             && self.paths.iter().any(|path| path.received.is_pending())
     }
 
-    pub(crate) fn prefetch_parts(&self, is_receiving: bool) {
-        prefetch_value(&*self.paths);
-        if let Some(keys) = &self.keys {
-            keys.prefetch(is_receiving);
-        }
-        if is_receiving || self.streams.has_events() {
-            self.streams.prefetch();
-        }
-    }
-
-    /// Loads what the path that is about to receive points to, or else the paths that will acknowledge.
-    pub(crate) fn prefetch_path_parts(&self, shared: &Shared, receiving: Option<PathId>) {
-        let is_needed =
-            |path: &&Path| receiving.map_or(path.received.is_pending(), |id| path.id == id);
-        for path in self.paths.iter().filter(is_needed) {
-            path.received.prefetch();
-            if let Some(link) = path.link_id() {
-                prefetch_value(&shared.links[link]);
-            }
+    fn flush_due_events(&mut self, shared: &mut Shared) {
+        if self.is_established() && !self.defers_events(shared) {
+            self.flush_stream_events(shared);
         }
     }
 

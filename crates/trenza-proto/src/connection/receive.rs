@@ -7,7 +7,7 @@ use crate::connection_id::LocalId;
 use crate::crypto::{Level, OpenError, Opened};
 use crate::path::{IdState, Path, PathState};
 use crate::qlog::PacketId;
-use crate::wire::{Frame, Frames};
+use crate::wire::{Frame, Frames, StreamFrame};
 use crate::{ConnectionError, Route, Side, StreamId};
 
 /// The packet whose frames are being handled.
@@ -22,8 +22,17 @@ pub(super) struct Arrival {
     pub(super) duplicate_streams: SmallVec<[StreamId; 2]>,
 }
 
+/// What became of a packet.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(crate) enum Reception {
+    /// It could not be authenticated, and so may be a stateless reset.
+    Dropped,
+    NeedsUpdate,
+    /// The connection needs no update.
+    Complete,
+}
+
 impl Connection {
-    /// Returns false if the packet could not be authenticated, and so may be a stateless reset.
     pub(crate) fn handle_short_packet(
         &mut self,
         shared: &mut Shared,
@@ -31,13 +40,13 @@ impl Connection {
         local: LocalId,
         packet: &mut [u8],
         number_offset: usize,
-    ) -> bool {
+    ) -> Reception {
         let index = self.find_path(local.path);
         if !self.admits_packet(shared.side, route, local, index) {
-            return false;
+            return Reception::Dropped;
         }
         let Some(keys) = &mut self.keys else {
-            return false;
+            return Reception::Dropped;
         };
         let expected_number = index.map_or(0, |index| self.paths[index].received.next_expected());
         let result = match keys.open(
@@ -47,10 +56,10 @@ impl Connection {
             local.path,
             expected_number,
         ) {
-            Err(OpenError::Undecryptable) => return false,
+            Err(OpenError::Undecryptable) => return Reception::Dropped,
             _ if self.close_reason().is_some() => {
                 self.on_packet_while_closing();
-                return true;
+                return Reception::NeedsUpdate;
             }
             Err(OpenError::Fatal(error)) => Err(error.into()),
             Ok(opened) => {
@@ -71,10 +80,10 @@ impl Connection {
                 )
             }
         };
-        if let Err(error) = result {
+        result.unwrap_or_else(|error| {
             self.close(shared, error);
-        }
-        true
+            Reception::NeedsUpdate
+        })
     }
 
     fn admits_packet(
@@ -127,14 +136,14 @@ impl Connection {
         local: LocalId,
         packet: &[u8],
         opened: Opened,
-    ) -> Result<(), ConnectionError> {
+    ) -> Result<Reception, ConnectionError> {
         let (index, now) = (arrival.path_index, shared.now);
         let payload = &packet[opened.payload];
         if self.paths[index].received.is_duplicate(opened.number) {
             shared.stats.dropped_packets += 1;
             arrival.is_duplicate = true;
             self.handle_duplicate(shared, &arrival, packet.len(), payload);
-            return Ok(());
+            return Ok(Reception::NeedsUpdate);
         }
         let id = PacketId(Level::Application, local.path, opened.number);
         self.trace.record_received(now, id, packet.len(), payload);
@@ -152,11 +161,17 @@ impl Connection {
         self.streams.set_overload(shared.load.is_overloaded(now));
         let (mut is_ack_eliciting, mut is_probing) = (false, true);
         let is_batching = self.is_batching(shared);
+        let mut is_plain_data =
+            is_own_address && !self.registration.is_tentative && self.paths[index].checks.is_none();
         let mut frames = Frames::new(payload);
         while let Some(frame) = frames.next() {
             let frame = frame?;
             is_ack_eliciting |= frame.is_ack_eliciting();
             is_probing &= frame.is_probing();
+            is_plain_data &= matches!(
+                frame,
+                Frame::Stream(StreamFrame::Data { .. }) | Frame::Padding
+            );
             let frame_type = frame.frame_type();
             self.handle_frame(shared, &mut arrival, frame)
                 .map_err(|mut error| {
@@ -170,7 +185,6 @@ impl Connection {
             }
         }
 
-        self.account_memory(shared);
         if arrival.is_stored {
             self.record_packet(
                 shared,
@@ -205,6 +219,15 @@ impl Connection {
                 shared.links.mark_ready(link_id);
             }
         }
-        Ok(())
+        let path = &self.paths[index];
+        let is_complete = is_plain_data
+            && path.is_ack_grouped
+            && path.received.deadline() > now
+            && self.try_short_update(shared);
+        Ok(if is_complete {
+            Reception::Complete
+        } else {
+            Reception::NeedsUpdate
+        })
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::ack_groups::AckGroups;
 use super::{Load, MemoryBudget};
 use crate::connection_id::IdCodec;
 use crate::crypto::{TokenKey, derive_key};
@@ -44,6 +45,7 @@ pub(crate) struct Shared {
     pub(crate) side: Side,
     pub(crate) config: Arc<TransportConfig>,
     pub(crate) links: Links,
+    pub(crate) ack_groups: AckGroups,
     pub(crate) memory: MemoryBudget,
     pub(crate) load: Load,
     pub(crate) rng: StdRng,
@@ -77,6 +79,7 @@ impl Shared {
             side,
             config,
             links: Links::new(hash_key),
+            ack_groups: AckGroups::default(),
             memory: MemoryBudget::new(u64::MAX, u64::MAX),
             load: Load::default(),
             instance: rng.random(),

@@ -62,7 +62,7 @@ impl Timers {
 
 impl Connection {
     /// When `write_urgent` next has a packet.
-    pub(crate) fn get_urgent_time(&self) -> Instant {
+    pub(crate) fn get_urgent_time(&self, now: Instant) -> Instant {
         if let Phase::Closed(closing) = &self.phase {
             return if closing.has_unsent_close() {
                 Instant::ZERO
@@ -80,7 +80,10 @@ impl Connection {
         let times = self
             .paths
             .iter()
-            .map(|path| path.received.deadline().min(get_validation_send_time(path)));
+            .map(|path| match path.received.deadline() {
+                deadline if deadline > now && path.is_ack_grouped => get_validation_send_time(path),
+                deadline => deadline.min(get_validation_send_time(path)),
+            });
         times.min().unwrap_or(Instant::NEVER)
     }
 

@@ -234,9 +234,9 @@ impl Connection {
                 packet.is_ack_eliciting = true;
             }
             stats.add(self.write_chunks(shared, turn, rank, skip, packet));
-            if packet.writer.remaining() < MAX_BATCH_PADDING {
-                packet.pad();
-            }
+        }
+        if packet.writer.remaining() < MAX_BATCH_PADDING {
+            packet.pad();
         }
         self.stats.add(stats);
         shared.stats.payload.add(stats);

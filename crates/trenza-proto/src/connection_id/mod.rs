@@ -107,8 +107,13 @@ impl IdCodec {
     /// a random ID passes once in 65,536 tries: the caller compares the serial number.
     #[inline]
     pub fn decode(&self, id: &ConnectionId) -> Option<LocalId> {
-        let [FIRST_OCTET, ciphertext @ .., _] = <[u8; LOCAL_ID_LENGTH]>::try_from(&**id).ok()?
-        else {
+        self.decode_bytes((&**id).try_into().ok()?)
+    }
+
+    /// Like [`decode`](Self::decode).
+    #[inline]
+    pub fn decode_bytes(&self, id: &[u8; LOCAL_ID_LENGTH]) -> Option<LocalId> {
+        let [FIRST_OCTET, ciphertext @ .., _] = *id else {
             return None;
         };
         let mut block = ciphertext.into();

@@ -15,6 +15,7 @@ mod server;
 mod table;
 mod transmit;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,11 +25,13 @@ pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
 pub use server::Handover;
 
 use crate::connection::{ConnectionRef, MemoryBudget, Notice, Shared};
-use crate::connection_id::IdCodec;
+use crate::connection_id::{IdCodec, LOCAL_ID_LENGTH, LocalId};
 use crate::crypto::{TokenKey, derive_key};
 use crate::link::{LinkId, Peer};
 use crate::timer::{TimerOwner, TimerQueue};
-use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side};
+use crate::{
+    ConnectionHandle, EndpointStats, Event, Instant, LinkStats, ReadError, Side, StreamId,
+};
 
 use client::Client;
 use prefetch::PREFETCH_BATCH;
@@ -44,6 +47,18 @@ struct Core {
     connections: ConnectionTable,
     timers: TimerQueue,
     responses: receive::Responses,
+    /// The messages of the batch that have yet to be handled.
+    arrivals: VecDeque<Option<prefetch::Target>>,
+    /// The latest short header's connection ID, which the next datagram of a message repeats.
+    latest_id: Option<([u8; LOCAL_ID_LENGTH], LocalId)>,
+}
+
+impl Core {
+    fn next_deadline(&self) -> Instant {
+        self.timers
+            .next_deadline()
+            .min(self.shared.ack_groups.next_deadline())
+    }
 }
 
 enum Role {
@@ -104,6 +119,8 @@ impl Endpoint {
             connections: ConnectionTable::default(),
             timers: TimerQueue::default(),
             responses: receive::Responses::default(),
+            arrivals: VecDeque::new(),
+            latest_id: None,
         };
         Self { core, role }
     }
@@ -135,7 +152,7 @@ impl Endpoint {
                 .as_ref()
                 .map_or(Instant::NEVER, drain::Drain::next_deadline),
         };
-        let (shared, mut deadline) = (&self.core.shared, self.core.timers.next_deadline());
+        let (shared, mut deadline) = (&self.core.shared, self.core.next_deadline());
         if deadline != Instant::NEVER {
             deadline = deadline + (shared.now - shared.load.get_timer_horizon(shared.now));
         }
@@ -218,6 +235,34 @@ impl Endpoint {
         })
     }
 
+    /// Like [`ConnectionRef::read`], but spares the connection an update unless the read gives it
+    /// something to send.
+    pub fn read_stream(
+        &mut self,
+        now: Instant,
+        handle: ConnectionHandle,
+        id: StreamId,
+        buffer: &mut [u8],
+    ) -> Result<Option<usize>, ReadError> {
+        let Core {
+            shared,
+            connections,
+            ..
+        } = &mut self.core;
+        shared.advance_time(now);
+        let connection = connections.get_mut(handle).ok_or(ReadError::ClosedStream)?;
+        let result = ConnectionRef { connection, shared }.read(id, buffer);
+        if !connection.try_short_update(shared) {
+            connections.modify(handle);
+        }
+        result
+    }
+
+    /// Whether calls on connections have left work for `poll_event` or `poll_transmit`.
+    pub fn has_pending_work(&self) -> bool {
+        !self.core.connections.dirty.is_empty() || !self.core.shared.events.is_empty()
+    }
+
     /// Gives up a handle, which frees the connection once it has closed. An open one is closed with code 0.
     pub fn release_connection(&mut self, now: Instant, handle: ConnectionHandle) {
         self.core.shared.advance_time(now);
@@ -268,7 +313,7 @@ impl Endpoint {
                 self.handle_notice(handle, notice);
             } else if let Some((link, needs_review)) = self.core.shared.links.pop_changed() {
                 self.handle_link_change(link, needs_review);
-            } else if let Some(handle) = self.core.pop_dirty_connection() {
+            } else if let Some(handle) = self.core.connections.dirty.pop_front() {
                 self.update_connection(handle, true);
             } else if let Role::Client(client) = &mut self.role
                 && client.next_deadline() <= self.core.shared.now
@@ -333,7 +378,7 @@ impl Endpoint {
             return;
         }
         connection.update(shared);
-        let urgent_time = connection.get_urgent_time();
+        let urgent_time = connection.get_urgent_time(shared.now);
         let is_urgent = urgent_time <= shared.now && may_send;
         let deadline = connection.get_deadline(shared).min(if is_urgent {
             Instant::NEVER

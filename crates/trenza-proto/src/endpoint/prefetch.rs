@@ -1,64 +1,106 @@
-//! Loading a batch's connections into the CPU cache, one level of pointers at a time.
+//! Loading connections into the CPU cache before their turn, one level of pointers at a time.
 
 use smallvec::SmallVec;
 
 use super::{Core, Endpoint};
-use crate::connection::Connection;
-use crate::connection_id::LOCAL_ID_LENGTH;
-use crate::prefetch::prefetch_value;
-use crate::wire::ConnectionId;
-use crate::{ConnectionHandle, PathId};
+use crate::PathId;
+use crate::connection::{Access, PREFETCH_DEPTH};
 
 /// Connections whose state fits the second-level cache with room to spare.
 pub(super) const PREFETCH_BATCH: usize = 64;
 /// Fewer connections stay in the cache anyway.
 const MIN_CONNECTION_COUNT: usize = 128;
+/// A shorter datagram probably carries other frames than stream data.
+const MIN_DATA_LENGTH: usize = 100;
+
+/// A connection's slot, and what it is about to do.
+pub(super) type Target = (u32, Access);
 
 impl Endpoint {
-    /// Optional: speeds up passing the same `datagrams` to [`handle_datagram`](Self::handle_datagram)
-    /// next. One datagram of each coalesced message is enough.
-    pub fn prefetch_datagrams<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
-        let ids =
-            datagrams.filter_map(|datagram| ConnectionId::new(datagram.get(1..=LOCAL_ID_LENGTH)?));
-        let locals = ids.filter_map(|id| self.core.shared.codec.decode(&id));
+    /// Optional: speeds up passing a batch of messages to [`handle_datagram`](Self::handle_datagram).
+    /// Takes the first datagram of each.
+    pub fn start_prefetch<'a>(&mut self, datagrams: impl Iterator<Item = &'a [u8]>) {
+        let core = &mut self.core;
+        core.arrivals.clear();
+        if core.connections.len() < MIN_CONNECTION_COUNT {
+            return;
+        }
+        for datagram in datagrams {
+            let target = core
+                .decode_short_header(datagram)
+                .map(|local| match datagram.len() {
+                    MIN_DATA_LENGTH.. => (local.handle.slot, Access::Data(local.path)),
+                    _ => (local.handle.slot, Access::Any),
+                });
+            core.arrivals.push_back(target);
+        }
+        // A loop of its own, so that the cache misses on the table overlap.
+        for target in &mut core.arrivals {
+            target.take_if(|(slot, _)| core.connections.find_by_slot(*slot).is_none());
+        }
+        core.prefetch_batch(core.arrivals.iter().take(PREFETCH_DEPTH).flatten().copied());
+    }
+
+    /// Call before each message of the batch that [`start_prefetch`](Self::start_prefetch) was given.
+    pub fn advance_prefetch(&mut self) {
+        self.core.arrivals.pop_front();
         self.core
-            .prefetch_batch(locals.map(|local| (local.handle.slot, Some(local.path))));
+            .prefetch_ahead(|index| *self.core.arrivals.get(index)?);
     }
 }
 
 impl Core {
-    /// The next connection to update. A long queue has left the cache, and is loaded batch by batch.
-    pub(super) fn pop_dirty_connection(&mut self) -> Option<ConnectionHandle> {
-        let dirty = &self.connections.dirty;
-        if !dirty.is_empty() && dirty.len().is_multiple_of(PREFETCH_BATCH) {
-            self.prefetch_connections(dirty.iter().take(PREFETCH_BATCH).map(|handle| handle.slot));
+    /// The next member of an expired group of acknowledgments.
+    pub(super) fn pop_due_ack(&mut self) -> Option<(u32, PathId)> {
+        let to_target = |&(slot, path): &(u32, PathId)| (slot, Access::Ack(path));
+        let horizon = self.shared.load.get_timer_horizon(self.shared.now);
+        if self.shared.ack_groups.due.is_empty()
+            && self.shared.ack_groups.next_deadline() <= horizon
+        {
+            self.shared.ack_groups.collect_expired(horizon);
+            self.prefetch_batch(
+                self.shared
+                    .ack_groups
+                    .due
+                    .iter()
+                    .take(PREFETCH_DEPTH)
+                    .map(to_target),
+            );
         }
-        self.connections.dirty.pop_front()
+        let member = self.shared.ack_groups.due.pop_front()?;
+        self.prefetch_ahead(|index| self.shared.ack_groups.due.get(index).map(to_target));
+        Some(member)
     }
 
-    /// Loads the connections in `slots` for sending.
+    /// Loads the connections in `slots` for an update.
     pub(super) fn prefetch_connections(&self, slots: impl Iterator<Item = u32>) {
-        self.prefetch_batch(slots.map(|slot| (slot, None)));
+        self.prefetch_batch(slots.map(|slot| (slot, Access::Any)));
     }
 
-    /// Each target is a connection's slot, and the path on which it is about to receive, if any.
-    fn prefetch_batch(&self, targets: impl Iterator<Item = (u32, Option<PathId>)>) {
-        if self.connections.len() < MIN_CONNECTION_COUNT {
-            return;
+    /// Loads one more level of each of a queue's next targets, while the current one is processed.
+    fn prefetch_ahead(&self, get_target: impl Fn(usize) -> Option<Target>) {
+        for index in 0..PREFETCH_DEPTH {
+            if let Some(target) = get_target(index) {
+                self.prefetch_level(target, PREFETCH_DEPTH - 1 - index);
+            }
         }
+    }
+
+    fn prefetch_batch(&self, targets: impl Iterator<Item = Target>) {
         let targets: SmallVec<[_; PREFETCH_BATCH]> = targets.collect();
-        let batch: SmallVec<[(&Connection, _); PREFETCH_BATCH]> = targets
-            .iter()
-            .filter_map(|&(slot, path)| Some((self.connections.find_by_slot(slot)?, path)))
-            .collect();
-        for (connection, _) in &batch {
-            prefetch_value(*connection);
+        for level in 0..PREFETCH_DEPTH {
+            for target in &targets {
+                self.prefetch_level(*target, level);
+            }
         }
-        for (connection, path) in &batch {
-            connection.prefetch_parts(path.is_some());
-        }
-        for &(connection, path) in &batch {
-            connection.prefetch_path_parts(&self.shared, path);
+    }
+
+    #[inline]
+    fn prefetch_level(&self, (slot, access): Target, level: usize) {
+        if self.connections.len() >= MIN_CONNECTION_COUNT
+            && let Some(connection) = self.connections.find_by_slot(slot)
+        {
+            connection.prefetch_level(&self.shared, access, level);
         }
     }
 }

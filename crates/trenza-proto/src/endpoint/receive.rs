@@ -5,11 +5,13 @@ use std::collections::VecDeque;
 use rand::RngExt;
 
 use super::{Core, Endpoint, Role};
+use crate::connection::Reception;
 use crate::connection_id::{LOCAL_ID_LENGTH, LocalId};
 use crate::crypto::Level;
 use crate::link::BASE_MTU;
 use crate::wire::{
-    ConnectionId, Header, ParsedPacket, ResetToken, parse_packet, write_version_negotiation,
+    ConnectionId, Header, ParsedPacket, ResetToken, find_short_destination, parse_packet,
+    write_version_negotiation,
 };
 use crate::{ConnectionError, ConnectionHandle, Instant, Route, Side, Transmit};
 
@@ -90,7 +92,12 @@ impl Endpoint {
             .map(|token| ResetToken(*token));
         let mut offset = 0;
         let mut is_recognized = false;
-        while let Some(parsed) = parse_packet(&datagram[offset..], LOCAL_ID_LENGTH) {
+        if let Some(is_accepted) = self.core.deliver_short_datagram(route, datagram) {
+            (offset, is_recognized) = (datagram_length, is_accepted);
+        }
+        while offset < datagram_length
+            && let Some(parsed) = parse_packet(&datagram[offset..], LOCAL_ID_LENGTH)
+        {
             let length = parsed.length;
             match self.route_packet(Input {
                 route,
@@ -110,9 +117,6 @@ impl Endpoint {
                 }
             }
             offset += length;
-            if offset >= datagram_length {
-                break;
-            }
         }
         if !is_recognized {
             self.core.shared.stats.dropped_packets += 1;
@@ -184,6 +188,39 @@ impl Endpoint {
 }
 
 impl Core {
+    pub(super) fn decode_short_header(&mut self, datagram: &[u8]) -> Option<LocalId> {
+        let id = find_short_destination(datagram)?;
+        if self
+            .latest_id
+            .as_ref()
+            .is_none_or(|(latest, _)| latest != id)
+        {
+            self.latest_id = Some((*id, self.shared.codec.decode_bytes(id)?));
+        }
+        self.latest_id.map(|(_, local)| local)
+    }
+
+    /// Handles `datagram` if it is a 1-RTT packet of an established connection, and returns whether
+    /// it was accepted.
+    fn deliver_short_datagram(&mut self, route: Route, datagram: &mut [u8]) -> Option<bool> {
+        let local = self.decode_short_header(datagram)?;
+        let connection = self
+            .connections
+            .get_mut(local.handle)
+            .filter(|connection| connection.is_established())?;
+        let reception = connection.handle_short_packet(
+            &mut self.shared,
+            route,
+            local,
+            datagram,
+            1 + LOCAL_ID_LENGTH,
+        );
+        if reception != Reception::Complete {
+            self.connections.modify(local.handle);
+        }
+        Some(reception != Reception::Dropped)
+    }
+
     fn deliver_packet(&mut self, local: LocalId, input: &mut Input<'_>) -> bool {
         let Some(connection) = self.connections.modify(local.handle) else {
             return false;
@@ -202,6 +239,7 @@ impl Core {
         match &input.parsed.header {
             Header::Short { .. } => {
                 connection.handle_short_packet(shared, route, local, packet, number_offset)
+                    != Reception::Dropped
             }
             _ if !is_handshake_route => false,
             // RFC 9000 section 17.2.2: a server's Initial packet has no token.

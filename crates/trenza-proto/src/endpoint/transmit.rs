@@ -3,7 +3,7 @@
 use super::{Core, Endpoint, MIN_TIMER_DELAY, Role};
 use crate::link::LinkId;
 use crate::timer::TimerOwner;
-use crate::{Class, Instant, Transmit};
+use crate::{Class, Instant, PathId, Transmit};
 
 /// Packets in one turn of a connection while others of its class wait.
 const SHARED_TURN_SEGMENTS: usize = 16;
@@ -31,7 +31,9 @@ impl Endpoint {
         let mut empty_turn_count = 0;
         loop {
             self.settle();
-            let transmit = if let Some(handle) = self.core.connections.urgent.pop_front() {
+            let transmit = if let Some((slot, path)) = self.core.pop_due_ack() {
+                self.core.write_grouped_ack(slot, path, buffer)
+            } else if let Some(handle) = self.core.connections.urgent.pop_front() {
                 let Some(connection) = self.core.connections.get_mut(handle) else {
                     continue;
                 };
@@ -52,7 +54,7 @@ impl Endpoint {
             } else if self.start_waiting_handshake() {
                 None
             } else {
-                self.core.shared.expected_call = self.core.timers.next_deadline();
+                self.core.shared.expected_call = self.core.next_deadline();
                 return None;
             };
             if transmit.is_some() {
@@ -78,6 +80,21 @@ impl Endpoint {
 }
 
 impl Core {
+    fn write_grouped_ack(
+        &mut self,
+        slot: u32,
+        path: PathId,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        let handle = self.connections.find_handle(slot)?;
+        let connection = self.connections.get_mut(handle)?;
+        let (transmit, is_complete) = connection.write_grouped_ack(&mut self.shared, path, buffer);
+        if !is_complete {
+            self.connections.modify(handle);
+        }
+        transmit
+    }
+
     /// Gives one turn to the link's probe or to the connection that is next, or else arms the link's timer.
     fn serve_link(
         &mut self,

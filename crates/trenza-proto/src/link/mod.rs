@@ -111,8 +111,6 @@ pub(crate) struct Link {
     pub(crate) busy_since: Instant,
     /// When the link last started to work.
     pub(crate) working_since: Instant,
-    /// Server: when some connection next acknowledges on this link.
-    pub(crate) next_ack_time: Instant,
     pub(crate) sent_bytes: u64,
     pub(crate) received_bytes: u64,
     pub(crate) timer: Armed,
@@ -154,7 +152,6 @@ impl Link {
             bytes_since_immediate_ack: 0,
             busy_since: Instant::NEVER,
             working_since: Instant::ZERO,
-            next_ack_time: Instant::ZERO,
             sent_bytes: 0,
             received_bytes: 0,
             timer: Armed::default(),

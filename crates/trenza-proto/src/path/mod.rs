@@ -79,6 +79,8 @@ pub(crate) struct Path {
     pub(crate) next_non_probing: u64,
     /// An IMMEDIATE_ACK is answered on its own path, so that it measures a round trip of the link.
     pub(crate) is_ack_pinned: bool,
+    /// Server: the path is in a link's group of acknowledgments, which replaces its timer.
+    pub(crate) is_ack_grouped: bool,
     pub(crate) sent: SentPackets,
     /// Number and send time of the first packet that only other links have acknowledged.
     pub(crate) first_overtaken: Option<(u64, Instant)>,
@@ -106,6 +108,7 @@ impl Path {
             received: ReceivedPackets::default(),
             next_non_probing: 0,
             is_ack_pinned: false,
+            is_ack_grouped: false,
             sent: SentPackets::default(),
             first_overtaken: None,
             timeout_count: 0,

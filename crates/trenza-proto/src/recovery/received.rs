@@ -188,6 +188,11 @@ impl ReceivedPackets {
         self.deadline != Instant::NEVER
     }
 
+    /// Whether an ACK frame is pending, or is still to be repeated.
+    pub(crate) fn has_report(&self) -> bool {
+        self.is_pending() || self.repeat_count > 0
+    }
+
     pub(crate) fn record_payload_length(&mut self, length: usize) {
         self.has_large_packet |= length > SPARSE_PAYLOAD_LENGTH;
     }

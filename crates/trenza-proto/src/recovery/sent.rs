@@ -108,6 +108,10 @@ impl SentPackets {
         self.packets.push_back(packet);
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.packets.len()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.packets.is_empty()
     }

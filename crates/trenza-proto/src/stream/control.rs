@@ -75,6 +75,8 @@ impl Streams {
             }
             self.controls.pop_first();
         }
+        // An emptied tree keeps its root node, which each query would load.
+        self.controls.clear();
     }
 
     /// Writes the first few control frames and all reports. After an outage, hundreds of video frames

@@ -2,61 +2,77 @@
 
 use std::collections::BTreeMap;
 
+use smallvec::SmallVec;
+
 use super::table::Stream;
 use crate::StreamId;
 
-/// Most connections use one stream at a time, which is found without a tree node's cache miss.
+/// A control stream, and the streams of two frames or files.
+const RECENT_COUNT: usize = 3;
+
+/// Most connections use few streams at a time, which are found without a tree node's cache miss.
 #[derive(Debug, Default)]
 pub(super) struct StreamMap {
-    newest: Option<(StreamId, Box<Stream>)>,
+    /// Full unless `others` is empty.
+    recent: SmallVec<[(StreamId, Box<Stream>); RECENT_COUNT]>,
     /// A tree, since the peer chooses the keys.
     others: BTreeMap<StreamId, Box<Stream>>,
 }
 
 impl StreamMap {
     pub fn len(&self) -> usize {
-        self.others.len() + usize::from(self.newest.is_some())
+        self.others.len() + self.recent.len()
     }
 
-    pub fn newest(&self) -> Option<&Stream> {
-        self.newest.as_ref().map(|(_, stream)| &**stream)
+    pub fn iter_recent(&self) -> impl Iterator<Item = &Stream> {
+        self.recent.iter().map(|(_, stream)| &**stream)
     }
 
+    /// In no particular order.
     pub fn iter(&self) -> impl Iterator<Item = (&StreamId, &Stream)> {
-        let newest = self.newest.iter().map(|(id, stream)| (id, stream));
+        let recent = self.recent.iter().map(|(id, stream)| (id, stream));
         self.others
             .iter()
-            .chain(newest)
+            .chain(recent)
             .map(|(id, stream)| (id, &**stream))
     }
 
     pub fn get(&self, id: &StreamId) -> Option<&Stream> {
-        match &self.newest {
-            Some((newest_id, stream)) if newest_id == id => Some(stream),
-            _ => self.others.get(id).map(Box::as_ref),
+        match self.find_recent(id) {
+            Some(index) => Some(&self.recent[index].1),
+            None => self.others.get(id).map(Box::as_ref),
         }
     }
 
     pub fn get_mut(&mut self, id: &StreamId) -> Option<&mut Stream> {
-        match &mut self.newest {
-            Some((newest_id, stream)) if newest_id == id => Some(stream),
-            _ => self.others.get_mut(id).map(Box::as_mut),
+        match self.find_recent(id) {
+            Some(index) => Some(&mut self.recent[index].1),
+            None => self.others.get_mut(id).map(Box::as_mut),
         }
     }
 
     /// `id` must be absent.
     pub fn insert(&mut self, id: StreamId, stream: Stream) {
-        self.others
-            .extend(self.newest.replace((id, Box::new(stream))));
+        if self.recent.len() == RECENT_COUNT {
+            self.others.extend([self.recent.remove(0)]);
+        }
+        self.recent.push((id, Box::new(stream)));
     }
 
     pub fn remove(&mut self, id: &StreamId) {
-        if self
-            .newest
-            .take_if(|(newest_id, _)| newest_id == id)
-            .is_none()
-        {
+        if let Some(index) = self.find_recent(id) {
+            self.recent.remove(index);
+            self.recent.insert_many(0, self.others.pop_last());
+        } else {
             self.others.remove(id);
         }
+        if self.others.is_empty() {
+            // Frees the root node, which each query would load.
+            self.others.clear();
+        }
+    }
+
+    fn find_recent(&self, id: &StreamId) -> Option<usize> {
+        self.recent.iter().position(|(other, _)| other == id)
     }
 }

@@ -7,6 +7,7 @@ mod credit;
 mod frames;
 mod map;
 mod pages;
+mod prefetch;
 mod queue;
 mod reading;
 mod receive_buffer;
@@ -29,7 +30,6 @@ pub use types::{
     WrittenChunk,
 };
 
-use crate::prefetch::{prefetch_bytes, prefetch_value};
 use crate::wire::TransportParameters;
 use crate::{Class, Direction, Instant, Side, StreamId, TransportConfig};
 use budget::SendBudget;
@@ -115,12 +115,9 @@ impl Streams {
         );
     }
 
-    /// Starts loading the newest stream, which is the likeliest to be used, into the CPU cache.
-    pub fn prefetch(&self) {
-        if let Some(stream) = self.table.streams.newest() {
-            prefetch_value(stream);
-        }
-        prefetch_bytes(self.events.as_slices().0, size_of::<StreamEvent>());
+    /// Whether a control frame may be waiting.
+    pub fn has_queued_controls(&self) -> bool {
+        !self.controls.is_empty()
     }
 
     /// Opens a stream, unless the peer's limit is reached.
@@ -200,6 +197,8 @@ impl Streams {
         let event = self.events.pop_front();
         if event.is_none() {
             self.has_urgent_event = false;
+            // Returns to the start of the allocation, which is the part that is prefetched.
+            self.events.clear();
             self.events.shrink_to(RETAINED_EVENT_CAPACITY);
         }
         event
@@ -224,8 +223,10 @@ impl Streams {
     /// Frees a stream that is closed in both directions.
     fn remove_stream(&mut self, id: StreamId) {
         self.table.streams.remove(&id);
-        for control in Control::list_for_stream(id) {
-            self.controls.remove(&control);
+        if self.has_queued_controls() {
+            for control in Control::list_for_stream(id) {
+                self.controls.remove(&control);
+            }
         }
         if !self.table.is_local(id) {
             self.table.counts[id.direction() as usize].remote.released += 1;

@@ -2,12 +2,15 @@
 
 use std::collections::VecDeque;
 
-const PAGE_SIZE: usize = 8192;
+use crate::prefetch::prefetch_value;
+
+/// Little more than a packet, so that a page is filled while it is still in the CPU cache.
+const PAGE_SIZE: usize = 2048;
 
 /// Bytes indexed by stream offset. The owner tracks which offsets hold data.
 ///
 /// A page is allocated by its first write, and the first page grows with its content, so that a
-/// small message costs one allocation of its own size.
+/// small message costs one allocation of less than twice its size.
 #[derive(Debug, Default)]
 pub(super) struct Pages {
     /// Stream offset of the start of `first`.
@@ -27,7 +30,9 @@ impl Pages {
                 page.resize(position, 0);
             }
             let overlap = head.len().min(page.len() - position);
-            page[position..position + overlap].copy_from_slice(&head[..overlap]);
+            if overlap > 0 {
+                page[position..position + overlap].copy_from_slice(&head[..overlap]);
+            }
             page.extend_from_slice(&head[overlap..]);
             (index, position, data) = (index + 1, 0, tail);
         }
@@ -62,23 +67,27 @@ impl Pages {
         }
     }
 
+    pub fn prefetch_table(&self) {
+        self.rest.front().map(prefetch_value);
+        self.rest.back().map(prefetch_value);
+    }
+
     fn locate(&self, offset: u64) -> (usize, usize) {
         let distance = (offset - self.base) as usize;
         (distance / PAGE_SIZE, distance % PAGE_SIZE)
     }
 
     fn reserve_page(&mut self, index: usize, length: usize) -> &mut Vec<u8> {
-        if self.rest.len() < index {
-            self.rest.resize_with(index, Vec::new);
+        while self.rest.len() < index {
+            self.rest.push_back(Vec::new());
         }
         let (page, capacity) = match index {
-            0 => {
-                let capacity = (2 * self.first.capacity()).clamp(length, PAGE_SIZE);
-                (&mut self.first, capacity)
-            }
+            0 => (&mut self.first, length.next_power_of_two()),
             _ => (&mut self.rest[index - 1], PAGE_SIZE),
         };
-        if page.capacity() < length {
+        if page.capacity() == 0 {
+            *page = Vec::with_capacity(capacity);
+        } else if page.capacity() < length {
             page.reserve_exact(capacity - page.len());
         }
         page

@@ -31,7 +31,9 @@ impl ReceiveBuffer {
         if range.is_empty() {
             return Ok(());
         }
-        if range.start == self.contiguous_end {
+        if range.start == self.contiguous_end && self.fragments.is_empty() {
+            self.contiguous_end = range.end;
+        } else if range.start == self.contiguous_end {
             self.contiguous_end = self
                 .fragments
                 .find_range(range.end)
@@ -74,6 +76,11 @@ impl ReceiveBuffer {
     /// The offset of the first byte that has not arrived.
     pub fn contiguous_end(&self) -> u64 {
         self.contiguous_end
+    }
+
+    pub(super) fn prefetch_page_table(&self) {
+        self.pages.prefetch_table();
+        self.fragments.prefetch_last();
     }
 
     fn data_end(&self) -> u64 {

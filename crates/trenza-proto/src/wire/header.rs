@@ -277,3 +277,11 @@ fn finish_header(mut writer: Writer<'_>, number: u64, number_length: usize) -> H
         length: writer.position(),
     }
 }
+
+/// The destination connection ID, of `N` bytes, if `packet` has a short header.
+#[inline]
+pub fn find_short_destination<const N: usize>(packet: &[u8]) -> Option<&[u8; N]> {
+    let (first_byte, rest) = packet.split_first()?;
+    rest.first_chunk()
+        .filter(|_| first_byte & (LONG_HEADER_BIT | FIXED_BIT) == FIXED_BIT)
+}

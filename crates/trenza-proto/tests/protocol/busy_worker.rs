@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trenza_proto::Class;
+use trenza_proto::{Class, Direction};
 
 use crate::feed::{Feed, measure_rate, run_feeds};
 use crate::network::{Network, Setup, build_link, milliseconds};
@@ -51,4 +51,31 @@ fn feed_survives_the_failure_of_its_faster_link() {
     network.set_black_hole(0, true);
     let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
     assert!(age < milliseconds(65), "{age:?}");
+}
+
+#[test]
+fn grouped_acknowledgments_are_sent_within_the_delay() {
+    let mut network = start_network(BUSY_CONNECTION_COUNT);
+    let pairs = [(); 40].map(|()| network.connect(Class::Standard));
+    network.run_for(Duration::from_secs(3));
+    // The faster link's RTT, the acknowledgment delay, and the time to serialize the packets.
+    let bound = milliseconds(30 + 25 + 3);
+    let mut writes = Vec::new();
+    for step in 0..3 * pairs.len() {
+        if let Some(pair) = pairs.get(step) {
+            let mut connection = network.borrow_client(pair.client);
+            let id = connection.open_stream(Direction::Unidirectional).unwrap();
+            assert_eq!(connection.write(id, &[7; 200]), Ok(200));
+            writes.push((network.now, pair.client, id));
+        }
+        network.run_for(milliseconds(2));
+        for &(time, handle, id) in &writes {
+            if network.now >= time + bound {
+                assert_eq!(
+                    network.borrow_client(handle).acknowledged_offset(id),
+                    Some(200)
+                );
+            }
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! Buffers for many datagrams. A message is a run of datagrams of one size between two addresses.
 
 use std::collections::VecDeque;
+use std::slice::ChunksMut;
 
 use memmap2::MmapMut;
 
@@ -110,11 +111,16 @@ impl ReceiveBatch {
 
     /// Every datagram that is not empty, in order of arrival.
     pub fn datagrams(&mut self) -> impl Iterator<Item = (Addresses, &mut [u8])> {
+        self.iter_messages()
+            .flat_map(|(addresses, datagrams)| datagrams.map(move |datagram| (addresses, datagram)))
+    }
+
+    /// The datagrams of each message.
+    pub fn iter_messages(&mut self) -> impl Iterator<Item = (Addresses, ChunksMut<'_, u8>)> {
         let slots = self.buffer.chunks_exact_mut(RECEIVE_SLOT_LENGTH);
-        self.messages.iter().zip(slots).flat_map(|(message, slot)| {
-            slot[..message.length]
-                .chunks_mut(message.segment_size.max(1))
-                .map(|datagram| (message.addresses, datagram))
+        self.messages.iter().zip(slots).map(|(message, slot)| {
+            let datagrams = slot[..message.length].chunks_mut(message.segment_size.max(1));
+            (message.addresses, datagrams)
         })
     }
 }

@@ -165,15 +165,7 @@ impl RecvStream {
         let result = match self.end {
             Some(ReceiveEnd::Finished) => Ok(None),
             Some(ReceiveEnd::Reset(code)) => Err(ReadError::Reset(code)),
-            None => ready!(self.connection.update(|connection, entry| {
-                match connection.read(self.id, buffer) {
-                    Err(ReadError::Blocked) => {
-                        entry.get_held_stream(self.id).reader = Some(context.waker().clone());
-                        Poll::Pending
-                    }
-                    result => Poll::Ready(result),
-                }
-            })),
+            None => ready!(self.connection.poll_read_stream(context, self.id, buffer)),
         };
         self.end = match result {
             Ok(None) => Some(ReceiveEnd::Finished),

@@ -114,15 +114,18 @@ impl Driver {
             is_busy |= self.handle_commands(context, &mut state, now);
             state
                 .endpoint
-                .prefetch_datagrams(self.received.first_datagrams());
-            for (addresses, datagram) in self.received.datagrams() {
+                .start_prefetch(self.received.first_datagrams());
+            for (addresses, datagrams) in self.received.iter_messages() {
+                state.endpoint.advance_prefetch();
                 let local_ip = addresses.local_ip.filter(|_| self.server.is_some());
                 let route = Route {
                     interface,
                     local_ip,
                     remote: addresses.remote,
                 };
-                state.endpoint.handle_datagram(now, route, datagram);
+                for datagram in datagrams {
+                    state.endpoint.handle_datagram(now, route, datagram);
+                }
             }
         }
 

@@ -101,6 +101,10 @@ impl Worker {
         )
     }
 
+    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
     /// Runs `change`, then wakes the driver to send whatever it queued.
     pub fn update<T>(&self, change: impl FnOnce(&mut State, Instant) -> T) -> T {
         let (mut state, now) = self.lock();
@@ -186,6 +190,16 @@ impl State {
             .expect("a connection is released only when its last handle is dropped")
     }
 
+    pub fn get_entry(&mut self, handle: ConnectionHandle) -> &mut Entry {
+        self.entries[handle.index()]
+            .as_mut()
+            .expect("an entry exists while a handle does")
+    }
+
+    pub fn wake_driver(&mut self) {
+        table::wake_task(&mut self.driver);
+    }
+
     pub fn release_connection(&mut self, now: Instant, handle: ConnectionHandle) {
         self.entries[handle.index()] = None;
         self.entry_count -= 1;
@@ -263,6 +277,7 @@ impl State {
             _ => None,
         });
         entries.clone().for_each(prefetch_value);
+        entries.clone().flatten().for_each(Entry::prefetch_parts);
         entries.flatten().for_each(Entry::prefetch_reader);
     }
 }

@@ -6,7 +6,7 @@ use std::task::Waker;
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::sync::broadcast;
-use trenza_proto::prefetch::prefetch_bytes;
+use trenza_proto::prefetch::{prefetch_bytes, prefetch_value};
 use trenza_proto::{self as proto, Direction, StreamEvent, StreamId};
 
 use crate::connection::Owner;
@@ -14,7 +14,7 @@ use crate::events::EVENT_CAPACITY;
 use crate::{Connection, ConnectionEvent, WriteError};
 
 /// A tokio waker points to its task: a header, then the future.
-const TASK_PREFETCH_LENGTH: usize = 512;
+const TASK_PREFETCH_LENGTH: usize = 1024;
 
 /// What a future waits for, beside the end of the connection.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -59,7 +59,7 @@ pub(crate) struct StreamEntry {
     pub is_watched: bool,
 }
 
-fn wake_task(waker: &mut Option<Waker>) {
+pub(super) fn wake_task(waker: &mut Option<Waker>) {
     if let Some(waker) = waker.take() {
         waker.wake();
     }
@@ -95,9 +95,15 @@ impl Entry {
         self.owner.upgrade().map(Connection)
     }
 
-    /// Starts loading what the newest stream's reader touches first into the CPU cache.
-    pub fn prefetch_reader(&self) {
+    /// Starts loading what the entry points to into the CPU cache.
+    pub fn prefetch_parts(&self) {
         prefetch_bytes(self.owner.as_ptr(), size_of::<Owner>());
+        prefetch_value(&self.streams[self.streams.len().saturating_sub(3)..]);
+        self.waiters.get(0).map(prefetch_value);
+    }
+
+    /// Starts loading the task that reads the newest stream.
+    pub fn prefetch_reader(&self) {
         if let Some(reader) = self
             .streams
             .last()

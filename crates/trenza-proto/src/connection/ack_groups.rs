@@ -1,0 +1,70 @@
+//! A server's delayed acknowledgments, grouped by link.
+//!
+//! A group leaves at the earliest deadline of its members, in one segmented message. That costs the
+//! kernel little more than one datagram, and its connections need no timers of their own.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use crate::link::LinkId;
+use crate::prefetch::prefetch_value;
+use crate::{Instant, PathId};
+
+/// A connection's slot, and its path. Either may be gone when the group is due.
+pub(crate) type AckMember = (u32, PathId);
+
+struct Group {
+    deadline: Instant,
+    members: Vec<AckMember>,
+}
+
+#[derive(Default)]
+pub(crate) struct AckGroups {
+    /// Indexed by link. A group outlives its link, so that no member is forgotten.
+    groups: Vec<Group>,
+    /// An entry is obsolete if its group has another deadline.
+    deadlines: BinaryHeap<Reverse<(Instant, LinkId)>>,
+    /// The members of expired groups, in the order of sending.
+    pub(crate) due: VecDeque<AckMember>,
+}
+
+impl AckGroups {
+    /// Makes the group of `link` expire by `deadline`, and adds `member` to it.
+    pub(super) fn add_member(&mut self, link: LinkId, deadline: Instant, member: AckMember) {
+        if self.groups.len() <= link.index() {
+            self.groups.resize_with(link.index() + 1, || Group {
+                deadline: Instant::NEVER,
+                members: Vec::new(),
+            });
+        }
+        let group = &mut self.groups[link.index()];
+        group.members.push(member);
+        if deadline < group.deadline {
+            group.deadline = deadline;
+            self.deadlines.push(Reverse((deadline, link)));
+        }
+    }
+
+    pub(crate) fn next_deadline(&self) -> Instant {
+        self.deadlines
+            .peek()
+            .map_or(Instant::NEVER, |entry| entry.0.0)
+    }
+
+    /// Moves expired groups to `due`.
+    pub(crate) fn collect_expired(&mut self, now: Instant) {
+        while self.next_deadline() <= now
+            && let Some(Reverse((deadline, link))) = self.deadlines.pop()
+        {
+            let group = &mut self.groups[link.index()];
+            if group.deadline == deadline {
+                group.deadline = Instant::NEVER;
+                self.due.extend(group.members.drain(..));
+            }
+        }
+    }
+
+    pub(super) fn prefetch_group(&self, link: LinkId) {
+        self.groups.get(link.index()).map(prefetch_value);
+    }
+}

@@ -1,0 +1,24 @@
+//! Loading the recent streams, which are the likeliest to be used, into the CPU cache.
+
+use super::{StreamEvent, Streams};
+use crate::prefetch::{prefetch_bytes, prefetch_value};
+
+impl Streams {
+    pub(crate) fn prefetch_recent(&self) {
+        self.table.streams.iter_recent().for_each(prefetch_value);
+    }
+
+    pub(crate) fn prefetch_receivers(&self) {
+        for stream in self.table.streams.iter_recent() {
+            prefetch_value(&stream.receive);
+        }
+        prefetch_bytes(self.events.as_slices().0, 2 * size_of::<StreamEvent>());
+    }
+
+    /// Follows `prefetch_receivers`.
+    pub(crate) fn prefetch_page_tables(&self) {
+        for stream in self.table.streams.iter_recent() {
+            stream.receive.buffer.prefetch_page_table();
+        }
+    }
+}
