@@ -130,6 +130,8 @@ pub(crate) struct Registration {
     pub(crate) buffered_bytes: u64,
     /// Server: the client's process.
     pub(crate) instance: Option<u64>,
+    /// Until the peer names it, `instance` is presumed from the peer's other connections.
+    pub(crate) is_instance_named: bool,
     /// Server: the handshake's connection ID if it names another worker, which forwards packets
     /// while this reference lives.
     pub(crate) foreign_id: Option<(ConnectionId, Arc<()>)>,

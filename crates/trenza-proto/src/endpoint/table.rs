@@ -6,7 +6,7 @@ use rand::RngExt;
 use slab::Slab;
 
 use crate::ConnectionHandle;
-use crate::connection::{Connection, Registration, Shared};
+use crate::connection::{Connection, Shared};
 use crate::connection_id::{MAX_SLOT, SERIAL_MASK};
 use crate::link::PeerId;
 
@@ -114,29 +114,25 @@ impl ConnectionTable {
         handle: ConnectionHandle,
         instance: u64,
     ) {
-        let registration = self
-            .get_mut(handle)
-            .map(|connection| &mut connection.registration);
-        let Some(Registration {
-            peer: Some((peer, _)),
-            instance: known @ None,
-            ..
-        }) = registration
-        else {
+        let Some(connection) = self.modify(handle) else {
             return;
         };
-        *known = Some(instance);
-        let peer = *peer;
+        let registration = &mut connection.registration;
+        let (Some((peer, _)), false) = (registration.peer, registration.is_instance_named) else {
+            return;
+        };
+        registration.is_instance_named = true;
+        // The packet may have waited in a link's queue while its sender was replaced.
+        if registration.instance.replace(instance).unwrap_or(instance) != instance {
+            connection.check_peer_alive(shared);
+        }
         if !shared.links.peers[peer].add_instance(instance) {
             return;
         }
         for (_, member) in &shared.links.peers[peer].members {
-            if let Some(other) = self.modify(*member).filter(|other| {
-                other
-                    .registration
-                    .instance
-                    .is_some_and(|known| known != instance)
-            }) {
+            if let Some(other) = self.modify(*member).filter(|other| other.is_established())
+                && *other.registration.instance.get_or_insert(instance) != instance
+            {
                 other.check_peer_alive(shared);
             }
         }
@@ -156,7 +152,7 @@ impl ConnectionTable {
             &mut registration.buffered_bytes,
             0,
         );
-        if let Some(instance) = registration.instance.take() {
+        if let (Some(instance), true) = (registration.instance, registration.is_instance_named) {
             shared.links.peers[peer].remove_instance(instance);
         }
         Some(peer)

@@ -57,7 +57,7 @@ impl Peer {
         self.members.len() > CROWDED_MEMBER_COUNT
     }
 
-    /// Counts a connection of the process `instance`. Returns true if that process is new beside others.
+    /// Counts a connection of the process `instance`. Returns true if that process is new.
     pub(crate) fn add_instance(&mut self, instance: u64) -> bool {
         if let Some((_, count)) = self
             .instances
@@ -67,11 +67,11 @@ impl Peer {
             *count += 1;
             return false;
         }
-        let known_count = self.instances.len();
-        if known_count < MAX_TRACKED_INSTANCES {
+        let is_tracked = self.instances.len() < MAX_TRACKED_INSTANCES;
+        if is_tracked {
             self.instances.push((instance, 1));
         }
-        (1..MAX_TRACKED_INSTANCES).contains(&known_count)
+        is_tracked
     }
 
     pub(crate) fn remove_instance(&mut self, instance: u64) {
