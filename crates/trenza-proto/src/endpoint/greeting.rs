@@ -11,8 +11,8 @@ use super::client::Client;
 use super::dial::Purpose;
 use crate::{Class, Instant};
 
-/// Lets the application's own dials go first.
-const FIRST_DELAY: Duration = Duration::from_secs(2);
+/// Lets the application's first dials go ahead. It adds to the time until a crash is reported.
+const FIRST_DELAY: Duration = Duration::from_secs(1);
 const ATTEMPT_DURATION: Duration = Duration::from_secs(5);
 /// A gateway that stays silent while another answers is down, and has no connections to fail.
 const MAX_ATTEMPTS: u8 = 3;
