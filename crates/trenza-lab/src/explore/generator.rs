@@ -145,6 +145,7 @@ impl Generator {
                 .draw_event(0.1)
                 .then(|| self.choose(&[16 << 10, 64 << 10, 256 << 10])),
             connection_id_loss_percent: None,
+            node_limit: None,
             backend_node_count: node_count,
             link_profiles,
             traffic_profiles,

@@ -139,8 +139,8 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
 
 fn check_real_time_support(plan: &Plan) -> Result<()> {
     anyhow::ensure!(
-        plan.scenario.connection_id_loss_percent.is_none(),
-        "connection_id_loss_percent needs --simulate"
+        plan.scenario.connection_id_loss_percent.is_none() && plan.scenario.node_limit.is_none(),
+        "connection_id_loss_percent and node_limit need --simulate"
     );
     Ok(())
 }

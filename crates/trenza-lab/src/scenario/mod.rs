@@ -52,6 +52,8 @@ pub struct Scenario {
     pub stream_receive_window_bytes: Option<u64>,
     /// Share of the packets that issue or retire connection IDs that is dropped. Only in a simulation.
     pub connection_id_loss_percent: Option<f64>,
+    /// Limits the input of each node. Only in a simulation.
+    pub node_limit: Option<NodeLimit>,
     /// Number of backend nodes.
     pub backend_node_count: u16,
     /// Link profiles by name.
@@ -67,6 +69,16 @@ pub struct Scenario {
     /// Bounds on metrics.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub checks: Vec<Check>,
+}
+
+/// A queue in front of a node that counts datagrams instead of bytes.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeLimit {
+    /// Service rate.
+    pub packets_per_s: u32,
+    /// A datagram that would wait longer is dropped.
+    pub queue_ms: u32,
 }
 
 /// Vehicles with the same links and traffic.
@@ -143,6 +155,8 @@ impl Scenario {
         let remaining_s = self.duration_s - self.warmup_s;
         check_range("drain_s", self.drain_s, 0.0..=remaining_s)?;
         check_range("backend_node_count", self.backend_node_count, 1..=64)?;
+        let packet_rate = self.node_limit.map(|limit| limit.packets_per_s);
+        check_range("node_limit.packets_per_s", packet_rate, 1..=1 << 29)?;
         let window = self.stream_receive_window_bytes;
         check_range("stream_receive_window_bytes", window, 1..=1 << 32)?;
         check_range(

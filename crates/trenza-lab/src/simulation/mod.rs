@@ -1,8 +1,9 @@
 //! Runs a plan in virtual time. The outcome depends on the plan alone.
 //!
-//! Vehicles that share no cell do not affect each other, so a large fleet runs as several shards,
+//! Vehicles that share no queue do not affect each other, so a large fleet runs as several shards,
 //! each with its own instance of every node, as a real node has one endpoint for each worker.
 
+mod bottleneck;
 mod heap;
 mod node;
 
@@ -58,7 +59,7 @@ pub fn simulate_with_lookahead(plan: &Plan, max_lookahead: Time) -> Result<Recor
         addresses: (0..plan.nodes.len()).map(get_address).collect(),
         authority: &authority,
     };
-    let shard_count = match plan.cells.is_empty() {
+    let shard_count = match plan.cells.is_empty() && plan.scenario.node_limit.is_none() {
         true => (plan.vehicles.len() / MIN_SHARD_VEHICLE_COUNT).clamp(1, MAX_SHARD_COUNT),
         false => 1,
     };

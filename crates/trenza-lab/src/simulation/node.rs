@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::RngExt;
 use trenza_proto::{Endpoint, Instant, InterfaceId, Route, ServerConfig};
 
+use super::bottleneck::Bottleneck;
 use super::heap::exclude_from_heap;
 use crate::fleet::Datagram;
 use crate::host::Host;
@@ -27,7 +28,9 @@ pub struct Node {
     transitions: VecDeque<(Time, NodeTransition)>,
     host: Option<Host>,
     is_paused: bool,
-    socket_buffer: Vec<Datagram>,
+    bottleneck: Bottleneck,
+    /// Each with the time at which it has passed `bottleneck`.
+    socket_buffer: VecDeque<(Time, Datagram)>,
     /// When [`Node::advance`] is due.
     pub timeout: Time,
 }
@@ -51,7 +54,8 @@ impl Node {
             transitions: plan.nodes[index].list_transitions().into(),
             host: None,
             is_paused: false,
-            socket_buffer: Vec::new(),
+            bottleneck: Bottleneck::new(plan.scenario.node_limit),
+            socket_buffer: VecDeque::new(),
             timeout: 0,
         }
     }
@@ -62,9 +66,12 @@ impl Node {
         {
             return;
         }
-        self.socket_buffer.push(datagram);
+        let Some(arrival) = self.bottleneck.enqueue_input(now) else {
+            return;
+        };
+        self.socket_buffer.push_back((arrival, datagram));
         if !self.is_paused {
-            self.timeout = self.timeout.min(now);
+            self.timeout = self.timeout.min(arrival);
         }
     }
 
@@ -81,7 +88,10 @@ impl Node {
         let Some(host) = self.host.as_mut().filter(|_| !self.is_paused) else {
             return;
         };
-        for mut datagram in self.socket_buffer.drain(..) {
+        while let Some((_, mut datagram)) = self
+            .socket_buffer
+            .pop_front_if(|(arrival, _)| *arrival <= context.now)
+        {
             let route = Route {
                 interface: InterfaceId(0),
                 local_ip: Some(self.address.ip()),
@@ -104,7 +114,8 @@ impl Node {
             })
         };
         while host.poll(context).is_some() || host.transmit(context, &mut send) {}
-        self.timeout = self.timeout.min(host.next_timeout());
+        let arrival = self.socket_buffer.front().map_or(NEVER, |(time, _)| *time);
+        self.timeout = self.timeout.min(host.next_timeout()).min(arrival);
     }
 
     fn apply_transition(&mut self, context: &Context, transition: NodeTransition) {
