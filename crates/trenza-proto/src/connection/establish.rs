@@ -58,6 +58,7 @@ impl Connection {
                 WANTS_ADDRESSES
             }),
             fleet_extension: true,
+            overload_frame: !is_server,
             ..TransportParameters::default()
         };
         Streams::advertise_limits(config, &mut parameters);
@@ -207,6 +208,7 @@ impl Connection {
         self.peer = PeerSettings {
             multipath: peer_max_path.is_some(),
             fleet_extension: parameters.fleet_extension,
+            overload_frame: parameters.overload_frame,
             ack_frequency: parameters.min_ack_delay.is_some(),
             wants_observed_address: parameters
                 .address_discovery

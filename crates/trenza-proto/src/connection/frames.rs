@@ -117,6 +117,7 @@ impl Connection {
                     .notices
                     .push_back((self.handle, Notice::Instance(instance & !AUXILIARY_FLAG)));
             }
+            Frame::Overload => self.handle_overload(shared),
             Frame::Drain => {
                 shared.notices.push_back((self.handle, Notice::Draining));
                 self.peer.is_draining = true;
@@ -146,7 +147,7 @@ impl Connection {
             Frame::HandshakeDone | Frame::NewToken(_) | Frame::ObservedAddress { .. } => {
                 (true, Side::Client)
             }
-            Frame::Drain => (self.peer.fleet_extension, Side::Client),
+            Frame::Drain | Frame::Overload => (self.peer.fleet_extension, Side::Client),
             Frame::PathClasses { .. } => (
                 self.peer.fleet_extension && self.peer.multipath,
                 Side::Server,

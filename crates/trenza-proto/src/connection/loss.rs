@@ -148,6 +148,10 @@ impl Connection {
             link.rtt
                 .update(now, now - sent_time, delay.min(self.peer.max_ack_delay));
         }
+        if has_sample {
+            super::overload::measure_headroom(shared, link_id);
+        }
+        let link = &shared.links[link_id];
         // Our own kind answers probes on their link. Another peer may never acknowledge there.
         let proves_link = is_own_link
             || (!self.peer.fleet_extension && link.health.state() != LinkHealth::Healthy);
@@ -229,7 +233,7 @@ impl Connection {
             } else {
                 self.peer.max_ack_delay
             };
-        timeout + path.get_backoff(timeout)
+        timeout + path.get_backoff(timeout) + link.overload.get_ack_allowance(packet.info.time)
     }
 
     fn get_overdue_time(&self, path: &Path, link: &Link) -> Instant {

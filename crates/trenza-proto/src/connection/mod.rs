@@ -12,10 +12,12 @@ mod establish;
 mod frames;
 mod handover;
 mod handshake;
+mod headroom;
 mod lifecycle;
 mod load;
 mod loss;
 mod memory;
+mod overload;
 mod packet;
 mod prefetch;
 mod receive;
@@ -81,6 +83,7 @@ struct Tls {
 struct PeerSettings {
     multipath: bool,
     fleet_extension: bool,
+    overload_frame: bool,
     ack_frequency: bool,
     wants_observed_address: bool,
     allows_migration: bool,
@@ -99,6 +102,7 @@ impl Default for PeerSettings {
         Self {
             multipath: false,
             fleet_extension: false,
+            overload_frame: false,
             ack_frequency: false,
             wants_observed_address: false,
             allows_migration: true,

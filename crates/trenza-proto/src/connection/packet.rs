@@ -107,6 +107,10 @@ impl Connection {
             self.paths[index].link_id()?,
             self.paths[index].remote_id?.id,
         );
+        let fill = |connection: &mut Self, shared: &mut Shared, packet: &mut Packet<'_>| {
+            fill(connection, shared, packet);
+            connection.report_overload(shared, link_id, packet);
+        };
         let sealed = self.write_packet(shared, index, destination, buffer, fill)?;
         let (now, link) = (shared.now, &mut shared.links[link_id]);
         link.on_packet_sent(now, sealed.length);

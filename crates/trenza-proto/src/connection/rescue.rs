@@ -314,6 +314,9 @@ impl Connection {
         let Some(link_id) = path.link_id().filter(|_| !path.is_rescue_queued) else {
             return;
         };
+        if shared.links[link_id].overload.lasts_beyond(now) {
+            return;
+        }
         path.is_rescue_queued = true;
         let link = &mut shared.links[link_id];
         let late_stall = LATE_STALL + link.rtt.min();

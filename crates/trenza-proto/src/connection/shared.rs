@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::ack_groups::AckGroups;
+use super::headroom::Headroom;
 use super::{Load, MemoryBudget};
 use crate::connection_id::IdCodec;
 use crate::crypto::{TokenKey, derive_key};
@@ -26,7 +27,7 @@ pub(crate) enum Notice {
     /// Client: the server confirmed the handshake.
     Confirmed,
     Closed,
-    /// Client: the gateway is draining.
+    /// Client: the gateway is draining or full, so dials should go elsewhere.
     Draining,
     /// Client: a token for later connections over this interface.
     Token(InterfaceId, Vec<u8>),
@@ -48,6 +49,7 @@ pub(crate) struct Shared {
     pub(crate) ack_groups: AckGroups,
     pub(crate) memory: MemoryBudget,
     pub(crate) load: Load,
+    pub(crate) headroom: Headroom,
     pub(crate) rng: StdRng,
     pub(crate) codec: IdCodec,
     /// Server: the key of address validation tokens, and the wall time at `Instant::ZERO`.
@@ -82,6 +84,7 @@ impl Shared {
             ack_groups: AckGroups::default(),
             memory: MemoryBudget::new(u64::MAX, u64::MAX),
             load: Load::default(),
+            headroom: Headroom::default(),
             instance: rng.random(),
             rng,
             codec,

@@ -6,7 +6,7 @@ use super::Core;
 use super::handshake_queue::{Datagrams, is_realtime_id};
 use super::receive::{Input, Origin, Outcome};
 use super::server::Server;
-use crate::connection::{Connection, Handshake, HandshakeIds, write_initial_close};
+use crate::connection::{Connection, Handshake, HandshakeIds, Shared, write_initial_close};
 use crate::connection_id::LocalId;
 use crate::crypto::{TlsSession, TokenStatus, write_retry};
 use crate::wire::{ConnectionId, Header};
@@ -21,20 +21,28 @@ const MIN_INITIAL_ID_LENGTH: usize = 8;
 const RETRY_ID_LENGTH: usize = 16;
 
 impl Server {
-    pub(super) fn has_waiting_handshakes(&self) -> bool {
-        self.waiting.datagram_count() > 0
+    pub(super) fn next_handshake_time(&self, shared: &Shared) -> Instant {
+        match self.waiting.datagram_count() {
+            0 => Instant::NEVER,
+            // A vehicle has few of them, and its monitor feed waits.
+            _ if self.waiting.has_realtime() => shared.now,
+            _ => shared.headroom.next_handshake_time().max(shared.now),
+        }
     }
 
     /// The Initial datagrams of the next handshake, unless this round's share is used up.
-    pub(super) fn pop_waiting_handshake(&mut self, has_input_backlog: bool) -> Option<Datagrams> {
-        let limit = if has_input_backlog {
+    pub(super) fn pop_waiting_handshake(&mut self, shared: &mut Shared) -> Option<Datagrams> {
+        let limit = if shared.load.has_backlog() {
             u32::from(self.skipped_round_count >= BACKLOG_SKIPPED_ROUNDS)
         } else {
             HANDSHAKES_PER_ROUND
         };
-        if self.started_count < limit && self.has_waiting_handshakes() {
+        if self.started_count < limit && self.next_handshake_time(shared) <= shared.now {
+            shared
+                .headroom
+                .on_handshake_started(shared.now, shared.links.peers.len());
             self.started_count += 1;
-            return self.waiting.pop();
+            return self.waiting.pop(shared.now);
         }
         self.skipped_round_count = match std::mem::take(&mut self.started_count) {
             0 => self.skipped_round_count.saturating_add(1),
@@ -149,7 +157,7 @@ impl Server {
         }
         let is_realtime = is_realtime_id(&ids.original_destination);
         self.waiting
-            .push(route, *destination, is_realtime, input.rest);
+            .push(shared.now, route, *destination, is_realtime, input.rest);
         Err(Outcome::Consumed)
     }
 

@@ -16,8 +16,9 @@ use crate::{
     ConnectionError, ConnectionHandle, Families, Instant, InterfaceConfig, InterfaceId, Route,
 };
 
-/// How long a gateway that failed or is draining is dialled last.
-pub(super) const AVOIDANCE_PERIOD: Duration = Duration::from_secs(30);
+/// How long a gateway that failed or is draining is dialled last. It returns empty, so the next
+/// failure should not pass it over.
+pub(super) const AVOIDANCE_PERIOD: Duration = Duration::from_secs(5);
 const MAX_STORED_TOKENS: usize = 16;
 /// A backup link that is this much faster than the regular ones is probed like them: their failure
 /// would be noticed too late for the bound that its own RTT sets.

@@ -7,7 +7,7 @@ use crate::link::Link;
 
 /// Bytes that one handshake sends, by which a link's congestion window limits them too.
 const HANDSHAKE_BYTES: u64 = 2400;
-const MIN_SIZE: u64 = 4;
+const INITIAL_SIZE: u64 = 4;
 const MAX_SIZE: u64 = 64;
 /// A handshake that takes this much longer than three RTTs has waited in a queue, or lost packets.
 const SLOW_MARGIN: Duration = Duration::from_millis(600);
@@ -17,7 +17,7 @@ pub(super) struct DialWindow(u64);
 
 impl Default for DialWindow {
     fn default() -> Self {
-        Self(MIN_SIZE)
+        Self(INITIAL_SIZE)
     }
 }
 
@@ -31,7 +31,7 @@ impl DialWindow {
     }
 
     pub(super) fn on_timeout(&mut self) {
-        self.0 = (self.0 / 2).max(MIN_SIZE);
+        self.0 /= 2;
     }
 
     pub(super) fn compute_limit(&self, link: &Link) -> usize {

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
 
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::wire::ConnectionId;
-use crate::{Class, Route};
+use crate::{Class, Instant, Route};
 
 /// The length of the client's first destination ID tells the server the class, before any decryption.
 const INITIAL_ID_LENGTH: usize = 16;
@@ -17,6 +18,10 @@ const REALTIME_ID_LENGTH: usize = 17;
 const MAX_REALTIME_RUN: u32 = 7;
 /// Enough for a usual ClientHello. The client sends the rest of a longer one again.
 const MAX_DATAGRAMS: usize = 4;
+/// After this wait the newest handshake starts first. In order of arrival, each would start just as
+/// its client gives it up.
+const MAX_FIFO_WAIT: Duration = Duration::from_millis(1500);
+const MAX_WAIT: Duration = Duration::from_secs(3);
 
 pub(super) fn get_initial_id_length(class: Class) -> usize {
     match class {
@@ -37,8 +42,8 @@ pub(super) type Datagrams = SmallVec<[(Route, Vec<u8>); 1]>;
 pub(super) struct HandshakeQueue {
     datagrams: KeyedMap<Key, Datagrams>,
     datagram_count: usize,
-    realtime: VecDeque<Key>,
-    others: VecDeque<Key>,
+    realtime: VecDeque<(Instant, Key)>,
+    others: VecDeque<(Instant, Key)>,
     realtime_run: u32,
 }
 
@@ -57,8 +62,13 @@ impl HandshakeQueue {
         self.datagram_count
     }
 
+    pub(super) fn has_realtime(&self) -> bool {
+        !self.realtime.is_empty()
+    }
+
     pub(super) fn push(
         &mut self,
+        now: Instant,
         route: Route,
         destination: ConnectionId,
         is_realtime: bool,
@@ -71,24 +81,36 @@ impl HandshakeQueue {
             Entry::Vacant(entry) => {
                 entry.insert(smallvec![(route, datagram.to_vec())]);
                 match is_realtime {
-                    true => self.realtime.push_back(key),
-                    false => self.others.push_back(key),
+                    true => self.realtime.push_back((now, key)),
+                    false => self.others.push_back((now, key)),
                 }
             }
         }
         self.datagram_count += 1;
     }
 
-    pub(super) fn pop(&mut self) -> Option<Datagrams> {
+    pub(super) fn pop(&mut self, now: Instant) -> Option<Datagrams> {
+        let is_expired = |(time, _): &mut (Instant, Key)| now - *time > MAX_WAIT;
+        while let Some((_, key)) = (self.realtime.pop_front_if(is_expired))
+            .or_else(|| self.others.pop_front_if(is_expired))
+        {
+            self.take_datagrams(key);
+        }
         let is_realtime_next = !self.realtime.is_empty()
             && (self.realtime_run < MAX_REALTIME_RUN || self.others.is_empty());
-        let key = if is_realtime_next {
+        let queue = if is_realtime_next {
             self.realtime_run = MAX_REALTIME_RUN.min(self.realtime_run + 1);
-            self.realtime.pop_front()?
+            &mut self.realtime
         } else {
             self.realtime_run = 0;
-            self.others.pop_front()?
+            &mut self.others
         };
+        let oldest = queue.pop_front_if(|(time, _)| now - *time <= MAX_FIFO_WAIT);
+        let (_, key) = oldest.or_else(|| queue.pop_back())?;
+        self.take_datagrams(key)
+    }
+
+    fn take_datagrams(&mut self, key: Key) -> Option<Datagrams> {
         let datagrams = self.datagrams.remove(&key)?;
         self.datagram_count -= datagrams.len();
         Some(datagrams)
@@ -107,7 +129,13 @@ mod tests {
             remote: ([127, 0, 0, 1], 1).into(),
         };
         let id = ConnectionId::new(&vec![index; get_initial_id_length(class)]).unwrap();
-        queue.push(route, id, is_realtime_id(&id), &[index]);
+        queue.push(
+            Instant::ZERO + Duration::from_millis(index.into()),
+            route,
+            id,
+            is_realtime_id(&id),
+            &[index],
+        );
     }
 
     #[test]
@@ -115,8 +143,18 @@ mod tests {
         let mut queue = HandshakeQueue::new(HashKey([0; 16]));
         (100..103).for_each(|index| push_initial(&mut queue, Class::Bulk, index));
         (0..9).for_each(|index| push_initial(&mut queue, Class::Realtime, index));
-        let order: Vec<u8> = std::iter::from_fn(|| Some(queue.pop()?[0].1[0])).collect();
+        let order: Vec<u8> =
+            std::iter::from_fn(|| Some(queue.pop(Instant::ZERO)?[0].1[0])).collect();
         assert_eq!(order, [0, 1, 2, 3, 4, 5, 6, 100, 7, 8, 101, 102]);
+    }
+
+    #[test]
+    fn long_queue_starts_the_newest_and_drops_the_expired() {
+        let mut queue = HandshakeQueue::default();
+        (0..5).for_each(|index| push_initial(&mut queue, Class::Standard, index));
+        let now = Instant::ZERO + MAX_WAIT + Duration::from_millis(2);
+        let order: Vec<u8> = std::iter::from_fn(|| Some(queue.pop(now)?[0].1[0])).collect();
+        assert_eq!((order, queue.datagram_count()), (vec![4, 3, 2], 0));
     }
 
     #[test]
@@ -125,7 +163,7 @@ mod tests {
         for index in [1, 2, 1, 1, 1, 1] {
             push_initial(&mut queue, Class::Standard, index);
         }
-        assert_eq!(queue.pop().unwrap().len(), MAX_DATAGRAMS);
+        assert_eq!(queue.pop(Instant::ZERO).unwrap().len(), MAX_DATAGRAMS);
         assert_eq!(queue.datagram_count(), 1);
     }
 }

@@ -146,11 +146,11 @@ impl Endpoint {
     pub fn next_timeout(&self) -> Option<Instant> {
         let role_deadline = match &self.role {
             Role::Client(client) => client.next_deadline(),
-            Role::Server(server) if server.has_waiting_handshakes() => self.core.shared.now,
             Role::Server(server) => server
                 .drain
                 .as_ref()
-                .map_or(Instant::NEVER, drain::Drain::next_deadline),
+                .map_or(Instant::NEVER, drain::Drain::next_deadline)
+                .min(server.next_handshake_time(&self.core.shared)),
         };
         let (shared, mut deadline) = (&self.core.shared, self.core.next_deadline());
         if deadline != Instant::NEVER {

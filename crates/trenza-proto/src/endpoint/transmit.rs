@@ -68,8 +68,7 @@ impl Endpoint {
         let Role::Server(server) = &mut self.role else {
             return false;
         };
-        let Some(datagrams) = server.pop_waiting_handshake(self.core.shared.load.has_backlog())
-        else {
+        let Some(datagrams) = server.pop_waiting_handshake(&mut self.core.shared) else {
             return false;
         };
         for (route, mut datagram) in datagrams {

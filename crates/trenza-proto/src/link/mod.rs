@@ -6,6 +6,7 @@
 
 mod health;
 mod mtu;
+mod overload;
 mod peer;
 mod queue;
 mod reordering;
@@ -20,6 +21,7 @@ use slab::Slab;
 pub use health::LinkHealth;
 pub(crate) use health::{BACKUP_PROBE_INTERVAL, Health, ProbeRole};
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
+pub(crate) use overload::LinkOverload;
 pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
 pub(crate) use reordering::Reordering;
@@ -79,6 +81,7 @@ pub(crate) struct Link {
     pub(crate) rtt: RttEstimator,
     pub(crate) congestion: Congestion,
     pub(crate) health: Health,
+    pub(crate) overload: LinkOverload,
     pub(crate) mtu: MtuSearch,
     pub(crate) reordering: Reordering,
     pub(crate) queue: SendQueue,
@@ -133,6 +136,7 @@ impl Link {
             rtt: RttEstimator::new(INITIAL_RTT),
             congestion: Congestion::new(algorithm, now),
             health: Health::new(now),
+            overload: LinkOverload::default(),
             mtu: MtuSearch::default(),
             reordering: Reordering::default(),
             queue: SendQueue::default(),

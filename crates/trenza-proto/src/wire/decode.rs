@@ -171,6 +171,7 @@ impl<'a> Frames<'a> {
                 self.reader.read_array().ok_or(TRUNCATED)?,
             )),
             DRAIN => Frame::Drain,
+            OVERLOAD => Frame::Overload,
             _ => return Err(reject_encoding("unknown frame type")),
         })
     }

@@ -19,6 +19,7 @@ impl Writer<'_> {
             | Frame::Ping
             | Frame::HandshakeDone
             | Frame::ImmediateAck
+            | Frame::Overload
             | Frame::Drain => self.put_fields(&[kind], &[]),
             Frame::Ack(ack) => self.put_path_frame(
                 kind,

@@ -77,6 +77,8 @@ pub enum Frame<'a> {
     Instance(u64),
     /// Fleet extension: the server is shutting down, and new connections should go elsewhere.
     Drain,
+    /// Fleet extension: packets queue up at the server, so a delay is no sign of a failing link.
+    Overload,
     /// Fleet extension: when the largest packet of the packet's next ACK frame arrived, in
     /// microseconds of the sender's clock, modulo 2^32.
     ReceiveTime(u32),
@@ -130,7 +132,11 @@ impl Frame<'_> {
     pub fn is_ack_eliciting(&self) -> bool {
         !matches!(
             self,
-            Self::Padding | Self::Ack(_) | Self::ReceiveTime(_) | Self::Close { .. }
+            Self::Padding
+                | Self::Ack(_)
+                | Self::ReceiveTime(_)
+                | Self::Overload
+                | Self::Close { .. }
         )
     }
 
@@ -191,6 +197,7 @@ impl Frame<'_> {
             Self::Instance(_) => INSTANCE,
             Self::ReceiveTime(_) => RECEIVE_TIME,
             Self::Drain => DRAIN,
+            Self::Overload => OVERLOAD,
         }
     }
 }

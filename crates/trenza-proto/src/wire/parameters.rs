@@ -17,6 +17,7 @@ const RETRY_SOURCE_CONNECTION_ID: u64 = 0x10;
 const MAX_DATAGRAM_FRAME_SIZE: u64 = 0x20;
 const INITIAL_MAX_PATH_ID: u64 = 0x3e;
 const FLEET_EXTENSION: u64 = 0x2a7e_5a00;
+const OVERLOAD_FRAME: u64 = 0x2a7e_5a05;
 const ADDRESS_DISCOVERY: u64 = 0x9f81_a176;
 const MIN_ACK_DELAY: u64 = 0xff04_de1b;
 
@@ -51,6 +52,8 @@ macro_rules! define_parameters {
             pub address_discovery: Option<u64>,
             /// The sender understands the frames of the fleet extension.
             pub fleet_extension: bool,
+            /// The sender also understands OVERLOAD frames.
+            pub overload_frame: bool,
         }
 
         impl Default for TransportParameters {
@@ -68,6 +71,7 @@ macro_rules! define_parameters {
                     initial_max_path_id: None,
                     address_discovery: None,
                     fleet_extension: false,
+                    overload_frame: false,
                 }
             }
         }
@@ -154,6 +158,7 @@ impl TransportParameters {
                 self.disable_active_migration.then_some(empty),
             ),
             (FLEET_EXTENSION, self.fleet_extension.then_some(empty)),
+            (OVERLOAD_FRAME, self.overload_frame.then_some(empty)),
         ] {
             if let Some(value) = value {
                 writer.put_fields(&[id, value.len() as u64], &[value]);
@@ -213,6 +218,7 @@ impl TransportParameters {
                 self.disable_active_migration = value.is_empty().then_some(true)?
             }
             FLEET_EXTENSION => self.fleet_extension = value.is_empty().then_some(true)?,
+            OVERLOAD_FRAME => self.overload_frame = value.is_empty().then_some(true)?,
             _ => self.set_integer(id, value)?,
         }
         Some(())

@@ -126,6 +126,7 @@ fn list_frames<'a>(
         },
         Frame::Instance(!c),
         Frame::Drain,
+        Frame::Overload,
         Frame::ReceiveTime(c as u32),
     ];
     frames.extend(stream_frames.map(Frame::Stream));

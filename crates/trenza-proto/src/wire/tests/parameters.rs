@@ -72,6 +72,7 @@ proptest! {
             initial_max_path_id: flag.then_some(path),
             address_discovery: flag.then_some(values[2] % 3),
             fleet_extension: flag,
+            overload_frame: !flag,
         };
         prop_assert_eq!(TransportParameters::decode(&parameters.encode(), Side::Server), Ok(parameters));
     }

@@ -164,6 +164,7 @@ fn generate_frame(session: &Session, input: &mut Unstructured<'_>) -> Result<Vec
         27 if is_server => Frame::Instance(sequence),
         27 => *input.choose(&[
             Frame::Drain,
+            Frame::Overload,
             Frame::HandshakeDone,
             Frame::NewToken(b"token"),
         ])?,

@@ -1,0 +1,127 @@
+//! Whether a server worker's input queues up, and how many handshakes it may start.
+//!
+//! The bottleneck may be the worker or the network in front of it. Either queue raises the RTT of
+//! nearly all links at once, which no queue in a vehicle's modem does. A new connection costs about
+//! 16 packets that no congestion controller limits, so the handshake rate follows that signal.
+//! `journal/overload.md` has the measurements.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::link::Link;
+use crate::rate_limit::RateLimit;
+
+/// A longer queue makes probes overdue on the fastest links, and their retransmissions add to it.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
+/// A round with samples from `MIN_LINK_COUNT` links ends after the first duration, any other after the second.
+const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
+const MAX_ROUND_DURATION: Duration = Duration::from_millis(500);
+const MIN_LINK_COUNT: u32 = 16;
+/// Fewer clients cause no storm, and their queues cannot be told from the worker's.
+const MIN_CLIENT_COUNT: u64 = 12;
+/// Rates are in handshakes per second. No worker reaches this one.
+const UNLIMITED_RATE: u64 = 1_000_000;
+/// The rate for each client with which a storm starts.
+const INITIAL_CLIENT_RATE: u64 = 4;
+/// However long the queue lasts, this many clients get one handshake a second.
+const CLIENTS_PER_MIN_HANDSHAKE: u64 = 16;
+/// `realtime` handshakes do not wait for the limit, and delay the others by up to this long.
+const MAX_HANDSHAKE_DEBT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct Round {
+    start_time: Instant,
+    link_count: u32,
+    delayed_count: u32,
+    /// Delayed links whose own traffic does not explain that.
+    unexplained_count: u32,
+    handshake_count: u32,
+}
+
+impl Round {
+    fn is_majority(&self, count: u32) -> bool {
+        self.link_count >= MIN_LINK_COUNT && 3 * count > 2 * self.link_count
+    }
+}
+
+pub(crate) struct Headroom {
+    handshake_rate: u64,
+    handshake_limit: RateLimit<10>,
+    round: Round,
+    overload_end: Instant,
+}
+
+impl Default for Headroom {
+    fn default() -> Self {
+        Self {
+            handshake_rate: UNLIMITED_RATE,
+            handshake_limit: RateLimit::default(),
+            round: Round::default(),
+            overload_end: Instant::ZERO,
+        }
+    }
+}
+
+impl Headroom {
+    /// Counts the first RTT sample that `link` has in the round.
+    pub(super) fn record_sample(&mut self, now: Instant, link: &mut Link, has_backlog: bool) {
+        let total_bytes = link.sent_bytes + link.received_bytes;
+        let Some(is_quiet) =
+            link.overload
+                .sample_quietness(now, self.round.start_time, total_bytes)
+        else {
+            return;
+        };
+        // With the variation, no amount of jitter delays two thirds of the samples.
+        let limit = link.rtt.min() + MAX_QUEUE_DELAY + link.rtt.variation() * 3 / 2;
+        let is_delayed = link.rtt.latest() > limit;
+        self.round.link_count += 1;
+        self.round.delayed_count += u32::from(is_delayed);
+        self.round.unexplained_count += u32::from(is_delayed && (is_quiet || has_backlog));
+    }
+
+    /// Whether the clients have to be told to hold back their retransmissions.
+    pub(crate) fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overload_end
+    }
+
+    pub(crate) fn next_handshake_time(&self) -> Instant {
+        self.handshake_limit.available_time()
+    }
+
+    pub(crate) fn on_handshake_started(&mut self, now: Instant, client_count: usize) {
+        if self.handshake_limit.is_available(now + MAX_HANDSHAKE_DEBT) {
+            self.handshake_limit.spend(now, 1, self.handshake_rate);
+        }
+        self.round.handshake_count += 1;
+        self.advance_round(now, client_count);
+    }
+
+    pub(super) fn advance_round(&mut self, now: Instant, client_count: usize) {
+        let (round, client_count) = (&self.round, client_count as u64);
+        let duration = now - round.start_time;
+        if duration < MIN_ROUND_DURATION
+            || (duration < MAX_ROUND_DURATION && round.link_count < MIN_LINK_COUNT)
+        {
+            return;
+        }
+        let rate = self.handshake_rate;
+        let started_rate = (f64::from(round.handshake_count) / duration.as_secs_f64()) as u64;
+        self.handshake_rate = if client_count < MIN_CLIENT_COUNT {
+            UNLIMITED_RATE
+        } else if round.is_majority(round.delayed_count) {
+            if 3 * round.unexplained_count > round.link_count {
+                self.overload_end = now + MAX_ROUND_DURATION;
+            }
+            (rate.min(started_rate) * 2 / 3).max(client_count.div_ceil(CLIENTS_PER_MIN_HANDSHAKE))
+        } else {
+            // A rate that is not used has not been tested.
+            let max_rate = (2 * started_rate).max(INITIAL_CLIENT_RATE * client_count);
+            max_rate.min(rate + rate.max(client_count) / 8)
+        };
+        self.round = Round {
+            start_time: now,
+            ..Round::default()
+        };
+    }
+}
