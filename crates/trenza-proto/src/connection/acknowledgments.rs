@@ -116,6 +116,15 @@ impl Connection {
             });
         }
         let carrier = self.select_ack_carrier(shared, index);
+        // A waiting rescue adds a third to this packet, and saves its own.
+        if let Some(link) = self.paths[index]
+            .link_id()
+            .filter(|_| carrier == Some(index) && self.paths[index].is_rescue_queued)
+            && shared.links.peers[shared.links[link].peer].is_crowded()
+            && let Some(transmit) = self.write_rescue(shared, link, false, buffer)
+        {
+            return Some(transmit);
+        }
         let length = carrier.and_then(|carrier| {
             self.write_tracked_packet(
                 shared,

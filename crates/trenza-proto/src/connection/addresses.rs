@@ -9,7 +9,7 @@ use tracing::debug;
 
 use super::receive::Arrival;
 use super::{Connection, Shared};
-use crate::link::{INITIAL_RTT, LinkHealth, LinkId};
+use crate::link::{INITIAL_RTT, LinkHealth, LinkId, MAX_FIRST_RTT, PeerId};
 use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation};
 use crate::wire::{Frame, Frames};
 use crate::{Route, Side};
@@ -20,8 +20,6 @@ pub(super) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 /// One challenge of a link's old address serves all the migrations that appear within this time.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A challenge that took longer has waited in a stalled queue, and does not measure the link.
-const MAX_CHALLENGE_RTT: Duration = Duration::from_secs(2);
 /// Enough for one challenge without padding.
 const REVIVAL_CREDIT: u64 = 120;
 /// A link that has been silent for longer is validated again before it gets a new path.
@@ -31,7 +29,7 @@ const VALIDATION_LIFETIME: Duration = Duration::from_secs(30);
 pub(super) fn confirm_link(shared: &mut Shared, link_id: LinkId, rtt: Option<Duration>) {
     let now = shared.now;
     let link = &mut shared.links[link_id];
-    if let Some(rtt) = rtt.filter(|rtt| *rtt < MAX_CHALLENGE_RTT) {
+    if let Some(rtt) = rtt.filter(|rtt| *rtt < MAX_FIRST_RTT) {
         link.rtt.update(now, rtt, Duration::ZERO);
         link.congestion.on_ack_end(now, &link.rtt, true);
     }
@@ -52,6 +50,14 @@ fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
         && link.last_recheck.is_some_and(|time| {
             link.health.has_delivered_since(time) || shared.now - time < link.probe_timeout()
         })
+}
+
+/// Whether `peer` has validated `route`, and is sending from it.
+fn is_active_address(shared: &Shared, peer: PeerId, route: Route) -> bool {
+    shared.links.find(peer, route).is_some_and(|link| {
+        let link = &shared.links[link];
+        link.is_working() && shared.now - link.health.last_received() < RECHECK_INTERVAL
+    })
 }
 
 impl Connection {
@@ -372,6 +378,8 @@ impl Connection {
         confirm_link(shared, link, Some(rtt));
         if let Some(old) = rebound {
             debug!(from = %shared.links[old].route.remote, to = %candidate.route.remote, "link rebound");
+            shared.links[link].last_rebinding = Some((now, shared.links[old].route.remote));
+            shared.links[old].last_rebinding = Some((now, candidate.route.remote));
             let old_lineage = shared.links[old].lineage;
             shared.links[link].lineage.succeed(old_lineage);
             shared
@@ -396,16 +404,9 @@ impl Connection {
             return;
         };
         for candidate in &mut checks.candidates {
-            let is_active = |link: LinkId| {
-                let link = &shared.links[link];
-                link.is_working() && shared.now - link.health.last_received() < RECHECK_INTERVAL
-            };
             if candidate.is_target
                 && candidate.proof.is_none()
-                && shared
-                    .links
-                    .find(peer, candidate.route)
-                    .is_some_and(is_active)
+                && is_active_address(shared, peer, candidate.route)
             {
                 // The amplification limit does not apply to an address that this peer has validated.
                 candidate.credit = candidate.credit.max(REVIVAL_CREDIT);
@@ -413,6 +414,43 @@ impl Connection {
                 candidate.validation.get_or_insert_with(|| {
                     Validation::new(1, probe_timeout, VALIDATION_TIMEOUT, VALIDATION_TIMEOUT)
                 });
+            }
+        }
+    }
+
+    /// Server: challenges the address at which the peer's other connections are. If a NAT changes an
+    /// address and changes it back, an idle connection may follow only the first change.
+    pub(super) fn search_peer(&mut self, shared: &mut Shared) {
+        for index in 0..self.paths.len() {
+            let (now, path) = (shared.now, &self.paths[index]);
+            let Some(link) = path.link_id().map(|link| &shared.links[link]) else {
+                continue;
+            };
+            let Some((time, remote)) = link.last_rebinding else {
+                continue;
+            };
+            let (route, probe_timeout) = (
+                Route {
+                    remote,
+                    ..path.route
+                },
+                link.probe_timeout(),
+            );
+            if now - time.max(link.health.last_received()) > VALIDATION_TIMEOUT / 2
+                && path.candidates().is_empty()
+                && is_active_address(shared, link.peer, route)
+            {
+                let candidate = Candidate {
+                    validation: Some(Validation::new(
+                        1,
+                        probe_timeout,
+                        VALIDATION_TIMEOUT,
+                        VALIDATION_TIMEOUT,
+                    )),
+                    credit: 4 * REVIVAL_CREDIT,
+                    ..Candidate::new(now, route, false)
+                };
+                self.add_candidate(shared, index, candidate);
             }
         }
     }

@@ -24,7 +24,7 @@ const CROWDED_SPACING: Duration = Duration::from_millis(150);
 /// Least time between the challenges that arriving packets cause. Repeating within a round trip
 /// keeps one lost packet from costing a satellite link most of a second.
 pub(super) fn get_challenge_spacing(probe_timeout: Duration) -> Duration {
-    (probe_timeout / 3).max(Duration::from_millis(20))
+    (probe_timeout / 3).clamp(Duration::from_millis(20), Duration::from_millis(300))
 }
 
 fn get_candidate_id(path: &Path, candidate: &Candidate) -> Option<ConnectionId> {

@@ -36,7 +36,7 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(150);
 /// Many streams that each repeat sooner would fill a slow link.
 const CROWDED_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const TOLERATED_QUEUE: Duration = Duration::from_millis(300);
-const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(600);
 /// With more streams or connections waiting, the link is overloaded, and small packets only waste it.
 const MAX_FLOW_COUNT: usize = 256;
 const OVERLOAD_RESCUE_COUNT: usize = 2;
@@ -195,6 +195,9 @@ impl Connection {
             .map(|(since, id, class)| (since, Subject::Stream(id), class))
             .chain(control)
             .collect();
+        if !stalled.is_empty() {
+            self.search_peer(shared);
+        }
         // Those that still wait from the last scan keep their turn.
         let is_waiting = |path: PathId| {
             self.paths
@@ -365,13 +368,21 @@ impl Connection {
         let interval = match (is_one_of_few, is_late) {
             (true, true) => SCAN_INTERVAL / 2,
             (true, false) => SCAN_INTERVAL,
-            (false, _) => (link
-                .probe_timeout()
-                .clamp(SCAN_INTERVAL, CROWDED_REPEAT_INTERVAL)
-                + get_excess_delay(link))
+            (false, _) => (link.probe_timeout().clamp(
+                SCAN_INTERVAL,
+                if shared.links.peers[link.peer].is_crowded() {
+                    CROWDED_REPEAT_INTERVAL + link.rtt.min() / 4
+                } else {
+                    SCAN_INTERVAL
+                },
+            ) + get_excess_delay(link))
             .min(MAX_REPEAT_INTERVAL),
         };
-        self.rescue.earliest_scan = shared.now + interval;
+        if self.rescue.earliest_scan <= shared.now
+            || shared.now + interval < self.rescue.earliest_scan
+        {
+            self.rescue.earliest_scan = shared.now + interval;
+        }
         self.rescue.next_scan = self.rescue.earliest_scan;
         if is_late {
             shared.links[link_id]

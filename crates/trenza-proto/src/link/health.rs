@@ -21,6 +21,8 @@ const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(120);
 /// After this silence a server leaves the probing to the client, whose address has probably changed.
 const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(2);
 const SERVER_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A first packet that took longer has waited in a stalled queue, and does not measure the link.
+pub(crate) const MAX_FIRST_RTT: Duration = Duration::from_secs(2);
 /// This many packets since the last probe mean that the peer has been sending a flow.
 const FLOW_PACKET_COUNT: u32 = 16;
 
@@ -145,12 +147,17 @@ impl Health {
     /// Whether a packet sent at `sent_time` measures the link. One that waited in a queue through an
     /// outage measures the outage.
     pub(crate) fn accept_rtt_sample(&mut self, now: Instant, sent_time: Instant) -> bool {
-        if self.state == LinkHealth::Failed {
-            self.recovery_time.get_or_insert(now);
-        }
+        self.note_recovery(now, sent_time);
         self.recovery_time
             .take_if(|recovery_time| sent_time >= *recovery_time);
         self.recovery_time.is_none()
+    }
+
+    fn note_recovery(&mut self, now: Instant, sent_time: Instant) {
+        let was_stalled = self.state == LinkHealth::Unproven && now - sent_time > MAX_FIRST_RTT;
+        if self.state == LinkHealth::Failed || was_stalled {
+            self.recovery_time = Some(now);
+        }
     }
 
     /// How long the latest packet took to be acknowledged, less the time that it waited in an outage.
@@ -175,6 +182,7 @@ impl Health {
 
     /// A packet sent at `sent_time` was answered on this link.
     pub(crate) fn on_round_trip(&mut self, now: Instant, sent_time: Instant) {
+        self.note_recovery(now, sent_time);
         self.on_delivered(now, sent_time);
         self.latest_round_trip = self.latest_round_trip.max(sent_time);
         self.received_count = 0;

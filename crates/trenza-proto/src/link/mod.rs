@@ -19,7 +19,7 @@ use std::time::Duration;
 use slab::Slab;
 
 pub use health::LinkHealth;
-pub(crate) use health::{BACKUP_PROBE_INTERVAL, Health, ProbeRole};
+pub(crate) use health::{BACKUP_PROBE_INTERVAL, Health, MAX_FIRST_RTT, ProbeRole};
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
 pub(crate) use overload::LinkOverload;
 pub(crate) use peer::{Peer, PeerId};
@@ -106,6 +106,8 @@ pub(crate) struct Link {
     /// Client: paces the packets with PATH_RESPONSE frames.
     pub(crate) response_limit: RateLimit<200>,
     pub(crate) lineage: Lineage,
+    /// Server: the time and the other address of the latest rebinding to or from this link.
+    pub(crate) last_rebinding: Option<(Instant, SocketAddr)>,
     /// Server: when a path last challenged this address because of an apparent migration.
     pub(crate) last_recheck: Option<Instant>,
     /// Bytes sent since a packet last asked for an immediate acknowledgment.
@@ -152,6 +154,7 @@ impl Link {
             address_epoch: 0,
             response_limit: RateLimit::default(),
             lineage: Lineage::default(),
+            last_rebinding: None,
             last_recheck: None,
             bytes_since_immediate_ack: 0,
             busy_since: Instant::NEVER,

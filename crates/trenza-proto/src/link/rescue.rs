@@ -21,6 +21,8 @@ const IP_OVERHEAD: u64 = 28;
 const FEW_STALLED_COUNT: usize = 4;
 /// Late rescues that follow one another this closely form a series.
 const SERIES_GAP: Duration = Duration::from_millis(30);
+/// Fewer rescues fit into any queue before the backlog does.
+const THROTTLE_SERIES_LENGTH: usize = 12;
 const MIN_THROTTLE_RATE: u64 = 28_000;
 /// A link that is this fast takes any vehicle's backlog of messages within the bound. The rate is
 /// still kept, or the next late rescues would start again from the minimum.
@@ -161,7 +163,7 @@ impl RescueQueue {
             previous_length + stalled_count
         };
         self.series_end = now + SERIES_GAP;
-        if self.series_length > FEW_STALLED_COUNT {
+        if self.series_length > THROTTLE_SERIES_LENGTH {
             let throttle = self.throttle.get_or_insert(Throttle {
                 limit: RateLimit::default(),
                 rate: MIN_THROTTLE_RATE,
