@@ -22,7 +22,16 @@ const MAX_PAUSE_S: f64 = 1.5;
 
 /// The scenario for `seed`.
 pub fn generate_scenario(seed: u64) -> Scenario {
-    Generator(Xoshiro256PlusPlus::seed_from_u64(seed)).draw_scenario(seed)
+    let mut generator = Generator(Xoshiro256PlusPlus::seed_from_u64(seed));
+    let mut scenario = generator.draw_scenario(seed);
+    // Additions are drawn last, so that a seed keeps its links, flows and other faults.
+    if generator.draw_event(0.1) {
+        generator.add_opposite_outages(&mut scenario);
+    }
+    if generator.draw_event(0.06) && scenario.backend_node_count == 1 {
+        add_background_vehicles(&mut scenario);
+    }
+    scenario
 }
 
 /// The checks that restate the promises, for a run whose outages are shorter than the idle timeout.
@@ -49,6 +58,41 @@ fn list_promises() -> Vec<Check> {
             ..Check::new(Level::Promise, metric)
         })
         .collect()
+}
+
+/// Adds 525 nearly idle connections without faults. With 512, a worker acknowledges in batches.
+fn add_background_vehicles(scenario: &mut Scenario) {
+    let name = || "background".to_owned();
+    for fault in &mut scenario.faults {
+        fault.groups = Some(vec![scenario.vehicle_groups[0].name.clone()]);
+    }
+    let link = LinkProfile {
+        uplink_kbit_s: Some(20_000.0),
+        downlink_kbit_s: Some(20_000.0),
+        rtt_ms: Some(30.0),
+        ..LinkProfile::default()
+    };
+    let traffic = TrafficProfile {
+        pattern: Pattern::Status(Messages {
+            message_bytes: 160,
+            interval_ms: 30_000.0,
+        }),
+        direction: FlowDirection::Uplink,
+        priority: 1,
+        flow_count: None,
+        active_s: None,
+    };
+    scenario.link_profiles.insert(name(), link);
+    scenario.traffic_profiles.insert(name(), traffic);
+    scenario.vehicle_groups.push(VehicleGroup {
+        name: name(),
+        vehicle_count: 7,
+        connection_layout: ConnectionLayout::PerFlow,
+        connection_count: None,
+        links: [(Interface::CellularA, name())].into(),
+        initially_down: Vec::new(),
+        traffic: vec![name()],
+    });
 }
 
 struct Generator(Xoshiro256PlusPlus);
@@ -151,6 +195,28 @@ impl Generator {
             traffic_profiles,
             vehicle_groups: vec![group],
             checks: list_promises(),
+        }
+    }
+
+    /// All links but the last fail in one direction, and later in the other. What the first outage
+    /// leaves in the estimates then decides how soon the second is noticed.
+    fn add_opposite_outages(&mut self, scenario: &mut Scenario) {
+        let mut links: Vec<_> = scenario.vehicle_groups[0].links.keys().copied().collect();
+        links.truncate((links.len() - 1).max(1));
+        let mut directions = [BlockedDirection::Uplink, BlockedDirection::Downlink];
+        directions.shuffle(&mut self.0);
+        let mut at_s = scenario.warmup_s + self.draw_value(0.0..=3.0);
+        for direction in directions {
+            let duration_s = self.draw_value(2.0..=8.0);
+            let kind = FaultKind::BlackHole {
+                direction,
+                rebind_on_end: false,
+            };
+            scenario.faults.push(Fault {
+                links: Some(links.clone()),
+                ..Fault::new((at_s * 100.0).round() / 100.0, Some(duration_s), kind)
+            });
+            at_s += duration_s + self.draw_value(0.5..=8.0);
         }
     }
 
