@@ -64,6 +64,8 @@ pub struct ConnectionStats {
     pub retransmitted_bytes: u64,
     /// Bytes sent again in advance, as a copy or a repetition.
     pub redundant_bytes: u64,
+    /// Bytes that are written and not yet acknowledged. Totals over connections leave it at 0.
+    pub unacknowledged_bytes: u64,
 }
 
 impl ConnectionStats {

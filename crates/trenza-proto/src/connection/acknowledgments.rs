@@ -168,7 +168,12 @@ impl Connection {
     /// slow link as a rescue does, and may then ride on one. Returns whether it was postponed.
     fn yield_to_rescues(&mut self, shared: &mut Shared, index: usize) -> bool {
         let path = &mut self.paths[index];
-        let deadline = path.received.largest_time() + YIELDING_ACK_DELAY;
+        let start = if path.is_rescue_queued {
+            shared.now
+        } else {
+            path.received.largest_time()
+        };
+        let deadline = start + YIELDING_ACK_DELAY;
         let must_yield = path.link_id().is_some_and(|link| {
             deadline > shared.now
                 && path.checks.is_none()
@@ -291,7 +296,10 @@ impl Connection {
         if !received.is_pending() {
             return false;
         }
-        if self.peer.fleet_extension && packet.writer.remaining() >= TIMED_ACK_ROOM {
+        if self.peer.fleet_extension
+            && !self.paths[index].is_latest_raced
+            && packet.writer.remaining() >= TIMED_ACK_ROOM
+        {
             packet
                 .writer
                 .put_frame(&Frame::ReceiveTime(encode_timestamp(

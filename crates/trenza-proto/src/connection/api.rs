@@ -247,7 +247,10 @@ impl ConnectionRef<'_> {
 
     /// What the connection has sent.
     pub fn stats(&self) -> ConnectionStats {
-        self.connection.stats
+        ConnectionStats {
+            unacknowledged_bytes: self.connection.streams.unacknowledged_bytes(),
+            ..self.connection.stats
+        }
     }
 
     /// Client: the gateway's position in [`ClientConfig::gateways`](crate::ClientConfig::gateways), while the connection is open.

@@ -70,7 +70,8 @@ impl Connection {
         let newest = packets
             .last()
             .map(|newest| (newest.number, newest.info.time));
-        let has_sample = self.measure_link(shared, index, link_id, source, ack, newest);
+        let is_timed = receive_time.is_some();
+        let has_sample = self.measure_link(shared, index, source, ack, newest, is_timed);
         if let (true, Some(newest), Some(time)) = (has_sample, packets.last(), receive_time) {
             shared.links[link_id]
                 .rtt
@@ -109,12 +110,15 @@ impl Connection {
         &mut self,
         shared: &mut Shared,
         index: usize,
-        link_id: LinkId,
         source: Route,
         ack: &Ack<'_>,
         newest: Option<(u64, Instant)>,
+        is_timed: bool,
     ) -> bool {
         let (now, path) = (shared.now, &mut self.paths[index]);
+        let Some(link_id) = path.link_id() else {
+            return false;
+        };
         // If every packet is raced, the copies are the only measurements of the link.
         let is_raced_copy = path
             .checks
@@ -137,7 +141,12 @@ impl Connection {
             path.first_overtaken.get_or_insert((number, sent_time));
         }
         let link = &mut shared.links[link_id];
+        let may_be_raced = !is_timed
+            && self.peer.fleet_extension
+            && shared.side == Side::Client
+            && link.rtt.has_sample();
         let has_sample = is_current
+            && !may_be_raced
             && number == ack.largest
             && (is_own_link
                 || (!self.peer.fleet_extension
@@ -189,7 +198,13 @@ impl Connection {
         if let Some(keys) = &mut self.keys {
             keys.on_packet_acknowledged(now, packet.key_generation);
         }
-        let expected_time = now.min(packet.info.time + link.rtt.min() + MAX_ACK_LAG);
+        // On a throttled link every flow is near the bound, so the stall clock must not start late.
+        let lag = if link.rescues.is_throttled() {
+            Duration::ZERO
+        } else {
+            MAX_ACK_LAG
+        };
+        let expected_time = now.min(packet.info.time + link.rtt.min() + lag);
         for frame in packet.frames {
             if is_awaited_control(&frame) {
                 self.rescue.control_wait_start = Instant::NEVER;

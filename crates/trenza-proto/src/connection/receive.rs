@@ -149,6 +149,13 @@ impl Connection {
         self.trace.record_received(now, id, packet.len(), payload);
         self.timers.on_packet_received(now);
         let is_own_address = self.paths[index].is_at(arrival.route);
+        let path = &mut self.paths[index];
+        if opened.number >= path.received.next_expected() {
+            path.is_latest_raced = !is_own_address
+                && path
+                    .link_id()
+                    .is_some_and(|link| shared.links[link].health.is_receiving(now));
+        }
         if is_own_address {
             self.paths[index].local_sequence = local.sequence as u32;
         } else if shared.side == Side::Server && self.paths[index].state != PathState::Abandoned {

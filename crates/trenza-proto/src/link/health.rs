@@ -135,6 +135,10 @@ impl Health {
         self.last_received
     }
 
+    pub(crate) fn is_receiving(&self, now: Instant) -> bool {
+        now - self.last_received < RECOVERY_PROBE_INTERVAL
+    }
+
     pub(crate) fn failure_count(&self) -> u64 {
         self.failure_count
     }

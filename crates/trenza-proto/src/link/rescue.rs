@@ -13,7 +13,6 @@ use crate::{ConnectionHandle, Instant};
 
 /// Rates are in bytes per second with IP headers. Rescues always get at least this one.
 const MIN_RATE: u64 = 16_000;
-const LATE_RATE: u64 = 24_000;
 const MAX_RATE: u64 = 32_000;
 const SHORT_RESCUE_DURATION: Duration = Duration::from_millis(4);
 const IP_OVERHEAD: u64 = 28;
@@ -49,6 +48,7 @@ struct Throttle {
     last_step: Instant,
     /// Acknowledged since `last_step`.
     delivered_bytes: u64,
+    /// The least queueing delay among those packets.
     least_queue: Duration,
     end: Instant,
 }
@@ -140,11 +140,7 @@ impl RescueQueue {
     /// that of a congested one far too low.
     pub(crate) fn on_rescue_sent(&mut self, now: Instant, length: usize, link_rate: u64) {
         let rate = if self.is_throttled() {
-            if self.has_late_crowd(now) {
-                LATE_RATE
-            } else {
-                MIN_RATE
-            }
+            MIN_RATE
         } else {
             (link_rate / 2).clamp(MIN_RATE, MAX_RATE)
         };

@@ -77,6 +77,9 @@ pub(crate) struct Path {
     pub(crate) received: ReceivedPackets,
     /// One more than the largest number of a non-probing packet.
     pub(crate) next_non_probing: u64,
+    /// The latest packet came from another address while the path's own was in use. It may be a copy
+    /// that took a faster network, so its acknowledgment has no RECEIVE_TIME and gives no RTT sample.
+    pub(crate) is_latest_raced: bool,
     /// An IMMEDIATE_ACK is answered on its own path, so that it measures a round trip of the link.
     pub(crate) is_ack_pinned: bool,
     /// Server: the path is in a link's group of acknowledgments, which replaces its timer.
@@ -107,6 +110,7 @@ impl Path {
             is_rescue_queued: false,
             received: ReceivedPackets::default(),
             next_non_probing: 0,
+            is_latest_raced: false,
             is_ack_pinned: false,
             is_ack_grouped: false,
             sent: SentPackets::default(),

@@ -46,8 +46,8 @@ impl Streams {
         stream.is_some_and(|stream| stream.send.credit.available() == 0)
     }
 
-    pub fn has_unacknowledged_data(&self) -> bool {
-        self.budget.buffered_bytes > 0
+    pub fn unacknowledged_bytes(&self) -> u64 {
+        self.budget.buffered_bytes
     }
 
     /// The streams whose acknowledged offset has stood still since `time` or earlier, longest first.

@@ -138,6 +138,7 @@ pub struct WrittenChunk {
 impl WrittenChunk {
     pub fn count_bytes(&self) -> ConnectionStats {
         ConnectionStats {
+            unacknowledged_bytes: 0,
             stream_bytes: self.new_bytes.into(),
             retransmitted_bytes: (self.chunk.length - self.new_bytes - self.repeated_bytes).into(),
             redundant_bytes: self.repeated_bytes.into(),

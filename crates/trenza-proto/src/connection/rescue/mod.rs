@@ -8,18 +8,18 @@
 //! The peer's streams may be waiting for us too: for a control frame such as credit or a reset, or
 //! for the announcement of a path. Those are rescued in the same way.
 
+mod contents;
+
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::packet::Packet;
 use super::{Connection, Shared};
-use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkId, ProbeRole, RescueRequest};
+use crate::link::{BACKUP_PROBE_INTERVAL, ProbeRole, RescueRequest};
 use crate::path::{Path, PathState};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
-use crate::stream::{RescuePart, SentStreamFrame};
-use crate::{Class, Instant, PathId, StreamId, Transmit};
+use crate::{Class, Instant, PathId, StreamId};
 
 /// How long a stream may stand still, plus one RTT if its next bytes are in flight.
 /// It leaves the bound time for several attempts.
@@ -33,16 +33,9 @@ const LATE_STALL: Duration = Duration::from_millis(500);
 /// Frames that concern no stream, such as connection IDs, leave the link to the streams' rescues first.
 const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
 const SCAN_INTERVAL: Duration = Duration::from_millis(150);
-/// Many streams that each repeat sooner would fill a slow link.
-const CROWDED_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
-const TOLERATED_QUEUE: Duration = Duration::from_millis(300);
-const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(600);
 /// With more streams or connections waiting, the link is overloaded, and small packets only waste it.
 const MAX_FLOW_COUNT: usize = 256;
 const OVERLOAD_RESCUE_COUNT: usize = 2;
-/// Bytes of each stream: a whole record while few are stalled, and less while many share the link.
-const RECORD_LENGTH: u64 = 256;
-const SHORT_LENGTH: u64 = 24;
 const PACKET_SIZE: usize = 600;
 
 /// What a rescue sends.
@@ -114,7 +107,7 @@ impl Connection {
             };
             self.rescue.control_wait_start = self.rescue.control_wait_start.min(now + delay);
         }
-        if !self.streams.has_unacknowledged_data()
+        if self.streams.unacknowledged_bytes() == 0
             && self.rescue.control_wait_start == Instant::NEVER
             && !self.is_announcing(shared)
         {
@@ -162,14 +155,12 @@ impl Connection {
 
     /// The peer cannot send on a path before it is announced, so a backlog must not hold that up.
     pub(super) fn rescue_announcement(&mut self, shared: &mut Shared, index: usize) {
-        {
-            let stall = if self.has_single_link {
-                Duration::MAX
-            } else {
-                Duration::ZERO
-            };
-            self.queue_rescue(shared, index, stall);
-        }
+        let stall = if self.has_single_link {
+            Duration::MAX
+        } else {
+            Duration::ZERO
+        };
+        self.queue_rescue(shared, index, stall);
     }
 
     fn scan_streams(&mut self, shared: &mut Shared) {
@@ -256,6 +247,7 @@ impl Connection {
             Subject::Stream(id) => !self.streams.is_head_pending(id),
             Subject::Control => !self.has_control_frames(),
         };
+        // Many rescues spread over the regular links.
         let mut choices = SmallVec::<[_; 4]>::from_slice(ranking.choices());
         choices.sort_by_key(|choice| {
             let is_spare = self.paths[choice.path_index].policy.backup
@@ -282,12 +274,14 @@ impl Connection {
                 Duration::ZERO
             };
             // Ordinary packets clear the backlog of many flows sooner, while the bound leaves them time.
-            let allowance =
-                if link.rescues.is_throttled() && shared.links.peers[link.peer].is_crowded() {
-                    link.rtt.min()
-                } else {
-                    Duration::ZERO
-                };
+            let allowance = if class != Class::Video
+                && link.rescues.is_throttled()
+                && shared.links.peers[link.peer].is_crowded()
+            {
+                link.rtt.min()
+            } else {
+                Duration::ZERO
+            };
             stall >= timeout + round_trip + allowance
                 && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
         });
@@ -340,180 +334,6 @@ impl Connection {
         });
         shared.links.mark_ready(link_id);
     }
-
-    /// Writes one packet with everything that waits for the link.
-    pub(crate) fn write_rescue(
-        &mut self,
-        shared: &mut Shared,
-        link_id: LinkId,
-        is_late: bool,
-        buffer: &mut [u8],
-    ) -> Option<Transmit> {
-        let index = self
-            .paths
-            .iter()
-            .position(|path| path.link_id() == Some(link_id) && path.is_rescue_queued)?;
-        let path = &mut self.paths[index];
-        path.is_rescue_queued = false;
-        let (id, route) = (path.id, path.route);
-        let has_pending = |rescue: &Rescue| rescue.pending.iter().any(|(path, _)| *path == id);
-        let is_needed = path.announcement.unsent_count > 0 || has_pending(&self.rescue);
-        let link = Some(&shared.links[link_id]).filter(|link| {
-            is_needed && (link.is_working() || link.health.is_returning(shared.now))
-        })?;
-        let is_one_of_few = link.rescues.has_few_stalled(self.rescue.pending.len());
-        // Late rescues go twice as often, and every second one is short enough for a nearly full queue.
-        let is_short = !is_one_of_few || (is_late && !self.rescue.was_short);
-        self.rescue.was_short = is_short;
-        let interval = match (is_one_of_few, is_late) {
-            (true, true) => SCAN_INTERVAL / 2,
-            (true, false) => SCAN_INTERVAL,
-            (false, _) => (link.probe_timeout().clamp(
-                SCAN_INTERVAL,
-                if shared.links.peers[link.peer].is_crowded() {
-                    CROWDED_REPEAT_INTERVAL + link.rtt.min() / 4
-                } else {
-                    SCAN_INTERVAL
-                },
-            ) + get_excess_delay(link))
-            .min(MAX_REPEAT_INTERVAL),
-        };
-        if self.rescue.earliest_scan <= shared.now
-            || shared.now + interval < self.rescue.earliest_scan
-        {
-            self.rescue.earliest_scan = shared.now + interval;
-        }
-        self.rescue.next_scan = self.rescue.earliest_scan;
-        if is_late {
-            shared.links[link_id]
-                .rescues
-                .on_late_rescue(shared.now, self.rescue.pending.len().max(1));
-        }
-        let packet_length = self.write_tracked_packet(
-            shared,
-            index,
-            &mut buffer[..PACKET_SIZE],
-            |connection, shared, packet| {
-                connection.write_announcement(shared, index, packet);
-                connection.write_pending_instance(shared, packet);
-                let mut pending = std::mem::take(&mut connection.rescue.pending);
-                pending.retain(|(path, subject)| {
-                    *path != id || !connection.write_subject(shared, *subject, !is_short, packet)
-                });
-                pending.shrink_to_fit();
-                connection.rescue.pending = pending;
-                if !packet.frames.is_empty() {
-                    connection.write_ack_request(packet);
-                    connection.write_pending_acks(shared, index, packet);
-                }
-            },
-        );
-        if has_pending(&self.rescue) {
-            self.queue_rescue(shared, index, Duration::MAX);
-        }
-        Some(Transmit::from_datagram(route, packet_length?))
-    }
-
-    /// Server: replaces a challenge's padding with the next bytes of stalled streams, which then need
-    /// not wait for the response. They stay pending, since the address may be forged.
-    pub(super) fn write_rescue_copies(
-        &mut self,
-        shared: &mut Shared,
-        index: usize,
-        packet: &mut Packet<'_>,
-    ) {
-        // A probing packet does not say which classes its link may carry.
-        let path = &self.paths[index];
-        let is_announced = path.received.next_expected() == path.next_non_probing;
-        let Some(slot) = self.ids.get(path.id).filter(|_| is_announced) else {
-            return;
-        };
-        let classes = slot.peer_classes;
-        let stalled = self.streams.list_stalled(shared.now - STALL_TIMEOUT);
-        let head = RescuePart::Head {
-            length: (packet.writer.remaining() as u64 / (2 * stalled.len() as u64 + 1))
-                .clamp(1, SHORT_LENGTH),
-        };
-        let start = packet.writer.position();
-        for (_, id, class) in stalled {
-            if classes.contains(class)
-                && let Some(written) = self.streams.write_rescue(id, head, &mut packet.writer)
-            {
-                self.streams.on_lost(SentStreamFrame::Data(written.chunk));
-                self.stats.add(written.count_bytes());
-                shared.stats.payload.add(written.count_bytes());
-            }
-        }
-        if packet.writer.position() > start {
-            self.write_ack_request(packet);
-        }
-    }
-
-    /// Returns false if `packet` has no room for `subject`.
-    fn write_subject(
-        &mut self,
-        shared: &mut Shared,
-        subject: Subject,
-        is_one_of_few: bool,
-        packet: &mut Packet<'_>,
-    ) -> bool {
-        let length = if is_one_of_few {
-            RECORD_LENGTH
-        } else {
-            SHORT_LENGTH
-        };
-        if packet.writer.remaining() < length as usize {
-            return false;
-        }
-        let Subject::Stream(stream) = subject else {
-            self.write_controls_again(shared, is_one_of_few, packet);
-            return true;
-        };
-        let head = RescuePart::Head { length };
-        let tail = RescuePart::Tail {
-            head_length: length,
-            step: if is_one_of_few { length / 4 } else { 1 },
-        };
-        let has_tail = is_one_of_few || self.streams.has_sent_unacknowledged(stream);
-        for part in [head].into_iter().chain(has_tail.then_some(tail)) {
-            let Some(written) = self.streams.write_rescue(stream, part, &mut packet.writer) else {
-                continue;
-            };
-            let chunk = written.chunk;
-            tracing::trace!(?stream, offset = chunk.offset, "stream rescued");
-            if is_one_of_few {
-                self.streams.continue_rescue(chunk);
-            }
-            packet
-                .frames
-                .push(SentFrame::Stream(SentStreamFrame::Data(chunk)));
-            self.stats.add(written.count_bytes());
-            shared.stats.payload.add(written.count_bytes());
-        }
-        true
-    }
-
-    /// Writes the control frames that are pending or in flight.
-    fn write_controls_again(
-        &mut self,
-        shared: &mut Shared,
-        is_one_of_few: bool,
-        packet: &mut Packet<'_>,
-    ) {
-        for index in 0..self.paths.len() {
-            let frames = self.paths[index].sent.list_frames().copied();
-            let frames: Vec<_> = frames.filter(is_awaited_control).collect();
-            self.requeue_frames(index, &frames);
-        }
-        if !is_one_of_few || self.streams.has_awaited_control() {
-            self.write_first_stream_controls(packet);
-        } else {
-            self.write_control_frames(shared, packet);
-        }
-        if !packet.frames.iter().any(is_awaited_control) {
-            self.rescue.control_wait_start = Instant::NEVER;
-        }
-    }
 }
 
 /// Whether `frame` is a control frame that the peer may wait for.
@@ -523,11 +343,4 @@ pub(super) fn is_awaited_control(frame: &SentFrame) -> bool {
         SentFrame::Control(_) | SentFrame::Crypto { .. } => true,
         SentFrame::Announcement(_) => false,
     }
-}
-
-/// The part of the link's queueing delay that repeating a packet would only make longer.
-fn get_excess_delay(link: &Link) -> Duration {
-    link.health
-        .latest_delivery_delay()
-        .saturating_sub(link.rtt.min() + TOLERATED_QUEUE)
 }
