@@ -317,6 +317,10 @@ impl Transport<StreamId, StreamId> for ConnectionRef<'_> {
         self.set_stream_deadline(*stream, Instant::from_nanos(deadline), FRAME_ABANDONED);
     }
 
+    fn count_unacknowledged_bytes(&self) -> u64 {
+        self.stats().unacknowledged_bytes
+    }
+
     fn set_default_class(&mut self, class: Class) {
         ConnectionRef::set_default_class(self, class);
     }

@@ -126,6 +126,10 @@ impl Transport<SendStream, RecvStream> for LibraryTransport<'_, '_> {
         stream.set_deadline(self.clock.to_instant(deadline), FRAME_ABANDONED);
     }
 
+    fn count_unacknowledged_bytes(&self) -> u64 {
+        self.connection.stats().unacknowledged_bytes
+    }
+
     fn set_default_class(&mut self, class: Class) {
         self.connection.set_default_class(class);
     }

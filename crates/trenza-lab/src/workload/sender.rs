@@ -13,6 +13,8 @@ const MAX_WRITE_BYTES: u64 = 16 << 10;
 /// The next file waits while more than this, and more than one file, has no receipt. Flow control
 /// alone would let hundreds of small files proceed side by side.
 const MAX_UNSAVED_BYTES: u64 = 1 << 20;
+/// With less left to deliver, it does not wait: the checker would take the idle connection for a stall.
+const MIN_UNACKNOWLEDGED_BYTES: u64 = 64 << 10;
 
 pub struct Sender<S> {
     pub progress: Progress,
@@ -138,6 +140,7 @@ impl<S> Sender<S> {
                 .offset
                 .saturating_sub(self.progress.find_resume_offset())
                 > MAX_UNSAVED_BYTES.max(upload.file_bytes)
+            && transport.count_unacknowledged_bytes() > MIN_UNACKNOWLEDGED_BYTES
         {
             return Err(StreamError::Blocked);
         }

@@ -37,4 +37,6 @@ pub trait Transport<S, R> {
     fn set_deadline(&mut self, stream: &mut S, deadline: Time);
     /// Sets the class of the connection.
     fn set_default_class(&mut self, class: Class);
+    /// The bytes of all streams that are written and not yet acknowledged.
+    fn count_unacknowledged_bytes(&self) -> u64;
 }

@@ -70,6 +70,10 @@ impl Transport<Half, Half> for Pipe {
 
     fn set_class(&mut self, _: &mut Half, _: Class) {}
     fn set_deadline(&mut self, _: &mut Half, _: Time) {}
+    fn count_unacknowledged_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
     fn set_default_class(&mut self, _: Class) {}
 }
 
