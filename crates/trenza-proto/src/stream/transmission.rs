@@ -46,6 +46,10 @@ impl Streams {
         stream.is_some_and(|stream| stream.send.credit.available() == 0)
     }
 
+    pub fn has_unacknowledged_data(&self) -> bool {
+        self.unacknowledged_bytes() > 0
+    }
+
     pub fn unacknowledged_bytes(&self) -> u64 {
         self.budget.buffered_bytes
     }

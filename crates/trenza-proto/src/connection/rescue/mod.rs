@@ -107,7 +107,7 @@ impl Connection {
             };
             self.rescue.control_wait_start = self.rescue.control_wait_start.min(now + delay);
         }
-        if self.streams.unacknowledged_bytes() == 0
+        if !self.streams.has_unacknowledged_data()
             && self.rescue.control_wait_start == Instant::NEVER
             && !self.is_announcing(shared)
         {
