@@ -192,6 +192,7 @@ impl Client {
                 shared.links.mark_ready(id);
             }
             if previous != role && previous == ProbeRole::Standby {
+                shared.links[id].health.start_verification(shared.now);
                 // Its paths may have announcements to catch up on.
                 shared.links.mark_changed(id);
             }

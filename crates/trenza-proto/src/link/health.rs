@@ -81,6 +81,8 @@ pub(crate) struct Health {
     probe_requested: bool,
     /// When a healthy link is probed at the latest.
     follow_up_time: Instant,
+    /// The link is probed often until a packet sent after this time has made a round trip.
+    verification_start: Instant,
     failure_count: u64,
 }
 
@@ -101,6 +103,7 @@ impl Health {
             received_count: 0,
             probe_requested: false,
             follow_up_time: Instant::NEVER,
+            verification_start: Instant::ZERO,
             failure_count: 0,
         }
     }
@@ -256,6 +259,11 @@ impl Health {
         self.probe_requested |= self.last_probe < time && !self.has_delivered_since(time);
     }
 
+    /// Client: a backup that leaves standby may have been rebound since its last probe.
+    pub(crate) fn start_verification(&mut self, now: Instant) {
+        self.verification_start = now;
+    }
+
     /// Client: if a response is lost, the server may have no credit left for another challenge.
     pub(crate) fn on_response_sent(&mut self, now: Instant, probe_timeout: Duration) {
         self.follow_up_time = now + probe_timeout.min(RECOVERY_PROBE_INTERVAL);
@@ -307,6 +315,7 @@ impl Health {
         let silence = self.last_probe - self.unhealthy_since;
         let idle_time = last_evidence
             + match role {
+                _ if self.latest_round_trip < self.verification_start => RECOVERY_PROBE_INTERVAL,
                 Secondary => SECONDARY_PROBE_INTERVAL,
                 _ if member_count > CROWDED_MEMBER_COUNT => SHARED_PROBE_INTERVAL,
                 _ => IDLE_PROBE_INTERVAL,
@@ -342,5 +351,27 @@ impl Health {
                         .min(RECOVERY_PROBE_INTERVAL)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn link_that_leaves_standby_is_probed_often_until_it_answers() {
+        let (rtt, start) = (
+            Duration::from_millis(650),
+            Instant::ZERO + Duration::from_secs(20),
+        );
+        let mut health = Health::new(Instant::ZERO);
+        health.on_round_trip(Instant::ZERO + rtt, Instant::ZERO);
+        health.start_verification(start);
+        health.on_probe_sent(start);
+        let get_interval =
+            |health: &Health| health.next_probe_time(ProbeRole::Stalled, 1, rtt) - start;
+        assert_eq!(get_interval(&health), RECOVERY_PROBE_INTERVAL);
+        health.on_round_trip(start + rtt, start);
+        assert_eq!(get_interval(&health), IDLE_PROBE_INTERVAL);
     }
 }
