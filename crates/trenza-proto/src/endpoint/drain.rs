@@ -14,6 +14,9 @@ use crate::{ConnectionHandle, Instant};
 const CONNECTION_INTERVAL: Duration = Duration::from_micros(200);
 /// A node with more connections tells them faster.
 const MAX_DURATION: Duration = Duration::from_secs(10);
+/// The pause before the remaining connections are pinged. One whose close was lost gets a stateless
+/// reset, and would otherwise keep the node waiting.
+const PING_DELAY: Duration = Duration::from_secs(3);
 
 pub(super) struct Drain {
     /// The connections that have not been told, grouped by client.
@@ -21,6 +24,8 @@ pub(super) struct Drain {
     /// The time for each of this worker's connections.
     interval: Duration,
     next_time: Instant,
+    control: Control,
+    worker_count: u16,
 }
 
 impl Drain {
@@ -43,15 +48,13 @@ impl Drain {
             pending,
             interval: (CONNECTION_INTERVAL * worker_count.into()).min(max_interval),
             next_time: core.shared.now,
+            control: Control::Drain,
+            worker_count,
         }
     }
 
     pub(super) fn next_deadline(&self) -> Instant {
-        if self.pending.is_empty() {
-            Instant::NEVER
-        } else {
-            self.next_time
-        }
+        self.next_time
     }
 
     /// Tells the clients that are due. Each one's connections move together, since they share links.
@@ -62,9 +65,16 @@ impl Drain {
             while let Some((_, handle)) = self.pending.pop_if(|(peer, _)| *peer == client) {
                 self.next_time = self.next_time + self.interval;
                 if let Some(connection) = core.connections.modify(handle) {
-                    connection.queue_control(Control::Drain);
+                    connection.queue_control(self.control);
                 }
             }
+        }
+        if self.pending.is_empty() {
+            *self = Self {
+                next_time: core.shared.now + PING_DELAY,
+                control: Control::Ping,
+                ..Self::new(core, self.worker_count)
+            };
         }
     }
 }

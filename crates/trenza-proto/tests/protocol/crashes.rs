@@ -147,3 +147,20 @@ fn a_restarted_vehicle_fails_its_old_connections_without_its_secret_or_address()
     );
     assert_eq!(network.borrow_server(new.server).close_reason(), None);
 }
+
+#[test]
+fn a_draining_node_finds_a_connection_whose_close_was_lost() {
+    let (mut network, pair) = connect_to_cluster(1);
+    let now = network.instant();
+    network.nodes[0].workers[pair.server.worker].start_draining(now);
+    network.run_for(milliseconds(500));
+    network
+        .client
+        .release_connection(network.instant(), pair.client);
+    network.nodes[0].is_paused = true;
+    network.run_for(milliseconds(500));
+    network.nodes[0].is_paused = false;
+    assert_eq!(network.borrow_server(pair.server).close_reason(), None);
+    network.run_for(Duration::from_secs(3));
+    assert!(network.borrow_server(pair.server).close_reason().is_some());
+}
