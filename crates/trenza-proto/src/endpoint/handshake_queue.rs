@@ -150,7 +150,7 @@ mod tests {
 
     #[test]
     fn long_queue_starts_the_newest_and_drops_the_expired() {
-        let mut queue = HandshakeQueue::default();
+        let mut queue = HandshakeQueue::new(HashKey([0; 16]));
         (0..5).for_each(|index| push_initial(&mut queue, Class::Standard, index));
         let now = Instant::ZERO + MAX_WAIT + Duration::from_millis(2);
         let order: Vec<u8> = std::iter::from_fn(|| Some(queue.pop(now)?[0].1[0])).collect();
