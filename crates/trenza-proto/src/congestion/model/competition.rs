@@ -20,10 +20,15 @@ const WEAK_EVIDENCE: f32 = 0.22;
 /// other flow is still there.
 const TURN: f32 = 4.0;
 const TURN_RTTS: f32 = 20.0;
+/// CUBIC takes minutes to reach a fair share of a deep queue, so it starts at half the earlier rate. The
+/// link may have become slower too, so that is at most this multiple of the present rate.
+const MAX_START_FACTOR: f32 = 5.0;
 
 #[derive(Clone, Debug, Default)]
 pub struct Competition {
     score: f32,
+    /// The highest rate since the suspicion arose.
+    peak_rate: f32,
     /// The baseline after the latest conclusive measurement, even if a turn has reset it since.
     level: Delay,
     /// Kept between turns, so that a check for the other flow does not cost the window.
@@ -46,7 +51,6 @@ impl Competition {
         self.score > 0.0
     }
 
-    /// A first turn starts at `rate`.
     pub fn on_finding(
         &mut self,
         feedback: &Feedback,
@@ -74,11 +78,13 @@ impl Competition {
             (Finding::Unchanged | Finding::Lowered | Finding::Erratic, true) => -WEAK_EVIDENCE,
             (Finding::Unchanged | Finding::Lowered | Finding::Erratic, false) => -1.0,
         };
+        self.peak_rate = self.peak_rate.max(rate);
         self.score = self.score.min(SCORE_LIMIT);
         if self.score <= 0.0 {
             *self = Self::default();
         } else if self.score == SCORE_LIMIT && finding == Finding::Raised {
             let (now, rtt) = (feedback.now, feedback.smoothed_rtt);
+            let rate = (self.peak_rate / 2.0).clamp(rate, MAX_START_FACTOR * rate);
             self.cubic
                 .get_or_insert_with(|| Box::new(Cubic::new(now, rate * rtt)));
             self.turn_end = Some(offset_instant(now, TURN.max(TURN_RTTS * rtt)));
