@@ -83,8 +83,7 @@ fn follows_changes_of_rate_and_route() {
 #[test]
 fn fills_a_link_that_has_become_slower_and_longer() {
     check_group("fall", |outcome| {
-        // Three packets take 141 ms at 256 kbit/s.
-        outcome.utilization > 0.85 && outcome.get_delay_quantile(0.95) < 150.0
+        outcome.utilization > 0.85 && outcome.get_delay_quantile(0.95) < 100.0
     });
 }
 
