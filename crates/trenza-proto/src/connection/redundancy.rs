@@ -10,9 +10,9 @@ use super::{Connection, Shared};
 use crate::link::{Link, LinkHealth, LinkId};
 use crate::rate_limit::RateLimit;
 use crate::recovery::SentFrame;
-use crate::scheduler::Ranking;
+use crate::scheduler::{Choice, Ranking};
 use crate::stream::{Chunk, SentStreamFrame, WrittenChunk};
-use crate::{Class, ConnectionStats, Instant, PathId};
+use crate::{Class, ConnectionStats, Instant, PathId, StreamId};
 
 /// Redundant realtime bytes that a connection may send, so that a mislabelled upload is not doubled.
 const BUDGET_BYTES_PER_SECOND: u64 = 64 << 10;
@@ -28,6 +28,9 @@ const REPEAT_PROBABILITY: f32 = 1.5e-4;
 /// the link takes precedence over any repetition.
 const LOSSY_LINK_LOSS: f32 = 0.005;
 const DOUBLE_REPEAT_RATE: u64 = 100_000;
+/// A link is working through a queue if it has this much extra delay, and has delivered within the gap.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(30);
+const MAX_DELIVERY_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Redundancy {
@@ -181,11 +184,36 @@ impl Connection {
         Some(path.id)
     }
 
-    /// Forgets the copies that are acknowledged, or about to be sent again anyway.
+    /// Whether a rescue of the stream would only lengthen the queue that a lossless link is working
+    /// through, because the stream's next bytes wait there already or are about to expire.
+    pub(super) fn is_rescue_redundant(
+        &self,
+        shared: &Shared,
+        choice: &Choice,
+        id: StreamId,
+    ) -> bool {
+        let (link, sent) = (
+            &shared.links[choice.link],
+            &self.paths[choice.path_index].sent,
+        );
+        let is_head_queued = || {
+            let packet = self
+                .streams
+                .acknowledged_offset(id)
+                .and_then(|offset| sent.find_latest_with(id, offset));
+            packet.is_some_and(|packet| !link.health.has_delivered_since(packet.info.time))
+        };
+        link.congestion.loss_rate() < LOSSY_LINK_LOSS
+            && link.rtt.latest() > link.rtt.min() + MIN_QUEUE_DELAY
+            && shared.now - link.health.last_progress() < MAX_DELIVERY_GAP
+            && (self.streams.is_short_lived(id) || is_head_queued())
+    }
+
+    /// Forgets the copies that are acknowledged.
     pub(super) fn drop_useless_copies(&mut self) {
-        self.redundancy.copies.retain(|(_, chunk)| {
-            self.streams.is_unacknowledged(*chunk) && !self.streams.is_pending(*chunk)
-        });
+        self.redundancy
+            .copies
+            .retain(|(_, chunk)| self.streams.is_unacknowledged(*chunk));
     }
 
     /// Writes the copies that wait for the path at `index`.
@@ -198,19 +226,24 @@ impl Connection {
         let (id, streams) = (self.paths[index].id, &mut self.streams);
 
         let mut stats = ConnectionStats::default();
-        self.redundancy.copies.retain(|(path, chunk)| {
+        self.redundancy.copies.retain_mut(|(path, chunk)| {
             let fits = stats.redundant_bytes == 0
                 || packet.writer.remaining() > usize::from(chunk.length) + 16;
             if *path != id || chunk.class != class || !fits {
                 return true;
             }
-            if let Some(copy) = streams.write_copy(*chunk, &mut packet.writer) {
-                packet
-                    .frames
-                    .push(SentFrame::Stream(SentStreamFrame::Data(copy)));
-                stats.redundant_bytes += u64::from(copy.length);
-            }
-            false
+            let Some(copy) = streams.write_copy(*chunk, &mut packet.writer) else {
+                return streams.is_unacknowledged(*chunk);
+            };
+            packet
+                .frames
+                .push(SentFrame::Stream(SentStreamFrame::Data(copy)));
+            stats.redundant_bytes += u64::from(copy.length);
+            // Other frames may have left too little room for all of it.
+            let copy_end = copy.offset + u64::from(copy.length);
+            chunk.length -= (copy_end - chunk.offset) as u16;
+            chunk.offset = copy_end;
+            chunk.length > 0
         });
         stats
     }

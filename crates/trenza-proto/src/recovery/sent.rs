@@ -10,7 +10,7 @@ use crate::congestion::SentInfo;
 use crate::connection::Control;
 use crate::stream::{Chunk, SentStreamFrame};
 use crate::wire::{Ack, packet_number_length};
-use crate::{ErrorCode, Instant, TransportError};
+use crate::{ErrorCode, Instant, StreamId, TransportError};
 
 /// Bounds the memory of a path that is never acknowledged again.
 const MAX_STRANDED_CHUNKS: usize = 1024;
@@ -199,6 +199,14 @@ impl SentPackets {
             .into_iter()
             .filter(|(number, _)| ack.ranges().any(|range| range.contains(number)))
             .map(|(_, chunk)| chunk)
+    }
+
+    /// The latest packet that carries the byte at `offset` of the stream.
+    pub(crate) fn find_latest_with(&self, id: StreamId, offset: u64) -> Option<&SentPacket> {
+        let is_match = |chunk: Chunk| chunk.id == id && chunk.range().contains(&offset);
+        self.packets
+            .iter()
+            .rfind(|packet| packet.list_chunks().any(is_match))
     }
 
     pub(crate) fn list_frames(&self) -> impl Iterator<Item = &SentFrame> {

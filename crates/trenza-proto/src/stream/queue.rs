@@ -88,9 +88,23 @@ impl SendQueue {
         self.iter_group(class, Group::Deadline).next()
     }
 
+    /// The streams of `class` that were predicted to miss their deadline, latest deadline first.
+    pub fn iter_late(&self, class: Class) -> impl Iterator<Item = StreamId> {
+        self.iter_ranks(class, Group::Deadline, u64::MAX / 2)
+    }
+
     fn iter_group(&self, class: Class, group: Group) -> impl DoubleEndedIterator<Item = StreamId> {
+        self.iter_ranks(class, group, 0)
+    }
+
+    fn iter_ranks(
+        &self,
+        class: Class,
+        group: Group,
+        first_rank: u64,
+    ) -> impl DoubleEndedIterator<Item = StreamId> {
         let bound = |rank| (Position { class, group, rank }, StreamId(rank));
-        let entries = self.streams.range(bound(0)..=bound(u64::MAX));
+        let entries = self.streams.range(bound(first_rank)..=bound(u64::MAX));
         entries.map(|(_, id)| *id)
     }
 

@@ -88,14 +88,6 @@ impl SendBuffer {
         self.acknowledged_end == self.end()
     }
 
-    /// Whether `range` is pending from its first to its last unacknowledged offset.
-    pub(super) fn is_pending(&self, range: Range<u64>) -> bool {
-        self.trim_acknowledged(range).is_some_and(|range| {
-            let pending = self.pending.find_range(range.start);
-            pending.is_some_and(|pending| pending.end >= range.end)
-        })
-    }
-
     pub(super) fn append_fin(&mut self) {
         self.add_unsent(1);
         self.has_fin = true;

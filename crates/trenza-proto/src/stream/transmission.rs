@@ -127,11 +127,14 @@ impl Streams {
         Some(written)
     }
 
-    /// Writes the unacknowledged part of `chunk` again, as far as it fits.
+    /// Writes the unacknowledged part of `chunk` again, as far as it fits. That replaces a pending
+    /// retransmission.
     pub fn write_copy(&mut self, chunk: Chunk, writer: &mut Writer<'_>) -> Option<Chunk> {
         let half = self.table.get_open_sender(chunk.id)?;
         let range = half.buffer.trim_acknowledged(chunk.range())?;
-        half.write_range(chunk.id, range, writer)
+        let copy = half.write_range(chunk.id, range, writer)?;
+        self.cancel_retransmission(copy);
+        Some(copy)
     }
 
     /// Whether the peer still needs part of `chunk`.
@@ -144,12 +147,6 @@ impl Streams {
                     .trim_acknowledged(chunk.range())
                     .is_some()
         })
-    }
-
-    /// Whether all that the peer still needs of `chunk` waits to be sent again.
-    pub fn is_pending(&self, chunk: Chunk) -> bool {
-        let stream = self.table.streams.get(&chunk.id);
-        stream.is_some_and(|stream| stream.send.buffer.is_pending(chunk.range()))
     }
 
     /// Handles the acknowledgment of a frame, also a repeated one or one after its loss. `expected_time`

@@ -97,19 +97,6 @@ impl Streams {
         self.queue.update(id, half);
     }
 
-    /// Resets the stream with `reset_code` unless it is completely acknowledged by `deadline`.
-    pub fn set_stream_deadline(&mut self, id: StreamId, deadline: Instant, reset_code: u64) {
-        let Some(half) = self.table.get_open_sender(id) else {
-            return;
-        };
-        if let Some((previous, _)) = half.deadline.replace((deadline, reset_code)) {
-            self.deadlines.remove(&(previous, id));
-        }
-        self.deadlines.insert((deadline, id), reset_code);
-        half.queue_entry.is_late = false;
-        self.queue.update(id, half);
-    }
-
     /// Sets how many unsent bytes a stream may buffer. The minimum is 64 KiB.
     pub fn set_send_window(&mut self, bytes: u64) {
         self.budget.set_send_window(bytes);
@@ -118,38 +105,6 @@ impl Streams {
     /// Sets the bytes per second that decide the length of a stream's turn.
     pub fn set_send_rate(&mut self, rate: u64) {
         self.queue.send_rate = rate.try_into().unwrap_or(u32::MAX);
-    }
-
-    /// The earliest deadline of a stream, or [`Instant::NEVER`].
-    pub fn next_deadline(&self) -> Instant {
-        let first = self.deadlines.first_key_value();
-        first.map_or(Instant::NEVER, |((deadline, _), _)| *deadline)
-    }
-
-    /// Moves the next streams of `class` behind the others with a deadline, as long as they would
-    /// miss their own. `predict_arrival` maps a count of pending bytes to when the last one arrives.
-    pub fn defer_late_streams(&mut self, class: Class, predict_arrival: impl Fn(u64) -> Instant) {
-        while !self.deadlines.is_empty()
-            && let Some(id) = self.queue.find_most_urgent(class)
-            && let Some(half) = self.table.get_open_sender(id)
-            && let Some((deadline, _)) = half.deadline
-            && !half.queue_entry.is_late
-            && predict_arrival(half.buffer.pending_count()) + half.compute_start_margin(deadline)
-                > deadline
-        {
-            half.queue_entry.is_late = true;
-            self.queue.update(id, half);
-        }
-    }
-
-    /// Resets the streams whose deadline has passed.
-    pub fn expire_deadlines(&mut self, now: Instant) {
-        while let Some(entry) = self.deadlines.first_entry()
-            && entry.key().0 <= now
-        {
-            let ((_, id), code) = entry.remove_entry();
-            self.reset_sender(id, code, ResetCause::Expired);
-        }
     }
 
     pub(super) fn reset_sender(&mut self, id: StreamId, code: u64, cause: ResetCause) {

@@ -14,3 +14,4 @@ mod recovery;
 mod scheduling;
 mod scripted;
 mod spoofing;
+mod video;

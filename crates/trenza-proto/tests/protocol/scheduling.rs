@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trenza_proto::{Class, Direction, ReadError, TransportConfig};
+use trenza_emulator::Capacity;
+use trenza_proto::{Class, TransportConfig};
 
 use crate::feed::{Feed, run_feeds};
 use crate::network::{Network, Setup, build_link, milliseconds};
@@ -196,45 +197,20 @@ fn uploads_on_other_connections_do_not_delay_a_feed() {
 }
 
 #[test]
-fn video_above_the_link_rate_still_delivers_most_frames() {
-    const FRAME_COUNT: usize = 500;
-    let mut network = Setup::new([build_link(500, 60, 0.0)], 1, 1).start();
-    let pair = network.connect(Class::Video);
-    let mut buffer = [0; 3000];
-    let (mut open_streams, mut deadlines) = (Vec::new(), BTreeMap::new());
-    let mut on_time_count = 0;
-    // 600 kbit/s.
-    for _ in 0..FRAME_COUNT {
-        let deadline = network.instant() + milliseconds(800);
-        let mut client = network.borrow_client(pair.client);
-        let stream = client.open_stream(Direction::Unidirectional).unwrap();
-        client.set_stream_deadline(stream, deadline, 0);
-        assert_eq!(client.write(stream, &buffer), Ok(buffer.len()));
-        client.finish(stream).unwrap();
-        deadlines.insert(stream, deadline);
-        network.run_for(milliseconds(40));
-        let now = network.instant();
-        let mut server = network.borrow_server(pair.server);
-        while let Some(accepted) = server.accept_stream(Direction::Unidirectional) {
-            open_streams.push(accepted);
-        }
-        open_streams.retain(|stream| {
-            loop {
-                match server.read(*stream, &mut buffer) {
-                    Ok(Some(_)) => {}
-                    Ok(None) => {
-                        on_time_count += usize::from(now <= deadlines[stream]);
-                        break false;
-                    }
-                    Err(error) => break error == ReadError::Blocked,
-                }
-            }
-        });
-    }
-    assert!(
-        on_time_count > FRAME_COUNT * 7 / 10,
-        "{on_time_count} frames on time"
-    );
+fn bytes_in_the_queue_of_a_lossless_link_are_not_rescued() {
+    let mut link = build_link(5000, 60, 0.0);
+    let mut network = Setup::new([link.clone()], 1, 1).start();
+    let pair = network.connect(Class::Standard);
+    let mut feeds = [
+        Feed::start_monitor(&mut network, pair, true),
+        start_upload(&mut network, Class::Bulk),
+    ];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+    link.uplink.capacity = Capacity::Rate(256_000);
+    network.links[0].set_config(network.now, link);
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+    let stats = network.borrow_client(pair.client).stats();
+    assert!(stats.redundant_bytes < 1000, "{stats:?}");
 }
 
 #[test]

@@ -35,6 +35,15 @@ const PROBE_PACING_GAIN: f32 = 2.5;
 const WINDOW_MARGIN: f32 = 1.3 * ACK_INTERVAL;
 const WINDOW_NOISE_FACTOR: f32 = 2.0;
 const WINDOW_SPARE_PACKETS: f32 = 2.0;
+/// On a slow, noisy link the estimate takes a second to follow a rising rate. Classes above bulk may
+/// therefore lead the simulated queue by this many packets, less seconds that leave none to a fast link,
+/// up to a multiple of the noise and a maximum (journal/video-on-traces.md).
+const LEAD_PACKETS: f32 = 3.0;
+const LEAD_DEDUCTION: f32 = 0.015;
+const LEAD_NOISE_FACTOR: f32 = 12.0;
+const MAX_LEAD: f32 = 0.06;
+/// The queue of a slower link may hold only four packets.
+const MIN_LEAD_RATE: f32 = 40_000.0;
 /// The window may grow to this multiple of what was recently in use.
 const PROVEN_FACTOR: f32 = 2.0;
 /// A raised baseline raises the rate by at most this factor.
@@ -132,9 +141,11 @@ impl Model {
             + WINDOW_MARGIN
             + WINDOW_NOISE_FACTOR * self.baseline.noise();
         // A bursty link often stalls, and the feed then waits behind all that is in flight.
-        let duration =
-            self.baseline.rtt() + (margin - self.baseline.compute_burst_allowance()).max(0.0);
-        let window = self.rate() * duration + WINDOW_SPARE_PACKETS * PACKET_SIZE;
+        let reduction = self.baseline.compute_burst_allowance();
+        let duration = self.baseline.rtt() + (margin - reduction).max(0.0);
+        let spare_packets = WINDOW_SPARE_PACKETS - f32::from(reduction > 0.0);
+        let window = (self.rate() * duration + spare_packets * PACKET_SIZE)
+            .max(WINDOW_SPARE_PACKETS * PACKET_SIZE);
         let cubic = self.competition.get_active_cubic();
         cubic.map_or(window, Controller::window)
     }
@@ -320,7 +331,12 @@ impl Controller for Model {
     }
 
     fn compute_burst_allowance(&self) -> f32 {
-        self.baseline.compute_burst_allowance()
+        let (allowance, rate) = (self.baseline.compute_burst_allowance(), self.rate());
+        if rate < MIN_LEAD_RATE {
+            return allowance;
+        }
+        let lead = (LEAD_PACKETS * PACKET_SIZE / rate - LEAD_DEDUCTION).min(MAX_LEAD);
+        allowance.max(lead.min(LEAD_NOISE_FACTOR * self.baseline.noise()))
     }
 
     fn count_trailing_bytes(&self) -> f32 {

@@ -284,6 +284,7 @@ impl Connection {
             };
             stall >= timeout + round_trip + allowance
                 && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
+&& !matches!(subject, Subject::Stream(id) if self.is_rescue_redundant(shared, choice, id))
         });
         let first = due.next();
         let second = due.find(|choice| {

@@ -117,6 +117,32 @@ fn late_streams_go_last_until_their_deadline_is_extended() {
 }
 
 #[test]
+fn a_late_stream_regains_its_turn_when_the_prediction_improves() {
+    let mut client = create_sender(3, 1000);
+    let streams = &mut client.streams;
+    for (index, nanoseconds) in [(0, 10), (1, 2000), (2, 9000)] {
+        streams.set_stream_deadline(get_id(index), Instant::from_nanos(nanoseconds), 0);
+    }
+    streams.defer_late_streams(Class::Video, |count| Instant::from_nanos(5 * count));
+    streams.defer_late_streams(Class::Video, Instant::from_nanos);
+    assert_eq!(list_senders(&mut client), [1, 2, 0]);
+}
+
+#[test]
+fn a_copy_replaces_a_pending_retransmission() {
+    let mut client = create_sender(1, 100);
+    let chunk = write_chunk(&mut client, 0, 0).chunk;
+    client.streams.on_lost(SentStreamFrame::Data(chunk));
+    let copy = client
+        .streams
+        .write_copy(chunk, &mut Writer::new(&mut [0; 1200]));
+    assert_eq!(
+        (copy, client.streams.backlog(Class::Video)),
+        (Some(chunk), 0)
+    );
+}
+
+#[test]
 fn skipped_bytes_stay_pending() {
     let mut client = create_sender(2, 5000);
     let ahead = write_chunk(&mut client, 8000, 0).chunk;
