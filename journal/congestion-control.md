@@ -150,3 +150,27 @@ For realtime data, only the bytes sent after the newest acknowledged packet coun
 
 The initial window was left alone. It is 0.5 s of queue at 256 kbit/s, and a smaller one would slow every first
 failover to satellite.
+
+## After heavy random loss
+
+A link that had 40% loss for some seconds sometimes stayed at 256 kbit/s afterwards, and grew by a third a second. We first blamed
+application-limited samples; it was the loss ceiling. A ceiling ends with the loss only if delivery fell by a quarter between two
+successive cuts. Milder loss never does that, a ceiling at its floor cannot, and twelve packets without loss erased the evidence.
+
+Each row adds to the one before. A cell gives the share of 10 Mbit/s from 2 to 4 s after the loss: median, and the 11th worst of 200 seeds.
+
+| Change | 15% loss | 25% loss |
+| --- | --- | --- |
+| None | 17%, 13% | 100%, 7% |
+| Compare with the highest delivery at any cut, and with the floor | 71%, 22% | 100%, 9% |
+| Keep 70% of that peak when the ceiling ends | 99%, 28% | 100%, 99% |
+| **90%** | 100%, 35% | 100%, 99% |
+
+A policer with a 200 kB bucket now drops 6.6% instead of 5.8%, since its first burst sets the peak. Letting the peak decay in
+place of clearing it with a void ceiling made that 7.7%.
+
+## The first turn beside CUBIC
+
+With a 1 s queue, detection takes 20 s, the rate is a tenth of the link by then, and CUBIC converges over minutes. The fourth worst of 60 seeds got
+about 24%. Starting with 1.5 or 2 times the window changed nothing. Starting at half the earlier rate, up to five times the present one, gives 28%, and
+a median of 37% instead of 33%. The worst seed stays at 22%.

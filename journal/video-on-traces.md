@@ -103,9 +103,61 @@ Two mistakes each cost more than a tenth of the late frames. Giving the longer q
 control frames wait for the shorter one, and video behind them. And the throttle for recovering vehicles counted three
 streams in three packets as six, so it held a link at 28 kB/s after each fade.
 
+## Waste during and after a fade
+
+Packet logs of single fades showed four things that the averages had hidden:
+
+- A frame that was deferred during a stall stayed deferred. When the link returned, the newest frames went first, and older ones that still fitted expired.
+- Rescues took 10 kB/s of a 40 kB/s fade, for bytes that were already in the queue or about to expire.
+- After a fade the link had 160 kB/s and an empty queue for up to a second, while the estimate stayed at 50 to 80 and video waited.
+- A realtime copy was dropped once its chunk was overdue. When that retransmission was then cancelled, the sample existed only in the stalled queue.
+
+These figures are from a simulation of `compare`'s workload on 250 seeds from 1001. A cell gives the geometric mean of the p99 age and the mean
+share of late frames. "Ordered" is C2 with video on one stream, as through the agent. Each row removes one change from the last.
+
+| | C1 | C2 | Ordered | C2's upload, kbit/s |
+| --- | --- | --- | --- | --- |
+| Before | 415; 3.47% | 250; 3.94% | 240; 4.36% | 785 |
+| Rescues also behind a draining queue | 400; 3.31% | 245; 3.68% | 235; 3.90% | 779 |
+| No lead of three packets over the simulated queue | 374; 2.95% | 226; 3.43% | 217; 4.25% | 768 |
+| Two spare packets in a bursty link's window | 392; 2.85% | 248; 3.23% | 241; 3.80% | 794 |
+| **All** | 373; 2.93% | 234; 3.27% | 225; 3.79% | 781 |
+
+On an earlier combination, letting deferred frames return was worth 0.27 points in C1 and 0.20 in C2. Keeping the copies changed no mean, only single runs.
+
+The first version raised the failures in 10,000 random schedules from 19 to 42. With rescues withheld only on links under 0.5% loss it was 21, at no
+cost on the traces. With the lead but all rescues it was 25, so the lead now starts at 40 kB/s. The final version failed 7 of 20,000, against 12.
+
+As a check on new data, it ran on 250 other seeds, and on two pairs of traces that took no part in these choices:
+
+| Traces | Before | After |
+| --- | --- | --- |
+| C1 | 447; 3.53% | 396; 3.13% |
+| C1, ordered | 451; 3.60% | 401; 3.52% |
+| C2 | 316; 4.82% | 295; 4.43% |
+| C2, ordered | 301; 5.70% | 286; 5.16% |
+| ATT-LTE-driving-2016 and TMobile-UMTS-driving | 307; 2.27% | 293; 1.94% |
+| ATT-LTE-driving and Verizon-LTE-short | 196; 0.58% | 186; 0.49% |
+
+Each of these moved the late frames by under 3% of their value, and the age by under 2% unless stated:
+
+| Option | Note |
+| --- | --- |
+| Collecting samples and resets for up to 60 ms behind a long queue | 8% lower age in the run that decides C2 |
+| No repetition behind a queue | |
+| No resend of an overdue sample that is in flight on the other link | |
+| No minimum share while the window is full | |
+| Video's arrival from the bytes in flight, or from the time since the last ACK | |
+| Video on the slower path without a skip | 2% more late frames in order |
+| Slower growth of a bursty link's window | |
+| Upward jumps of the rate limited to 1.5 times | 3% lower age, up to 5% less upload |
+| The smaller window from 3 ms of noise | 7% lower age, 5 to 9% less upload |
+| Half the window for bulk on a bursty link | 10% lower age, 41% less upload |
+
 ## What remains
 
-`compare` now prints the limit for its seeds (`compare/limit.rs`). It is stricter than the table above: packets have the
+`compare` prints the limit for its seeds (`compare/limit.rs`). It is stricter than the first table: packets have the
 shortest headers, and the frames are chosen by dynamic programming. Reaching it takes foresight, no second copy of a
-sample, and no share for the upload. In the fade that decides C2's median, the only link carries 3 to 33 kB/s for 1.5 s.
-The 7 to 13 kB that were in flight before it, and 10 kB/s of rescues during it, leave the feed almost nothing.
+sample, and no share for the upload. In the fade that decides C2's median, the only link carries 3 to 33 kB/s for 1.5 s, just after a
+burst that lets 8 kB of video into its queue. That run had 850 ms and 4.8% even without an upload. Six of the rejected options together gave
+760 ms and 6.6%, against targets of 566 ms and 3.5%.
