@@ -211,7 +211,7 @@ impl Connection {
         }
         if let Some(link_id) = self.paths[index]
             .link_id()
-            .filter(|_| self.paths[index].route == arrival.route)
+            .filter(|_| is_plain_data || self.paths[index].route == arrival.route)
         {
             if shared.links[link_id].health.detect_return(now) {
                 shared.links.mark_changed(link_id);

@@ -27,7 +27,8 @@ pub(crate) struct Membership {
 }
 
 pub(crate) struct Links {
-    links: Slab<Link>,
+    /// Boxed, so that prefetching a field does not have to load the link.
+    links: Slab<Box<Link>>,
     by_route: KeyedMap<(PeerId, Route), LinkId>,
     pub(crate) peers: Slab<Peer>,
     /// Links that may be able to send, or whose timer may have to move.
@@ -53,7 +54,7 @@ impl Links {
         self.created_count += 1;
         link.lineage.origin = self.created_count;
         let key = (link.peer, link.route);
-        let id = LinkId(self.links.insert(link) as u32);
+        let id = LinkId(self.links.insert(Box::new(link)) as u32);
         self.by_route.insert(key, id);
         id
     }
@@ -64,7 +65,7 @@ impl Links {
 
     /// For IDs from timers and work queues, which may outlive their link.
     pub(crate) fn get_mut(&mut self, id: LinkId) -> Option<&mut Link> {
-        self.links.get_mut(id.0 as usize)
+        self.links.get_mut(id.0 as usize).map(Box::as_mut)
     }
 
     pub(crate) fn join(&mut self, link: LinkId, connection: ConnectionHandle) -> Membership {
@@ -203,7 +204,7 @@ impl Links {
 /// Pops the first link of `queue` that still exists and has its flag set, and clears the flag.
 fn pop_flagged(
     queue: &mut VecDeque<LinkId>,
-    links: &mut Slab<Link>,
+    links: &mut Slab<Box<Link>>,
     get_flag: impl Fn(&mut Link) -> &mut bool,
 ) -> Option<LinkId> {
     std::iter::from_fn(|| queue.pop_front()).find(|id| {
