@@ -62,7 +62,7 @@ impl Queue {
 pub struct Datagrams {
     /// By class. Absent until the first use, since most connections have none.
     outgoing: Option<Box<[Queue; Class::ALL.len()]>>,
-    incoming: Queue,
+    incoming: Option<Box<Queue>>,
 }
 
 impl Datagrams {
@@ -118,23 +118,24 @@ impl Datagrams {
     /// Stores a received datagram, dropping the oldest beyond `limit` bytes. Returns whether the
     /// queue was empty before.
     pub fn on_received(&mut self, data: &[u8], limit: usize) -> bool {
-        let was_empty = self.incoming.entries.is_empty();
+        let incoming = self.incoming.get_or_insert_default();
+        let was_empty = incoming.entries.is_empty();
         let data = Bytes::copy_from_slice(data);
-        self.incoming.push(data, Instant::NEVER);
-        while self.incoming.memory_usage() > limit {
-            self.incoming.pop();
+        incoming.push(data, Instant::NEVER);
+        while incoming.memory_usage() > limit {
+            incoming.pop();
         }
         was_empty
     }
 
     /// Bytes that the received datagrams occupy.
     pub fn received_memory_usage(&self) -> u64 {
-        self.incoming.memory_usage() as u64
+        self.incoming.as_deref().map_or(0, Queue::memory_usage) as u64
     }
 
     /// Removes the oldest received datagram.
     pub fn receive(&mut self) -> Option<Bytes> {
-        self.incoming.pop()
+        self.incoming.as_mut()?.pop()
     }
 }
 
@@ -185,6 +186,6 @@ mod tests {
             assert_eq!(datagrams.on_received(&[], 10 * ENTRY_OVERHEAD), index == 0);
         }
         assert_eq!(std::iter::from_fn(|| datagrams.receive()).count(), 10);
-        assert_eq!(datagrams.incoming.entries.capacity(), 0);
+        assert_eq!(datagrams.incoming.unwrap().entries.capacity(), 0);
     }
 }

@@ -12,8 +12,10 @@ use mimalloc::MiMalloc;
 /// A page of a stream's buffer.
 const MAX_SIZE: usize = 2048;
 const ALIGNMENT: usize = 16;
-/// Of each size class: one for each datagram of a worker's batch.
-const MAX_BLOCK_COUNT: usize = 64;
+/// Blocks of each size that stream buffers use: one for each datagram of a worker's batch.
+const MAX_PAGE_COUNT: usize = 64;
+/// Blocks of each other size.
+const MAX_BLOCK_COUNT: usize = 16;
 
 /// For each size, the first block of a linked list and the list's length. A block starts with the
 /// pointer to the next.
@@ -42,12 +44,17 @@ impl FreeLists {
     unsafe fn push(&self, class: SizeClass, block: *mut u8) -> bool {
         let list = &self.0[class.0 / ALIGNMENT];
         let (next, length) = list.get();
-        if length < MAX_BLOCK_COUNT {
+        let limit = if class.0.is_power_of_two() {
+            MAX_PAGE_COUNT
+        } else {
+            MAX_BLOCK_COUNT
+        };
+        if length < limit {
             // SAFETY: every class has the size and the alignment of a pointer.
             unsafe { block.cast::<*mut u8>().write(next) };
             list.set((block, length + 1));
         }
-        length < MAX_BLOCK_COUNT
+        length < limit
     }
 }
 

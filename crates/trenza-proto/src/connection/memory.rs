@@ -52,3 +52,16 @@ impl Connection {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::path::Path;
+
+    /// The next size class of either costs 256 bytes for each connection (`journal/connection-memory.md`).
+    #[test]
+    fn connection_and_paths_fit_their_size_classes() {
+        let sizes = (size_of::<Connection>(), size_of::<[Path; 4]>());
+        assert!(sizes.0 <= 1536 && sizes.1 <= 1792, "{sizes:?}");
+    }
+}

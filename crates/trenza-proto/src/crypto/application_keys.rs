@@ -25,7 +25,7 @@ pub struct ApplicationKeys {
     /// that forged Key Phase bits cost one derivation and give one timing sample per generation.
     next: Option<Box<PacketKeySet>>,
     previous: Option<Box<PreviousKey>>,
-    secrets: Box<Secrets>,
+    secrets: Secrets,
     generation: u64,
     /// Packets that the current key may still seal before an update is due; negative after that.
     packets_until_update: i64,
@@ -56,7 +56,7 @@ impl ApplicationKeys {
             },
             next: None,
             previous: None,
-            secrets: Box::new(secrets),
+            secrets,
             generation: 0,
             failure_count: 0,
             acknowledged_at: Instant::NEVER,

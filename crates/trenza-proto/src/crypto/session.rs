@@ -24,6 +24,7 @@ pub enum Level {
 }
 
 /// What TLS hands to the transport.
+#[expect(clippy::large_enum_variant, reason = "a handshake yields only a few")]
 pub enum TlsOutput {
     /// Bytes to send in CRYPTO frames of this level.
     Data(Level, Vec<u8>),

@@ -58,6 +58,11 @@ impl Core {
             && self.shared.ack_groups.next_deadline() <= horizon
         {
             self.shared.ack_groups.collect_expired(horizon);
+            // Also loads the table's entries, with overlapping cache misses.
+            self.shared
+                .ack_groups
+                .due
+                .retain(|(slot, _)| self.connections.find_by_slot(*slot).is_some());
             self.prefetch_batch(
                 self.shared
                     .ack_groups

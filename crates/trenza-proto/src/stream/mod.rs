@@ -41,7 +41,7 @@ use receive_half::WindowPool;
 use table::StreamTable;
 
 /// Capacity that the event queue keeps after a burst.
-const RETAINED_EVENT_CAPACITY: usize = 4;
+const RETAINED_EVENT_CAPACITY: usize = 2;
 
 /// Bytes that a stream may buffer in each direction under memory pressure.
 const PRESSURE_STREAM_BYTES: u64 = 4 << 10;
@@ -82,7 +82,7 @@ impl Streams {
             receive_credit: ReceiveCredit::new(limits.initial_max_data),
             window_pool: WindowPool::new(config),
             controls: BTreeSet::new(),
-            events: VecDeque::new(),
+            events: VecDeque::with_capacity(RETAINED_EVENT_CAPACITY),
             has_urgent_event: false,
             is_overloaded: false,
         }

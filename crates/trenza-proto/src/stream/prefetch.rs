@@ -1,6 +1,6 @@
 //! Loading the recent streams, which are the likeliest to be used, into the CPU cache.
 
-use super::{StreamEvent, Streams};
+use super::{RETAINED_EVENT_CAPACITY, StreamEvent, Streams};
 use crate::prefetch::{prefetch_bytes, prefetch_value};
 
 impl Streams {
@@ -12,7 +12,10 @@ impl Streams {
         for stream in self.table.streams.iter_recent() {
             prefetch_value(&stream.receive);
         }
-        prefetch_bytes(self.events.as_slices().0, 2 * size_of::<StreamEvent>());
+        prefetch_bytes(
+            self.events.as_slices().0,
+            RETAINED_EVENT_CAPACITY * size_of::<StreamEvent>(),
+        );
     }
 
     /// Follows `prefetch_receivers`.
