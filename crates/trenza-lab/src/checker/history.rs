@@ -172,19 +172,24 @@ impl<'a> History<'a> {
         if self.flow.deadline().is_none() {
             return Vec::new();
         }
-        let is_signal =
-            |event: &&Event| matches!(event.kind, EventKind::Read(_) | EventKind::FrameReset);
-        let signals = self.events.iter().filter(is_signal).map(|event| event.time);
-        let gaps = [0]
-            .into_iter()
-            .chain(signals.clone())
-            .zip(signals.chain([end]));
-        gaps.filter_map(|(previous, next)| {
-            let frame = self.flow.count_units_before(previous + 1);
-            Some(self.flow.get_generation_time(frame)?..next.min(end))
-        })
-        .filter(|period| !period.is_empty())
-        .collect()
+        let (mut periods, mut start, mut next_frame) =
+            (Vec::new(), self.find_generation_time(0), 0);
+        for event in self.events {
+            // By another host's clock, a frame may be read before it is generated.
+            let read_count = match &event.kind {
+                EventKind::Read(range) => self.flow.find_unit(range.end - 1) + 1,
+                EventKind::FrameReset => 0,
+                _ => continue,
+            };
+            periods.push(start..event.time.min(end));
+            next_frame = next_frame
+                .max(read_count)
+                .max(self.flow.count_units_before(event.time + 1));
+            start = self.flow.get_generation_time(next_frame).unwrap_or(NEVER);
+        }
+        periods.push(start..end);
+        periods.retain(|period| !period.is_empty());
+        periods
     }
 
     /// When a connection first delivered data that was generated after `time`.
