@@ -28,6 +28,8 @@ const FAST_BACKUP_RTT: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub(super) struct Gateway {
     pub(super) avoid_until: Instant,
+    /// A dial timed out after trying this gateway. The next one starts with those that it did not reach.
+    pub(super) is_unanswered: bool,
     /// Each is used once, so that it cannot link two connections (RFC 9000 section 8.1.3).
     pub(super) tokens: VecDeque<(InterfaceId, Vec<u8>)>,
     /// Present while no regular link to the gateway works.

@@ -211,10 +211,25 @@ impl Client {
         {
             dial.deadline = dial.deadline.max(dial.get_progress_deadline(core));
         }
-        self.dials
+        for dial in self
+            .dials
             .active
             .extract_if(.., |dial| dial.deadline <= now)
-            .for_each(|dial| dial.fail(core));
+        {
+            for attempt in dial
+                .attempts
+                .iter()
+                .filter(|_| !matches!(dial.purpose, Purpose::Greeting(_)))
+            {
+                self.gateways[attempt.gateway].is_unanswered = true;
+            }
+            if self.gateways.iter().all(|gateway| gateway.is_unanswered) {
+                self.gateways
+                    .iter_mut()
+                    .for_each(|gateway| gateway.is_unanswered = false);
+            }
+            dial.fail(core);
+        }
         // Dials whose handshakes have all failed compete for the limit again.
         let is_idle =
             |dial: &mut Dial| dial.purpose == Purpose::Application && dial.attempts.is_empty();
@@ -283,6 +298,7 @@ impl Client {
             (
                 self.gateways[*gateway].avoid_until > now,
                 *gateway != self.preferred,
+                self.gateways[*gateway].is_unanswered,
             )
         });
         order

@@ -99,6 +99,26 @@ fn a_dead_node_is_left_for_the_next() {
 }
 
 #[test]
+fn the_only_live_node_of_a_large_cluster_is_found_at_any_rank() {
+    for survivor in 1..12 {
+        let (mut network, pair) = connect_to_cluster(12);
+        for index in (0..12).filter(|index| *index != survivor) {
+            network.nodes[index].workers.clear();
+        }
+        assert_eq!(
+            wait_for_client_error(
+                &mut network,
+                pair,
+                milliseconds(3000 + 2500 * survivor as u64)
+            ),
+            Some(ConnectionError::GatewayFailed),
+            "survivor {survivor}"
+        );
+        assert_eq!(network.connect(Class::Realtime).server.node, survivor);
+    }
+}
+
+#[test]
 fn a_dead_last_node_ends_in_the_idle_timeout() {
     let (mut network, pair) = connect_to_cluster(1);
     network.nodes[0].workers.clear();
