@@ -30,3 +30,9 @@ Options:
 
 A vehicle that dies and never returns is reported by the idle timeout. Nothing can do better without breaking the tunnel
 case.
+
+## Many dead gateways
+
+With 8 of 24 gateways killed, one vehicle in 800 did not fail over until its gateway returned, 45 s later. A round of witness handshakes
+lasts 3 s and tries a gateway every 0.8 s, so it always tried the same four, which were dead too. A dial now starts with the gateways that
+the previous one did not reach. Longer rounds, or all gateways at once, would put more Initial packets into the queue of a modem without coverage.
