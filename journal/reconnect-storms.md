@@ -53,3 +53,17 @@ Of S4's 460 µs, rustls takes 60%: two P-256 verifications 29%, X25519 9%, the s
 Twice noq's rate needs about a sixth less. Parsing the certificate without its extensions removes part of another 2.7%, and jemalloc gave 4 to 7%.
 Caching verified chains would give 15%, but only because the benchmark's 32 vehicles repeat their full handshakes; real
 ones resume. It was not done.
+
+## A short pause is no overload
+
+The full peak on 24 gateways delivered 96% of its payload, and 80% after the crash, with workers at 40 to 70% of a core. A backlog of 20 ms
+withheld credit from uploads for a second, and a virtual machine is descheduled for that long about as often. One run each on one worker:
+
+| Load | Backlog that counts as overload | Goodput | Video on time | Monitor age p99.9 |
+| --- | --- | --- | --- | --- |
+| 192 vehicles, stopped for 25 ms every 0.7 s | 20 ms | 65% | 100% | 52 ms |
+| | 100 ms | 100% | 100% | 53 ms |
+| 408 vehicles, 1.6 times the worker's capacity | 20 ms | 26% | 46% | 87 ms |
+| | 100 ms | 50% | 84% | 174 ms |
+
+100 ms is the default. It costs the feed some latency only on a worker that cannot keep the promises anyway.

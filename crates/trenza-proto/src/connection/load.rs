@@ -6,8 +6,9 @@ use crate::Instant;
 
 /// With fewer connections, a worker has time to spare.
 const BUSY_CONNECTION_COUNT: usize = 512;
-/// A socket that is never drained for this long holds more than a burst.
-const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(20);
+/// A socket that is never drained for this long holds more than a burst. A worker at 70% load needs
+/// 60 ms to catch up after being descheduled for 25 ms (`journal/reconnect-storms.md`).
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(100);
 /// Withheld credit takes effect only once the senders have used what they had.
 const HOLD_TIME: Duration = Duration::from_secs(1);
 /// Leaves most of the recovery bound for the retransmission.
