@@ -174,6 +174,12 @@ impl Connection {
         else {
             return;
         };
+        // On a slow link, the failure verdict takes longer than a fast link's bound.
+        let has_healthy_path = self
+            .paths
+            .iter()
+            .filter_map(|path| path.get_working_link(&shared.links))
+            .any(|link| !link.is_slow_and_silent(shared.now));
         let mut migration_targets = SmallVec::<[LinkId; 4]>::new();
         for link_id in shared.links.peers[peer].links.clone() {
             let link = &shared.links[link_id];
@@ -194,7 +200,7 @@ impl Connection {
                     .paths
                     .iter()
                     .all(|path| path.policy.backup || path.membership.is_none());
-            if !self.open_path(shared, link_id) && (!has_working_path || is_improvement) {
+            if !self.open_path(shared, link_id) && (!has_healthy_path || is_improvement) {
                 migration_targets.push(link_id);
             }
         }

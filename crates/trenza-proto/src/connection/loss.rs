@@ -187,11 +187,7 @@ impl Connection {
             link.mtu.on_probe_acknowledged(packet.info.size);
         }
         link.mtu.on_acknowledged(packet.info.time, packet.info.size);
-        link.rescues.on_packet_acknowledged(
-            now,
-            packet.info.size,
-            (now - packet.info.time).saturating_sub(link.rtt.min()),
-        );
+        link.on_packet_acknowledged(now, packet.info);
         if packet.is_in_flight {
             link.congestion.on_acknowledged(now, packet.info);
         }
@@ -204,7 +200,7 @@ impl Connection {
         } else {
             MAX_ACK_LAG
         };
-        let expected_time = now.min(packet.info.time + link.rtt.min() + lag);
+        let expected_time = now.min(packet.info.time + link.get_stall_rtt() + lag);
         for frame in packet.frames {
             if is_awaited_control(&frame) {
                 self.rescue.control_wait_start = Instant::NEVER;

@@ -25,10 +25,10 @@ pub(crate) use overload::LinkOverload;
 pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
 pub(crate) use reordering::Reordering;
-pub(crate) use rescue::{RescueQueue, RescueRequest};
+pub(crate) use rescue::{RescueQueue, RescueRequest, TOLERATED_QUEUE};
 pub(crate) use table::{LinkId, Links, Membership};
 
-use crate::congestion::{Congestion, RttEstimator};
+use crate::congestion::{Congestion, RttEstimator, SentInfo};
 use crate::rate_limit::RateLimit;
 use crate::timer::Armed;
 use crate::{CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
@@ -216,6 +216,21 @@ impl Link {
     pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize) {
         self.sent_bytes += length as u64;
         self.rescues.on_packet_sent(now, length);
+    }
+
+    pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, packet: SentInfo) {
+        let queue = (now - packet.time).saturating_sub(self.rtt.min());
+        self.rescues.on_packet_acknowledged(now, packet.size, queue);
+    }
+
+    /// The RTT against which stalls are timed. After a change to a longer route, the minimum takes
+    /// up to 20 s to follow, and every message would count as stalled.
+    pub(crate) fn get_stall_rtt(&self) -> Duration {
+        if self.rescues.has_lasting_delay() {
+            self.rtt.latest()
+        } else {
+            self.rtt.min()
+        }
     }
 
     /// The member that sends the next probe.

@@ -10,8 +10,6 @@ const MIN_SHARE: f32 = 1.0 / 16.0;
 /// announcement of a path, twice a second. This is that rate for one connection, and the limit.
 const WAITER_RATE: f32 = 200.0;
 const MAX_SHARE: f32 = 0.5;
-/// Bytes per second that a class earns even on a slow link, or its turns would be 0.7 s apart.
-const MIN_CLASS_RATE: f32 = 3000.0;
 /// Credit with which a class is served out of turn.
 const CREDIT_THRESHOLD: u32 = 1200;
 /// Seconds over which the load of a class is averaged.
@@ -71,8 +69,7 @@ impl SendQueue {
         served[0].recent_bytes += length as f32;
         served[0].credit = served[0].credit.saturating_sub(length as u32);
         for queue in lower.iter_mut().filter(|queue| !queue.waiters.is_empty()) {
-            let share = ((queue.waiters.len() as f32 * WAITER_RATE).max(MIN_CLASS_RATE)
-                / rate as f32)
+            let share = (queue.waiters.len() as f32 * WAITER_RATE / rate as f32)
                 .clamp(MIN_SHARE, MAX_SHARE);
             queue.credit += (length as f32 * share).ceil() as u32;
         }

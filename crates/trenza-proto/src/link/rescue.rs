@@ -6,6 +6,7 @@
 //! what any usable link carries and grows while no queue shows.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::rate_limit::RateLimit;
@@ -30,6 +31,9 @@ const MAX_THROTTLE_RATE: u64 = 90_000;
 const THROTTLE_DURATION: Duration = Duration::from_secs(3);
 const THROTTLE_STEP: Duration = Duration::from_millis(100);
 const THROTTLE_QUEUE_TARGET: Duration = Duration::from_millis(40);
+/// Rescues allow for any longer queueing delay, or their repetitions would sustain it.
+pub(crate) const TOLERATED_QUEUE: Duration = Duration::from_millis(300);
+const LASTING_DELAY_PERIOD: Duration = Duration::from_millis(1500);
 const EMPTY_QUEUE: Duration = Duration::from_millis(8);
 
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +62,8 @@ pub(crate) struct RescueQueue {
     requests: VecDeque<RescueRequest>,
     limit: RateLimit<50>,
     last_ack_time: Instant,
+    /// All packets that were acknowledged in this time had met more than `TOLERATED_QUEUE`.
+    delayed_period: Range<Instant>,
     series_length: usize,
     series_end: Instant,
     last_connection: Option<ConnectionHandle>,
@@ -76,6 +82,10 @@ impl RescueQueue {
         self.throttle
             .as_ref()
             .is_some_and(|throttle| throttle.rate < MAX_THROTTLE_RATE)
+    }
+
+    pub(crate) fn has_lasting_delay(&self) -> bool {
+        self.delayed_period.end - self.delayed_period.start > LASTING_DELAY_PERIOD
     }
 
     pub(crate) fn push(&mut self, request: RescueRequest) {
@@ -187,6 +197,11 @@ impl RescueQueue {
 
     /// Derives the throttle's rate from what the link has delivered, so that it never runs far ahead.
     pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, length: u16, queue: Duration) {
+        if queue < TOLERATED_QUEUE {
+            self.delayed_period = Instant::NEVER..now;
+        } else {
+            self.delayed_period = self.delayed_period.start.min(now)..now;
+        }
         let Some(throttle) = &mut self.throttle else {
             return;
         };

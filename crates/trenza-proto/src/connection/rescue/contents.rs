@@ -5,15 +5,13 @@ use std::time::Duration;
 use super::{PACKET_SIZE, Rescue, SCAN_INTERVAL, STALL_TIMEOUT, Subject, is_awaited_control};
 use crate::connection::packet::Packet;
 use crate::connection::{Connection, Shared};
-use crate::link::{Link, LinkId};
+use crate::link::{Link, LinkId, TOLERATED_QUEUE};
 use crate::recovery::SentFrame;
 use crate::stream::{RescuePart, SentStreamFrame};
 use crate::{Instant, Transmit};
 
 /// Many connections that each repeat sooner would fill a slow link.
 const CROWDED_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// Any longer queueing delay is added to the interval, or the repetitions would sustain the queue.
-const TOLERATED_QUEUE: Duration = Duration::from_millis(300);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(600);
 /// Bytes of each stream: a whole record while few are stalled, and less while many share the link.
 const RECORD_LENGTH: u64 = 256;

@@ -269,7 +269,7 @@ impl Connection {
                 self.rescue.get_unsent_timeout(shared.now)
             };
             let round_trip = if is_in_flight {
-                link.rtt.min()
+                link.get_stall_rtt()
             } else {
                 Duration::ZERO
             };
@@ -278,7 +278,7 @@ impl Connection {
                 && link.rescues.is_throttled()
                 && shared.links.peers[link.peer].is_crowded()
             {
-                link.rtt.min()
+                link.get_stall_rtt()
             } else {
                 Duration::ZERO
             };
@@ -289,7 +289,7 @@ impl Connection {
         let first = due.next();
         let second = due.find(|choice| {
             let link = &shared.links[choice.link];
-            stall >= LATE_STALL + link.rtt.min() && !link.rescues.has_late_crowd(shared.now)
+            stall >= LATE_STALL + link.get_stall_rtt() && !link.rescues.has_late_crowd(shared.now)
         });
         // Waiting for the proof that a link has returned would cost a round trip, through full queues.
         let returning = self.paths.iter().position(|path| {
@@ -317,7 +317,7 @@ impl Connection {
         }
         path.is_rescue_queued = true;
         let link = &mut shared.links[link_id];
-        let late_stall = LATE_STALL + link.rtt.min();
+        let late_stall = LATE_STALL + link.get_stall_rtt();
         let is_first = std::mem::take(&mut self.rescue.has_missed) && stall >= late_stall
             || self.streams.default_class() == Class::Realtime && self.rescue.earliest_scan <= now;
         link.rescues.push(RescueRequest {
