@@ -128,15 +128,86 @@ last packet was still on the way.
 
 With half of the packets that issue or retire connection IDs dropped, the day of churn passed at the first attempt.
 
+Two runs of 50,000 new seeds on the way gave 0.13%, and the final 100,000 gave 0.19%. Those 186 were put down to physics and bad luck.
+That was wrong for three quarters of them.
+
+## A reset that took 19 s
+
+On real processes, a stream reset stayed undelivered after both regular links had lost their downlink, 7 s after an outage of their uplinks.
+The first guesses, two recent commits and the missing rescue of resets, were wrong: one connection gave at most 1.9 s in 128 simulated runs.
+With idle connections beside it, 32 of 448 runs took 8 to 20 s. An idle connection repeated an acknowledgment that the first outage had taken,
+14 s late. The sender caps the reported delay at 25 ms, so it got a 14 s RTT sample, and the dead link stayed healthy for one such timeout.
+
+An acknowledgment that reports over 175 ms of delay now gives no sample, and all control frames are rescued as well. With 72 flows on a 256 kbit/s
+satellite link (`regressions/opposite_outages_on_satellite.toml --scale 100`), 200 vehicles had 101 stalls past the bound before this section's
+and the next one's changes, and none after. No random schedule had shown it, so one in ten now has such a pair of outages.
+
+## What a slow link allows
+
+The smallest packet with a byte of progress takes 71 bytes on the wire. One for each of 75 connections takes 0.17 s of a 256 kbit/s link, and their
+acknowledgments or receipts as much again. A round really took 0.4 to 0.7 s. A bound of 1.09 s holds the wait for a probe, one round and two repetitions.
+
+The table counts failures in a corpus: the schedules that had failed so far, each with three seeds. It is good to about 5. The corpus grew twice,
+and each column starts from the code of the row above.
+
+| Change, cumulative | Of 336 | Of 480 to 489 | Of 696 |
+| --- | --- | --- | --- |
+| Start | 194 | | |
+| Rescues no longer borrow the rate of a throttle that has ended: they had run at 100 to 200 kB/s | 143 | | |
+| The throttle follows the delivered rate | 145 | | |
+| It covers `realtime` data, whose backlog had filled the queue | 130 | | |
+| Rescues of 24 + 1 bytes instead of 32 + 32 | 105 | | |
+| Probes every 120 ms while no link works; a gateway keeps probing while it hears the vehicle | 103 | | |
+| Repetition within 200 ms; every second late rescue is short, since a full queue had dropped nine long ones in a row | 88 | | |
+| Paths are announced before the link is validated, which saves a round trip | 78 | | |
+| One challenge serves all migrations: 75 connections had sent 368 KB every 0.5 s | 76 | | |
+| No rescue of a video frame while another moves; 5 kB/s for each waiting class | 74 | | |
+| Stalled bytes in place of a challenge's padding | 64 | | |
+| Rescues on a failed link as soon as it is heard again | 61 | | |
+| Acknowledgments yield to late rescues | 59 | 134 | |
+| No rate sample across a fall of the RTT: 122 kB/s had become 2 MB/s just as the capacity fell | | 121 | |
+| At most eight resets in a rescue; reports are not retransmitted; one announcement instead of two | | 123 | |
+| A fast backup is probed when the last link turns suspect; a rescue that missed goes first | | 113 | |
+| An announcement counts only if its own link acknowledges it | | 112 | |
+| Seven padded responses a second | | 105 | |
+| Rescues spread over links | | 106 | |
+| A new connection gives each stream its first bytes after 20 ms | | 99 | 208 |
+| No RTT sample from a stalled queue if the first acknowledgment gave none; the throttle needs 13 streams | | | 188 |
+| A rescue rides on an acknowledgment; a connection left at a passing address is challenged at the other | | | 187 |
+| The workload's fault, below | | | 147 |
+| Late rescues are repeated twice as often while few wait | | | 142 |
+
+On 60,000 new schedules each time, failures went from 112 at the start to 35 after the second column's fourth row.
+
+The lab's unlimited upload had waited for receipts with nothing left to deliver. Behind a monitor's backlog on 256 kbit/s they took up to 9 s,
+and the checker counted the idle connection as stalled. The sender now goes on while under 64 KiB is unacknowledged.
+
+What did not help, and was removed:
+
+- 24 instead of 16 kB/s reserved for late rescues: 123 to 121, and 147 both ways later. With the padded responses it overfilled the link.
+- Holding data until a stalled queue has drained: 188 to 189.
+- Whole messages in rescues that are not late yet: 200 to 202 of 774.
+- 3 to 5 kB/s for each waiting class. It helped the receipts, but a monitor's median age after a long outage was 18.4 s against 15.4 s.
+
+An unpadded first challenge was not built: RFC 9000 section 8.2 allows it only where the amplification limit requires it.
+
+The price is paid by `realtime` data on a link that is far too slow for the backlog. In ten such schedules, the monitor's median age was
+unchanged in six, 7% lower in two, and 11% and 18% higher in two. `path_churn`, `slow_satellite` and `peak` at 2% of its size kept their packet counts within 0.2%.
+
 ## What is left
 
-Two runs of 50,000 new seeds on the way gave 0.13%, and the final 100,000 gave 0.19%. `docs/promises.md` has the current count. The remaining schedules are of three kinds:
+`docs/promises.md` has the current count.
 
-1. A link's capacity falls by a factor of 4 to 20 with a window in flight, or its queue is full when a stall ends. The old data takes
-   longer to drain than the bound allows, and no sender can take those packets back.
-2. 75 flows resume together on one link, and two or three packets of one flow or of the path's validation are lost. On 256 kbit/s
-   each further round for all flows takes 0.4 s, and a new path takes three round trips before the first byte can come down.
-3. An upload on regular links of 300 to 650 ms stalls while another link of 30 to 130 ms sets the bound.
+**A queue that no sender can avoid.** A sender that fills a link of rate R has R × RTT in flight, and learns of a change one round trip late. If the
+rate falls to r, those bytes take R × RTT / r to drain. Seed 596285 falls from 8 to 1 Mbit/s with an RTT of 280 ms and then 82 ms: 225 KB are
+queued, or 1.8 s, against a bound of 1.28 s. A message written in that moment waits behind them. To be safe against a fall to 256 kbit/s, a sender
+could never have more than 35 KB in flight, which is 1 Mbit/s at 280 ms. A stall that ends with a deep queue is the same case, but there the
+probes of a 12 s stall add 9 KB of their own.
 
-Opening the other connections' paths on an acknowledgment, without waiting for PATH_RESPONSE, would save the second kind a round
-trip. RFC 9000 section 8.2.3 forbids it, so it was not built.
+**A second fault during the recovery.** The checker does not restart its clock at a rebinding. A new path needs a round trip and a half before the gateway may
+use it, and a rebinding in that time starts it again.
+
+**Repeated loss.** At 5% loss, four attempts for each of 75 flows all fail in one of 2,000 rounds, and a bound of 1.1 s on 256 kbit/s has room for no more.
+
+**75 handshakes on 256 kbit/s.** In seed 390845, the 21 s that remain carry 672 KB. The messages take 320 KB, the handshakes 150 KB, the connection IDs
+82 KB and acknowledgments 72 KB, before any packet header, loss or video. Issuing fewer connection IDs at first would help.
