@@ -48,6 +48,22 @@ It also added the address discovery draft, which the first review had left out.
 | The first destination ID of a `realtime` connection has 17 bytes, not 16 | No requirement is broken, since the length links no two IDs. An observer learns the class |
 | The handshake queue keeps four datagrams of a ClientHello | Harmless: the client retransmits the rest |
 
+## Cost of strict conformance
+
+Each deviation that the recovery bound was said to need was switched off by itself, and the 142 protocol tests were run.
+
+| Switched off | Result |
+| --- | --- |
+| 1: answering a duplicate's challenge | The failover test fails when every packet is raced |
+| 3: a client reusing an ID | Delivery does not resume after an interface restarts many times in an outage, nor after random faults |
+| 3: a server reusing an ID | Delivery does not resume after random faults |
+| 4: the cap on a migration's backoff | Delivery resumes too late after random faults |
+| 4: challenges prompted by arriving packets | A link that was silent for minutes is not used again in time |
+| 4: half the probe timeout for another stack's failed path | Nothing fails. **Removed**, with a third initial challenge in its place |
+| 5: one challenge of the old address for all connections | No protocol test fails. `spoofed_copy.toml` sends 90 MB for each vehicle instead of 44, and of 8,000 random schedules, one with copies passes the bound instead of none |
+
+Deviations 2, 6 and 7 are requirements of the design: no data to an unvalidated address, state shared by a link, and bounded queues.
+
 ## Address discovery
 
 The text is `draft-ietf-quic-address-discovery.md` of quicwg/address-discovery, at commit b151223. A server only provides

@@ -72,6 +72,15 @@ The same binary took 3.0 and 3.4 cores there within ten minutes, so only large e
 - **Overload does not degrade gently.** Vehicles no longer slow down with the generator. They see its lag as
   network delay and retransmit, so the lag grows to seconds. Such a run was invalid before too.
 
+## Third version
+
+A vehicle also runs ahead of real time by the downlink's delay, but never past a link's next change of state, so a visit covers 26 ms instead of 11.
+Side by side on one machine at `--scale 0.06`, with a cheaper sort of each tick's datagrams, the generator took 1.23 and 1.16 cores against 1.30 and 1.23.
+Nearly the same load cost 17.6 us for each packet and, a quarter of an hour later, 11.7: the host's other guests matter more than any change here.
+
+A node now logs through a mapped file, so one on its own host makes no system call for each read. Against the local nodes' batched
+writes it cost 2% of their CPU time with a fault for each page; each block is now populated at once, which was not timed.
+
 ## What the full-size runs found
 
 - `peak_uniform.toml` sent 2.8 million packets a second. The MTU search started only with a backlog above the
@@ -86,5 +95,5 @@ The same binary took 3.0 and 3.4 cores there within ten minutes, so only large e
 `nat_reboot.toml` is valid at full size. `peak.toml` is not: it would need 26 vCPUs for the generator and 13 for
 the backend. `sendmmsg` with the receive softirq costs 7 us for each packet, and the client's protocol code
 about 6. By the profile, a packet socket in a user namespace would save 2.4 us, so no single step reaches
-the 11 us that 32 vCPUs allow. Not tried: that socket, running vehicles ahead by the downlink's delay, which
-doubles the lookahead, and integer time in the scheduler and the timers, where `Duration` arithmetic is about 5%.
+the 11 us that 32 vCPUs allow. Not tried: that socket,
+and integer time in the scheduler and the timers, where `Duration` arithmetic is about 5%.

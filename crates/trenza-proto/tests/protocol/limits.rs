@@ -225,6 +225,22 @@ fn overloaded_worker_slows_only_bulk_and_only_until_it_recovers() {
 }
 
 #[test]
+fn worker_that_catches_up_after_short_pauses_does_not_slow_bulk() {
+    let mut network = Setup::new([build_link(20_000, 30, 0.0)], 1, 1).start();
+    let pair = network.connect(Class::Bulk);
+    network
+        .borrow_server(pair.server)
+        .set_default_class(Class::Bulk);
+    let mut feed = Feed::start_transfer(&mut network, pair, true);
+    let rates = Vec::from_iter((0..500).map(|step| {
+        network.nodes[0].workers[0].set_input_backlog(step % 70 < 6);
+        measure_rate(&mut network, &mut feed, milliseconds(10))
+    }));
+    let rate = rates[200..].iter().sum::<u64>() / 300;
+    assert!(rate > 17_000, "{rate} kbit/s");
+}
+
+#[test]
 fn waiting_input_delays_retransmissions_but_not_past_the_recovery_bound() {
     let [prompt_age, delayed_age] = [false, true].map(|has_backlog| {
         let links = [30, 60].map(|rtt| build_link(10_000, rtt, 0.0));
