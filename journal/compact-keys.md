@@ -39,5 +39,7 @@ The guess that this would bring the cold case near the warm one was wrong. Expan
 allocates and erases a context each time, and the rest is presumably the misses on the key set and the two small boxes
 behind rustls's trait objects. Holding the keys inline would remove two misses; it has not been tried.
 
+The cache now has one entry for each use ([cache-misses.md](cache-misses.md)).
+
 The next generation's keys are derived at first use, not in advance. RFC 9001 section 6.3 warns that this can show in
 timing whether a Key Phase bit was flipped; here that happens once for each generation.

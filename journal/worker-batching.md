@@ -124,3 +124,4 @@ vehicles and 72,000 packets/s, without the crash. Their ratios repeat within abo
 
 Longer batches gain so little that cold connections cannot be the whole cause. What remains is a long tail of about 200
 functions, and the kernel's 2.2 to 2.6 µs.
+[cache-misses.md](cache-misses.md) continues this.
