@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::Shared;
 use crate::Instant;
 use crate::link::Link;
 use crate::rate_limit::RateLimit;
@@ -17,6 +18,9 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
 const MAX_ROUND_DURATION: Duration = Duration::from_millis(500);
 const MIN_LINK_COUNT: u32 = 16;
+/// During a storm, an unexplained delay on this share of the links more than usual counts too.
+const UNUSUAL_SHARE: f32 = 0.1;
+const USUAL_SHARE_PERIOD: Duration = Duration::from_secs(20);
 /// Fewer clients cause no storm, and their queues cannot be told from the worker's.
 const MIN_CLIENT_COUNT: u64 = 12;
 /// Rates are in handshakes per second. No worker reaches this one.
@@ -38,17 +42,13 @@ struct Round {
     handshake_count: u32,
 }
 
-impl Round {
-    fn is_majority(&self, count: u32) -> bool {
-        self.link_count >= MIN_LINK_COUNT && 3 * count > 2 * self.link_count
-    }
-}
-
 pub(crate) struct Headroom {
     handshake_rate: u64,
     handshake_limit: RateLimit<10>,
     round: Round,
     overload_end: Instant,
+    /// The average share of links with an unexplained delay.
+    usual_share: f32,
 }
 
 impl Default for Headroom {
@@ -58,13 +58,23 @@ impl Default for Headroom {
             handshake_limit: RateLimit::default(),
             round: Round::default(),
             overload_end: Instant::ZERO,
+            usual_share: 0.0,
         }
+    }
+}
+
+impl Shared {
+    /// Ends the round of measurements if it is complete.
+    pub(crate) fn review_headroom(&mut self) {
+        let has_backlog = self.load.is_overloaded(self.now);
+        self.headroom
+            .advance_round(self.now, self.links.peers.len(), has_backlog);
     }
 }
 
 impl Headroom {
     /// Counts the first RTT sample that `link` has in the round.
-    pub(super) fn record_sample(&mut self, now: Instant, link: &mut Link, has_backlog: bool) {
+    pub(super) fn record_sample(&mut self, now: Instant, link: &mut Link) {
         let total_bytes = link.sent_bytes + link.received_bytes;
         let Some(is_quiet) =
             link.overload
@@ -77,7 +87,7 @@ impl Headroom {
         let is_delayed = link.rtt.latest() > limit;
         self.round.link_count += 1;
         self.round.delayed_count += u32::from(is_delayed);
-        self.round.unexplained_count += u32::from(is_delayed && (is_quiet || has_backlog));
+        self.round.unexplained_count += u32::from(is_delayed && is_quiet);
     }
 
     /// Whether the clients have to be told to hold back their retransmissions.
@@ -89,15 +99,14 @@ impl Headroom {
         self.handshake_limit.available_time()
     }
 
-    pub(crate) fn on_handshake_started(&mut self, now: Instant, client_count: usize) {
+    pub(crate) fn on_handshake_started(&mut self, now: Instant) {
         if self.handshake_limit.is_available(now + MAX_HANDSHAKE_DEBT) {
             self.handshake_limit.spend(now, 1, self.handshake_rate);
         }
         self.round.handshake_count += 1;
-        self.advance_round(now, client_count);
     }
 
-    pub(super) fn advance_round(&mut self, now: Instant, client_count: usize) {
+    fn advance_round(&mut self, now: Instant, client_count: usize, has_backlog: bool) {
         let (round, client_count) = (&self.round, client_count as u64);
         let duration = now - round.start_time;
         if duration < MIN_ROUND_DURATION
@@ -107,13 +116,25 @@ impl Headroom {
         }
         let rate = self.handshake_rate;
         let started_rate = (f64::from(round.handshake_count) / duration.as_secs_f64()) as u64;
+        let reduced_rate = rate.min(started_rate) * 2 / 3;
+        let share = round.unexplained_count as f32 / round.link_count.max(1) as f32;
+        let is_unusual =
+            round.unexplained_count >= MIN_LINK_COUNT && share > self.usual_share + UNUSUAL_SHARE;
+        self.usual_share +=
+            (share - self.usual_share) * duration.div_duration_f32(USUAL_SHARE_PERIOD).min(1.0);
         self.handshake_rate = if client_count < MIN_CLIENT_COUNT {
             UNLIMITED_RATE
-        } else if round.is_majority(round.delayed_count) {
-            if 3 * round.unexplained_count > round.link_count {
+        } else if round.link_count >= MIN_LINK_COUNT
+            && 3 * round.delayed_count > 2 * round.link_count
+        {
+            if has_backlog || 2 * round.unexplained_count > round.delayed_count {
                 self.overload_end = now + MAX_ROUND_DURATION;
             }
-            (rate.min(started_rate) * 2 / 3).max(client_count.div_ceil(CLIENTS_PER_MIN_HANDSHAKE))
+            reduced_rate.max(client_count.div_ceil(CLIENTS_PER_MIN_HANDSHAKE))
+        } else if is_unusual && 2 * started_rate > client_count {
+            // The network may queue only some sources. That is weaker evidence, so the rate stays higher.
+            self.overload_end = now + MAX_ROUND_DURATION;
+            reduced_rate.max(client_count)
         } else {
             // A rate that is not used has not been tested.
             let max_rate = (2 * started_rate).max(INITIAL_CLIENT_RATE * client_count);

@@ -18,10 +18,8 @@ const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 pub(super) fn measure_headroom(shared: &mut Shared, link: LinkId) {
     let (now, link) = (shared.now, &mut shared.links[link]);
     if shared.side == Side::Server && !link.policy.backup {
-        shared
-            .headroom
-            .record_sample(now, link, shared.load.is_overloaded(now));
-        shared.headroom.advance_round(now, shared.links.peers.len());
+        shared.headroom.record_sample(now, link);
+        shared.review_headroom();
     }
 }
 
