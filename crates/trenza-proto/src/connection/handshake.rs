@@ -115,6 +115,8 @@ pub(crate) struct Handshake {
     probe_count: u32,
     /// How often a client repeats its first flight while nothing answers.
     pub(crate) max_unanswered_probes: u32,
+    /// How long that flight may wait in the server's queue before it is repeated.
+    pub(crate) queue_allowance: Duration,
 }
 
 impl Handshake {
@@ -144,6 +146,7 @@ impl Handshake {
             last_ack_eliciting: now,
             probe_count: 0,
             max_unanswered_probes: u32::MAX,
+            queue_allowance: Duration::ZERO,
         }
     }
 
@@ -405,7 +408,10 @@ impl Handshake {
         {
             return Instant::NEVER;
         }
-        let timeout = compute_probe_timeout(&self.rtt);
+        let mut timeout = compute_probe_timeout(&self.rtt);
+        if self.last_progress.is_none() {
+            timeout = timeout.max(self.rtt.smoothed() + self.queue_allowance);
+        }
         self.last_ack_eliciting
             + (timeout * (1 << self.probe_count.min(16))).min(MAX_PROBE_INTERVAL.max(timeout))
     }

@@ -289,7 +289,8 @@ impl Client {
             .map(|id| &links[*id])
             .filter(|link| link.is_working() && link.policy.classes.contains(class));
         let best = healthy.min_by_key(|link| (link.policy.backup, link.rtt.min()));
-        best.map_or(1, |link| self.dials.window.compute_limit(link))
+        best.filter(|link| !link.overload.lasts_beyond(core.shared.now))
+            .map_or(1, |link| self.dials.window.compute_limit(link))
     }
 
     fn order_gateways(&self, now: Instant) -> SmallVec<[PeerId; 4]> {
@@ -452,6 +453,9 @@ impl Client {
         if let Purpose::Witness(_) = purpose {
             // A modem without coverage may queue these packets in front of the data.
             handshake.max_unanswered_probes = 1;
+        }
+        if class != Class::Realtime && known_rtt.is_some() {
+            handshake.queue_allowance = PROGRESS_MARGIN;
         }
         let tokens = &mut self.gateways[gateway].tokens;
         if let Some((_, token)) = tokens
