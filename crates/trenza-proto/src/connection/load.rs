@@ -11,8 +11,6 @@ const BUSY_CONNECTION_COUNT: usize = 512;
 const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(100);
 /// Withheld credit takes effect only once the senders have used what they had.
 const HOLD_TIME: Duration = Duration::from_secs(1);
-/// Leaves most of the recovery bound for the retransmission.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Load {
@@ -39,15 +37,6 @@ impl Load {
         {
             self.overload_end = now + HOLD_TIME;
         }
-    }
-
-    /// The time up to which timers may fire: when the socket was last drained.
-    ///
-    /// The acknowledgment that a later timer waits for may be in the backlog. Taking it for lost
-    /// causes retransmissions and path reviews, and that work keeps the backlog from ending.
-    pub(crate) fn get_timer_horizon(&self, now: Instant) -> Instant {
-        self.backlog_start
-            .map_or(now, |start| start.max(now - MAX_TIMER_DELAY))
     }
 
     pub(crate) fn has_backlog(&self) -> bool {

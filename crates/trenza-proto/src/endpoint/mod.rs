@@ -135,7 +135,6 @@ impl Endpoint {
 
     /// Server: whether more datagrams wait in the socket. New handshakes then get a smaller share
     /// of the time, and if the backlog lasts, `bulk` streams get little flow control credit.
-    /// Timers wait for its end, for up to 250 ms.
     pub fn set_input_backlog(&mut self, has_backlog: bool) {
         if let (Role::Server(_), shared) = (&self.role, &mut self.core.shared) {
             shared.load.set_backlog(shared.now, has_backlog);
@@ -152,28 +151,21 @@ impl Endpoint {
                 .map_or(Instant::NEVER, drain::Drain::next_deadline)
                 .min(server.next_handshake_time(&self.core.shared)),
         };
-        let (shared, mut deadline) = (&self.core.shared, self.core.next_deadline());
-        if deadline != Instant::NEVER {
-            deadline = deadline + (shared.now - shared.load.get_timer_horizon(shared.now));
-        }
-        Some(deadline.min(role_deadline)).filter(|deadline| *deadline != Instant::NEVER)
+        Some(self.core.next_deadline().min(role_deadline))
+            .filter(|deadline| *deadline != Instant::NEVER)
     }
 
     /// Handles the timers that have expired.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.core.shared.advance_time(now);
-        let horizon = self
-            .core
-            .shared
-            .load
-            .get_timer_horizon(self.core.shared.now);
+        let now = self.core.shared.now;
         if let Role::Server(server) = &mut self.role
             && let Some(drain) = &mut server.drain
         {
             drain.notify_clients(&mut self.core);
         }
         loop {
-            let expired = std::iter::from_fn(|| self.core.timers.pop_expired(horizon));
+            let expired = std::iter::from_fn(|| self.core.timers.pop_expired(now));
             let batch: SmallVec<[_; PREFETCH_BATCH]> = expired.take(PREFETCH_BATCH).collect();
             if batch.is_empty() {
                 return;

@@ -53,11 +53,10 @@ impl Core {
     /// The next member of an expired group of acknowledgments.
     pub(super) fn pop_due_ack(&mut self) -> Option<(u32, PathId)> {
         let to_target = |&(slot, path): &(u32, PathId)| (slot, Access::Ack(path));
-        let horizon = self.shared.load.get_timer_horizon(self.shared.now);
         if self.shared.ack_groups.due.is_empty()
-            && self.shared.ack_groups.next_deadline() <= horizon
+            && self.shared.ack_groups.next_deadline() <= self.shared.now
         {
-            self.shared.ack_groups.collect_expired(horizon);
+            self.shared.ack_groups.collect_expired(self.shared.now);
             // Also loads the table's entries, with overlapping cache misses.
             self.shared
                 .ack_groups

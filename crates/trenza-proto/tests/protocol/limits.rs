@@ -241,8 +241,8 @@ fn worker_that_catches_up_after_short_pauses_does_not_slow_bulk() {
 }
 
 #[test]
-fn waiting_input_delays_retransmissions_but_not_past_the_recovery_bound() {
-    let [prompt_age, delayed_age] = [false, true].map(|has_backlog| {
+fn waiting_input_does_not_delay_retransmissions() {
+    let [prompt_age, backlog_age] = [false, true].map(|has_backlog| {
         let links = [30, 60].map(|rtt| build_link(10_000, rtt, 0.0));
         let mut network = Setup::new(links, 1, 1).start();
         let pair = network.connect(Class::Standard);
@@ -258,9 +258,6 @@ fn waiting_input_delays_retransmissions_but_not_past_the_recovery_bound() {
         network.set_black_hole(0, true);
         run_feeds(&mut network, &mut feeds, Duration::from_secs(3))
     });
-    assert!(
-        prompt_age + milliseconds(100) < delayed_age,
-        "{prompt_age:?}, {delayed_age:?}"
-    );
-    assert!(delayed_age < get_recovery_bound(60), "{delayed_age:?}");
+    assert_eq!(backlog_age, prompt_age);
+    assert!(backlog_age < get_recovery_bound(60), "{backlog_age:?}");
 }
