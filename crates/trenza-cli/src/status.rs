@@ -218,6 +218,8 @@ pub struct TransportStatus {
     pub connection_count: usize,
     pub handshake_count: u64,
     pub refusal_count: u64,
+    #[serde(default)]
+    pub overload_packet_count: u64,
     pub migration_count: u64,
     pub dropped_packet_count: u64,
     pub sent_bytes: u64,
@@ -230,6 +232,7 @@ impl From<EndpointStats> for TransportStatus {
             connection_count: stats.connection_count,
             handshake_count: stats.handshakes,
             refusal_count: stats.refusals,
+            overload_packet_count: stats.overload_packets,
             migration_count: stats.migrations,
             dropped_packet_count: stats.dropped_packets,
             sent_bytes: stats.sent_bytes,

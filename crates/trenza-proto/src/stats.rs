@@ -25,6 +25,8 @@ pub struct EndpointStats {
     pub retries: u64,
     /// Connections refused because of a limit or draining.
     pub refusals: u64,
+    /// Packets that a server sent while its input was queueing up.
+    pub overload_packets: u64,
     /// Stateless resets sent.
     pub stateless_resets: u64,
     /// Paths that moved to another address.
@@ -47,6 +49,7 @@ impl AddAssign for EndpointStats {
         self.handshakes += other.handshakes;
         self.retries += other.retries;
         self.refusals += other.refusals;
+        self.overload_packets += other.overload_packets;
         self.stateless_resets += other.stateless_resets;
         self.migrations += other.migrations;
         self.connection_id_frames += other.connection_id_frames;

@@ -25,6 +25,7 @@ const TRANSPORT: &[Definition<TransportStatus>] = &[
     ("connections", Gauge, "QUIC connections", |t| t.connection_count as f64),
     ("handshakes", Counter, "Completed handshakes", |t| t.handshake_count as f64),
     ("refusals", Counter, "Connections refused at a limit or when draining", |t| t.refusal_count as f64),
+    ("overload_packets", Counter, "Packets that a gateway sent while it was overloaded", |t| t.overload_packet_count as f64),
     ("migrations", Counter, "Paths that moved to another address", |t| t.migration_count as f64),
     ("dropped_packets", Counter, "Invalid or repeated packets", |t| t.dropped_packet_count as f64),
     ("sent_bytes", Counter, "UDP payload sent", |t| t.sent_bytes as f64),

@@ -33,6 +33,7 @@ impl Connection {
     ) {
         if shared.headroom.is_overloaded(shared.now) && packet.writer.position() > 0 {
             shared.links[link].overload.extend_period(shared.now);
+            shared.stats.overload_packets += 1;
             if self.peer.overload_frame {
                 packet.writer.put_frame(&Frame::Overload);
             }
