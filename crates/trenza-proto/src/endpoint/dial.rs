@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::RngExt;
 use smallvec::SmallVec;
 
-use super::client::Client;
+use super::client::{AVOIDANCE_PERIOD, Client};
 use super::dial_window::DialWindow;
 use super::handshake_queue::get_initial_id_length;
 use super::{Core, Endpoint, Role};
@@ -496,6 +496,14 @@ impl Client {
             .clone();
         let dial = self.dials.active.remove(position);
         dial.close_attempts(core, Some(handle));
+        // The next dials need not wait for the gateways that this one tried in vain.
+        for attempt in dial
+            .attempts
+            .iter()
+            .take_while(|attempt| attempt.gateway != gateway)
+        {
+            self.gateways[attempt.gateway].avoid_until = core.shared.now + AVOIDANCE_PERIOD;
+        }
         let links = &core.shared.links;
         if let Some(attempt) = dial
             .attempts

@@ -21,11 +21,10 @@ pub(crate) struct LinkOverload {
 }
 
 impl LinkOverload {
-    /// The gateway is overloaded now. Returns for how long it has been.
+    /// The gateway is overloaded now. Returns for how long it has been, less a quarter of the pauses:
+    /// a nearly full gateway recovers whenever it stops admitting connections.
     pub(crate) fn extend_period(&mut self, now: Instant) -> Duration {
-        if self.end_time <= now {
-            self.start_time = now;
-        }
+        self.start_time = now.min(self.start_time + (now - self.end_time) * 5 / 4);
         self.end_time = now + NOTICE_DURATION;
         now - self.start_time
     }
