@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Core;
 use crate::connection::Control;
 use crate::link::PeerId;
-use crate::{ConnectionHandle, Instant};
+use crate::{ConnectionError, ConnectionHandle, Instant};
 
 /// The time for each connection of the whole node, which lets 5,000 move in a second.
 const CONNECTION_INTERVAL: Duration = Duration::from_micros(200);
@@ -64,7 +64,17 @@ impl Drain {
         {
             while let Some((_, handle)) = self.pending.pop_if(|(peer, _)| *peer == client) {
                 self.next_time = self.next_time + self.interval;
-                if let Some(connection) = core.connections.modify(handle) {
+                let Some(connection) = core.connections.modify(handle) else {
+                    continue;
+                };
+                // The loser of a handshake race has given us no token for a stateless reset.
+                let registration = &connection.registration;
+                if self.control == Control::Ping
+                    && registration.is_tentative
+                    && !registration.is_instance_named
+                {
+                    connection.close(&mut core.shared, ConnectionError::ConnectTimeout);
+                } else {
                     connection.queue_control(self.control);
                 }
             }

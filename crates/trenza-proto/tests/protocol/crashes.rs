@@ -184,3 +184,21 @@ fn a_draining_node_finds_a_connection_whose_close_was_lost() {
     network.run_for(Duration::from_secs(3));
     assert!(network.borrow_server(pair.server).close_reason().is_some());
 }
+
+#[test]
+fn a_draining_node_drops_a_connection_that_no_client_has_used() {
+    let mut network = Setup::new([build_link(10_000, 30, 0.0)], 1, 1).start();
+    network.client.connect(network.instant(), Class::Standard);
+    let get_stats = |network: &Network| network.nodes[0].workers[0].stats();
+    assert!(network.run_until(
+        Duration::from_secs(1),
+        |network| get_stats(network).handshakes == 1
+    ));
+    network.restart_client();
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(get_stats(&network).connection_count, 1);
+    let now = network.instant();
+    network.nodes[0].workers[0].start_draining(now);
+    network.run_for(Duration::from_secs(6));
+    assert_eq!(get_stats(&network).connection_count, 0);
+}

@@ -103,6 +103,7 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
     })?;
 
     let mut stats = summarize_generators(&threads)?;
+    println!("Share {index}: lag p99.9 {:.1} ms", stats.lag_p999_ms);
     let recording = Mutex::new(Recording::new(&plan));
     for thread in threads {
         stats.dropped_packets += thread.sockets.failed_send_count;
