@@ -36,3 +36,9 @@ case.
 With 8 of 24 gateways killed, one vehicle in 800 did not fail over until its gateway returned, 45 s later. A round of witness handshakes
 lasts 3 s and tries a gateway every 0.8 s, so it always tried the same four, which were dead too. A dial now starts with the gateways that
 the previous one did not reach. Longer rounds, or all gateways at once, would put more Initial packets into the queue of a modem without coverage.
+
+## A process number that arrives late
+
+A random schedule stalled a link with the crashed process's first 1-RTT packet in it. The gateway learned the old number after the new one,
+pinged the live connection, and kept the dead one. Pinging every connection that follows a restart would fail live ones that enter a tunnel. So a connection
+without a number is presumed to belong to the first process that appears after it, and is pinged only if that proves wrong.

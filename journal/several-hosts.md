@@ -16,7 +16,7 @@ with a real network, a power loss, a partition or a rolling restart at full size
 ## Runs
 
 Virtual machines whose traffic passes through tunnels on their own cores. At an MTU of 1,500 one carries about
-200,000 packets a second one way with nothing else to do. All runs have 180,000 connections. The figures of runs 5 and 6 are in the manual.
+200,000 packets a second one way with nothing else to do. All runs have 180,000 connections. Run 6 had 657,751 stalls past the bound and 101,857 unexpected closes.
 
 | Run | Nodes | Traffic | Outcome |
 | --- | --- | --- | --- |
@@ -34,7 +34,9 @@ The first 3-node run, on 4 vCPUs, saturated its hosts and was not checked.
 No run had a wrong byte or lost saved data. Run 4 and one capacity run reported false receipts; the 20 largest of each were in the last 31 ms of the run. The node's clock was ahead, and the checker had cut off
 its reads at the end. It now keeps them for 200 ms more.
 
-## Partly solved: an overloaded worker stays overloaded
+## An overloaded worker stays overloaded
+
+This and the next section are first attempts. `overload.md` has the solution, which removed the waiting timers again.
 
 Run 4 reproduces on one machine: two nodes with one worker each, and one crashes. The profile of the survivor showed `Connection::update` and `settle` at
 the top, not handshakes. Acknowledgments waited in the socket, so packets looked overdue. Links became suspect, each change of
@@ -57,7 +59,7 @@ At 72,000 connections most runs still had stalls, with the load generator at its
 Run 6 shows that the timers are not enough. What I would try next: a worker that stays overloaded refuses handshakes, so that vehicles go to another node
 (one was at a third of that node's load), and a link's change of health reviews only connections that have something to send.
 
-## Not solved: packets multiply under loss
+## Packets multiply under loss
 
 Run 3 had a second cause, on the vehicles' side. In simulation, with 73 status flows and loss on every link:
 
@@ -88,5 +90,4 @@ On one worker that takes over a crashed node's vehicles, one run each on 8-vCPU 
 | 99,000 | 18,543, 7,305 | 17,013, 13,424 |
 
 Five of the six earlier runs and one of the later were invalid, so this shows at most a small gain. The profile of a saturated worker
-with the change is flat, and includes handshakes: it keeps admitting connections that it has no time for. Refusing them, so that
-vehicles go to another node, is still untried. `faults_3` was not run again.
+with the change is flat, and includes handshakes: it keeps admitting connections that it has no time for.
