@@ -27,6 +27,8 @@ const REPEAT_PROBABILITY: f32 = 1.5e-4;
 /// A single link with this loss and rate repeats two chunks. With less loss, video that waits for
 /// the link takes precedence over any repetition.
 const LOSSY_LINK_LOSS: f32 = 0.005;
+/// A link that has carried less has no meaningful loss rate.
+const LOSS_EVIDENCE_BYTES: u64 = 300_000;
 const DOUBLE_REPEAT_RATE: u64 = 100_000;
 /// A link is working through a queue if it has this much extra delay, and has delivered within the gap.
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(30);
@@ -203,7 +205,9 @@ impl Connection {
                 .and_then(|offset| sent.find_latest_with(id, offset));
             packet.is_some_and(|packet| !link.health.has_delivered_since(packet.info.time))
         };
-        link.congestion.loss_rate() < LOSSY_LINK_LOSS
+        link.sent_bytes > LOSS_EVIDENCE_BYTES
+            && !link.rescues.is_throttled()
+            && link.congestion.loss_rate() < LOSSY_LINK_LOSS
             && link.rtt.latest() > link.rtt.min() + MIN_QUEUE_DELAY
             && shared.now - link.health.last_progress() < MAX_DELIVERY_GAP
             && (self.streams.is_short_lived(id) || is_head_queued())
