@@ -176,6 +176,7 @@ impl Connection {
         let deadline = start + YIELDING_ACK_DELAY;
         let must_yield = path.link_id().is_some_and(|link| {
             deadline > shared.now
+                && self.streams.default_class() != Class::Realtime
                 && path.checks.is_none()
                 && path.received.is_sparse()
                 && !shared.links[link].rescues.permit_ack(shared.now)

@@ -156,6 +156,20 @@ impl Connection {
     /// The peer cannot send on a path before it is announced, so a backlog must not hold that up.
     pub(super) fn rescue_announcement(&mut self, shared: &mut Shared, index: usize) {
         let stall = if self.has_single_link {
+            // The peer's first rescue then starts where our reader waits.
+            for path in &mut self.paths {
+                let is_lost = |link| {
+                    !shared.links[link].is_working()
+                        && !shared.links[link]
+                            .health
+                            .has_delivered_since(path.received.last_ack_time())
+                };
+                if self.streams.default_class() != Class::Standard
+                    && path.link_id().is_some_and(is_lost)
+                {
+                    path.received.rearm_repeats();
+                }
+            }
             Duration::MAX
         } else {
             Duration::ZERO
@@ -309,7 +323,10 @@ impl Connection {
 
     fn queue_rescue(&mut self, shared: &mut Shared, index: usize, stall: Duration) {
         let (now, path) = (shared.now, &mut self.paths[index]);
-        let Some(link_id) = path.link_id().filter(|_| !path.is_rescue_queued) else {
+        let Some(link_id) = path
+            .link_id()
+            .filter(|_| !path.is_rescue_queued || self.rescue.has_missed)
+        else {
             return;
         };
         if shared.links[link_id].overload.lasts_beyond(now) {
