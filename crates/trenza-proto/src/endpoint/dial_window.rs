@@ -37,7 +37,9 @@ impl DialWindow {
     pub(super) fn compute_limit(&self, link: &Link) -> usize {
         // A congestion window does not grow with handshakes.
         let min_count = 2 + link.rtt.min().as_millis() as u64 / 150;
-        let count = (link.congestion.window() / HANDSHAKE_BYTES).min(self.0);
+        let count = (link.congestion.window() / HANDSHAKE_BYTES)
+            .max(2 * min_count - 2)
+            .min(self.0);
         count.max(min_count).min(MAX_SIZE) as usize
     }
 }
