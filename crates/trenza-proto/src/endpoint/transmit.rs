@@ -152,7 +152,7 @@ impl Core {
         let send_time = link
             .congestion
             .next_send_time(now, first_class)
-            .max(link.rescues.next_data_time());
+            .max(link.rescues.next_data_time(now, first_class));
         let rate = link.congestion.rate();
         let next_class = link.queue.next_class();
         link.busy_since = next_class.map_or(Instant::NEVER, |_| link.busy_since.min(now));

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::rate_limit::RateLimit;
-use crate::{ConnectionHandle, Instant};
+use crate::{Class, ConnectionHandle, Instant};
 
 /// Rates are in bytes per second with IP headers. Rescues always get at least this one.
 const MIN_RATE: u64 = 16_000;
@@ -29,6 +29,8 @@ const MIN_THROTTLE_RATE: u64 = 28_000;
 const MAX_THROTTLE_RATE: u64 = 90_000;
 /// After the latest series. The congestion controller has measured the link by then.
 const THROTTLE_DURATION: Duration = Duration::from_secs(3);
+/// Later, realtime data waits only for late rescues, or it would starve until the other flows catch up.
+const REALTIME_THROTTLE_DURATION: Duration = Duration::from_secs(1);
 const THROTTLE_STEP: Duration = Duration::from_millis(100);
 const THROTTLE_QUEUE_TARGET: Duration = Duration::from_millis(40);
 /// Rescues allow for any longer queueing delay, or their repetitions would sustain it.
@@ -49,6 +51,7 @@ pub(crate) struct RescueRequest {
 struct Throttle {
     limit: RateLimit<30>,
     rate: u64,
+    realtime_release: Instant,
     last_step: Instant,
     /// Acknowledged since `last_step`.
     delivered_bytes: u64,
@@ -136,9 +139,21 @@ impl RescueQueue {
         }
     }
 
-    /// When the link may next send data other than rescues.
-    pub(crate) fn next_data_time(&self) -> Instant {
+    /// When the link may next send data other than rescues, of which `class` is the highest.
+    pub(crate) fn next_data_time(&self, now: Instant, class: Class) -> Instant {
+        let has_late_request = || {
+            self.requests
+                .front()
+                .is_some_and(|request| request.late_time <= now)
+        };
         match &self.throttle {
+            Some(throttle)
+                if class == Class::Realtime
+                    && now >= throttle.realtime_release
+                    && !has_late_request() =>
+            {
+                Instant::ZERO
+            }
             Some(throttle) if self.is_throttled() => {
                 throttle.limit.available_time().min(throttle.end)
             }
@@ -173,6 +188,7 @@ impl RescueQueue {
             let throttle = self.throttle.get_or_insert(Throttle {
                 limit: RateLimit::default(),
                 rate: MIN_THROTTLE_RATE,
+                realtime_release: now + REALTIME_THROTTLE_DURATION,
                 last_step: now,
                 delivered_bytes: 0,
                 least_queue: Duration::MAX,

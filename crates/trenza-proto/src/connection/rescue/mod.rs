@@ -25,6 +25,8 @@ use crate::{Class, Instant, PathId, StreamId};
 /// It leaves the bound time for several attempts.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 const INITIAL_STALL_TIMEOUT: Duration = Duration::from_millis(20);
+/// An upload's next bytes were sent a round trip before its last progress, and the RTT may have fallen since.
+const MAX_BULK_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// Less the time that news of the stall takes on the regular links.
 const BACKUP_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A stall this long, plus one RTT, has used half of the bound. Longer ones count as equally urgent,
@@ -282,11 +284,11 @@ impl Connection {
             } else {
                 self.rescue.get_unsent_timeout(shared.now)
             };
-            let round_trip = if is_in_flight {
-                link.get_stall_rtt()
-            } else {
-                Duration::ZERO
-            };
+            let round_trip = match class {
+_ if !is_in_flight => Duration::ZERO,
+Class::Bulk => link.get_stall_rtt().min(MAX_BULK_ROUND_TRIP),
+_ => link.get_stall_rtt(),
+};
             // Ordinary packets clear the backlog of many flows sooner, while the bound leaves them time.
             let allowance = if class != Class::Video
                 && link.rescues.is_throttled()
