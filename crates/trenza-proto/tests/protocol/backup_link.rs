@@ -150,3 +150,26 @@ fn fast_link_that_replaces_the_satellite_takes_over_its_flight() {
         assert!(read >= 8000 / 40 * 1400, "seed {seed}: {read} bytes");
     }
 }
+
+#[test]
+fn header_of_a_stream_opened_in_an_outage_arrives_in_one_piece() {
+    let mut network = Setup::new([build_link(1500, 650, 0.0)], 1, 1).start();
+    let pair = network.connect(Class::Standard);
+    let mut feeds =
+        [(); 16].map(|()| Feed::start(&mut network, pair, true, 500, milliseconds(100)));
+    run_feeds(&mut network, &mut feeds, milliseconds(5000));
+    network.set_link_up(0, false);
+    run_feeds(&mut network, &mut feeds, milliseconds(3000));
+    let mut request = Feed::start(&mut network, pair, true, 120, milliseconds(60_000));
+    run_feeds(
+        &mut network,
+        std::slice::from_mut(&mut request),
+        milliseconds(2000),
+    );
+    network.set_link_up(0, true);
+    network.run_until(get_recovery_bound(650), |network| {
+        request.step(network);
+        request.read > 0
+    });
+    assert_eq!(request.read, 120);
+}

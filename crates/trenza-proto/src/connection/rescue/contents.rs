@@ -16,6 +16,8 @@ const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(600);
 /// Bytes of each stream: a whole record while few are stalled, and less while many share the link.
 const RECORD_LENGTH: u64 = 256;
 const SHORT_LENGTH: u64 = 24;
+/// A stream often starts with a header, and its reader delivers nothing before that is complete.
+const HEADER_LENGTH: u64 = 128;
 
 impl Connection {
     /// Writes one packet with everything that waits for the link.
@@ -122,7 +124,13 @@ impl Connection {
         is_long: bool,
         packet: &mut Packet<'_>,
     ) -> bool {
-        let length = if is_long { RECORD_LENGTH } else { SHORT_LENGTH };
+        let length = match subject {
+            _ if is_long => RECORD_LENGTH,
+            // All streams of a new connection are at their start.
+            _ if self.rescue.get_unsent_timeout(shared.now) < STALL_TIMEOUT => SHORT_LENGTH,
+            Subject::Stream(id) if self.streams.acknowledged_offset(id) == Some(0) => HEADER_LENGTH,
+            _ => SHORT_LENGTH,
+        };
         if packet.writer.remaining() < length as usize {
             return false;
         }
