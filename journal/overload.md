@@ -74,5 +74,5 @@ A slower growth of the handshake rate gave 9.0 s.
 ## Left
 
 - A queue too short to raise the RTT, such as a policer's, is not detected.
-- A full node keeps its connections. It can fill up to where a NAT rebinding causes stalls: 2 of 12 seeds of `node_added_beside_a_full_one` do.
+- A full node keeps its connections. It can fill up to where a NAT rebinding causes stalls: 3 of 12 seeds of `node_added_beside_a_full_one` do.
 - If the RTT of most vehicles rises at once for another reason, the gateway reports an overload until their minimum RTT expires, after 10 to 20 s.

@@ -138,11 +138,59 @@ impl Headroom {
         } else {
             // A rate that is not used has not been tested.
             let max_rate = (2 * started_rate).max(INITIAL_CLIENT_RATE * client_count);
-            max_rate.min(rate + rate.max(client_count) / 8)
+            let step_count = duration.div_duration_f32(MIN_ROUND_DURATION) as u64;
+            max_rate.min(rate + step_count * rate.max(client_count) / 8)
         };
         self.round = Round {
             start_time: now,
             ..Round::default()
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLIENT_COUNT: usize = 100;
+
+    /// Runs a round that uses the whole rate, with `delayed_count` of `link_count` quiet links delayed.
+    fn run_round(headroom: &mut Headroom, link_count: u32, delayed_count: u32) -> bool {
+        let now = headroom.round.start_time + MAX_ROUND_DURATION;
+        headroom.round = Round {
+            link_count,
+            delayed_count,
+            unexplained_count: delayed_count,
+            handshake_count: headroom.handshake_rate as u32 / 2,
+            ..headroom.round
+        };
+        headroom.advance_round(now, CLIENT_COUNT, false);
+        headroom.is_overloaded(now)
+    }
+
+    fn create_headroom() -> Headroom {
+        Headroom {
+            handshake_rate: 600,
+            ..Headroom::default()
+        }
+    }
+
+    #[test]
+    fn few_samples_do_not_slow_the_growth() {
+        let mut headroom = create_headroom();
+        assert!(!run_round(&mut headroom, 2, 2));
+        assert_eq!(headroom.handshake_rate, 1200);
+    }
+
+    #[test]
+    fn minority_of_delayed_links_counts_until_it_is_usual() {
+        let mut headroom = create_headroom();
+        assert!(run_round(&mut headroom, 100, 30));
+        assert_eq!(headroom.handshake_rate, 400);
+        let round_count = (0..100)
+            .take_while(|_| run_round(&mut headroom, 100, 30))
+            .count();
+        assert!(round_count < 60, "{round_count}");
+        assert!(headroom.handshake_rate > CLIENT_COUNT as u64);
     }
 }
