@@ -17,6 +17,7 @@ use crate::{Instant, Route, Side, Transmit};
 const MIN_CREDIT: u64 = SHORT_PACKET_OVERHEAD as u64 + 24;
 const PADDED_LENGTH: usize = BASE_MTU as usize;
 /// Congestion control for padded responses. A stalled queue releases a dozen challenges at once.
+/// A faster link may spend a sixth of its rate.
 const RESPONSES_PER_SECOND: u64 = 7;
 /// With many connections, their rescues need the capacity that each padded response takes.
 const CROWDED_SPACING: Duration = Duration::from_millis(150);
@@ -122,12 +123,20 @@ impl Connection {
         let checks = path.get_checks_mut();
         let challenge = start_challenge(shared, checks.validation.as_mut(), true);
         if shared.side == Side::Client && self.peer.fleet_extension && challenge.is_none() {
+            let rate = RESPONSES_PER_SECOND
+                .max(shared.links[link].congestion.rate() / (6 * PADDED_LENGTH as u64));
             let limit = &mut shared.links[link].response_limit;
-            checks.response_time = limit.available_time();
+            let has_waited = std::mem::take(&mut checks.response_time) > Instant::ZERO;
             if !limit.is_available(now) {
+                // Responses wait for one turn only, or old ones would hold up the one that is needed.
+                if has_waited {
+                    checks.responses = Default::default();
+                } else {
+                    checks.response_time = limit.available_time();
+                }
                 return None;
             }
-            limit.spend(now, 1, RESPONSES_PER_SECOND);
+            limit.spend(now, 1, rate);
         }
         let mut responses = std::mem::take(&mut checks.responses);
         let response = responses.pop();

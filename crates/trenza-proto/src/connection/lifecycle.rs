@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use tracing::debug;
 
 use super::addresses::VALIDATION_TIMEOUT;
+use super::challenges::get_challenge_spacing;
 use super::{Connection, Control, Shared};
 use crate::link::{INITIAL_RTT, Link, LinkId, ProbeRole};
 use crate::path::{Candidate, IdState, Path, PathState, Validation};
@@ -112,6 +113,15 @@ impl Connection {
             path.announce(0);
             path.get_checks_mut().validation =
                 Some(Validation::new(1, 3 * INITIAL_RTT, timeout, timeout));
+        } else if link.is_working()
+            && shared.now - link.working_since < VALIDATION_TIMEOUT
+            && let Some(validation) = path
+                .checks
+                .as_mut()
+                .and_then(|checks| checks.validation.as_mut())
+        {
+            // The answers to the link's probes may all go to other connections.
+            validation.on_packet_received(shared.now, get_challenge_spacing(link.probe_timeout()));
         }
     }
 
