@@ -496,6 +496,9 @@ impl Client {
             .clone();
         let dial = self.dials.active.remove(position);
         dial.close_attempts(core, Some(handle));
+        for link in core.shared.links.peers[gateway].links.clone() {
+            core.shared.links[link].overload.on_connection_admitted();
+        }
         // The next dials need not wait for the gateways that this one tried in vain.
         for attempt in dial
             .attempts

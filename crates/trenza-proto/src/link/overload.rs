@@ -8,6 +8,8 @@ use crate::Instant;
 const NOTICE_DURATION: Duration = Duration::from_secs(1);
 /// Covers a growing queue, and leaves the recovery bound time for four retransmissions.
 const ACK_ALLOWANCE: Duration = Duration::from_millis(100);
+/// Each new connection takes this much off the duration of an overload.
+const ADMISSION_CREDIT: Duration = Duration::from_millis(200);
 /// Three quarters of the slowest supported link, in bytes per second.
 const MAX_QUIET_RATE: f64 = 24_000.0;
 
@@ -27,6 +29,11 @@ impl LinkOverload {
         self.start_time = now.min(self.start_time + (now - self.end_time) * 5 / 4);
         self.end_time = now + NOTICE_DURATION;
         now - self.start_time
+    }
+
+    /// Client: a gateway that admits connections quickly is busy with a storm, and not full.
+    pub(crate) fn on_connection_admitted(&mut self) {
+        self.start_time = self.end_time.min(self.start_time + ADMISSION_CREDIT);
     }
 
     pub(crate) fn lasts_beyond(&self, time: Instant) -> bool {
