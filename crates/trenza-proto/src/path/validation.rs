@@ -122,7 +122,7 @@ impl Responses {
     }
 }
 
-/// An address other than the path's own. It gets challenges, responses and acknowledgments, never data.
+/// An address other than the path's own. It gets challenges, responses, acknowledgments and copies of stalled bytes.
 #[derive(Debug)]
 pub(crate) struct Candidate {
     pub(crate) route: Route,
