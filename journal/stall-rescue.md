@@ -177,7 +177,16 @@ and each column starts from the code of the row above.
 | The workload's fault, below | | | 147 |
 | Late rescues are repeated twice as often while few wait | | | 142 |
 
-On 60,000 new schedules each time, failures went from 112 at the start to 35 after the second column's fourth row.
+Of 60,000 schedules, 112 failed at the start, and 35 new ones after the second column's fourth row. Later runs of 50,000 to 72,000 new seeds gave
+0.05 to 0.08%, and the final 100,000 gave 45. The later rows thus removed rare long stalls, but no measurable share of the failures.
+
+Three of these changes caused faults of their own:
+
+| Change | Fault | Fix |
+| --- | --- | --- |
+| Rescues of 24 bytes | A forward's request of 53 bytes took three satellite round trips, in 20 of 48 real outages | 128 bytes at the start of a stream |
+| Paced responses | Dozens of stale ones held up the needed one for 5 s | One that misses two turns is dropped, and a fast link allows more |
+| Early announcements | The link's probes went to other connections, and the validator backed off to 1.2 s | It challenges again while the link answers |
 
 The lab's unlimited upload had waited for receipts with nothing left to deliver. Behind a monitor's backlog on 256 kbit/s they took up to 9 s,
 and the checker counted the idle connection as stalled. The sender now goes on while under 64 KiB is unacknowledged.
@@ -186,22 +195,25 @@ What did not help, and was removed:
 
 - 24 instead of 16 kB/s reserved for late rescues: 123 to 121, and 147 both ways later. With the padded responses it overfilled the link.
 - Holding data until a stalled queue has drained: 188 to 189.
+- Serving video and bulk connections first after an outage: 84 to 86 of 558.
+- Resending at once a packet that later ones have passed in an overloaded gateway's queue: 13 to 10 failed storms of 41, and more failed pauses.
 - Whole messages in rescues that are not late yet: 200 to 202 of 774.
 - 3 to 5 kB/s for each waiting class. It helped the receipts, but a monitor's median age after a long outage was 18.4 s against 15.4 s.
 
 An unpadded first challenge was not built: RFC 9000 section 8.2 allows it only where the amplification limit requires it.
 
-The price is paid by `realtime` data on a link that is far too slow for the backlog. In ten such schedules, the monitor's median age was
-unchanged in six, 7% lower in two, and 11% and 18% higher in two. `path_churn`, `slow_satellite` and `peak` at 2% of its size kept their packet counts within 0.2%.
+The price is paid by `realtime` data on a link that is far too slow for the backlog. In eleven such schedules, the monitor's median age was
+within 8% of the old one in six, 19% and 28% lower in two, and 22 to 44% higher in three, where it had been 16 to 19 s. Releasing it from the throttle
+after a second halved the runs with unread messages (8 to 4 of 474). `slow_satellite` and `peak` at 2% of its size kept their packet counts within 2%.
 
 ## What is left
 
 `docs/promises.md` has the current count.
 
 **A queue that no sender can avoid.** A sender that fills a link of rate R has R × RTT in flight, and learns of a change one round trip late. If the
-rate falls to r, those bytes take R × RTT / r to drain. Seed 596285 falls from 8 to 1 Mbit/s with an RTT of 280 ms and then 82 ms: 225 KB are
+rate falls to r, those bytes take R × RTT / r to drain. In seed 596285, the rate falls from 8 to 1 Mbit/s with an RTT of 280 ms and then 82 ms: 225 KB are
 queued, or 1.8 s, against a bound of 1.28 s. A message written in that moment waits behind them. To be safe against a fall to 256 kbit/s, a sender
-could never have more than 35 KB in flight, which is 1 Mbit/s at 280 ms. A stall that ends with a deep queue is the same case, but there the
+could never have more than 35 KB in flight, which is 1 Mbit/s at 280 ms. A stall that ends with a deep queue is similar, but there the
 probes of a 12 s stall add 9 KB of their own.
 
 **A second fault during the recovery.** The checker does not restart its clock at a rebinding. A new path needs a round trip and a half before the gateway may
