@@ -174,3 +174,9 @@ place of clearing it with a void ceiling made that 7.7%.
 With a 1 s queue, detection takes 20 s, the rate is a tenth of the link by then, and CUBIC converges over minutes. The fourth worst of 60 seeds got
 about 24%. Starting with 1.5 or 2 times the window changed nothing. Starting at half the earlier rate, up to five times the present one, gives 28%, and
 a median of 37% instead of 33%. The worst seed stays at 22%.
+
+## A fall of the rate on a long path
+
+Schedule 344922 drops a full 5 Mbit/s link at 650 ms to 256 kbit/s. The sender stops within one old round trip, but about 300 kB
+are in the queue by then, and the retransmissions for earlier losses are spread among them. The upload stalls for up to 6 s. Only a
+window of about 40 kB, a tenth of that link, would keep the recovery bound, so it was left.
