@@ -79,3 +79,6 @@ A full handshake spends 55% in two P-256 verifications, one signature and X25519
 configuration, so twice its rate needs the remaining 33% cut to 22%, of which the kernel alone takes 10%.
 Remembering verified chains would save 19% in S4, whose 32 certificates repeat. It was not built, because a real vehicle's further
 connections resume instead.
+
+The published `forward-5000` and `agent` figures rose with a change of machine. Both versions at the same time on one machine, with
+all of the release's other changes: 17.4 before and 15.8 µs after for each forwarded record, and 5.4 and 5.8% of a core for the agent.

@@ -125,3 +125,18 @@ vehicles and 72,000 packets/s, without the crash. Their ratios repeat within abo
 Longer batches gain so little that cold connections cannot be the whole cause. What remains is a long tail of about 200
 functions, and the kernel's 2.2 to 2.6 µs.
 [cache-misses.md](cache-misses.md) continues this.
+
+## Scaling with workers
+
+One node under the load of `peak`, shortened to 24 s and without its crash, on a 32-vCPU virtual machine whose host was
+busy: `trenza-lab run --scale F --workers N --threads 16`. Median (worst) of three runs. The generator lagged in 5 of the 12.
+
+| Workers | Vehicles | Packets/s | Node's µs per received packet |
+| --- | --- | --- | --- |
+| 1 | 72 | 44,000 | 5.1 (8.0) |
+| 4 | 288 | 170,000 | 8.1 (8.3) |
+| 16 | 1,152 | 690,000 | 7.3 (9.0) |
+| 16 | 240 | 142,000 | 9.9 (12.0) |
+
+The cost does not grow from 4 to 16 workers with equal load on each. One worker was cheaper in two of its three runs. A
+lightly loaded worker costs about a third more for each packet.
