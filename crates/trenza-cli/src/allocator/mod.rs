@@ -115,7 +115,7 @@ mod tests {
                 64,
             ] {
                 pointer = Allocator.realloc(pointer, layout, size);
-                layout = Layout::from_size_align(size, 64).unwrap();
+                layout = Layout::from_size_align(size, alignment).unwrap();
                 assert!(pointer.addr().is_multiple_of(alignment));
                 assert_eq!(std::slice::from_raw_parts(pointer, 64), [7; 64]);
             }
