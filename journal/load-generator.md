@@ -81,6 +81,9 @@ Nearly the same load cost 17.6 us for each packet and, a quarter of an hour late
 A node now logs through a mapped file, so one on its own host makes no system call for each read. Against the local nodes' batched
 writes it cost 2% of their CPU time with a fault for each page; each block is now populated at once, which was not timed.
 
+With it, `peak.toml` is valid at 0.7 on 32 vCPUs. At 0.75, with 20 threads and other programs on two cores, the lag was 35 ms; the promises held and the last flow
+reconnected after 14.9 s. Two full-size runs and one of `nat_reboot.toml` that shared the machine with builds collapsed, with lags of 0.3 to 38 s and up to 410,000 stalls.
+
 ## What the full-size runs found
 
 - `peak_uniform.toml` sent 2.8 million packets a second. The MTU search started only with a backlog above the
