@@ -54,6 +54,17 @@ The first two faults of `faults_3` at full size, closer together, one run each. 
 - Timers that wait for the socket had been the earlier fix. They also held back acknowledgments, which made vehicles retransmit.
 - The network queued some generators' packets and not others'. A third of the links waited for a second before two thirds did.
 
+The whole scenarios then ran eight times. The manual has the last four.
+
+| Scenario | Outcome | Cause |
+| --- | --- | --- |
+| `faults_3`, at the third row above | 1,284 stalls | The two later rows |
+| `faults_12` | No stall, 117 unexpected closes, invalid | Clocks had drifted 200 ms apart, so closes seemed to precede their drain. Every later run set them first |
+| `faults_3` | 2,312 stalls | Vehicles took the emptier node's storm for fullness and moved to the fuller one. Each new connection now takes 200 ms off the 5 s |
+| `faults_12` | 117 stalls | Probably one gateway, whose hypervisor took over 4 of its 8 vCPUs |
+
+That machine was also the fuller node of the third run. The last four runs did not use it, so they do not show the gain of the 200 ms alone.
+
 ## Other causes that the traces showed
 
 | Cause | Change | Effect in simulation |
@@ -73,6 +84,7 @@ A slower growth of the handshake rate gave 9.0 s.
 
 ## Left
 
+- The one stall in the manual is not traced, nor why up to five connections outlast most drains despite their pings.
 - A queue too short to raise the RTT, such as a policer's, is not detected.
-- A full node keeps its connections. It can fill up to where a NAT rebinding causes stalls: 3 of 12 seeds of `node_added_beside_a_full_one` do.
+- A full node keeps its connections. It can fill up to where a NAT rebinding causes stalls: 1 to 3 of 12 seeds, by build, of `node_added_beside_a_full_one` do.
 - If the RTT of most vehicles rises at once for another reason, the gateway reports an overload until their minimum RTT expires, after 10 to 20 s.
