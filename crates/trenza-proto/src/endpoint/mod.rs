@@ -4,7 +4,6 @@ mod accept;
 mod client;
 mod config;
 mod dial;
-mod dial_window;
 mod drain;
 mod failover;
 mod greeting;

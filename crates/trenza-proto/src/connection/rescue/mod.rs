@@ -285,10 +285,10 @@ impl Connection {
                 self.rescue.get_unsent_timeout(shared.now)
             };
             let round_trip = match class {
-_ if !is_in_flight => Duration::ZERO,
-Class::Bulk => link.get_stall_rtt().min(MAX_BULK_ROUND_TRIP),
-_ => link.get_stall_rtt(),
-};
+                _ if !is_in_flight => Duration::ZERO,
+                Class::Bulk => link.get_stall_rtt().min(MAX_BULK_ROUND_TRIP),
+                _ => link.get_stall_rtt(),
+            };
             // Ordinary packets clear the backlog of many flows sooner, while the bound leaves them time.
             let allowance = if class != Class::Video
                 && link.rescues.is_throttled()
@@ -300,7 +300,10 @@ _ => link.get_stall_rtt(),
             };
             stall >= timeout + round_trip + allowance
                 && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
-&& !matches!(subject, Subject::Stream(id) if self.is_rescue_redundant(shared, choice, id))
+                && match subject {
+                    Subject::Stream(id) => !self.is_rescue_redundant(shared, choice, id),
+                    Subject::Control => true,
+                }
         });
         let first = due.next();
         let second = due.find(|choice| {

@@ -1,0 +1,203 @@
+//! The start and the end of one of a dial's handshakes.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+
+use super::{Dial, PROGRESS_MARGIN, Purpose, STAGE_DELAY};
+use crate::connection::{Connection, Handshake, HandshakeIds};
+use crate::connection_id::LocalId;
+use crate::crypto::TlsSession;
+use crate::endpoint::Core;
+use crate::endpoint::client::{AVOIDANCE_PERIOD, Client};
+use crate::endpoint::handshake_queue::get_initial_id_length;
+use crate::link::PeerId;
+use crate::wire::ConnectionId;
+use crate::{
+    Class, ConnectionError, ConnectionHandle, ErrorCode, Event, Instant, PathId, PeerIdentity,
+    Route, Side,
+};
+
+impl Client {
+    pub(super) fn start_attempt(
+        &mut self,
+        core: &mut Core,
+        position: usize,
+        gateway: PeerId,
+        route: Route,
+    ) -> Result<ConnectionHandle, ConnectionError> {
+        let Dial { class, purpose, .. } = self.dials.active[position];
+        let shared = &mut core.shared;
+        let handle = core.connections.create_handle(shared).ok_or(
+            ErrorCode::INTERNAL_ERROR.with_reason("the endpoint has too many connections"),
+        )?;
+        let random: Vec<u8> = (0..get_initial_id_length(class))
+            .map(|_| shared.rng.random())
+            .collect();
+        let remote = ConnectionId::new(&random).unwrap_or(ConnectionId::EMPTY);
+        let local = shared.codec.encode(LocalId {
+            handle,
+            path: PathId(0),
+            sequence: 0,
+        });
+        let ids = HandshakeIds {
+            local,
+            remote,
+            original_destination: remote,
+            retry_source: None,
+        };
+        let session = TlsSession::new_client(
+            self.config.tls.clone(),
+            self.config.server_name.clone(),
+            &Connection::build_parameters(shared, &ids),
+        )?;
+        let known_rtt = shared
+            .links
+            .find(gateway, route)
+            .map(|link| &shared.links[link].rtt)
+            .filter(|rtt| rtt.has_sample());
+        let mut handshake = Handshake::new(
+            shared.now,
+            Side::Client,
+            route,
+            ids,
+            known_rtt.map(|rtt| rtt.smoothed()),
+        );
+        if let Purpose::Witness(_) = purpose {
+            // A modem without coverage may queue these packets in front of the data.
+            handshake.max_unanswered_probes = 1;
+        }
+        if class != Class::Realtime && known_rtt.is_some() {
+            handshake.queue_allowance = PROGRESS_MARGIN;
+        }
+        let tokens = &mut self.gateways[gateway].tokens;
+        if let Some((_, token)) = tokens
+            .iter()
+            .position(|(interface, _)| *interface == route.interface)
+            .and_then(|position| tokens.remove(position))
+        {
+            handshake.set_token(token);
+        }
+        let mut connection = Box::new(Connection::new(shared, handle, session, handshake, class));
+        connection.advance_tls(shared)?;
+        core.connections.insert(connection);
+        core.connections.join_peer(shared, handle, gateway);
+        if shared.links.peers[gateway].members.len() == 1 {
+            self.synchronize_links(core, gateway, None);
+        }
+        Ok(handle)
+    }
+
+    /// The first attempt whose handshake is confirmed wins: only then can it leave its link.
+    pub(in crate::endpoint) fn complete_dial(
+        &mut self,
+        core: &mut Core,
+        handle: ConnectionHandle,
+        gateway: PeerId,
+    ) {
+        let chain = core
+            .connections
+            .get(handle)
+            .and_then(Connection::get_authenticated_chain);
+        let (Some(position), Some(chain)) = (self.dials.find_by_attempt(handle), chain) else {
+            return;
+        };
+        let known = &mut core.shared.links.peers[gateway].identity;
+        known.take_if(|identity| identity.certificates != chain);
+        let identity = known
+            .get_or_insert_with(|| Arc::new(PeerIdentity::new(chain.to_vec())))
+            .clone();
+        let dial = self.dials.active.remove(position);
+        dial.close_attempts(core, Some(handle));
+        for link in core.shared.links.peers[gateway].links.clone() {
+            core.shared.links[link].overload.on_connection_admitted();
+        }
+        // The next dials need not wait for the gateways that this one tried in vain.
+        for attempt in dial
+            .attempts
+            .iter()
+            .take_while(|attempt| attempt.gateway != gateway)
+        {
+            self.gateways[attempt.gateway].avoid_until = core.shared.now + AVOIDANCE_PERIOD;
+        }
+        let links = &core.shared.links;
+        if let Some(attempt) = dial
+            .attempts
+            .iter()
+            .find(|attempt| attempt.handle == handle)
+            && let Some(link) = links.find(gateway, attempt.route)
+        {
+            self.dials
+                .window
+                .on_completed(core.shared.now - attempt.start_time, links[link].rtt.min());
+        }
+        self.request_advance();
+        let Some(connection) = core.connections.modify(handle) else {
+            return;
+        };
+        match dial.purpose {
+            Purpose::Greeting(_) => connection.keep_single_path(),
+            Purpose::Witness(silent) => self.on_witness_connected(core.shared.now, silent, handle),
+            Purpose::Application => {
+                self.preferred = gateway;
+                connection.registration.is_held = true;
+                core.shared.events.push_back(Event::Connected {
+                    dial: dial.id,
+                    connection: handle,
+                });
+            }
+        }
+        connection.establish(&mut core.shared, identity);
+    }
+
+    pub(in crate::endpoint) fn on_attempt_closed(
+        &mut self,
+        core: &mut Core,
+        handle: ConnectionHandle,
+        gateway: PeerId,
+    ) {
+        let Some(position) = self.dials.find_by_attempt(handle) else {
+            return;
+        };
+        self.request_advance();
+        let dial = &mut self.dials.active[position];
+        dial.attempts.retain(|attempt| attempt.handle != handle);
+        if dial.attempts.is_empty() {
+            dial.next_attempt_time = Instant::ZERO;
+        }
+        match core
+            .connections
+            .get(handle)
+            .and_then(Connection::close_reason)
+            .cloned()
+        {
+            Some(ConnectionError::ConnectTimeout) => self.dials.window.on_timeout(),
+            None | Some(ConnectionError::StatelessReset) => {}
+            // The NAT rebound the link after a Retry.
+            Some(ConnectionError::PeerTransport(error))
+                if error.code == ErrorCode::INVALID_TOKEN =>
+            {
+                dial.next_attempt_time = core.shared.now + STAGE_DELAY
+            }
+            Some(error) => self.reject_gateway(core, position, gateway, error),
+        }
+    }
+
+    pub(super) fn reject_gateway(
+        &mut self,
+        core: &Core,
+        position: usize,
+        gateway: PeerId,
+        error: ConnectionError,
+    ) {
+        let dial = &mut self.dials.active[position];
+        if !dial.rejected.contains(&gateway) {
+            dial.rejected.push(gateway);
+        }
+        dial.error = error;
+        dial.next_attempt_time = Instant::ZERO;
+        if !(0..self.gateways.len()).any(|gateway| dial.may_try(gateway)) {
+            dial.deadline = core.shared.now;
+        }
+    }
+}
