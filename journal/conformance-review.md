@@ -152,7 +152,7 @@ observations, and a client only requests them.
 | 8.1.3 | A Retry token is not used for later connections | Met | `endpoint/client.rs` |
 | 8.1.3 | Tokens cannot be linked to their connection | Met | `crypto/token.rs` |
 | 8.1.3 | Each is unique | Met | `crypto/token.rs` |
-| 8.1.3 | A token goes only to its server | Met | `endpoint/dial.rs` |
+| 8.1.3 | A token goes only to its server | Met | `endpoint/dial/` |
 | 8.1.3 | A Retry token is used at once | Met | `connection/handshake.rs` |
 | 8.1.3 | The server tries to validate a token | Met | `endpoint/accept.rs` |
 | 8.1.4 | Tokens are hard to guess | Met | `crypto/token.rs` |
