@@ -52,6 +52,11 @@ fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
         })
 }
 
+/// For an address that the peer is known to have used, so one challenge at a time is enough.
+fn create_revalidation(probe_timeout: Duration) -> Validation {
+    Validation::new(1, probe_timeout, VALIDATION_TIMEOUT, VALIDATION_TIMEOUT)
+}
+
 /// Whether `peer` has validated `route`, and is sending from it.
 fn is_active_address(shared: &Shared, peer: PeerId, route: Route) -> bool {
     shared.links.find(peer, route).is_some_and(|link| {
@@ -186,9 +191,7 @@ impl Connection {
 
     fn start_own_validation(&mut self, probe_timeout: Duration, index: usize) {
         let validation = &mut self.paths[index].get_checks_mut().validation;
-        validation.get_or_insert_with(|| {
-            Validation::new(1, probe_timeout, VALIDATION_TIMEOUT, VALIDATION_TIMEOUT)
-        });
+        validation.get_or_insert_with(|| create_revalidation(probe_timeout));
     }
 
     /// When a forged copy wins the race, the genuine packet is the duplicate. Its source still shows
@@ -411,9 +414,9 @@ impl Connection {
                 // The amplification limit does not apply to an address that this peer has validated.
                 candidate.credit = candidate.credit.max(REVIVAL_CREDIT);
                 candidate.last_received = shared.now;
-                candidate.validation.get_or_insert_with(|| {
-                    Validation::new(1, probe_timeout, VALIDATION_TIMEOUT, VALIDATION_TIMEOUT)
-                });
+                candidate
+                    .validation
+                    .get_or_insert_with(|| create_revalidation(probe_timeout));
             }
         }
     }
@@ -441,12 +444,7 @@ impl Connection {
                 && is_active_address(shared, link.peer, route)
             {
                 let candidate = Candidate {
-                    validation: Some(Validation::new(
-                        1,
-                        probe_timeout,
-                        VALIDATION_TIMEOUT,
-                        VALIDATION_TIMEOUT,
-                    )),
+                    validation: Some(create_revalidation(probe_timeout)),
                     credit: 4 * REVIVAL_CREDIT,
                     ..Candidate::new(now, route, false)
                 };
