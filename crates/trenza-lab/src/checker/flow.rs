@@ -17,6 +17,8 @@ use crate::time::{
 
 /// Payload counts for `goodput_percent` if it is read within this time after the window.
 const GOODPUT_MARGIN: Time = 2 * SECOND;
+/// A shorter stall takes less than half of any recovery bound.
+const MIN_STALL: Time = SECOND / 2;
 
 /// A flow with the connections that carried it.
 pub struct FlowChecker<'a, 'b, 'c> {
@@ -120,13 +122,47 @@ impl FlowChecker<'_, '_, '_> {
     fn check_recovery(&mut self, stalls: &[Period]) {
         let flow = self.history.flow;
         let uses_metered = matches!(flow.class(), FlowClass::Monitor | FlowClass::Command);
-        for stall in stalls.iter().filter(|stall| measure(stall) >= SECOND) {
+        for stall in stalls.iter().filter(|stall| measure(stall) >= MIN_STALL) {
             let parts = subtract_periods(stall.clone(), &self.list_excluded_periods());
             let links = self
                 .vehicle
                 .links
                 .iter()
                 .filter(|link| uses_metered || !link.link.is_metered);
+            let describe = |interface, usable_start, bound| {
+                let [start, end, usable_start] =
+                    [stall.start, stall.end, usable_start].map(to_seconds);
+                let bound = to_milliseconds(bound);
+                format!(
+                    "no read from {start:.3} s to {end:.3} s, although {interface} was usable from {usable_start:.3} s (bound {bound:.0} ms)"
+                )
+            };
+            let ratios = links.clone().flat_map(|link| {
+                let usable = parts
+                    .iter()
+                    .flat_map(|part| link.list_usable_parts(part.clone()));
+                usable.map(|(part, bound)| {
+                    (
+                        measure(&part) as f64 / bound as f64,
+                        part,
+                        bound,
+                        link.link.interface,
+                    )
+                })
+            });
+            if let Some((ratio, part, bound, interface)) =
+                ratios.max_by(|first, second| first.0.total_cmp(&second.0))
+            {
+                for mut selection in self
+                    .vehicle
+                    .tallies
+                    .select_flow(Metric::RecoveryBoundRatio, flow)
+                {
+                    selection.add(part.end - 1, ratio, || {
+                        describe(interface, part.start, bound)
+                    });
+                }
+            }
             let violations = links.filter_map(|link| {
                 Some((
                     parts
@@ -138,10 +174,10 @@ impl FlowChecker<'_, '_, '_> {
             let Some((period, interface)) = violations.min_by_key(|(period, _)| period.end) else {
                 continue;
             };
-            let [start, end, usable_start] = [stall.start, stall.end, period.start].map(to_seconds);
-            let bound = to_milliseconds(measure(&period));
             for mut selection in self.select(Metric::RecoveryViolationCount) {
-                selection.add(period.end - 1, 1.0, || format!("no read from {start:.3} s to {end:.3} s, although {interface} was usable from {usable_start:.3} s (bound {bound:.0} ms)"));
+                selection.add(period.end - 1, 1.0, || {
+                    describe(interface, period.start, measure(&period))
+                });
             }
         }
     }

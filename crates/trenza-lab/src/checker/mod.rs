@@ -80,7 +80,7 @@ fn compute_value(
         | SpoofedMigrationCount
         | UnreportedCrashCount
         | HealthyPathCloseCount => Some(tally.sum),
-        AmplificationRatio | CrashReportMs | ReconnectMs => {
+        AmplificationRatio | RecoveryBoundRatio | CrashReportMs | ReconnectMs => {
             tally.find_percentile(check.percentile).or(Some(0.0))
         }
         MonitorExcessAgeMs | MonitorAgeMs | DeliveryGapMs | MonitorGapMs => {

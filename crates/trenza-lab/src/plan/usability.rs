@@ -106,25 +106,26 @@ impl Usability {
     }
 
     /// The first period within `stall` that is usable throughout and as long as the recovery bound.
-    /// Where the RTT changes within the period, its largest value counts.
     pub fn find_recovery_period(&self, stall: &Period) -> Option<Period> {
+        self.list_usable_parts(stall.clone())
+            .find(|(part, bound)| measure(part) >= *bound)
+            .map(|(part, bound)| part.start..part.start + bound)
+    }
+
+    /// Each run of adjacent segments within `stall`, in order of start and end, with its recovery
+    /// bound. Where the RTT changes within a run, its largest value counts.
+    pub fn list_usable_parts(&self, stall: Period) -> impl Iterator<Item = (Period, Time)> {
         let segments = self.get_segments_from(stall.start);
         let count = segments.partition_point(|segment| segment.period.start < stall.end);
-        (0..count).find_map(|first| {
-            let start = segments[first].period.start.max(stall.start);
-            let (mut end, mut bound) = (start, 0);
-            for segment in &segments[first..count] {
-                if segment.period.start > end {
-                    break;
-                }
-                end = segment.period.end.min(stall.end);
-                bound = bound.max(segment.recovery_bound);
-                if end - start >= bound {
-                    return Some(start..start + bound);
-                }
-            }
-            None
-        })
+        let runs = segments[..count].chunk_by(|first, next| first.period.end >= next.period.start);
+        runs.flat_map(|run| (0..run.len()).map(|first| &run[first..]))
+            .flat_map(move |run| {
+                let start = run[0].period.start.max(stall.start);
+                run.iter().scan(0, move |bound, segment| {
+                    *bound = segment.recovery_bound.max(*bound);
+                    Some((start..segment.period.end.min(stall.end), *bound))
+                })
+            })
     }
 }
 

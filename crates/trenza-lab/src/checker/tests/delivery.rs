@@ -39,6 +39,17 @@ fn stall_counts_from_one_second_plus_three_round_trips() {
 }
 
 #[test]
+fn bound_ratio_divides_the_longest_stall_by_its_bound() {
+    let plan = create_plan("");
+    for (length_ms, expected_ratio) in [(400, 0.0), (840, 0.75), (2240, 2.0)] {
+        let stall = 10 * SECOND..10 * SECOND + length_ms * MILLISECOND;
+        let recording = record_stall(&plan, MONITOR, stall);
+        let ratio = measure_metric(&plan, &recording, Metric::RecoveryBoundRatio);
+        assert!((ratio - expected_ratio).abs() < 0.02, "{ratio}");
+    }
+}
+
+#[test]
 fn metered_link_sets_the_bound_only_for_the_monitor() {
     // The satellite's bound is 1 s + 3 x (600 + 50) ms.
     assert_eq!(count_violations(CELL_OUTAGE, MONITOR, 2929), 0.0);
