@@ -10,6 +10,7 @@ mod greeting;
 mod handshake_queue;
 mod prefetch;
 mod receive;
+mod reset_batch;
 mod server;
 mod table;
 mod transmit;
@@ -148,6 +149,7 @@ impl Endpoint {
                 .drain
                 .as_ref()
                 .map_or(Instant::NEVER, drain::Drain::next_deadline)
+                .min(server.resets.deadline())
                 .min(server.next_handshake_time(&self.core.shared)),
         };
         Some(self.core.next_deadline().min(role_deadline))

@@ -111,7 +111,7 @@ impl Endpoint {
                 Outcome::Consumed => {
                     // RFC 9000 section 10.3: a stateless reset may look like any packet.
                     if let Some(token) = token.filter(|_| !is_recognized) {
-                        self.core.handle_reset_token(route, token);
+                        self.detect_reset(route, token);
                     }
                     return;
                 }
@@ -120,12 +120,17 @@ impl Endpoint {
         }
         if !is_recognized {
             self.core.shared.stats.dropped_packets += 1;
-            if let Some(token) = token
-                && !self.core.handle_reset_token(route, token)
-                && let Role::Server(server) = &mut self.role
-            {
-                server.share_reset_token(self.core.shared.now, route, token);
+            if let Some(token) = token {
+                self.detect_reset(route, token);
             }
+        }
+    }
+
+    fn detect_reset(&mut self, route: Route, token: ResetToken) {
+        if !self.core.handle_reset_token(route, token)
+            && let Role::Server(server) = &mut self.role
+        {
+            server.share_reset_token(route, token);
         }
     }
 

@@ -12,18 +12,14 @@ use rustls::pki_types::CertificateDer;
 use super::drain::Drain;
 use super::handshake_queue::HandshakeQueue;
 use super::receive::{Input, Origin, Outcome};
+use super::reset_batch::{PossibleResets, ResetBatch};
 use super::{Core, Endpoint, Role, ServerConfig};
 use crate::connection::{Connection, Control, Notice, Registration};
 use crate::connection_id::LocalId;
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::{Peer, PeerId};
-use crate::rate_limit::RateLimit;
 use crate::wire::{ConnectionId, Header, ResetToken};
 use crate::{ConnectionHandle, Instant, PathId, PeerIdentity, Route, Steering};
-
-/// A stateless reset has a random connection ID, so every worker has to see it. This bounds the cost
-/// of undecryptable datagrams.
-const SHARED_TOKENS_PER_SECOND: u64 = 1000;
 
 /// A message from one worker of a server to another.
 pub struct Handover(Message);
@@ -31,7 +27,7 @@ pub struct Handover(Message);
 enum Message {
     Datagram(Route, Vec<u8>),
     Connection(Box<Connection>),
-    ResetToken(Route, ResetToken),
+    Resets(PossibleResets),
 }
 
 pub(super) struct Server {
@@ -53,7 +49,7 @@ pub(super) struct Server {
     /// Handshake IDs of the connections that moved away, with their workers, while they exist.
     forwards: KeyedMap<ConnectionId, (u16, Weak<()>)>,
     outbox: VecDeque<(u16, Handover)>,
-    shared_token_limit: RateLimit<100>,
+    pub(super) resets: ResetBatch,
 }
 
 impl Server {
@@ -72,7 +68,7 @@ impl Server {
             adopted: KeyedMap::with_hasher(hash_key),
             forwards: KeyedMap::with_hasher(hash_key),
             outbox: VecDeque::new(),
-            shared_token_limit: RateLimit::default(),
+            resets: ResetBatch::default(),
         }
     }
 
@@ -119,15 +115,18 @@ impl Server {
         self.admit_client(core, input)
     }
 
-    pub(super) fn share_reset_token(&mut self, now: Instant, route: Route, token: ResetToken) {
-        if self.config.worker_count > 1 && self.shared_token_limit.is_available(now) {
-            self.shared_token_limit
-                .spend(now, 1, SHARED_TOKENS_PER_SECOND);
-            let others =
-                (0..self.config.worker_count).filter(|worker| *worker != self.worker_index);
-            self.outbox
-                .extend(others.map(|worker| (worker, Handover(Message::ResetToken(route, token)))));
+    pub(super) fn share_reset_token(&mut self, route: Route, token: ResetToken) {
+        if self.config.worker_count > 1
+            && let Some(resets) = self.resets.push(route, token)
+        {
+            self.broadcast_resets(&resets);
         }
+    }
+
+    fn broadcast_resets(&mut self, resets: &PossibleResets) {
+        let others = (0..self.config.worker_count).filter(|worker| *worker != self.worker_index);
+        self.outbox
+            .extend(others.map(|worker| (worker, Handover(Message::Resets(resets.clone())))));
     }
 
     /// After a long-header packet: drops a connection that has seen no valid packet, and places one
@@ -294,6 +293,9 @@ impl Endpoint {
         let Role::Server(server) = &mut self.role else {
             return None;
         };
+        if let Some(resets) = server.resets.take_due(self.core.shared.now) {
+            server.broadcast_resets(&resets);
+        }
         server.outbox.pop_front()
     }
 
@@ -304,8 +306,10 @@ impl Endpoint {
             (Message::Datagram(route, mut datagram), _) => {
                 self.route_datagram(route, &mut datagram, Origin::Worker)
             }
-            (Message::ResetToken(route, token), _) => {
-                self.core.handle_reset_token(route, token);
+            (Message::Resets(resets), _) => {
+                for &(route, token) in resets.iter() {
+                    self.core.handle_reset_token(route, token);
+                }
             }
             (Message::Connection(connection), Role::Server(server)) => {
                 server.adopt_connection(&mut self.core, connection)

@@ -7,7 +7,7 @@ use trenza_emulator::RebindMode;
 use trenza_proto::{Class, ConnectionError, InterfaceConfig};
 
 use crate::feed::{Feed, run_feeds};
-use crate::network::{Network, Pair, Setup, build_link, milliseconds};
+use crate::network::{Network, Pair, Setup, build_link, get_node_address, milliseconds};
 
 fn connect_to_cluster(node_count: u8) -> (Network, Pair) {
     let mut setup = Setup::new(
@@ -201,4 +201,36 @@ fn a_draining_node_drops_a_connection_that_no_client_has_used() {
     network.nodes[0].workers[0].start_draining(now);
     network.run_for(Duration::from_secs(6));
     assert_eq!(get_stats(&network).connection_count, 0);
+}
+
+#[test]
+fn stateless_resets_reach_their_worker_during_a_flood() {
+    let mut network = Setup::new([build_link(10_000, 30, 0.0)], 1, 8).start();
+    let pairs: Vec<_> = (0..8).map(|_| network.connect(Class::Standard)).collect();
+    network.run_for(Duration::from_secs(1));
+    // The handshake's path has no reset token of the client.
+    network.set_link_up(0, true);
+    network.run_for(Duration::from_secs(1));
+    network.restart_client();
+    for pair in &pairs {
+        let mut connection = network.borrow_server(pair.server);
+        connection
+            .send_datagram(vec![0; 100].into(), Class::Standard, None)
+            .unwrap();
+    }
+    let source = ([127, 9, 9, 9], 1).into();
+    network.run_until(milliseconds(90), |network| {
+        for byte in 0..=u8::MAX {
+            let mut datagram = [byte; 50];
+            datagram[0] = 0x40;
+            network.deliver_to_node(source, get_node_address(0), &mut datagram);
+        }
+        false
+    });
+    for pair in pairs {
+        assert_eq!(
+            network.borrow_server(pair.server).close_reason(),
+            Some(&ConnectionError::StatelessReset)
+        );
+    }
 }
