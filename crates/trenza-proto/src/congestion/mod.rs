@@ -149,6 +149,10 @@ impl Congestion {
             CongestionAlgorithm::MaxFilter => AnyController::MaxFilter(MaxFilter::new(now)),
             CongestionAlgorithm::Cubic => AnyController::Cubic(Cubic::new(now, INITIAL_WINDOW)),
         };
+        Self::with_controller(controller, now)
+    }
+
+    fn with_controller(controller: AnyController, now: Instant) -> Self {
         Self {
             pacer: Pacer::new(now, controller.get().pacing_rate(), INITIAL_BALANCE),
             bypass_pacer: Pacer::new(now, BYPASS_SHARE * controller.get().rate(), 0.0),
@@ -264,13 +268,18 @@ impl Congestion {
     /// The state for this link at a new address, with nothing in flight. Only a change of the port
     /// keeps the window (RFC 9000 section 9.4).
     pub fn inherit(&self, now: Instant, port_only: bool) -> Self {
-        let mut inherited = self.clone();
-        match &mut inherited.controller {
+        match &self.controller {
             _ if port_only => {}
-            AnyController::Model(model) => model.start_careful_resume(),
+            AnyController::Model(model) => {
+                return Self::with_controller(
+                    AnyController::Model(model.create_successor(now)),
+                    now,
+                );
+            }
             AnyController::MaxFilter(_) => return Self::new(CongestionAlgorithm::MaxFilter, now),
             AnyController::Cubic(_) => return Self::new(CongestionAlgorithm::Cubic, now),
         }
+        let mut inherited = self.clone();
         inherited.flight.bytes = 0;
         inherited.on_outage_end(now);
         inherited

@@ -54,3 +54,17 @@ proptest! {
         prop_assert!(congestion.next_send_time(now, trenza_proto::Class::Bulk) < latest_allowed);
     }
 }
+
+/// RFC 9000 section 9.4.
+#[test]
+fn new_ip_address_starts_from_initial_values() {
+    let now = Instant::ZERO + Duration::from_secs(1);
+    let get_values = |congestion: &Congestion| (congestion.window(), congestion.rate());
+    let mut congestion = Congestion::new(CongestionAlgorithm::Model, now);
+    let initial = get_values(&congestion);
+    let mut rtt = RttEstimator::new(Duration::from_millis(150));
+    rtt.update(now, Duration::from_millis(10), Duration::ZERO);
+    congestion.on_ack_end(now, &rtt, true);
+    assert_ne!(get_values(&congestion.inherit(now, true)), initial);
+    assert_eq!(get_values(&congestion.inherit(now, false)), initial);
+}

@@ -80,6 +80,15 @@ struct Observation {
     filtered_queue: f32,
 }
 
+/// What Careful Resume remembers of the previous address.
+#[derive(Clone, Copy, Debug)]
+struct SavedPath {
+    window: f32,
+    capacity: Capacity,
+    target: Target,
+    baseline: Baseline,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Model {
     baseline: Baseline,
@@ -95,8 +104,8 @@ pub(super) struct Model {
     /// Grows by the acknowledged bytes, so that the window at most doubles in a round trip, however
     /// far the estimate of the rate jumps.
     proven_window: f32,
-    /// The window that a confirmed RTT will grant at a new address.
-    resume_window: Option<f32>,
+    /// Present until the first RTT sample at a new address.
+    saved_path: Option<SavedPath>,
     /// The rate when the queue was last near its target.
     settled_rate: f32,
     /// The recent peak of the ACKs' extra delay, which the window has to cover.
@@ -119,7 +128,7 @@ impl Model {
             sent_bytes: 0,
             sampled_bytes: 0,
             proven_window: INITIAL_WINDOW,
-            resume_window: None,
+            saved_path: None,
             settled_rate: 0.0,
             return_excess: 0.0,
             burst_start: now,
@@ -128,11 +137,19 @@ impl Model {
         }
     }
 
-    /// Returns to the initial window until an RTT sample confirms the path, and then jumps to half
-    /// of the present window (Careful Resume). Delay and loss make it retreat as at any other time.
-    pub fn start_careful_resume(&mut self) {
-        self.resume_window = self.resume_window.or(Some(self.window() / 2.0));
-        self.proven_window = INITIAL_WINDOW;
+    /// A model with initial values (RFC 9000 section 9.4), which jumps to half of this one's window if
+    /// its first RTT sample matches (Careful Resume). Delay and loss make it retreat as at any other time.
+    pub fn create_successor(&self, now: Instant) -> Self {
+        let current = self.baseline.has_sample().then(|| SavedPath {
+            window: self.window(),
+            capacity: self.capacity,
+            target: self.target,
+            baseline: self.baseline,
+        });
+        Self {
+            saved_path: self.saved_path.or(current),
+            ..Self::new(now)
+        }
     }
 
     fn compute_desired_window(&self) -> f32 {
@@ -152,23 +169,20 @@ impl Model {
 
     /// Handles the first RTT sample of the link, or of its new address.
     fn confirm_path(&mut self, now: Instant, rtt: f32) {
-        if let Some(window) = self.resume_window.take() {
-            let expected = self.baseline.rtt();
-            let tolerance = expected / 2.0 + 4.0 * self.baseline.noise() + RESUME_RTT_TOLERANCE;
-            if (rtt - expected).abs() < tolerance {
-                self.proven_window = self.proven_window.max(window);
-            } else {
-                *self = Self {
-                    sent_bytes: self.sent_bytes,
-                    ..Self::new(now)
-                };
-                self.queue = QueueModel::new(now, self.sent_bytes);
-            }
+        if self.baseline.has_sample() {
+            return;
         }
-        if !self.baseline.has_sample() {
-            self.baseline = Baseline::new(now, rtt);
-            self.capacity = Capacity::new(INITIAL_WINDOW / rtt.max(MIN_INITIAL_RTT));
-            self.drain.postpone(now, &self.baseline);
+        self.baseline = Baseline::new(now, rtt);
+        self.capacity = Capacity::new(INITIAL_WINDOW / rtt.max(MIN_INITIAL_RTT));
+        self.drain.postpone(now, &self.baseline);
+        if let Some(saved) = self.saved_path.take()
+            && (rtt - saved.baseline.rtt()).abs()
+                < saved.baseline.rtt() / 2.0 + 4.0 * saved.baseline.noise() + RESUME_RTT_TOLERANCE
+        {
+            (self.capacity, self.target) = (saved.capacity, saved.target);
+            self.capacity.restart_interval();
+            self.baseline = saved.baseline;
+            self.proven_window = self.proven_window.max(saved.window / 2.0);
         }
     }
 
