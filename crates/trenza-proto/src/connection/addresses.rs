@@ -11,7 +11,6 @@ use super::receive::Arrival;
 use super::{Connection, Shared};
 use crate::link::{INITIAL_RTT, LinkHealth, LinkId, MAX_FIRST_RTT, PeerId};
 use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation};
-use crate::wire::{Frame, Frames};
 use crate::{Route, Side};
 
 /// RFC 9000 section 8.2.4: three times the initial PTO.
@@ -105,9 +104,9 @@ impl Connection {
     ) {
         let (index, now) = (arrival.path_index, shared.now);
         let probe_timeout = self.get_path_probe_timeout(shared, index);
-        let checks = self.paths[index].get_checks_mut();
-        if checks.find_candidate(arrival.route).is_none() {
-            if let Some(evicted) = checks.select_eviction(arrival.is_duplicate) {
+        let path = &mut self.paths[index];
+        if path.find_candidate_mut(arrival.route).is_none() && path.can_add_candidate() {
+            if let Some(evicted) = path.select_eviction(arrival.is_duplicate) {
                 self.remove_candidate(shared, index, evicted);
             }
             self.add_candidate(
@@ -171,6 +170,8 @@ impl Connection {
             if !self.settle_candidates(shared, index) && is_new_target {
                 self.challenge_own_address(shared, index);
             }
+        } else {
+            self.settle_candidates(shared, index);
         }
     }
 
@@ -201,7 +202,6 @@ impl Connection {
         shared: &mut Shared,
         arrival: &Arrival,
         length: usize,
-        payload: &[u8],
     ) {
         if shared.side == Side::Client {
             return;
@@ -241,10 +241,9 @@ impl Connection {
                 self.follow_source(shared, arrival, true);
             }
         }
-        for frame in Frames::new(payload).flatten() {
-            if let Frame::PathChallenge(data) = frame {
-                self.queue_response(arrival, data);
-            }
+        for candidate in &mut self.paths[arrival.path_index].get_checks_mut().candidates {
+            candidate.is_suspected_copier =
+                candidate.route != arrival.route && (is_own_address || candidate.proof.is_none());
         }
     }
 
@@ -275,7 +274,8 @@ impl Connection {
                 {
                     candidate.validation = None;
                     candidate.proof = Some((shared.now - challenge.time, challenge.is_padded));
-                    self.settle_candidates(shared, index);
+                    // The rest of the packet may have a challenge for one of the candidates.
+                    self.needs_path_review = true;
                     return;
                 }
             }
@@ -327,6 +327,10 @@ impl Connection {
         let Some(position) = checks.candidates.iter().rposition(is_ready) else {
             return false;
         };
+        let target = checks.candidates[position].route;
+        if path.iter_due_responses().any(|route| route != target) {
+            return false;
+        }
         let Some(link) = self.find_target_link(shared, index, &checks.candidates[position]) else {
             return false;
         };

@@ -5,20 +5,14 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::lifecycle::MIGRATION_CHALLENGE_INTERVAL;
-use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
-use super::receive::Arrival;
+use super::packet::Packet;
 use super::{Connection, Shared};
 use crate::link::BASE_MTU;
-use crate::path::{Candidate, Path, SentChallenge, Validation};
-use crate::wire::{ConnectionId, Frame};
+use crate::path::{Candidate, MIN_CREDIT, Path, PathState, SentChallenge, Validation};
+use crate::wire::Frame;
 use crate::{Instant, Route, Side, Transmit};
 
-/// Credit for the smallest packet with a challenge and an observed address.
-const MIN_CREDIT: u64 = SHORT_PACKET_OVERHEAD as u64 + 24;
 const PADDED_LENGTH: usize = BASE_MTU as usize;
-/// Congestion control for padded responses. A stalled queue releases a dozen challenges at once.
-/// A faster link may spend a sixth of its rate.
-const RESPONSES_PER_SECOND: u64 = 7;
 /// With many connections, their rescues need the capacity that each padded response takes.
 const CROWDED_SPACING: Duration = Duration::from_millis(150);
 
@@ -26,17 +20,6 @@ const CROWDED_SPACING: Duration = Duration::from_millis(150);
 /// keeps one lost packet from costing a satellite link most of a second.
 pub(super) fn get_challenge_spacing(probe_timeout: Duration) -> Duration {
     (probe_timeout / 3).clamp(Duration::from_millis(20), Duration::from_millis(300))
-}
-
-fn get_candidate_id(path: &Path, candidate: &Candidate) -> Option<ConnectionId> {
-    Some(
-        if candidate.needs_own_id {
-            candidate.own_id?
-        } else {
-            path.remote_id?
-        }
-        .id,
-    )
 }
 
 fn get_send_time(validation: Option<&Validation>, has_other_frames: bool) -> Instant {
@@ -48,7 +31,7 @@ fn get_send_time(validation: Option<&Validation>, has_other_frames: bool) -> Ins
 }
 
 fn get_candidate_send_time(path: &Path, candidate: &Candidate) -> Instant {
-    if candidate.credit < MIN_CREDIT || get_candidate_id(path, candidate).is_none() {
+    if !candidate.has_credit() || path.get_candidate_id(candidate).is_none() {
         return Instant::NEVER;
     }
     // An acknowledgment never uses the credit that the next challenge needs.
@@ -62,12 +45,7 @@ fn get_candidate_send_time(path: &Path, candidate: &Candidate) -> Instant {
 fn get_own_send_time(path: &Path) -> Instant {
     match (&path.checks, path.sending_link_id()) {
         (Some(checks), Some(_)) => {
-            let challenge_time = get_send_time(checks.validation.as_ref(), false);
-            if checks.responses.is_empty() {
-                challenge_time
-            } else {
-                challenge_time.min(checks.response_time)
-            }
+            get_send_time(checks.validation.as_ref(), !checks.responses.is_empty())
         }
         _ => Instant::NEVER,
     }
@@ -86,16 +64,6 @@ pub(super) fn get_validation_send_time(path: &Path) -> Instant {
 }
 
 impl Connection {
-    /// RFC 9000 section 8.2.2: the response goes to the address that the challenge came from.
-    pub(super) fn queue_response(&mut self, arrival: &Arrival, data: u64) {
-        let path = &mut self.paths[arrival.path_index];
-        if path.is_at(arrival.route) {
-            path.get_checks_mut().responses.push(data);
-        } else if let Some(candidate) = path.find_candidate_mut(arrival.route) {
-            candidate.responses.push(data);
-        }
-    }
-
     /// These packets are not in flight: they have their own timer, and their loss is no congestion.
     pub(super) fn write_validation_packet(
         &mut self,
@@ -104,6 +72,9 @@ impl Connection {
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let candidate_count = self.paths[index].checks.as_ref()?.candidates.len();
+        // A move waits for the responses to the addresses that it gives up.
+        self.needs_path_review |=
+            candidate_count > 0 && self.paths[index].iter_due_responses().next().is_some();
         (0..candidate_count)
             .find_map(|position| self.write_to_candidate(shared, index, position, buffer))
             .or_else(|| self.write_to_own_address(shared, index, buffer))
@@ -122,24 +93,8 @@ impl Connection {
         }
         let checks = path.get_checks_mut();
         let challenge = start_challenge(shared, checks.validation.as_mut(), true);
-        if shared.side == Side::Client && self.peer.fleet_extension && challenge.is_none() {
-            let rate = RESPONSES_PER_SECOND
-                .max(shared.links[link].congestion.rate() / (6 * PADDED_LENGTH as u64));
-            let limit = &mut shared.links[link].response_limit;
-            let has_waited = std::mem::take(&mut checks.response_time) > Instant::ZERO;
-            if !limit.is_available(now) {
-                // Responses wait for one turn only, or old ones would hold up the one that is needed.
-                if has_waited {
-                    checks.responses = Default::default();
-                } else {
-                    checks.response_time = limit.available_time();
-                }
-                return None;
-            }
-            limit.spend(now, 1, rate);
-        }
-        let mut responses = std::mem::take(&mut checks.responses);
-        let response = responses.pop();
+        let responses = checks.responses.take(PADDED_LENGTH);
+        let has_response = !responses.is_empty();
         let length = self
             .write_packet(
                 shared,
@@ -147,25 +102,22 @@ impl Connection {
                 id,
                 &mut buffer[..PADDED_LENGTH],
                 |connection, shared, packet| {
-                    write_validation_frames(packet, response, challenge);
-                    while let Some(earlier) = responses.pop() {
-                        packet.writer.put_frame(&Frame::PathResponse(earlier));
-                    }
+                    write_validation_frames(packet, &responses, challenge);
                     connection.write_announcement(shared, index, packet);
                     // RFC 9000 section 9.3.3: a non-probing frame moves the path back from a forged address.
-                    if response.is_some() && !connection.write_own_ack(shared, index, packet) {
+                    if has_response && !connection.write_own_ack(shared, index, packet) {
                         packet.writer.put_frame(&Frame::Ping);
                     }
                     packet.pad();
                 },
             )?
             .length;
-        if response.is_some() {
+        if has_response {
             shared.links.mark_ready(link);
         }
         let link = &mut shared.links[link];
         link.on_packet_sent(now, length);
-        if response.is_some() {
+        if has_response {
             link.health.on_response_sent(now, link.probe_timeout());
         }
         Some(Transmit::from_datagram(route, length))
@@ -182,8 +134,10 @@ impl Connection {
         self.defer_shared_challenge(shared, index, position);
         let path = &self.paths[index];
         let candidate = &path.checks.as_ref()?.candidates[position];
-        let id = get_candidate_id(path, candidate)
-            .filter(|_| get_candidate_send_time(path, candidate) <= now)?;
+        let id = path
+            .get_candidate_id(candidate)
+            .filter(|_| get_candidate_send_time(path, candidate) <= now)?
+            .id;
         let path_id = path.id;
         let candidate = &mut self.paths[index].get_checks_mut().candidates[position];
         let (route, limit) = (
@@ -192,7 +146,8 @@ impl Connection {
         );
         let has_ack = shared.side == Side::Server && candidate.is_target;
         candidate.is_ack_due = false;
-        let response = candidate.responses.pop();
+        let responses = candidate.responses.take(limit);
+        let has_response = !responses.is_empty();
         let challenge = start_challenge(
             shared,
             candidate.validation.as_mut(),
@@ -205,7 +160,7 @@ impl Connection {
                 id,
                 &mut buffer[..limit],
                 |connection, shared, packet| {
-                    write_validation_frames(packet, response, challenge);
+                    write_validation_frames(packet, &responses, challenge);
                     if challenge.is_some() {
                         connection.write_observation(shared, route, packet);
                     }
@@ -217,14 +172,18 @@ impl Connection {
                             &mut packet.writer,
                         );
                         connection.streams.write_report_copies(&mut packet.writer);
-                        if limit == PADDED_LENGTH && challenge.is_some() {
+                        // Multipath section 3.1: a new path gets no data before its validation.
+                        if limit == PADDED_LENGTH
+                            && challenge.is_some()
+                            && connection.paths[index].state == PathState::Open
+                        {
                             connection.write_rescue_copies(shared, index, packet);
                         }
                     } else if shared.side == Side::Client {
                         connection.write_missing_id(shared, path_id, packet);
                     }
                     // RFC 9000 sections 8.2.1 and 8.2.2: padded unless the amplification limit forbids it.
-                    if limit == PADDED_LENGTH && response.or(challenge).is_some() {
+                    if limit == PADDED_LENGTH && (has_response || challenge.is_some()) {
                         packet.pad();
                     }
                 },
@@ -247,7 +206,7 @@ impl Connection {
             });
         }
         let candidate = &mut self.paths[index].get_checks_mut().candidates[position];
-        if candidate.credit >= MIN_CREDIT
+        if candidate.has_credit()
             && let Some(validation) = candidate
                 .validation
                 .as_mut()
@@ -293,12 +252,9 @@ fn start_challenge(
     Some(data)
 }
 
-fn write_validation_frames(packet: &mut Packet<'_>, response: Option<u64>, challenge: Option<u64>) {
-    for frame in response
-        .map(Frame::PathResponse)
-        .into_iter()
-        .chain(challenge.map(Frame::PathChallenge))
-    {
+fn write_validation_frames(packet: &mut Packet<'_>, responses: &[u64], challenge: Option<u64>) {
+    let responses = responses.iter().copied().map(Frame::PathResponse);
+    for frame in responses.chain(challenge.map(Frame::PathChallenge)) {
         packet.writer.put_frame(&frame);
     }
 }

@@ -87,7 +87,7 @@ impl Connection {
                 frame_type,
                 reason,
             } => return Err(decode_close(code, frame_type, reason)),
-            Frame::PathChallenge(data) => self.queue_response(arrival, data),
+            Frame::PathChallenge(data) => self.queue_response(shared, arrival, data),
             Frame::PathResponse(data) => self.handle_response(shared, data),
             Frame::ObservedAddress { sequence, address } => {
                 self.handle_observation(shared, arrival, sequence, address)

@@ -198,9 +198,8 @@ impl Connection {
                 .iter()
                 .any(|path| path.link_id() == Some(link_id));
             // An announcement is no data, so it need not wait for the validation (multipath section 3.1).
-            let may_announce = !has_working_path && link.is_working();
             if is_covered
-                || (link.validator.is_some() && !may_announce)
+                || (link.validator.is_some() && !link.is_working())
                 || (has_working_path && self.timers.is_path_opening_delayed(shared.now))
             {
                 continue;
@@ -217,6 +216,7 @@ impl Connection {
         let routes: SmallVec<[Route; 4]> = migration_targets
             .iter()
             .map(|link| shared.links[*link].route)
+            .chain(self.paths.iter().flat_map(Path::iter_due_responses))
             .collect();
         self.cancel_migrations(shared, |route| !routes.contains(&route));
         for link in migration_targets {

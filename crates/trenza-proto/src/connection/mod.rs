@@ -24,6 +24,7 @@ mod receive;
 mod redundancy;
 mod remote_ids;
 mod rescue;
+mod responses;
 mod schedule;
 mod shared;
 mod timers;

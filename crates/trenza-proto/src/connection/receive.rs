@@ -142,7 +142,11 @@ impl Connection {
         if self.paths[index].received.is_duplicate(opened.number) {
             shared.stats.dropped_packets += 1;
             arrival.is_duplicate = true;
-            self.handle_duplicate(shared, &arrival, packet.len(), payload);
+            self.handle_duplicate(shared, &arrival, packet.len());
+            return Ok(Reception::NeedsUpdate);
+        }
+        if !self.admit_challenges(shared, &arrival, payload) {
+            shared.stats.dropped_packets += 1;
             return Ok(Reception::NeedsUpdate);
         }
         let id = PacketId(Level::Application, local.path, opened.number);

@@ -43,6 +43,8 @@ const MAX_RTT_MARGIN: Duration = Duration::from_millis(150);
 /// On a slower link the failure verdict takes too long to wait for it before turning to a backup.
 pub(crate) const SLOW_VERDICT_RTT: Duration = Duration::from_millis(120);
 const SLOW_VERDICT_PERIOD: Duration = Duration::from_secs(2);
+/// Padded packets of address validation. A faster link may spend a sixth of its rate.
+const VALIDATION_PACKETS_PER_SECOND: u64 = 7;
 
 /// Time after which an immediately acknowledged packet is overdue (RFC 9002 section 6.2.1).
 pub(crate) fn compute_probe_timeout(rtt: &RttEstimator) -> Duration {
@@ -103,8 +105,8 @@ pub(crate) struct Link {
     pub(crate) observed_address: Option<SocketAddr>,
     /// Client: changes with `observed_address`. Each path then announces itself.
     pub(crate) address_epoch: u8,
-    /// Client: paces the packets with PATH_RESPONSE frames.
-    pub(crate) response_limit: RateLimit<200>,
+    /// Paces the padded packets of address validation.
+    pub(crate) validation_limit: RateLimit<200>,
     pub(crate) lineage: Lineage,
     /// Server: the time and the other address of the latest rebinding to or from this link.
     pub(crate) last_rebinding: Option<(Instant, SocketAddr)>,
@@ -152,7 +154,7 @@ impl Link {
             is_down: false,
             observed_address: None,
             address_epoch: 0,
-            response_limit: RateLimit::default(),
+            validation_limit: RateLimit::default(),
             lineage: Lineage::default(),
             last_rebinding: None,
             last_recheck: None,
@@ -211,6 +213,13 @@ impl Link {
             LinkHealth::Suspect | LinkHealth::Failed
         ) && self.rtt.smoothed() > SLOW_VERDICT_RTT
             && now - self.health.unhealthy_since() < SLOW_VERDICT_PERIOD
+    }
+
+    /// Counts one packet against `validation_limit`.
+    pub(crate) fn reserve_validation_packet(&mut self, now: Instant) {
+        let share = self.congestion.rate() / (6 * u64::from(BASE_MTU));
+        self.validation_limit
+            .spend(now, 1, share.max(VALIDATION_PACKETS_PER_SECOND));
     }
 
     pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize) {

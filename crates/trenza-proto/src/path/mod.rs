@@ -7,9 +7,10 @@ use std::time::Duration;
 
 pub(crate) use ids::{IdState, IdTable, PATH_ID_COUNT, RemoteId};
 pub(crate) use validation::{
-    AMPLIFICATION_FACTOR, AddressChecks, Candidate, SentChallenge, Validation,
+    AMPLIFICATION_FACTOR, AddressChecks, Candidate, MIN_CREDIT, SentChallenge, Validation,
 };
 
+use self::validation::MAX_CANDIDATES;
 use crate::link::{Link, LinkId, Links, Membership};
 use crate::recovery::{ReceivedPackets, SentPackets};
 use crate::{ClassSet, Instant, InterfaceConfig, PathId, Route};
@@ -153,6 +154,55 @@ impl Path {
             .candidates
             .iter_mut()
             .find(|candidate| candidate.route == route)
+    }
+
+    /// The connection ID for packets to `candidate`.
+    pub(crate) fn get_candidate_id(&self, candidate: &Candidate) -> Option<RemoteId> {
+        if candidate.needs_own_id {
+            candidate.own_id
+        } else {
+            self.remote_id
+        }
+    }
+
+    fn is_response_due(&self, candidate: &Candidate) -> bool {
+        !candidate.responses.is_empty()
+            && candidate.has_credit()
+            && self.get_candidate_id(candidate).is_some()
+    }
+
+    /// The addresses to which the next packets carry responses.
+    pub(crate) fn iter_due_responses(&self) -> impl Iterator<Item = Route> {
+        let is_own_due = self.sending_link_id().is_some()
+            && self
+                .checks
+                .as_ref()
+                .is_some_and(|checks| !checks.responses.is_empty());
+        let candidates = self.candidates().iter();
+        candidates
+            .filter_map(|candidate| self.is_response_due(candidate).then_some(candidate.route))
+            .chain(is_own_due.then_some(self.route))
+    }
+
+    pub(crate) fn can_add_candidate(&self) -> bool {
+        self.candidates().len() < MAX_CANDIDATES || self.select_eviction(false).is_some()
+    }
+
+    /// The candidate to give up before another is added. Forged sources that change with each
+    /// packet displace one another, not the address that keeps sending. So do replays.
+    pub(crate) fn select_eviction(&self, is_for_duplicate: bool) -> Option<usize> {
+        let candidates = self.candidates().iter().enumerate();
+        let removable = candidates.filter(|(_, candidate)| !self.is_response_due(candidate));
+        let weakest = removable.min_by_key(|(_, candidate)| {
+            (
+                is_for_duplicate && candidate.has_new_packet,
+                candidate.validation.is_some(),
+                candidate.packet_count,
+            )
+        });
+        weakest
+            .map(|(index, _)| index)
+            .filter(|_| self.candidates().len() >= MAX_CANDIDATES)
     }
 
     /// The link, if packets can be addressed on it.

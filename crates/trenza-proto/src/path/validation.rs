@@ -9,11 +9,15 @@ use crate::{Instant, Route};
 
 /// RFC 9000 section 8.
 pub(crate) const AMPLIFICATION_FACTOR: u64 = 3;
+/// Credit for the largest header and tag (41 bytes), a challenge and an observed address.
+pub(crate) const MIN_CREDIT: u64 = 65;
 /// Challenges whose responses are still accepted: more than one round trip's worth.
 const MAX_OUTSTANDING_CHALLENGES: usize = 12;
 const MAX_GROWN_SPACING: Duration = Duration::from_millis(200);
-const MAX_QUEUED_RESPONSES: usize = 4;
-const MAX_CANDIDATES: usize = 4;
+/// With this many waiting, no further packet with a challenge is accepted.
+const MAX_QUEUED_RESPONSES: usize = 16;
+const RESPONSE_LENGTH: usize = 9;
+pub(super) const MAX_CANDIDATES: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SentChallenge {
@@ -107,14 +111,17 @@ pub(crate) struct Responses(SmallVec<[u64; 2]>);
 
 impl Responses {
     pub(crate) fn push(&mut self, data: u64) {
-        if self.0.len() == MAX_QUEUED_RESPONSES {
-            self.0.remove(0);
-        }
         self.0.push(data);
     }
 
-    pub(crate) fn pop(&mut self) -> Option<u64> {
-        self.0.pop()
+    /// Removes the responses that fill a quarter of a packet of `packet_length` bytes, or all.
+    pub(crate) fn take(&mut self, packet_length: usize) -> SmallVec<[u64; 2]> {
+        let count = self.0.len().min(packet_length / (4 * RESPONSE_LENGTH));
+        self.0.drain(..count).collect()
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.0.len() >= MAX_QUEUED_RESPONSES
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -145,9 +152,15 @@ pub(crate) struct Candidate {
     pub(crate) packet_count: u32,
     /// Whether anything but duplicates came from the address.
     pub(crate) has_new_packet: bool,
+    /// A packet has arrived again from another address, to which the next challenge is left.
+    pub(crate) is_suspected_copier: bool,
 }
 
 impl Candidate {
+    pub(crate) fn has_credit(&self) -> bool {
+        self.credit >= MIN_CREDIT
+    }
+
     pub(crate) fn new(now: Instant, route: Route, needs_own_id: bool) -> Self {
         Self {
             route,
@@ -163,6 +176,7 @@ impl Candidate {
             last_received: now,
             packet_count: 0,
             has_new_packet: false,
+            is_suspected_copier: false,
         }
     }
 }
@@ -174,8 +188,6 @@ pub(crate) struct AddressChecks {
     pub(crate) validation: Option<Validation>,
     /// To challenges that came from the path's own address.
     pub(crate) responses: Responses,
-    /// The link has no room for a response before this time.
-    pub(crate) response_time: Instant,
     pub(crate) candidates: Vec<Candidate>,
     /// Whether anything, a duplicate included, came from the path's own address after the last
     /// packet that made a candidate the target.
@@ -194,21 +206,5 @@ impl AddressChecks {
         self.candidates
             .iter()
             .position(|candidate| candidate.route == route)
-    }
-
-    /// The candidate to give up before another is added. Forged sources that change with each
-    /// packet displace one another, not the address that keeps sending. So do replays.
-    pub(crate) fn select_eviction(&self, is_for_duplicate: bool) -> Option<usize> {
-        let candidates = self.candidates.iter().enumerate();
-        let weakest = candidates.min_by_key(|(_, candidate)| {
-            (
-                is_for_duplicate && candidate.has_new_packet,
-                candidate.validation.is_some(),
-                candidate.packet_count,
-            )
-        });
-        weakest
-            .map(|(index, _)| index)
-            .filter(|_| self.candidates.len() >= MAX_CANDIDATES)
     }
 }

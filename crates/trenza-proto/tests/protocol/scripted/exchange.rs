@@ -21,10 +21,15 @@ pub struct Account {
 impl Session {
     /// Gives the endpoint a datagram now, and collects its output.
     pub fn deliver(&mut self, route: Route, datagram: &[u8]) {
+        self.deliver_in_batch(route, datagram);
+        self.flush_output();
+    }
+
+    /// Gives the endpoint a datagram, but no chance to send.
+    pub fn deliver_in_batch(&mut self, route: Route, datagram: &[u8]) {
         self.accounts.entry(route).or_default().received_bytes += datagram.len();
         self.endpoint
             .handle_datagram(self.now, route, &mut datagram.to_vec());
-        self.flush_output();
     }
 
     pub fn run_for(&mut self, duration: Duration) {

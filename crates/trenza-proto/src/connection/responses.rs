@@ -1,0 +1,75 @@
+//! Which challenges are accepted. Each accepted one gets its one response at once (RFC 9000 section
+//! 8.2.2). A packet with any other is discarded unprocessed, so the peer sees a loss.
+
+use super::receive::Arrival;
+use super::{Connection, Shared};
+use crate::Side;
+use crate::path::PathState;
+use crate::wire::{Frame, Frames};
+
+impl Connection {
+    /// Returns false if `payload` has a challenge that would not be answered.
+    pub(super) fn admit_challenges(
+        &mut self,
+        shared: &Shared,
+        arrival: &Arrival,
+        payload: &[u8],
+    ) -> bool {
+        let is_challenge = |frame| matches!(frame, Frame::PathChallenge(_));
+        if self.can_respond(shared, arrival)
+            || !Frames::new(payload).map_while(Result::ok).any(is_challenge)
+        {
+            return true;
+        }
+        if let Some(candidate) = self.paths[arrival.path_index].find_candidate_mut(arrival.route) {
+            // The suspicion may be wrong, so the addresses take turns.
+            candidate.is_suspected_copier = false;
+        }
+        false
+    }
+
+    fn can_respond(&self, shared: &Shared, arrival: &Arrival) -> bool {
+        let path = &self.paths[arrival.path_index];
+        if let Some(link) = path.link_id().filter(|_| path.route == arrival.route) {
+            return match path
+                .checks
+                .as_ref()
+                .filter(|checks| !checks.responses.is_empty())
+            {
+                Some(checks) => !checks.responses.is_full(),
+                None => {
+                    shared.side == Side::Server
+                        || shared.links[link].validation_limit.is_available(shared.now)
+                }
+            };
+        }
+        match path
+            .candidates()
+            .iter()
+            .find(|candidate| candidate.route == arrival.route)
+        {
+            Some(candidate) => !candidate.is_suspected_copier && !candidate.responses.is_full(),
+            None => {
+                shared.side == Side::Server
+                    && path.state != PathState::Abandoned
+                    && path.can_add_candidate()
+            }
+        }
+    }
+
+    /// The response goes to the address that the challenge came from.
+    pub(super) fn queue_response(&mut self, shared: &mut Shared, arrival: &Arrival, data: u64) {
+        let path = &mut self.paths[arrival.path_index];
+        if let Some(link) = path.link_id().filter(|_| path.route == arrival.route) {
+            let responses = &mut path.get_checks_mut().responses;
+            // A stalled queue releases a dozen challenges at once, and our gateway needs one response
+            // for all connections.
+            if responses.is_empty() && shared.side == Side::Client && self.peer.fleet_extension {
+                shared.links[link].reserve_validation_packet(shared.now);
+            }
+            responses.push(data);
+        } else if let Some(candidate) = path.find_candidate_mut(arrival.route) {
+            candidate.responses.push(data);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! When challenges and responses are sent (RFC 9000 sections 8.2, 9.3.3 and 9.4).
+
+use trenza_proto::wire::Frame;
+use trenza_proto::{Route, Side};
+
+use crate::scripted::*;
+
+fn list_responses(session: &Session) -> Vec<(u64, Route)> {
+    session.collect(|packet, frame| match frame {
+        Frame::PathResponse(data) => Some((data, packet.route)),
+        _ => None,
+    })
+}
+
+#[test]
+fn raced_challenge_is_answered_once_and_the_next_at_the_original_address() {
+    let mut session = Session::start(Side::Server);
+    let [original, copier] = [0, 1].map(|index| session.get_route(index));
+    for data in 0..2 {
+        let packet = session.seal(0, &[Frame::PathChallenge(data), Frame::Ping]);
+        session.deliver(copier, &packet);
+        session.deliver(original, &packet);
+    }
+    assert_eq!(list_responses(&session), [(0, copier), (1, original)]);
+}
+
+#[test]
+fn each_packet_of_a_challenge_flood_is_answered_at_once_or_not_processed() {
+    for (side, route_count) in SIDES.into_iter().flat_map(|side| [(side, 1), (side, 9)]) {
+        let mut session = Session::new(side, build_setup());
+        session.parameters.fleet_extension = true;
+        let mut session = session.connect();
+        for data in 0..200 {
+            let route = session.get_route(u16::from(data) % route_count);
+            let frames = [Frame::PathChallenge(data.into()), Frame::Datagram(&[data])];
+            let packet = session.seal(0, &frames);
+            if data % 50 == 49 {
+                session.deliver(route, &packet);
+            } else {
+                session.deliver_in_batch(route, &packet);
+            }
+        }
+        let mut processed = Vec::new();
+        while let Some(datagram) = session.connection().receive_datagram() {
+            let route = session.get_route(u16::from(datagram[0]) % route_count);
+            processed.push((u64::from(datagram[0]), route));
+        }
+        let mut responses = list_responses(&session);
+        responses.sort_unstable_by_key(|(data, _)| *data);
+        assert_eq!(responses, processed, "{side:?}, {route_count} routes");
+        assert!((5..200).contains(&processed.len()));
+    }
+}
