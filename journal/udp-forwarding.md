@@ -84,4 +84,38 @@ transport's 64 KiB of stale data after every tunnel. Outages of 5, 9 and 13 s lo
 both changes, and 0, 0.2 and 7.0 s after them.
 
 Keeping all that had a quarter of the deadline left has a flaw: with an RTT above that quarter, no repeated datagram is
-acknowledged in time, and the flow resets for ever. The margin is now at least two round trips.
+acknowledged in time, and the flow resets for ever. The margin became two round trips, and one with the next change.
+
+## A stream for each direction
+
+With `deadline_ms = 1500`, an echo flow got no reply for up to 4.8 s after a handover to satellite, and the default deadline
+sometimes lost a single reply. The guess was a stale backlog in front of fresh datagrams. Traces showed the opposite: the
+flow threw fresh data away.
+
+| Cause | In the trace |
+| --- | --- |
+| An expiry reset both directions | Three times in a row, replies were in flight when the agent's own direction expired, and it discarded them |
+| The deadline applied to the acknowledgment | The first reset came 0.12 s after its datagram had been delivered |
+| A new stream expired before a loss could be repaired | It lived for 1.3 s; a lost first packet is acknowledged after 1.35 s |
+| Streams were opened during an outage | The link returned to four resets, and to streams that lived for 0.2 s |
+| After STOP_SENDING, the transport acknowledges what it discards, as well as what is still unread | The gateway forgot a reply that the agent had not delivered. This one is inferred from the code, and from losses just at an expiry |
+
+Each direction now has its own streams, so a receiver never abandons data. The expiry waits one round trip for the
+acknowledgment, and three after a stream's start. No stream starts while no link works.
+
+Six cameras and three busy vehicles each echoed 280 kbit/s at 3% loss, through 69 changes to a satellite link alone: 414 cases
+for the cameras. The bound is 2.95 s.
+
+| Design | Gaps past the bound | Past 90% of it | Longest | Datagrams dropped, outages included |
+| --- | --- | --- | --- | --- |
+| One stream | 11 | 24 | 4.1 s | 46,579 |
+| A stream for each direction, and the new expiry rules | 4 | 26 | 3.2 s | 28,473 |
+| **The same, with a spare stream for replies** | 0 | 5 | 2.8 s | 27,679 |
+
+In the second row, the gateway's reset and the agent's next request cost a round trip before the first reply. The agent now
+opens that stream in advance. Streams that the gateway opens would do the same, but need a second dispatcher in the agent,
+and a second mechanism for older agents. Limiting the transport's unsent bytes and never resetting was not built: a short
+queue keeps the scheduler off slower paths, and an outage still leaves a window of stale data to deliver first.
+
+The busy vehicles, with the default deadline, had 4, 6 and 2 gaps past the bound, none of them from an expiry. Higher classes held
+the new link's window, and a rescue moved the stream by 256 bytes a round trip, so one datagram took up to five.

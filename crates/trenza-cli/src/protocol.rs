@@ -6,13 +6,16 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use trenza::{ReadError, RecvStream, SendStream, WriteError};
+use trenza::{ReadError, ReadExactError, RecvStream, SendStream, WriteError};
 
 use crate::config::{ClassName, Name};
 use crate::upload::Manifest;
 
 /// Longest message that is accepted from a peer, in bytes.
 pub const MAX_MESSAGE_LENGTH: u32 = 4096;
+
+/// The QUIC application error code of a stream whose oldest UDP datagram has expired.
+pub const EXPIRY_CODE: u64 = 5;
 
 /// How long a new stream waits for the peer to allow it.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,17 +46,35 @@ pub struct UdpRequest {
     /// The most that stalls add to `deadline_ms`.
     #[serde(default)]
     pub max_extension_ms: u32,
-    /// Without it, neither end repeats a datagram of an earlier stream.
+    /// Without it, the stream carries both directions, and repeats no datagram of an earlier one.
     pub resume: Option<ResumePoint>,
 }
 
-/// Where a UDP flow continues on a new stream.
-#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+impl UdpRequest {
+    pub fn carries_uplink(&self) -> bool {
+        self.resume.is_none_or(|point| point.first_index.is_some())
+    }
+
+    pub fn carries_replies(&self) -> bool {
+        self.resume
+            .is_none_or(|point| point.reply_count.or(point.previous_stream).is_some())
+    }
+}
+
+/// Where each direction of a UDP flow continues on a new stream. A direction without a value stays
+/// on its own stream.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub struct ResumePoint {
     /// The index of the agent's first datagram on the stream.
-    pub first_index: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_index: Option<u64>,
     /// Replies that the agent has delivered in the whole flow.
-    pub reply_count: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reply_count: Option<u64>,
+    /// Replies move here when the stream with this ID expires, which then costs no round trip. They
+    /// follow the index of the first, a 64-bit big-endian integer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub previous_stream: Option<u64>,
 }
 
 /// Why the gateway refuses a stream. The discriminant is the QUIC application error code.
@@ -73,11 +94,22 @@ pub enum Refusal {
 impl Refusal {
     /// Replaces a stream error that carries a refusal's code with that refusal.
     pub fn decode(error: anyhow::Error) -> anyhow::Error {
-        let code = match (error.downcast_ref(), error.downcast_ref()) {
-            (Some(ReadError::Reset(code)), _) | (_, Some(WriteError::Stopped(code))) => *code,
-            _ => return error,
-        };
-        Self::from_repr(code).map_or(error, anyhow::Error::new)
+        let refusal = find_error_code(&error).and_then(Self::from_repr);
+        refusal.map_or(error, anyhow::Error::new)
+    }
+}
+
+/// The code with which the peer has aborted a stream, if that is the cause of `error`.
+pub fn find_error_code(error: &anyhow::Error) -> Option<u64> {
+    match (
+        error.downcast_ref(),
+        error.downcast_ref(),
+        error.downcast_ref(),
+    ) {
+        (Some(ReadError::Reset(code)), _, _)
+        | (_, Some(ReadExactError::Read(ReadError::Reset(code))), _)
+        | (_, _, Some(WriteError::Stopped(code))) => Some(*code),
+        _ => None,
     }
 }
 

@@ -138,6 +138,10 @@ impl Session {
 
     async fn serve_udp(&self, request: &UdpRequest, stream: &mut Stream) -> Result<()> {
         let service = self.find_service(&request.service, Protocol::Udp)?;
+        // A flow counts once, although each direction has a stream.
+        if !request.carries_uplink() {
+            return self.relay_udp(&service, request, stream).await;
+        }
         service.counters.record_open();
         let result = self.relay_udp(&service, request, stream).await;
         service.counters.record_close(&result);
@@ -152,11 +156,7 @@ impl Session {
     ) -> Result<()> {
         let flow = self.open_udp_flow(service, request).await?;
         let prefix = self.build_proxy_header(service, flow.socket.peer_addr()?)?;
-        let result = flow.relay(&self.connection, request, &prefix, stream).await;
-        if result.is_err() {
-            tokio::spawn(flow.wait_for_next_stream(self.connection.clone(), stream.send.id()));
-        }
-        result
+        flow.relay(request, &prefix, stream).await
     }
 
     async fn open_udp_flow(&self, service: &Service, request: &UdpRequest) -> Result<Arc<UdpFlow>> {
@@ -170,6 +170,7 @@ impl Session {
             .map_err(|error| describe_unreachable(service, error.into()))?;
         let flow = Arc::new(UdpFlow::new(
             socket,
+            &self.connection,
             &self.vehicle,
             &service.counters,
             request,

@@ -2,54 +2,83 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tokio::net::UdpSocket;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, mpsc, watch};
+use tokio::task::AbortHandle;
 use tokio_util::sync::CancellationToken;
-use trenza::{Connection, StreamId};
+use tokio_util::task::AbortOnDropHandle;
+use trenza::{Connection, RecvStream, SendStream, StreamId};
 
 use super::fleet::Vehicle;
 use crate::protocol::{Stream, UdpRequest};
 use crate::relay::TrafficCounters;
-use crate::relay::udp::{self, Flow, FlowState, QueueSender};
+use crate::relay::udp::{self, Backlog, DeadlineExceeded, Flow};
 
 pub struct UdpFlow {
     /// Connected to the service.
-    pub socket: UdpSocket,
-    vehicle: Arc<Vehicle>,
+    pub socket: Arc<UdpSocket>,
+    connection: Connection,
     counters: Arc<TrafficCounters>,
-    replies: QueueSender,
-    /// Locked on behalf of the newest stream.
-    state: Mutex<FlowState>,
-    /// The highest ID among the flow's streams.
-    newest_stream: watch::Sender<u64>,
+    /// The index after that of the agent's last delivered datagram.
+    next_index: Mutex<u64>,
+    replies: Arc<Mutex<Backlog>>,
+    uplink_stream: NewestStream,
+    reply_stream: NewestStream,
+    expired_reply_stream: watch::Sender<Option<u64>>,
+    /// How long the flow, and with it the source port, outlives a failed stream.
+    linger_timeout: Duration,
+    linger_task: Mutex<Option<AbortHandle>>,
+    _reply_task: AbortOnDropHandle<()>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl UdpFlow {
     pub fn new(
         socket: UdpSocket,
+        connection: &Connection,
         vehicle: &Arc<Vehicle>,
         counters: &Arc<TrafficCounters>,
         request: &UdpRequest,
     ) -> Result<Self> {
-        let (replies, queue) = mpsc::unbounded_channel();
+        let (sender, queue) = mpsc::unbounded_channel();
+        let backlog = Backlog::new(queue, request);
+        // The agent may repeat datagrams until their deadline.
+        let linger_timeout = udp::IDLE_TIMEOUT.max(backlog.get_max_age());
+        let (socket, replies) = (Arc::new(socket), Arc::new(Mutex::new(backlog)));
+        let (connection, vehicle, counters) =
+            (connection.clone(), vehicle.clone(), counters.clone());
         Ok(Self {
-            socket,
-            vehicle: Arc::clone(vehicle),
-            counters: Arc::clone(counters),
-            replies,
-            state: Mutex::new(FlowState::new(queue, request)),
-            newest_stream: watch::Sender::default(),
+            socket: Arc::clone(&socket),
+            connection: connection.clone(),
+            counters: Arc::clone(&counters),
+            next_index: Mutex::default(),
+            replies: Arc::clone(&replies),
+            uplink_stream: NewestStream::default(),
+            reply_stream: NewestStream::default(),
+            expired_reply_stream: watch::Sender::default(),
+            linger_timeout,
+            linger_task: Mutex::default(),
             _permit: vehicle.reserve_socket()?,
+            _reply_task: AbortOnDropHandle::new(tokio::spawn(async move {
+                loop {
+                    let (payload, _) = udp::receive_datagram(&socket).await;
+                    vehicle.datagram_budget.enqueue(&sender, payload, &counters);
+                    // Without a stream, nothing else drops the late replies.
+                    if let Ok(mut backlog) = replies.try_lock() {
+                        counters.record_dropped_datagrams(backlog.rewind(&connection));
+                    }
+                }
+            })),
         })
     }
 
-    /// Relays on `stream`, and puts `prefix` before each payload for the service.
+    /// Relays the directions that `request` names on `stream`, and puts `prefix` before each payload
+    /// for the service.
     pub async fn relay(
-        &self,
-        connection: &Connection,
+        self: &Arc<Self>,
         request: &UdpRequest,
         prefix: &[u8],
         stream: &mut Stream,
@@ -62,77 +91,100 @@ impl UdpFlow {
             counters: &self.counters,
             is_active: AtomicBool::new(false),
         };
-        let stream_id = stream.send.id();
-        let relay = async {
-            let mut state = self.state.lock().await;
-            self.counters
-                .record_dropped_datagrams(state.backlog.rewind(connection));
-            match request.resume {
-                Some(resume) => state.backlog.resume_at(resume.reply_count),
-                None => self
-                    .counters
-                    .record_dropped_datagrams(state.backlog.drop_sent()),
+        let (id, stop) = (stream.send.id(), CancellationToken::new());
+        let receive = async {
+            if request.carries_uplink() {
+                let task = self.deliver_datagrams(&flow, &mut stream.receive);
+                self.uplink_stream.run_until_replaced(id, task).await?;
+            } else {
+                udp::wait_for_end(&mut stream.receive).await?;
             }
-            let first_index = request
-                .resume
-                .map_or(state.next_delivery_index, |resume| resume.first_index);
-            let stop = CancellationToken::new();
-            tokio::select! {
-                result = flow.relay(stream, &mut state, first_index, &stop) => result,
-                result = self.receive_replies(|| {}) => result,
+            stop.cancel();
+            Ok(())
+        };
+        let send = async {
+            if request.carries_replies() {
+                if let Some(previous) = request.resume.and_then(|point| point.previous_stream) {
+                    let mut expired = self.expired_reply_stream.subscribe();
+                    expired.wait_for(|id| *id == Some(previous)).await?;
+                }
+                let task = self.send_replies(&flow, &mut stream.send, &stop);
+                self.reply_stream.run_until_replaced(id, task).await
+            } else {
+                stop.cancelled().await;
+                Ok(stream.send.finish()?)
             }
         };
-        self.run_until_replaced(stream_id, relay).await
+        let result = tokio::try_join!(receive, send);
+        if result.is_err() && request.carries_uplink() {
+            self.restart_linger_task().await;
+        }
+        result.map(drop)
     }
 
-    /// Keeps the source port, and the replies that are not late, for the stream on which the agent
-    /// continues the flow after `stream_id` has failed.
-    pub async fn wait_for_next_stream(
-        self: Arc<Self>,
-        connection: Connection,
-        stream_id: StreamId,
-    ) {
-        let buffer_replies = async {
-            let backlog = &mut self.state.lock().await.backlog;
-            // The agent may repeat datagrams until their deadline.
-            let timeout = udp::IDLE_TIMEOUT.max(backlog.get_max_age());
-            let drop_late = || {
-                self.counters
-                    .record_dropped_datagrams(backlog.rewind(&connection))
-            };
-            tokio::time::timeout(timeout, self.receive_replies(drop_late)).await?
-        };
-        tokio::select! {
-            _ = self.run_until_replaced(stream_id, buffer_replies) => {}
-            _ = connection.closed() => {}
+    async fn deliver_datagrams(&self, flow: &Flow<'_>, receive: &mut RecvStream) -> Result<()> {
+        let mut next_index = self.next_index.lock().await;
+        let first_index = flow.request.resume.and_then(|point| point.first_index);
+        flow.copy_to_socket(receive, first_index.unwrap_or(*next_index), &mut next_index)
+            .await
+    }
+
+    async fn send_replies(
+        &self,
+        flow: &Flow<'_>,
+        send: &mut SendStream,
+        stop: &CancellationToken,
+    ) -> Result<()> {
+        let mut backlog = self.replies.lock().await;
+        flow.prepare_backlog(&mut backlog, &self.connection).await;
+        match flow.request.resume.map(|point| point.reply_count) {
+            Some(Some(reply_count)) => backlog.resume_at(reply_count),
+            Some(None) => send.write_all(&backlog.first_index().to_be_bytes()).await?,
+            None => self.counters.record_dropped_datagrams(backlog.drop_sent()),
+        }
+        let result = flow
+            .copy_to_stream(&mut backlog, &self.connection, send, stop)
+            .await;
+        if result
+            .as_ref()
+            .is_err_and(anyhow::Error::is::<DeadlineExceeded>)
+        {
+            self.expired_reply_stream.send_replace(Some(send.id().0));
+        }
+        result
+    }
+
+    async fn restart_linger_task(self: &Arc<Self>) {
+        let flow = Arc::clone(self);
+        let task = tokio::spawn(async move {
+            let _ = tokio::time::timeout(flow.linger_timeout, flow.connection.closed()).await;
+        });
+        if let Some(previous) = self.linger_task.lock().await.replace(task.abort_handle()) {
+            previous.abort();
         }
     }
+}
 
+/// The highest ID among the streams of one direction.
+#[derive(Default)]
+struct NewestStream(watch::Sender<u64>);
+
+impl NewestStream {
     /// The reset of an earlier stream may arrive late, and its datagrams would mix with the new ones.
     async fn run_until_replaced(
         &self,
         stream_id: StreamId,
         task: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        self.newest_stream
+        self.0
             .send_modify(|newest| *newest = stream_id.0.max(*newest));
-        let mut newest_stream = self.newest_stream.subscribe();
+        let mut newest_stream = self.0.subscribe();
         tokio::select! {
             biased;
             _ = newest_stream.wait_for(|newest| *newest > stream_id.0) => {
                 bail!("a later stream continues the flow")
             }
             result = task => result,
-        }
-    }
-
-    async fn receive_replies(&self, mut on_reply: impl FnMut()) -> Result<()> {
-        loop {
-            let (payload, _) = udp::receive_datagram(&self.socket).await?;
-            self.vehicle
-                .datagram_budget
-                .enqueue(&self.replies, payload, &self.counters);
-            on_reply();
         }
     }
 }

@@ -1,27 +1,27 @@
-//! The datagrams of one UDP source on one stream: in order, of any size, and retransmitted until
-//! a deadline (journal/udp-forwarding.md).
+//! The datagrams of one UDP source, on a stream for each direction: in order, of any size, and
+//! retransmitted until a deadline (journal/udp-forwarding.md).
 
 mod backlog;
 mod deadline;
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use bytes::{Buf, BufMut, BytesMut};
 use socket2::SockRef;
-use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
-use trenza::{ReadExactError, RecvStream, SendStream};
+use trenza::{Connection, ReadExactError, RecvStream, SendStream};
 
 pub use self::backlog::{Backlog, QueueBudget, QueueReceiver, QueueSender};
+use self::deadline::estimate_rtt;
 use super::{TrafficCounters, add};
 use crate::config::ClassName;
-use crate::protocol::{Stream, UdpRequest};
+use crate::protocol::{EXPIRY_CODE, UdpRequest};
 
 /// A flow ends after this long without a datagram in either direction.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,7 +38,10 @@ const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// How often the acknowledged offset is read, which is cheaper than a wake-up for each change.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// A datagram was not acknowledged in time. The flow continues on a new stream.
+/// A stream does not expire before this many round trips, which repair two losses of its first packet.
+const MIN_STREAM_ROUND_TRIPS: u32 = 3;
+
+/// A datagram was not acknowledged in time. Its direction continues on a new stream.
 #[derive(Debug, thiserror::Error)]
 #[error("a datagram was not delivered within deadline_ms = {0}")]
 pub struct DeadlineExceeded(u32);
@@ -51,38 +54,22 @@ pub async fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
 }
 
 /// Receives the next datagram without holding a buffer in the meantime.
-pub async fn receive_datagram(socket: &UdpSocket) -> io::Result<(Vec<u8>, SocketAddr)> {
+pub async fn receive_datagram(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
     loop {
-        socket.ready(Interest::READABLE).await?;
+        let _ = socket.readable().await;
         tokio::task::consume_budget().await;
         let mut buffer = Vec::with_capacity(u16::MAX.into());
-        match socket.try_recv_buf_from(&mut buffer) {
-            Ok((_, source)) => return Ok((buffer.as_slice().to_vec(), source)),
-            // The second is an ICMP error for an earlier datagram, which UDP may lose.
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::WouldBlock | ErrorKind::ConnectionRefused
-                ) => {}
-            Err(error) => return Err(error),
+        // An error reports an empty socket, or an ICMP message about an earlier datagram.
+        if let Ok((_, source)) = socket.try_recv_buf_from(&mut buffer) {
+            return (buffer.as_slice().to_vec(), source);
         }
     }
 }
 
-/// What one end of a flow keeps from one stream to the next.
-pub struct FlowState {
-    pub backlog: Backlog,
-    /// The index after that of the peer's last delivered datagram.
-    pub next_delivery_index: u64,
-}
-
-impl FlowState {
-    pub fn new(queue: QueueReceiver, request: &UdpRequest) -> Self {
-        Self {
-            backlog: Backlog::new(queue, request),
-            next_delivery_index: 0,
-        }
-    }
+/// Waits for the end of a stream's half that carries no datagrams.
+pub async fn wait_for_end(receive: &mut RecvStream) -> Result<()> {
+    receive.read_to_end(0).await?;
+    Ok(())
 }
 
 /// One end of a flow.
@@ -98,42 +85,43 @@ pub struct Flow<'a> {
 }
 
 impl Flow<'_> {
-    /// Relays until `stop` is cancelled or the peer finishes, and then finishes both directions.
-    /// The peer's first datagram on `stream` has `first_peer_index`.
-    pub async fn relay(
-        &self,
-        stream: &mut Stream,
-        state: &mut FlowState,
-        first_peer_index: u64,
-        stop: &CancellationToken,
-    ) -> Result<()> {
-        let duplicate_count = state.next_delivery_index.saturating_sub(first_peer_index);
-        let next_index = &mut state.next_delivery_index;
-        *next_index = first_peer_index + duplicate_count;
-        tokio::try_join!(
-            self.copy_to_stream(&mut state.backlog, &mut stream.send, stop),
-            self.copy_to_socket(&mut stream.receive, duplicate_count, next_index, stop),
-        )?;
-        Ok(())
+    /// Drops late datagrams until a link works, so that the next stream starts with fresh ones.
+    pub async fn prepare_backlog(&self, backlog: &mut Backlog, connection: &Connection) {
+        loop {
+            self.is_active
+                .fetch_or(backlog.count_datagrams() > 0, Relaxed);
+            self.counters
+                .record_dropped_datagrams(backlog.rewind(connection));
+            if !connection.is_stalled() || connection.close_reason().is_some() {
+                return;
+            }
+            tokio::time::sleep(PROGRESS_CHECK_INTERVAL).await;
+        }
     }
 
-    async fn copy_to_stream(
+    /// Writes datagrams until `stop` is cancelled and the peer has acknowledged the stream's end.
+    pub async fn copy_to_stream(
         &self,
         backlog: &mut Backlog,
+        connection: &Connection,
         send: &mut SendStream,
         stop: &CancellationToken,
     ) -> Result<()> {
-        let mut previous_arrival = Instant::now();
+        let start = Instant::now();
+        let mut previous_arrival = start;
         let mut unwritten = BytesMut::new();
         loop {
             backlog.acknowledge(send.acknowledged_offset());
             let now = Instant::now();
             let expiry = backlog.compute_expiry(now);
-            ensure!(
-                expiry.is_none_or(|expiry| now < expiry),
-                DeadlineExceeded(self.request.deadline_ms)
-            );
-            let check_time = expiry.unwrap_or(now).min(now + PROGRESS_CHECK_INTERVAL);
+            if let Some(expiry) = expiry.filter(|expiry| *expiry <= now) {
+                // A datagram that was sent at its deadline is acknowledged one round trip later.
+                let rtt = estimate_rtt(connection);
+                if now >= (expiry + rtt).max(start + MIN_STREAM_ROUND_TRIPS * rtt) {
+                    send.reset(EXPIRY_CODE);
+                    bail!(DeadlineExceeded(self.request.deadline_ms));
+                }
+            }
             tokio::select! {
                 biased;
                 () = stop.cancelled(), if unwritten.is_empty() => break,
@@ -150,29 +138,30 @@ impl Flow<'_> {
                 length = send.write(&unwritten), if !unwritten.is_empty() => {
                     unwritten.advance(length?);
                 }
-                () = sleep_until(check_time), if expiry.is_some() => {}
+                () = sleep_until(now + PROGRESS_CHECK_INTERVAL), if expiry.is_some() => {}
             }
         }
         send.finish()?;
-        let finished = tokio::time::timeout(backlog.get_max_age(), send.finished()).await;
+        let result = send.finished().await;
         backlog.acknowledge(send.acknowledged_offset());
-        Ok(finished.map_err(|_| DeadlineExceeded(self.request.deadline_ms))??)
+        Ok(result?)
     }
 
-    /// Skips the first `duplicate_count` datagrams, which an earlier stream has delivered.
-    async fn copy_to_socket(
+    /// Delivers a stream whose first datagram has `first_index`. Those before `next_index` were
+    /// delivered from an earlier stream, and are skipped.
+    pub async fn copy_to_socket(
         &self,
         receive: &mut RecvStream,
-        mut duplicate_count: u64,
+        first_index: u64,
         next_index: &mut u64,
-        stop: &CancellationToken,
     ) -> Result<()> {
+        let mut duplicate_count = next_index.saturating_sub(first_index);
+        *next_index = first_index + duplicate_count;
         let mut due = Instant::now();
         loop {
             let mut header = [0; HEADER_LENGTH];
             match receive.read_exact(&mut header).await {
-                Err(ReadExactError::FinishedEarly(0)) => break,
-                Err(ReadExactError::Read(error)) => return Err(error.into()),
+                Err(ReadExactError::FinishedEarly(0)) => return Ok(()),
                 result => result?,
             }
             let mut header = &header[..];
@@ -203,8 +192,6 @@ impl Flow<'_> {
             self.counters
                 .record_dropped_datagrams(result.is_err().into());
         }
-        stop.cancel();
-        Ok(())
     }
 }
 

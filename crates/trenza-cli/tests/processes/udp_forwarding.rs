@@ -233,6 +233,53 @@ fn a_flow_stops_expiring_after_an_outage_when_the_rtt_is_half_of_its_deadline() 
 }
 
 #[test]
+fn expiries_in_an_overloaded_direction_drop_nothing_in_the_other() {
+    const DATAGRAM_COUNT: u16 = 700;
+    for overloaded in [0, 1] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let config = LinkConfig::new(1_000_000, 1_000_000, Duration::from_millis(100));
+        testbed
+            .network
+            .update_link(0, 0, |link, now| link.set_config(now, config));
+        let [forward, service] = add_udp_forward(&mut testbed, 0, Some(1500));
+        let sockets = [(testbed.ip(), 0).into(), service].map(bind_socket);
+        testbed.start().unwrap();
+        wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
+        sockets[0].send_to(b"first", forward).unwrap();
+        let destinations = [forward, receive_datagram(&sockets[1]).1];
+        let receive_all = |socket| {
+            let mut indexes = Vec::new();
+            while indexes.last() < Some(&DATAGRAM_COUNT) {
+                let (payload, _) = receive_datagram(socket);
+                indexes.push(u16::from_be_bytes([payload[0], payload[1]]));
+            }
+            indexes
+        };
+        let received = std::thread::scope(|scope| {
+            let receivers =
+                [&sockets[1], &sockets[0]].map(|socket| scope.spawn(move || receive_all(socket)));
+            // 3.2 Mbit/s and 32 kbit/s.
+            for index in (0..u16::MAX).take_while(|_| !receivers.iter().all(|r| r.is_finished())) {
+                for side in [0, 1] {
+                    let payload =
+                        index
+                            .to_be_bytes()
+                            .repeat(if side == overloaded { 1000 } else { 10 });
+                    sockets[side].send_to(&payload, destinations[side]).unwrap();
+                }
+                sleep(Duration::from_millis(5));
+            }
+            receivers.map(|receiver| receiver.join().unwrap())
+        });
+        assert!(received[overloaded].len() < DATAGRAM_COUNT.into());
+        assert!(received[overloaded].is_sorted_by(|a, b| a < b));
+        assert_eq!(received[1 - overloaded], Vec::from_iter(0..=DATAGRAM_COUNT));
+        let has_uplink_failed = get_status(&testbed.agents[0])["forwards"][4]["failed_count"] != 0;
+        assert_eq!(has_uplink_failed, overloaded == 0);
+    }
+}
+
+#[test]
 fn a_flow_leaves_a_draining_gateway_without_loss_or_reordering() {
     let mut testbed = create_clean_testbed(2, 1, 200);
     let [forward, service] = add_udp_forward(&mut testbed, 0, Some(3000));

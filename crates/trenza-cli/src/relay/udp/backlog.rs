@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
-use trenza::{Connection, LinkHealth};
+use trenza::Connection;
 
-use super::deadline::Deadline;
+use super::deadline::{Deadline, estimate_rtt};
 use crate::protocol::UdpRequest;
 use crate::relay::TrafficCounters;
 
@@ -126,13 +126,7 @@ impl Backlog {
             .extend(std::iter::from_fn(|| self.queue.try_recv().ok()));
         let now = Instant::now();
         let oldest_arrival = self.get_oldest_arrival().unwrap_or(now);
-        let links = connection.paths().into_iter().map(|path| path.link);
-        let working_links =
-            links.filter(|link| matches!(link.health, LinkHealth::Healthy | LinkHealth::Suspect));
-        let rtt = working_links
-            .map(|link| link.min_rtt)
-            .min()
-            .unwrap_or_default();
+        let rtt = estimate_rtt(connection);
         let retained_age = self.deadline.compute_retained_age(now, oldest_arrival, rtt);
         let count = self
             .datagrams

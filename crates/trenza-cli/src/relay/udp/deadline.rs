@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
+use trenza::{Connection, LinkHealth};
 
 /// A longer wait for the next acknowledgment is a stall. It exceeds the repair of one loss on a
 /// cellular link, but not a round trip of a satellite link whose window is still growing.
@@ -36,8 +37,8 @@ impl Deadline {
         arrival + self.base + self.compute_extension(now, arrival)
     }
 
-    /// The age up to which datagrams continue on a new stream. Those that expire before their
-    /// acknowledgment can return would make that stream expire too, and so on for ever.
+    /// The age up to which datagrams continue on a new stream. Older ones leave no time to repair
+    /// a loss, and would make that stream expire too.
     pub fn compute_retained_age(
         &self,
         now: Instant,
@@ -45,7 +46,7 @@ impl Deadline {
         rtt: Duration,
     ) -> Duration {
         let expiry_age = self.base + self.compute_extension(now, oldest_arrival);
-        let margin = (2 * rtt).clamp(expiry_age / 4, expiry_age * 7 / 8);
+        let margin = rtt.clamp(expiry_age / 4, expiry_age * 7 / 8);
         self.base.min(expiry_age - margin)
     }
 
@@ -79,6 +80,18 @@ impl Deadline {
             wait
         }
     }
+}
+
+/// The unloaded RTT of the fastest working link, or else of the slowest link that may return.
+pub fn estimate_rtt(connection: &Connection) -> Duration {
+    let paths = connection.paths();
+    let links = paths.iter().map(|path| &path.link);
+    let working_links = links
+        .clone()
+        .filter(|link| matches!(link.health, LinkHealth::Healthy | LinkHealth::Suspect));
+    (working_links.map(|link| link.min_rtt).min())
+        .or(links.map(|link| link.min_rtt).max())
+        .unwrap_or_default()
 }
 
 #[cfg(test)]
