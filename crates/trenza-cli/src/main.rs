@@ -43,6 +43,8 @@ enum Command {
     Agent(daemon::DaemonArguments),
     /// Upload files through the running agent; succeeds only when every file is saved.
     Send(upload::send_command::SendArguments),
+    /// Log the spool's finished files as complete, so that a reboot does not mark them as truncated.
+    SyncSpool(config::ConfigArgument),
     /// Show the state of the running agent or gateway.
     Status(status::command::StatusArguments),
     /// Create, issue and revoke certificates.
@@ -75,6 +77,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Gateway(arguments) => gateway::run(&arguments),
         Command::Agent(arguments) => run_on_main_thread(agent::run(&arguments)),
         Command::Send(arguments) => run_on_main_thread(upload::send_command::run(&arguments)),
+        Command::SyncSpool(argument) => upload::sync_spool(&argument.config),
         Command::Status(arguments) => run_on_main_thread(status::command::run(&arguments)),
         Command::Cert(arguments) => cert::run(&arguments),
         Command::Check(argument) => check::run(&argument.config),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{self, SHA256};
+use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::Manifest;
@@ -24,10 +25,10 @@ const HASH_TURN_LENGTH: u64 = 4 << 20;
 #[error("the file changed during the upload")]
 pub struct FileChanged;
 
-/// Changes when a file is written or replaced, but not when it is renamed.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+/// Changes when a file is written, but not when it is renamed or its disk is mounted again. Part of
+/// the spool's stored format.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Fingerprint {
-    inode: u64,
     pub size: u64,
     pub modified: (i64, i64),
 }
@@ -35,7 +36,6 @@ pub struct Fingerprint {
 impl From<&Metadata> for Fingerprint {
     fn from(metadata: &Metadata) -> Self {
         Self {
-            inode: metadata.ino(),
             size: metadata.size(),
             modified: (metadata.mtime(), metadata.mtime_nsec()),
         }
@@ -121,9 +121,26 @@ impl SourceFile {
         Ok(())
     }
 
+    /// Fails with [`FileChanged`] if another file has taken the place of this one at `path`.
+    pub fn ensure_located_at(&self, path: &Path) -> Result<()> {
+        let inode = fs_err::symlink_metadata(path)?.ino();
+        ensure!(inode == self.file.metadata()?.ino(), FileChanged);
+        Ok(())
+    }
+
+    /// Fails with [`FileChanged`] if the file has been written since it was opened, or still can be.
+    pub fn ensure_finished(&self) -> Result<()> {
+        let has_writer = self.has_writer().context(
+            "cannot tell whether the file is still being written: the agent must own it or have \
+             CAP_LEASE, on a local file system",
+        )?;
+        ensure!(!has_writer, FileChanged);
+        self.ensure_unchanged()
+    }
+
     /// Whether any process has the file open for writing, in which case the kernel refuses a read
     /// lease (fcntl(2)). Fails unless this process owns the file or has `CAP_LEASE`.
-    pub fn has_writer(&self) -> io::Result<bool> {
+    fn has_writer(&self) -> io::Result<bool> {
         /// From `<asm-generic/fcntl.h>`; the libc crate lacks it.
         const F_SETSIG: libc::c_int = 10;
         let run_fcntl = |command, argument: libc::c_int| {

@@ -1,6 +1,7 @@
 //! The spool directory: every finished file in it is uploaded, and removed after its receipt.
 
 mod power_cycle;
+mod removal;
 mod sync_log;
 mod watcher;
 
@@ -13,19 +14,19 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
-use rustix::io::Errno;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tracing::{debug, info, warn};
 
+use self::removal::{remove_saved_file, restore_removed_files};
 use self::sync_log::{Integrity, SyncLog};
 use self::watcher::spawn_watcher;
 use super::CONCURRENT_FILE_COUNT;
-use super::name::{append_name_suffix, insert_name_tag};
+use super::name::append_name_suffix;
 use super::sender::{Sender, UploadEvent};
 use super::source::{FileChanged, Fingerprint, SourceFile};
+use crate::config::{AgentConfig, Config};
 use crate::status::SpoolStatus;
 
 /// A file is uploaded once two scans, at least this far apart, find it unchanged.
@@ -38,8 +39,6 @@ const RETRY_DELAY: Duration = Duration::from_secs(300);
 const MAX_STORE_FAILURE_COUNT: u32 = 13;
 /// Endings by which a producer marks a file that it will rename.
 const TEMPORARY_SUFFIXES: [&str; 3] = [".tmp", ".part", ".partial"];
-/// Holds a saved file during its last check, where no producer can open or replace it.
-const REMOVAL_DIRECTORY: &str = ".trenza-removing";
 /// Ends the stored name of a file that a power loss may have truncated.
 const TRUNCATION_SUFFIX: &str = ".possibly-truncated";
 
@@ -77,6 +76,8 @@ impl Spool {
             entries: Mutex::default(),
             sync_log: Mutex::new(sync_log.context("spool_directory")?),
         });
+        // The log must name this power cycle before producers start.
+        spool.sync_files(&[]);
         let watched_spool = Arc::clone(&spool);
         if let Err(error) = spawn_watcher(directory, move |names| watched_spool.sync_files(&names))
         {
@@ -169,7 +170,10 @@ impl Spool {
 
     fn sync_files(&self, names: &[OsString]) {
         let names = names.iter().filter(|name| !is_temporary(name.as_bytes()));
-        self.sync_log.lock().unwrap().sync_files(names);
+        // Uploads must continue, since they free a full disk. A missing record errs towards a mark.
+        if let Err(error) = self.sync_log.lock().unwrap().sync_files(names) {
+            warn!(%error, "cannot sync spool_directory");
+        }
     }
 
     fn set_state(&self, name: &OsStr, state: EntryState) {
@@ -178,7 +182,7 @@ impl Spool {
         }
     }
 
-    async fn process_file(self: &Arc<Self>, name: &OsStr) {
+    async fn process_file(&self, name: &OsStr) {
         match self.upload_and_remove(name).await {
             Err(error) if !error.is::<FileChanged>() => {
                 warn!(file = ?name, error = format!("{error:#}"), "file stays in the spool");
@@ -190,7 +194,7 @@ impl Spool {
         }
     }
 
-    async fn upload_and_remove(self: &Arc<Self>, name: &OsStr) -> Result<()> {
+    async fn upload_and_remove(&self, name: &OsStr) -> Result<()> {
         let path = self.directory.join(name);
         ensure!(!path.is_symlink(), "symbolic links are not followed");
         let source = SourceFile::open(&path).await?;
@@ -200,7 +204,7 @@ impl Spool {
         if entry.ok_or(FileChanged)?.is_possibly_truncated {
             upload_source.name = append_name_suffix(&source.name, TRUNCATION_SUFFIX);
         }
-        ensure_no_writer(&source)?;
+        source.ensure_finished()?;
         let sender = Sender {
             state_directory: &self.state_directory,
             max_store_failure_count: MAX_STORE_FAILURE_COUNT,
@@ -215,34 +219,18 @@ impl Spool {
             warn!(file = ?name, saved_name, "a power loss may have truncated the file");
         }
         info!(file = ?name, saved_name, size = source.fingerprint.size, "file saved");
-        let spool = Arc::clone(self);
-        spawn_blocking(move || spool.remove(&source)).await?
+        let directory = self.directory.clone();
+        spawn_blocking(move || remove_saved_file(&directory, &source)).await?
     }
+}
 
-    /// Removes the file only if it is still the one that was saved.
-    fn remove(&self, source: &SourceFile) -> Result<()> {
-        let removal_directory = self.directory.join(REMOVAL_DIRECTORY);
-        fs_err::create_dir_all(&removal_directory)?;
-        let path = removal_directory.join(&source.name);
-        renameat_with(
-            CWD,
-            self.directory.join(&source.name),
-            CWD,
-            &path,
-            RenameFlags::NOREPLACE,
-        )
-        .with_context(|| format!("cannot move the file to {}", path.display()))?;
-        let verify = || {
-            ensure_no_writer(source)?;
-            let fingerprint = Fingerprint::from(&fs_err::symlink_metadata(&path)?);
-            ensure!(fingerprint == source.fingerprint, FileChanged);
-            Ok(())
-        };
-        match verify() {
-            Ok(()) => Ok(fs_err::remove_file(&path)?),
-            Err(error) => restore_file(&self.directory, &path).and(Err(error)),
-        }
+/// `trenza sync-spool`: does the agent's syncing and logging once, for the time in which it is stopped.
+pub fn sync_spool(config_path: &Path) -> Result<()> {
+    let directory = AgentConfig::load(config_path)?.spool_directory;
+    if let Some(directory) = directory.filter(|directory| directory.exists()) {
+        SyncLog::open(&directory)?.sync_files(list_files(&directory)?.keys())?;
     }
+    Ok(())
 }
 
 /// Lists everything in `directory` that has no temporary name.
@@ -262,38 +250,6 @@ fn list_files(directory: &Path) -> Result<Listing> {
     Ok(files)
 }
 
-/// Returns the files that a crash left in the removal directory to the spool.
-fn restore_removed_files(directory: &Path) -> Result<()> {
-    let removal_directory = directory.join(REMOVAL_DIRECTORY);
-    fs_err::create_dir_all(&removal_directory)?;
-    fs_err::read_dir(removal_directory)?
-        .try_for_each(|entry| restore_file(directory, &entry?.path()))
-}
-
-/// Moves `path` back into `directory`, under a new name if a producer has reused its own.
-fn restore_file(directory: &Path, path: &Path) -> Result<()> {
-    let rename_to =
-        |name: &OsStr| renameat_with(CWD, path, CWD, directory.join(name), RenameFlags::NOREPLACE);
-    let name = path.file_name().unwrap_or_default();
-    match rename_to(name) {
-        Err(Errno::EXIST) => {
-            let tag = format!("{:012x}", rand::random::<u64>() >> 16);
-            rename_to(insert_name_tag(&name.to_string_lossy(), &tag).as_ref())
-        }
-        result => result,
-    }
-    .with_context(|| format!("cannot move {} back into the spool", path.display()))
-}
-
 fn is_temporary(name: &[u8]) -> bool {
     name.starts_with(b".") || (TEMPORARY_SUFFIXES.iter()).any(|end| name.ends_with(end.as_bytes()))
-}
-
-fn ensure_no_writer(source: &SourceFile) -> Result<()> {
-    let has_writer = source.has_writer().context(
-        "cannot tell whether the file is still being written: the agent must own it or have \
-         CAP_LEASE, on a local file system",
-    )?;
-    ensure!(!has_writer, FileChanged);
-    Ok(())
 }

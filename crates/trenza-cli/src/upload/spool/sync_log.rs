@@ -11,7 +11,6 @@ use anyhow::Result;
 use fs_err::File;
 use rustix::fs::syncfs;
 use serde::{Deserialize, Serialize};
-use tracing::warn;
 
 use super::power_cycle::PowerCycleId;
 use super::{Listing, list_files};
@@ -22,22 +21,11 @@ const LOG_NAME: &str = ".trenza-synced";
 const MAX_FSYNC_BATCH_SIZE: usize = 8;
 const MIN_REWRITE_THRESHOLD: usize = 1024;
 
-/// Has no inode number, which FAT does not keep across mounts.
 #[derive(Clone, Deserialize, Eq, Hash, PartialEq, Serialize)]
-struct FileVersion {
+struct RecordKey {
     name: String,
-    size: u64,
-    modified: (i64, i64),
-}
-
-impl FileVersion {
-    fn new(name: &str, fingerprint: Fingerprint) -> Self {
-        Self {
-            name: name.to_owned(),
-            size: fingerprint.size,
-            modified: fingerprint.modified,
-        }
-    }
+    #[serde(flatten)]
+    fingerprint: Fingerprint,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -49,10 +37,8 @@ pub enum Integrity {
     PossiblyTruncated,
 }
 
-type Records = HashMap<FileVersion, Integrity>;
+type Records = HashMap<RecordKey, Integrity>;
 
-/// A failed write is only a warning: uploads must continue, since they free a full disk, and a
-/// missing record errs towards [`Integrity::PossiblyTruncated`].
 pub struct SyncLog {
     directory: PathBuf,
     cycle_id: PowerCycleId,
@@ -77,40 +63,28 @@ impl SyncLog {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             content => log.recover(&content?)?,
         }
-        log.append(Records::new());
         Ok(log)
     }
 
     pub fn get_integrity(&self, name: &str, fingerprint: Fingerprint) -> Option<Integrity> {
-        self.records
-            .get(&FileVersion::new(name, fingerprint))
-            .copied()
+        let name = name.to_owned();
+        self.records.get(&RecordKey { name, fingerprint }).copied()
     }
 
     /// Syncs the files that have no record, and logs those that no process is writing.
-    pub fn sync_files<'a>(&mut self, names: impl IntoIterator<Item = &'a OsString>) {
-        let read_version = |name: &OsString| {
+    pub fn sync_files<'a>(&mut self, names: impl IntoIterator<Item = &'a OsString>) -> Result<()> {
+        let read_key = |name: &OsString| {
             let metadata = self.directory.join(name).symlink_metadata().ok()?;
-            let version = FileVersion::new(name.to_str()?, Fingerprint::from(&metadata));
-            (metadata.is_file() && !self.records.contains_key(&version)).then_some(version)
+            let (name, fingerprint) = (name.to_str()?.to_owned(), Fingerprint::from(&metadata));
+            let key = RecordKey { name, fingerprint };
+            (metadata.is_file() && !self.records.contains_key(&key)).then_some(key)
         };
-        let mut versions: HashSet<_> = names.into_iter().filter_map(read_version).collect();
-        if versions.is_empty() {
-            return;
+        let keys: HashSet<_> = names.into_iter().filter_map(read_key).collect();
+        let records = self.sync_finished_files(keys)?;
+        if records.is_empty() && self.file.is_some() {
+            return Ok(());
         }
-        if let Err(error) = self.sync_versions(&versions) {
-            return warn!(%error, "cannot sync spool_directory");
-        }
-        // After the sync, because inotify reports a close just before the kernel completes it.
-        versions.retain(|version| self.is_finished(version));
-        if !versions.is_empty() {
-            self.append(
-                versions
-                    .into_iter()
-                    .map(|version| (version, Integrity::Complete))
-                    .collect(),
-            );
-        }
+        self.append(records)
     }
 
     fn recover(&mut self, content: &[u8]) -> Result<()> {
@@ -137,61 +111,64 @@ impl SyncLog {
             let metadata = self.directory.join(name).symlink_metadata().ok();
             let write_time = metadata.map(|metadata| metadata.mtime().min(metadata.ctime()));
             if cycle_start_time.is_none() || write_time <= cycle_start_time {
-                let version = FileVersion::new(&name.to_string_lossy(), *fingerprint);
+                let (name, fingerprint) = (name.to_string_lossy().into(), *fingerprint);
                 self.records
-                    .entry(version)
+                    .entry(RecordKey { name, fingerprint })
                     .or_insert(Integrity::PossiblyTruncated);
             }
         }
     }
 
-    fn sync_versions(&self, versions: &HashSet<FileVersion>) -> Result<()> {
+    fn sync_finished_files(&self, keys: HashSet<RecordKey>) -> Result<Records> {
         let directory = File::open(&self.directory)?;
-        if versions.len() > MAX_FSYNC_BATCH_SIZE {
-            return Ok(syncfs(directory)?);
+        let is_large_batch = keys.len() > MAX_FSYNC_BATCH_SIZE;
+        if is_large_batch {
+            syncfs(&directory)?;
         }
-        let mut sources = versions
-            .iter()
-            .filter_map(|version| self.open_source(version));
-        sources.try_for_each(|source| source.sync())?;
-        Ok(directory.sync_all()?)
-    }
-
-    fn is_finished(&self, version: &FileVersion) -> bool {
-        self.open_source(version).is_some_and(|source| {
-            matches!(source.has_writer(), Ok(false))
-                && source.ensure_unchanged().is_ok()
-                && FileVersion::new(&source.name, source.fingerprint) == *version
-        })
-    }
-
-    /// The upload reports why a file cannot be opened.
-    fn open_source(&self, version: &FileVersion) -> Option<SourceFile> {
-        SourceFile::open_blocking(&self.directory.join(&version.name)).ok()
-    }
-
-    fn append(&mut self, records: Records) {
-        self.records.extend(records.clone());
-        // A producer may have emptied or replaced the directory.
-        let has_log = self.directory.join(LOG_NAME).exists();
-        let result = match self.file.take().filter(|_| has_log) {
-            Some(file) if self.records.len() < self.rewrite_threshold => {
-                write_records(file, &records)
+        let mut records = Records::new();
+        for key in keys {
+            // The upload reports why a file cannot be opened.
+            let Ok(source) = SourceFile::open_blocking(&self.directory.join(&key.name)) else {
+                continue;
+            };
+            if !is_large_batch {
+                source.sync()?;
             }
-            _ => self.rewrite(),
-        };
-        self.file = result
-            .inspect_err(|error| warn!(%error, "cannot log synced files"))
-            .ok();
+            // After the sync, because inotify reports a close just before the kernel completes it.
+            if source.fingerprint == key.fingerprint && source.ensure_finished().is_ok() {
+                records.insert(key, Integrity::Complete);
+            }
+        }
+        if !is_large_batch && !records.is_empty() {
+            directory.sync_all()?;
+        }
+        Ok(records)
+    }
+
+    fn append(&mut self, records: Records) -> Result<()> {
+        self.records.extend(records.clone());
+        // A producer may have emptied or replaced the directory, or `sync-spool` the log.
+        let inode = self
+            .directory
+            .join(LOG_NAME)
+            .metadata()
+            .ok()
+            .map(|log| log.ino());
+        let is_current = |file: &File| file.metadata().is_ok_and(|log| Some(log.ino()) == inode);
+        self.file = Some(match self.file.take().filter(is_current) {
+            Some(file) if self.records.len() < self.rewrite_threshold => {
+                write_records(file, &records)?
+            }
+            _ => self.rewrite()?,
+        });
+        Ok(())
     }
 
     /// Drops the records of files that were removed or changed, and replaces the log atomically.
     fn rewrite(&mut self) -> Result<File> {
         let files = list_files(&self.directory)?;
-        self.records.retain(|version, _| {
-            let fingerprint = files.get(OsStr::new(&version.name));
-            fingerprint.is_some_and(|current| FileVersion::new(&version.name, *current) == *version)
-        });
+        self.records
+            .retain(|key, _| files.get(OsStr::new(&key.name)) == Some(&key.fingerprint));
         self.rewrite_threshold = 2 * self.records.len() + MIN_REWRITE_THRESHOLD;
         let path = self.directory.join(LOG_NAME);
         // Producers can write here, so an existing entry may be a link to one of the agent's files.
@@ -242,13 +219,14 @@ mod tests {
         let _writer = File::create(directory.join("open")).unwrap();
         // A concurrent test's child process holds inherited descriptors until its exec.
         trenza_cli::testbed::wait_for("a record", || {
-            log.sync_files(&names.map(OsString::from)[..3]);
+            log.sync_files(&names.map(OsString::from)[..3])?;
             Ok(get_integrity(&log, "closed"))
         })
         .unwrap();
         fs::write(directory.join("rewritten"), "").unwrap();
         let restart = || {
-            let log = SyncLog::open(directory).unwrap();
+            let mut log = SyncLog::open(directory).unwrap();
+            log.sync_files([]).unwrap();
             names.map(|name| get_integrity(&log, name) == Some(Integrity::PossiblyTruncated))
         };
         assert_eq!(restart(), [false; 4]);
@@ -279,10 +257,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let [path, key_path] = [LOG_NAME, "key"].map(|name| directory.path().join(name));
         let mut log = SyncLog::open(directory.path()).unwrap();
+        log.sync_files([]).unwrap();
         fs::remove_file(&path).unwrap();
         fs::write(&key_path, "content").unwrap();
         std::os::unix::fs::symlink(&key_path, path.with_extension("tmp")).unwrap();
-        log.append(Records::new());
+        log.append(Records::new()).unwrap();
         assert!(path.exists());
         assert_eq!(fs::read(key_path).unwrap(), b"content");
     }
@@ -291,15 +270,14 @@ mod tests {
     fn records_of_removed_files_do_not_accumulate() {
         let directory = tempfile::tempdir().unwrap();
         let mut log = SyncLog::open(directory.path()).unwrap();
+        log.sync_files([]).unwrap();
         let fingerprint = Fingerprint::from(&directory.path().metadata().unwrap());
         let create_record = |index: usize| {
-            (
-                FileVersion::new(&index.to_string(), fingerprint),
-                Integrity::Complete,
-            )
+            let name = index.to_string();
+            (RecordKey { name, fingerprint }, Integrity::Complete)
         };
         for (indexes, expected_line_count) in [(0..1000, 1001), (1000..2000, 1)] {
-            log.append(indexes.map(create_record).collect());
+            log.append(indexes.map(create_record).collect()).unwrap();
             let content = fs::read_to_string(directory.path().join(LOG_NAME)).unwrap();
             assert_eq!(content.lines().count(), expected_line_count);
         }
