@@ -39,7 +39,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     rustix::thread::disable_transparent_huge_pages(true)?;
     let mut signals = Signals::register()?;
     let control = ControlListener::bind(&config.state_directory)?;
-    let http_listener = http::bind(&mut config.metrics_listen).await?;
+    let http_listener = http::bind_listener(&mut config.metrics_listen)?;
     let endpoint = Endpoint::client(build_client_config(&config, arguments.key_log)?)?;
     warn_about_credentials(&config.tls, Role::Vehicle);
     let dial = |purpose, class| Dialer::spawn(&endpoint, &config.gateways, purpose, class);
@@ -49,7 +49,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let mut forwards = Vec::new();
     for forward in &config.forwards {
         let dialer = dial(forward.service.as_str(), forward.class.into());
-        forwards.push(Forward::spawn(forward, dialer).await?);
+        forwards.push(Forward::spawn(forward, dialer)?);
     }
     let carries_bulk = config.carries_class(ClassName::Bulk);
     let uploads = UploadRelay::new(carries_bulk.then(|| dial("uploads", Class::Bulk)));
@@ -64,7 +64,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
         uploads,
         spool,
     });
-    http::spawn(http_listener, agent.clone());
+    http::spawn_server(http_listener, agent.clone());
     tokio::spawn(control.serve(agent));
     info!("agent started");
     notify_readiness()?;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::{UnixListener, UnixStream};
 use tracing::debug;
 
-use crate::daemon::accept_with_retry;
+use crate::daemon::listener::accept_with_retry;
 use crate::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
 use crate::status::{Status, StatusSource};
 use crate::upload::Manifest;

@@ -1,38 +1,28 @@
 //! Process set-up that the agent and the gateway share.
 
-use std::io::{self, IsTerminal};
+pub mod listener;
+mod logging;
+
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use clap::{Args, ValueEnum};
+use clap::Args;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing::{info, warn};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 use trenza::{QlogDirectory, QlogLimits, TransportConfig};
 
-/// Pause after a failed `accept`, whose usual cause (no free descriptor) persists for a while.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
+use self::logging::LogArguments;
 
 /// The command line of `agent` and `gateway`.
 #[derive(Args)]
 pub struct DaemonArguments {
     #[command(flatten)]
     pub file: crate::config::ConfigArgument,
-    /// Which events to log: a level, or directives such as "info,trenza_proto=debug".
-    #[arg(
-        long,
-        env = "TRENZA_LOG",
-        default_value = "info",
-        value_name = "FILTER"
-    )]
-    log: String,
-    /// The format of the log on standard error.
-    #[arg(long, env = "TRENZA_LOG_FORMAT", default_value = "text")]
-    log_format: LogFormat,
+    #[command(flatten)]
+    logging: LogArguments,
     /// Append TLS secrets to the file that SSLKEYLOGFILE names, to decrypt a packet capture.
     #[arg(long)]
     pub key_log: bool,
@@ -51,27 +41,10 @@ pub fn build_transport_config(qlog_directory: Option<&Path>) -> Result<Transport
     Ok(transport)
 }
 
-#[derive(Clone, Copy, ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
-}
-
 impl DaemonArguments {
     /// Starts logging and raises the descriptor limit, as each forwarded connection needs one.
     pub fn prepare_process(&self) -> Result<()> {
-        let filter = parse_log_filter(&self.log)
-            .with_context(|| format!("invalid log filter {:?}", self.log))?;
-        let subscriber = tracing_subscriber::fmt()
-            .with_env_filter(filter)
-            .with_writer(io::stderr)
-            .with_ansi(io::stderr().is_terminal())
-            // Otherwise a closed standard error makes the next event panic.
-            .log_internal_errors(false);
-        match self.log_format {
-            LogFormat::Text => subscriber.init(),
-            LogFormat::Json => subscriber.json().flatten_event(true).init(),
-        }
+        self.logging.start_logging()?;
         if self.key_log && std::env::var_os("SSLKEYLOGFILE").is_none() {
             warn!("--key-log has no effect, because SSLKEYLOGFILE is not set");
         }
@@ -82,14 +55,6 @@ impl DaemonArguments {
         };
         setrlimit(Resource::Nofile, limit).context("cannot raise RLIMIT_NOFILE")
     }
-}
-
-/// `EnvFilter` takes a misspelled level, such as "warning", for a module name, and logs nothing.
-fn parse_log_filter(text: &str) -> Result<EnvFilter> {
-    if !text.contains(['=', ',']) {
-        text.parse::<LevelFilter>()?;
-    }
-    Ok(EnvFilter::try_new(text)?)
 }
 
 /// Ends `systemctl start`, which therefore fails if the process cannot start.
@@ -125,19 +90,5 @@ impl Signals {
                 },
             }
         }
-    }
-}
-
-/// Repeats `accept` until it succeeds.
-pub async fn accept_with_retry<T, F>(accept: impl Fn() -> F) -> T
-where
-    F: Future<Output = io::Result<T>>,
-{
-    loop {
-        match accept().await {
-            Ok(accepted) => return accepted,
-            Err(error) => warn!(%error, "cannot accept a connection"),
-        }
-        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
 }

@@ -70,7 +70,7 @@ pub fn run(arguments: &DaemonArguments) -> Result<()> {
 async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<()> {
     let mut signals = Signals::register()?;
     let control = ControlListener::bind(&config.state_directory)?;
-    let http_listener = http::bind(&mut config.metrics_listen).await?;
+    let http_listener = http::bind_listener(&mut config.metrics_listen)?;
     let node = Arc::new(Node {
         services: Services::new(&config.services),
         fleet: Fleet::default(),
@@ -91,7 +91,7 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
         is_draining: AtomicBool::new(false),
     });
     tokio::spawn(Arc::clone(&gateway).sample_fleet());
-    http::spawn(http_listener, gateway.clone());
+    http::spawn_server(http_listener, gateway.clone());
     tokio::spawn(control.serve(Arc::clone(&gateway)));
     info!(listen = %gateway.listen, node_id = gateway.config.node_id, "gateway started");
     notify_readiness()?;

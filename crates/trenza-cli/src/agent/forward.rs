@@ -11,12 +11,10 @@ use tracing::{info, warn};
 
 use super::dialer::Dialer;
 use crate::config::{ForwardConfig, Protocol};
-use crate::daemon::accept_with_retry;
+use crate::daemon::listener::{accept_with_retry, bind_tcp_listener};
 use crate::protocol::{Refusal, Request, Stream};
 use crate::relay::{TrafficCounters, tcp, udp};
 use crate::status::ForwardStatus;
-
-const LISTEN_BACKLOG: u32 = 4096;
 
 pub struct Forward {
     /// `listen` is the bound address.
@@ -27,7 +25,7 @@ pub struct Forward {
 
 impl Forward {
     /// Binds the listener and starts serving it.
-    pub async fn spawn(config: &ForwardConfig, dialer: Arc<Dialer>) -> Result<Arc<Self>> {
+    pub fn spawn(config: &ForwardConfig, dialer: Arc<Dialer>) -> Result<Arc<Self>> {
         let create = |listen| {
             Arc::new(Self {
                 config: ForwardConfig {
@@ -42,13 +40,13 @@ impl Forward {
         let forward;
         match config.protocol {
             Protocol::Tcp => {
-                let listener = bind_tcp_listener(config.listen).with_context(describe)?;
+                let socket = tcp::create_socket(config.listen).with_context(describe)?;
+                let listener = bind_tcp_listener(socket, config.listen).with_context(describe)?;
                 forward = create(listener.local_addr()?);
                 tokio::spawn(Arc::clone(&forward).serve_tcp(listener));
             }
             Protocol::Udp => {
-                let socket = udp::bind_socket(config.listen).await;
-                let socket = Arc::new(socket.with_context(describe)?);
+                let socket = Arc::new(udp::bind_socket(config.listen).with_context(describe)?);
                 forward = create(socket.local_addr()?);
                 tokio::spawn(Arc::clone(&forward).serve_udp(socket));
             }
@@ -99,11 +97,4 @@ impl Forward {
             Err(error) => info!(service, %client, %error, "forwarding aborted"),
         }
     }
-}
-
-fn bind_tcp_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = tcp::create_socket(address)?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }

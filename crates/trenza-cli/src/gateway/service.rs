@@ -42,7 +42,7 @@ impl Service {
             SocketAddr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
             SocketAddr::V6(_) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
         };
-        let socket = udp::bind_socket((unspecified, 0).into()).await?;
+        let socket = udp::bind_socket((unspecified, 0).into())?;
         socket.connect(address).await?;
         Ok(socket)
     }

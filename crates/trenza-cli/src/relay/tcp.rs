@@ -14,6 +14,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use trenza::{RecvStream, SendStream};
 
 use super::{TrafficCounters, add};
+use crate::daemon::listener::create_tcp_socket;
 use crate::protocol::Stream;
 
 const CHUNK_LENGTH: usize = 32 << 10;
@@ -24,10 +25,7 @@ const CHUNK_LENGTH: usize = 32 << 10;
 /// Keepalive stays off: a probe to a program that has written and closed draws a reset, which
 /// would discard its data while that still waits for coverage.
 pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
+    let socket = create_tcp_socket(address)?;
     socket.set_zero_linger()?;
     socket.set_nodelay(true)?;
     Ok(socket)

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::{Buf, BufMut, BytesMut};
-use socket2::SockRef;
+use socket2::{Domain, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -21,6 +21,7 @@ pub use self::backlog::{Backlog, QueueBudget, QueueReceiver, QueueSender};
 use self::deadline::estimate_rtt;
 use super::{TrafficCounters, add};
 use crate::config::ClassName;
+use crate::daemon::listener::bind_address;
 use crate::protocol::{EXPIRY_CODE, UdpRequest};
 
 /// A flow ends after this long without a datagram in either direction.
@@ -47,10 +48,15 @@ const MIN_STREAM_ROUND_TRIPS: u32 = 3;
 pub struct DeadlineExceeded(u32);
 
 /// Binds a socket whose buffer holds a burst such as a video key frame.
-pub async fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = UdpSocket::bind(address).await?;
-    SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
-    Ok(socket)
+pub fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = Socket::new(
+        Domain::for_address(address),
+        Type::DGRAM.nonblocking(),
+        None,
+    )?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
+    bind_address((&socket).into(), address)?;
+    UdpSocket::from_std(socket.into())
 }
 
 /// Receives the next datagram without holding a buffer in the meantime.

@@ -18,6 +18,7 @@ use tokio::net::TcpListener;
 use tracing::{info, warn};
 
 use super::{Status, StatusSource, count_vehicles, metrics};
+use crate::daemon::listener::{bind_tcp_listener, create_tcp_socket};
 
 /// Vehicles in one answer, so that the page's cost does not grow with the fleet.
 const PAGE_LENGTH: usize = 100;
@@ -26,11 +27,12 @@ const OPENMETRICS: &str = "application/openmetrics-text; version=1.0.0; charset=
 type Source = Arc<dyn StatusSource>;
 
 /// Binds `address` if it is set, and replaces it with the bound address.
-pub async fn bind(address: &mut Option<SocketAddr>) -> Result<Option<TcpListener>> {
+pub fn bind_listener(address: &mut Option<SocketAddr>) -> Result<Option<TcpListener>> {
     let Some(address) = address else {
         return Ok(None);
     };
-    let listener = TcpListener::bind(*address).await;
+    let listener =
+        create_tcp_socket(*address).and_then(|socket| bind_tcp_listener(socket, *address));
     let listener = listener.with_context(|| format!("cannot bind metrics_listen {address}"))?;
     *address = listener.local_addr()?;
     info!(url = format!("http://{address}/"), "serving metrics");
@@ -40,7 +42,7 @@ pub async fn bind(address: &mut Option<SocketAddr>) -> Result<Option<TcpListener
     Ok(Some(listener))
 }
 
-pub fn spawn(listener: Option<TcpListener>, source: Source) {
+pub fn spawn_server(listener: Option<TcpListener>, source: Source) {
     let Some(listener) = listener else { return };
     let asset = |content_type, body: &'static str| {
         get(move || async move { ([(CONTENT_TYPE, content_type)], body) })

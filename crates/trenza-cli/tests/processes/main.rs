@@ -4,9 +4,12 @@ mod crash;
 mod demo;
 mod emulate;
 mod identity;
+mod interfaces;
 mod link_faults;
 mod manual;
 mod monitoring;
+#[path = "../../../trenza/tests/endpoints/namespace.rs"]
+mod namespace;
 mod operations;
 mod power_loss;
 mod qlog;

@@ -120,6 +120,25 @@ fn both_processes_tell_the_service_manager_when_they_answer() {
 }
 
 #[test]
+fn only_the_journal_gets_a_priority_before_each_event() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let gateway = &testbed.gateways[0];
+    for is_journal in [true, false] {
+        let log = std::fs::File::create(gateway.config_path().with_extension("log")).unwrap();
+        let stat = rustix::fs::fstat(log).unwrap();
+        let stream = format!("{}:{}", stat.st_dev, stat.st_ino + u64::from(!is_journal));
+        let mut command = gateway.create_command("gateway");
+        let _process = gateway
+            .spawn_logged(command.env("JOURNAL_STREAM", stream))
+            .unwrap();
+        wait_until("an event", || {
+            gateway.read_log().contains("gateway started")
+        });
+        assert_eq!(gateway.read_log().contains("<6>"), is_journal);
+    }
+}
+
+#[test]
 fn json_logs_have_one_object_a_line_and_no_payload() {
     let mut testbed = create_clean_testbed(1, 1, 200);
     let gateway = &mut testbed.gateways[0];

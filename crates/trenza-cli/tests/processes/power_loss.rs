@@ -212,3 +212,32 @@ fn a_new_mount_of_a_disk_that_stayed_attached_counts_as_a_power_cycle() {
             .exists()
     );
 }
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn sync_spool_keeps_the_names_of_files_from_a_shutdown_and_a_boot() {
+    let (mut testbed, mount) = start_spool_testbed();
+    let spool = mount.directory.clone();
+    testbed.agents[0].kill();
+    // A descriptor of this process could stay open in a concurrent test's child, until its exec.
+    run_successfully(
+        Command::new("sh")
+            .args(["-c", "printf content > shutdown"])
+            .current_dir(&spool),
+    );
+    let mut open_file = fs::File::create(spool.join("open")).unwrap();
+    open_file.write_all(b"content").unwrap();
+    run_successfully(&mut testbed.agents[0].create_command("sync-spool"));
+    drop(open_file);
+    let _mount = mount.cut_power();
+    run_successfully(&mut testbed.agents[0].create_command("sync-spool"));
+    fs::write(spool.join("boot"), "content").unwrap();
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/saved_count", 3);
+    for name in ["boot", "open.possibly-truncated", "shutdown"] {
+        assert_eq!(
+            fs::read(testbed.get_upload_path(0, name)).expect(name),
+            b"content"
+        );
+    }
+}

@@ -1,9 +1,6 @@
 //! A gateway with `xdp_interface`, on a veth pair in namespaces that end with the test. Needs root.
 
-#[path = "../../../trenza/tests/endpoints/namespace.rs"]
-mod namespace;
-
-use self::namespace::Namespace;
+use crate::namespace::Namespace;
 use crate::operations::*;
 
 #[test]

@@ -108,8 +108,8 @@ fn list_row_names(document: &str) -> Vec<&str> {
 #[tokio::test(flavor = "multi_thread")]
 async fn fleet_page_shows_2400_vehicles_worst_first() {
     let mut address = Some(([127, 0, 0, 1], 0).into());
-    let listener = bind(&mut address).await.unwrap();
-    spawn(listener, Arc::new(create_fleet(VEHICLE_COUNT)));
+    let listener = bind_listener(&mut address).unwrap();
+    spawn_server(listener, Arc::new(create_fleet(VEHICLE_COUNT)));
     let address = address.unwrap();
 
     let document = render_page(address, "");

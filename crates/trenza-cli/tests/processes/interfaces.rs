@@ -1,0 +1,49 @@
+//! The vehicle's local network, in namespaces that end with the test. Needs root.
+
+use std::net::{TcpListener, TcpStream, UdpSocket};
+
+use toml::toml;
+
+use crate::namespace::Namespace;
+use crate::operations::*;
+use crate::udp_forwarding::{add_udp_forward, bind_socket};
+
+#[test]
+fn forwards_listen_on_an_address_that_appears_after_the_start() {
+    let (Ok(vehicle), Ok(device)) = (Namespace::new(), Namespace::new()) else {
+        return eprintln!("skipped: needs root");
+    };
+    vehicle.run_script("ip link set lo up");
+    vehicle.enter(|| {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let udp_service = bind_socket(add_udp_forward(&mut testbed, 0, None)[1]);
+        let tcp_service = TcpListener::bind("127.0.0.1:7000").unwrap();
+        let services = toml! { services = [{ name = "tcp", tcp = "127.0.0.1:7000" }] };
+        testbed.gateways[0].merge_config(services).unwrap();
+        let forwards = toml! {
+            forwards = [
+                { service = "tcp", tcp_listen = "192.0.2.1:7000" },
+                { service = "udp-0", udp_listen = "192.0.2.1:7000" },
+            ]
+        };
+        testbed.agents[0].merge_config(forwards).unwrap();
+        testbed.start().unwrap();
+
+        let peer = device.path();
+        vehicle.run_script(&format!(
+            "ip link add eth0 type veth peer name eth0 netns {peer}"
+        ));
+        for (namespace, ip) in [(&vehicle, "192.0.2.1"), (&device, "192.0.2.2")] {
+            namespace.run_script(&format!(
+                "ip address add {ip}/24 dev eth0; ip link set eth0 up"
+            ));
+        }
+        device.enter(|| {
+            let client = TcpStream::connect("192.0.2.1:7000").unwrap();
+            assert_delivery(&client, &tcp_service.accept().unwrap().0);
+            let client = UdpSocket::bind("192.0.2.2:0").unwrap();
+            client.send_to(b"message", "192.0.2.1:7000").unwrap();
+            assert_eq!(udp_service.recv(&mut [0; 8]).unwrap(), 7);
+        });
+    });
+}
