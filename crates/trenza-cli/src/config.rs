@@ -72,8 +72,13 @@ impl AnyConfig {
         let table: toml::Table = read_toml(path)?;
         if table.contains_key("listen") || table.contains_key("node_id") {
             GatewayConfig::load(path).map(Self::Gateway)
-        } else {
+        } else if table.contains_key("gateways") || table.contains_key("server_name") {
             AgentConfig::load(path).map(Self::Agent)
+        } else {
+            let path = path.display();
+            Err(anyhow!(
+                "{path}: expected the key gateways of an agent, or listen of a gateway"
+            ))
         }
     }
 }

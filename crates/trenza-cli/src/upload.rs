@@ -8,6 +8,7 @@ mod name;
 mod receiver;
 pub mod send_command;
 mod sender;
+mod slots;
 mod source;
 mod spool;
 mod store;
@@ -28,8 +29,13 @@ const MAX_FILE_SIZE: u64 = 64 << 30;
 pub const VEHICLE_BUFFER_BUDGET: usize = 16 << 20;
 /// What the smallest upload counts against that budget, which bounds the number of uploads.
 const MIN_BUFFER_COST: u64 = 128 << 10;
-/// Files that one sender uploads at once, so that small ones do not each wait a round trip.
-const CONCURRENT_FILE_COUNT: usize = 64;
+/// Half of the gateway's budget, which may still count streams that the agent has aborted.
+pub const AGENT_BUFFER_BUDGET: usize = VEHICLE_BUFFER_BUDGET / 2;
+
+/// What the upload of a file of `size` bytes counts against those budgets.
+pub fn compute_buffer_cost(size: u64) -> u32 {
+    size.clamp(MIN_BUFFER_COST, PART_LENGTH) as u32
+}
 
 /// Describes the file that follows on a stream.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -41,11 +47,6 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// What the upload counts against [`VEHICLE_BUFFER_BUDGET`].
-    pub fn get_buffer_cost(&self) -> u32 {
-        self.size.clamp(MIN_BUFFER_COST, PART_LENGTH) as u32
-    }
-
     /// Whether the sender must wait for a [`Reply::Progress`] that says where to resume.
     fn has_several_parts(&self) -> bool {
         self.size > PART_LENGTH

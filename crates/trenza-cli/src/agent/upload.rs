@@ -10,12 +10,13 @@ use trenza::WriteError;
 use super::dialer::{Dialer, Lease};
 use crate::protocol::{MAX_MESSAGE_LENGTH, Request, Stream, read_message, write_message};
 use crate::status::UploadStatus;
-use crate::upload::{FailureKind, Manifest, Reply, UploadCounters, VEHICLE_BUFFER_BUDGET};
+use crate::upload::{
+    AGENT_BUFFER_BUDGET, FailureKind, Manifest, Reply, UploadCounters, compute_buffer_cost,
+};
 
 pub struct UploadRelay {
     /// `None` if no link carries the bulk class.
     dialer: Option<Arc<Dialer>>,
-    /// Half of the gateway's budget, which may still count streams that were aborted here.
     budget: Semaphore,
     counters: UploadCounters,
 }
@@ -24,7 +25,7 @@ impl UploadRelay {
     pub fn new(dialer: Option<Arc<Dialer>>) -> Self {
         Self {
             dialer,
-            budget: Semaphore::new(VEHICLE_BUFFER_BUDGET / 2),
+            budget: Semaphore::new(AGENT_BUFFER_BUDGET),
             counters: UploadCounters::default(),
         }
     }
@@ -58,7 +59,10 @@ impl UploadRelay {
         manifest: Manifest,
         client: &mut UnixStream,
     ) -> Result<Reply> {
-        let _budget = self.budget.acquire_many(manifest.get_buffer_cost()).await?;
+        let _budget = self
+            .budget
+            .acquire_many(compute_buffer_cost(manifest.size))
+            .await?;
         let lease = dialer.acquire().await?;
         tokio::select! {
             result = relay_on(&lease, manifest, client) => result,

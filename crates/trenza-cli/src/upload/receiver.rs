@@ -11,7 +11,7 @@ use tracing::{debug, info, warn};
 
 use super::name::validate_file;
 use super::store::{Store, StoredUpload};
-use super::{FailureKind, Manifest, PART_LENGTH, Reply, UploadCounters};
+use super::{FailureKind, Manifest, PART_LENGTH, Reply, UploadCounters, compute_buffer_cost};
 use crate::config::StoreLocation;
 use crate::protocol::{Stream, write_message};
 use crate::status::UploadStatus;
@@ -94,9 +94,11 @@ impl UploadReceiver {
     ) -> Result<String> {
         let store = self.find_store(manifest).context(Cause::Rejected)?;
         // Waiting here would leave unread data that blocks the connection's other uploads.
-        let _budget = (budget.try_acquire_many(manifest.get_buffer_cost()).ok())
-            .context("the vehicle has too many uploads in progress")
-            .context(Cause::Interrupted)?;
+        let _budget = (budget
+            .try_acquire_many(compute_buffer_cost(manifest.size))
+            .ok())
+        .context("the vehicle has too many uploads in progress")
+        .context(Cause::Interrupted)?;
         let upload = store.select_upload(vehicle, manifest)?;
         if manifest.has_several_parts() {
             receive_parts(&upload, manifest.size, stream).await

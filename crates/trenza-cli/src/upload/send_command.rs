@@ -10,8 +10,8 @@ use futures_util::StreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::{Instant, sleep_until};
 
-use super::CONCURRENT_FILE_COUNT;
 use super::sender::{Sender, UploadEvent};
+use super::slots::UploadSlots;
 use super::source::SourceFile;
 use crate::config::{AgentConfig, Config, ConfigArgument};
 use crate::control::fetch_status;
@@ -53,16 +53,22 @@ pub async fn run(arguments: &SendArguments) -> Result<()> {
         max_store_failure_count: MAX_STORE_FAILURE_COUNT,
     };
     let files = &arguments.files;
-    let sizes = files.iter().filter_map(|path| path.metadata().ok());
-    let bar = ProgressBar::new(sizes.map(|metadata| metadata.len()).sum());
+    // The upload reports why a file cannot be read.
+    let get_size = |path: &Path| path.metadata().map_or(0, |metadata| metadata.len());
+    let sized_files: Vec<_> = files.iter().map(|path| (path, get_size(path))).collect();
+    let bar = ProgressBar::new(sized_files.iter().map(|(_, size)| size).sum());
     let progress = Progress {
         bar: bar.with_style(ProgressStyle::with_template(PROGRESS_TEMPLATE)?),
         saved_count: Cell::new(0),
         last_progress: Cell::new(Instant::now()),
         last_retry_reason: RefCell::default(),
     };
-    let upload_all = futures_util::stream::iter(files)
-        .for_each_concurrent(CONCURRENT_FILE_COUNT, |path| progress.send(&sender, path));
+    let slots = UploadSlots::default();
+    let upload_all = slots
+        .assign_slots(sized_files)
+        .for_each_concurrent(None, async |(path, _slot)| {
+            progress.send_file(&sender, path).await
+        });
     let timeout_s = arguments.timeout_s;
     tokio::select! {
         () = upload_all => {}
@@ -81,7 +87,7 @@ pub async fn run(arguments: &SendArguments) -> Result<()> {
 }
 
 impl Progress {
-    async fn send(&self, sender: &Sender<'_>, path: &Path) {
+    async fn send_file(&self, sender: &Sender<'_>, path: &Path) {
         match self.upload(sender, path).await {
             Ok(name) => {
                 self.saved_count.update(|count| count + 1);

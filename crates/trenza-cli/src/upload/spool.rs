@@ -10,11 +10,12 @@ use std::ffi::{OsStr, OsString};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tokio::sync::Semaphore;
+use futures_util::StreamExt;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tracing::{debug, info, warn};
@@ -22,9 +23,9 @@ use tracing::{debug, info, warn};
 use self::removal::{remove_saved_file, restore_removed_files};
 use self::sync_log::{Integrity, SyncLog};
 use self::watcher::spawn_watcher;
-use super::CONCURRENT_FILE_COUNT;
 use super::name::append_name_suffix;
 use super::sender::{Sender, UploadEvent};
+use super::slots::UploadSlots;
 use super::source::{FileChanged, Fingerprint, SourceFile};
 use crate::config::{AgentConfig, Config};
 use crate::status::SpoolStatus;
@@ -98,22 +99,19 @@ impl Spool {
     }
 
     async fn scan_forever(self: Arc<Self>) {
-        let slots = Arc::new(Semaphore::new(CONCURRENT_FILE_COUNT));
+        let slots = UploadSlots::default();
         loop {
             let spool = Arc::clone(&self);
             let scan = spawn_blocking(move || spool.scan()).await;
-            let ready_names = scan.map_err(Into::into).flatten().unwrap_or_else(|error| {
+            let ready_files = scan.map_err(Into::into).flatten().unwrap_or_else(|error| {
                 warn!(%error, "cannot scan spool_directory");
                 Vec::new()
             });
-            let interval = SCAN_INTERVAL.max(SCAN_INTERVAL_PER_FILE * ready_names.len() as u32);
+            let interval = SCAN_INTERVAL.max(SCAN_INTERVAL_PER_FILE * ready_files.len() as u32);
             let next_scan = Instant::now() + interval;
-            for name in ready_names {
-                // Without coverage every slot stays taken, and scans must still update the status.
-                let Ok(slot) = timeout_at(next_scan, Arc::clone(&slots).acquire_owned()).await
-                else {
-                    break;
-                };
+            let mut assigned_files = pin!(slots.assign_slots(ready_files));
+            // Without coverage every slot stays taken, and scans must still update the status.
+            while let Ok(Some((name, slot))) = timeout_at(next_scan, assigned_files.next()).await {
                 self.set_state(&name, EntryState::Uploading);
                 let spool = Arc::clone(&self);
                 tokio::spawn(async move {
@@ -125,8 +123,8 @@ impl Spool {
         }
     }
 
-    /// Updates the entries, and returns the files that are ready, oldest first.
-    fn scan(&self) -> Result<Vec<OsString>> {
+    /// Updates the entries, and returns the files that are ready with their sizes, oldest first.
+    fn scan(&self) -> Result<Vec<(OsString, u64)>> {
         let files = self.list_entries()?;
         let mut entries = self.entries.lock().unwrap();
         entries.retain(|name, entry| {
@@ -141,16 +139,18 @@ impl Spool {
             match entries.get(&name).map(|entry| entry.state) {
                 Some(EntryState::Uploading) => {}
                 Some(EntryState::Failed { retry_time }) if now < retry_time => {}
-                Some(_) => ready.push((file.fingerprint.modified, name)),
+                Some(_) => ready.push((file.fingerprint.modified, name, file.fingerprint.size)),
                 None => drop(entries.insert(name, file)),
             }
         }
         drop(entries);
         ready.sort_unstable();
-        let names: Vec<_> = ready.into_iter().map(|(_, name)| name).collect();
         // The watcher misses hard links, and files from before the start.
-        self.sync_files(&names);
-        Ok(names)
+        self.sync_files(ready.iter().map(|(_, name, _)| name));
+        Ok(ready
+            .into_iter()
+            .map(|(_, name, size)| (name, size))
+            .collect())
     }
 
     fn list_entries(&self) -> Result<HashMap<OsString, Entry>> {
@@ -168,8 +168,10 @@ impl Spool {
         Ok(files.into_iter().map(create_entry).collect())
     }
 
-    fn sync_files(&self, names: &[OsString]) {
-        let names = names.iter().filter(|name| !is_temporary(name.as_bytes()));
+    fn sync_files<'a>(&self, names: impl IntoIterator<Item = &'a OsString>) {
+        let names = names
+            .into_iter()
+            .filter(|name| !is_temporary(name.as_bytes()));
         // Uploads must continue, since they free a full disk. A missing record errs towards a mark.
         if let Err(error) = self.sync_log.lock().unwrap().sync_files(names) {
             warn!(%error, "cannot sync spool_directory");

@@ -3,10 +3,12 @@
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use toml::toml;
 use trenza_cli::testbed::Testbed;
+use trenza_emulator::LinkConfig;
 
 use crate::operations::*;
 
@@ -103,4 +105,26 @@ fn a_file_that_a_crash_left_in_removal_is_uploaded_again() {
     testbed.start().unwrap();
     wait_for_status(&testbed.agents[0], "/uploads/saved_count", 2);
     assert_eq!(read_saved_files(&testbed), ["new", "old"]);
+}
+
+#[test]
+fn a_backlog_of_large_files_delays_neither_small_files_nor_send() {
+    let (mut testbed, spool) = create_spool_testbed();
+    for index in 0..70 {
+        let file = fs::File::create(spool.join(index.to_string())).unwrap();
+        file.set_len(100 * MIB as u64).unwrap();
+    }
+    let config = LinkConfig::new(20_000_000, 20_000_000, Duration::from_millis(5));
+    testbed
+        .network
+        .update_link(0, 0, |link, now| link.set_config(now, config));
+    testbed.start().unwrap();
+    wait_until("the backlog's upload", || {
+        get_received_bytes(&testbed.gateways[0]) > MIB
+    });
+    fs::write(spool.join("report"), "report").unwrap();
+    let scan = "x".repeat(MIB + 1);
+    run_successfully(create_send_command(&testbed, "scan", scan.as_bytes()).arg("--timeout-s=30"));
+    wait_until("a receipt", || !spool.join("report").exists());
+    assert!(read_saved_files(&testbed) == ["report", &scan]);
 }
