@@ -113,6 +113,7 @@ fn promises_hold_while_nodes_are_added_killed_and_drained() {
         assert!(check["passed"] == true || is_excused, "{text}");
     }
     assert_eq!(report["valid"], output.status.success());
+    assert!(report["redundant_payload_percent"].as_f64() > Some(0.0));
 
     // The reads of a node whose records are empty have receipts and no evidence.
     std::fs::remove_dir_all(directory.join("run/node-1")).unwrap();

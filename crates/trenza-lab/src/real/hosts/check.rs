@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use comfy_table::{Table, presets};
+use hdrhistogram::Histogram;
 
 use super::RunDirectory;
 use super::fleet::ShareRecord;
@@ -36,7 +37,6 @@ pub struct CheckArguments {
 
 pub fn check_records(arguments: CheckArguments) -> Result<bool> {
     let (settings, mut plan) = arguments.directory.load_plan()?;
-    plan.has_operator = true;
     let create_sample = |time_s| ResourceSample {
         time: time_s * SECOND,
         memory_bytes: 0,
@@ -47,12 +47,9 @@ pub fn check_records(arguments: CheckArguments) -> Result<bool> {
         resources: (0..=plan.duration / SECOND).map(create_sample).collect(),
         ..Recording::new(&plan)
     };
-    let mut stats = GeneratorStats::default();
-    for index in 0..settings.share_count {
-        let path = arguments.directory.locate_share_record(index);
-        add_share(&path, &mut recording, &mut stats)
-            .with_context(|| format!("cannot load {}", path.display()))?;
-    }
+    let paths =
+        (0..settings.share_count).map(|index| arguments.directory.locate_share_record(index));
+    let mut stats = merge_shares(paths, &mut recording)?;
     let mut table = Table::new();
     let times_s = (0..recording.resources.len()).step_by(TABLE_INTERVAL_S);
     table.load_style(presets::NOTHING);
@@ -80,7 +77,25 @@ pub fn check_records(arguments: CheckArguments) -> Result<bool> {
     Ok(report.is_success())
 }
 
-fn add_share(path: &Path, recording: &mut Recording, stats: &mut GeneratorStats) -> Result<()> {
+fn merge_shares(
+    paths: impl IntoIterator<Item = PathBuf>,
+    recording: &mut Recording,
+) -> Result<GeneratorStats> {
+    let (mut stats, mut lag) = (GeneratorStats::default(), Histogram::new(3)?);
+    for path in paths {
+        add_share(&path, recording, &mut stats, &mut lag)
+            .with_context(|| format!("cannot load {}", path.display()))?;
+    }
+    stats.lag_p999_ms = lag.value_at_quantile(0.999) as f64 / 1e3;
+    Ok(stats)
+}
+
+fn add_share(
+    path: &Path,
+    recording: &mut Recording,
+    stats: &mut GeneratorStats,
+    lag: &mut Histogram<u64>,
+) -> Result<()> {
     let share: ShareRecord = postcard::from_bytes(&fs::read(path)?)?;
     check_flows(recording, &share.events)?;
     recording.add_events(share.events);
@@ -93,8 +108,14 @@ fn add_share(path: &Path, recording: &mut Recording, stats: &mut GeneratorStats)
     for (sample, cpu_time_s) in recording.resources.iter_mut().zip(share.cpu_times_s) {
         sample.cpu.get_or_insert_default().generator += cpu_time_s;
     }
+    for (lag_us, packet_count) in share.lag_counts {
+        lag.record_n(lag_us, packet_count)?;
+    }
+    let payload = &mut recording.vehicle_stats.payload;
+    payload.stream_bytes += share.stream_bytes;
+    payload.retransmitted_bytes += share.retransmitted_bytes;
+    payload.redundant_bytes += share.redundant_bytes;
     stats.thread_count += share.stats.thread_count;
-    stats.lag_p999_ms = stats.lag_p999_ms.max(share.stats.lag_p999_ms);
     stats.lag_max_ms = stats.lag_max_ms.max(share.stats.lag_max_ms);
     stats.dropped_packets += share.stats.dropped_packets;
     Ok(())
@@ -184,5 +205,37 @@ fn align_outages(index: usize, node: &mut NodePlan, activity: &[Time], tolerance
                 });
         println!("Node {index}, outage at {scheduled_s} s: {description}");
         *outage = observed.unwrap_or(outage.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The lag at p99.9 of a share with 10,000 prompt packets and one with `late_count` late packets.
+    fn measure_lag_ms(late_count: u64) -> f64 {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = [(1000, 10_000), (20_000, late_count)].map(|bucket| {
+            let record = ShareRecord {
+                lag_counts: vec![bucket],
+                ..ShareRecord::default()
+            };
+            let path = directory.path().join(bucket.0.to_string());
+            let mut bytes = Vec::new();
+            postcard::to_extend(&record, &mut bytes).unwrap();
+            fs::write(&path, bytes).unwrap();
+            path
+        });
+        let scenario = toml::from_str(include_str!("../../../tests/hosts.toml")).unwrap();
+        let mut recording = Recording::new(&Plan::new(scenario, 1.0, None).unwrap());
+        merge_shares(paths, &mut recording)
+            .unwrap()
+            .lag_p999_ms
+            .round()
+    }
+
+    #[test]
+    fn lag_percentile_covers_the_packets_of_all_shares() {
+        assert_eq!([9, 11].map(measure_lag_ms), [1.0, 20.0]);
     }
 }

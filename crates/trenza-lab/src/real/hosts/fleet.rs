@@ -41,7 +41,7 @@ pub struct FleetArguments {
 }
 
 /// What one share observed.
-#[derive(Deserialize, Serialize)]
+#[derive(Default, Deserialize, Serialize)]
 pub struct ShareRecord {
     pub events: Vec<Event>,
     /// With the index of each vehicle in the plan.
@@ -49,6 +49,12 @@ pub struct ShareRecord {
     /// The process's CPU time at each full second.
     pub cpu_times_s: Vec<f64>,
     pub stats: GeneratorStats,
+    /// Each lag in microseconds, with its number of packets.
+    pub lag_counts: Vec<(u64, u64)>,
+    /// The stream payload that the vehicles sent.
+    pub stream_bytes: u64,
+    pub retransmitted_bytes: u64,
+    pub redundant_bytes: u64,
 }
 
 pub fn run_share(arguments: FleetArguments) -> Result<()> {
@@ -105,12 +111,17 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
     let mut stats = summarize_generators(&threads)?;
     println!("Share {index}: lag p99.9 {:.1} ms", stats.lag_p999_ms);
     let recording = Mutex::new(Recording::new(&plan));
+    let mut lag_counts = Vec::new();
     for thread in threads {
+        let buckets = thread.lag.iter_recorded();
+        lag_counts
+            .extend(buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())));
         stats.dropped_packets += thread.sockets.failed_send_count;
         thread.fleet.finish(&recording);
     }
     let recording = recording.into_inner()?;
     let vehicles = shards.into_iter().flatten();
+    let payload = recording.vehicle_stats.payload;
     let record = ShareRecord {
         events: recording.events.into_iter().flatten().collect(),
         wires: vehicles
@@ -118,6 +129,10 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
             .collect(),
         cpu_times_s,
         stats,
+        lag_counts,
+        stream_bytes: payload.stream_bytes,
+        retransmitted_bytes: payload.retransmitted_bytes,
+        redundant_bytes: payload.redundant_bytes,
     };
     let mut bytes = Vec::new();
     postcard::to_extend(&record, &mut bytes)?;

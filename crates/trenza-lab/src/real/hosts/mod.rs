@@ -77,11 +77,12 @@ impl RunDirectory {
         let settings: Settings =
             read_settings().with_context(|| format!("cannot load {}", path.display()))?;
         let trace_directory = self.path.join(TRACE_DIRECTORY);
-        let plan = Plan::new(
+        let mut plan = Plan::new(
             settings.scenario.clone(),
             settings.scale,
             Some(&trace_directory),
         )?;
+        plan.has_operator = true;
         Ok((settings, plan))
     }
 
