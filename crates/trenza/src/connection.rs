@@ -105,6 +105,13 @@ impl Connection {
         self.update(|connection, _| connection.set_default_class(class));
     }
 
+    /// Client: says whether the application replaces this connection once it is
+    /// [`draining`](Self::draining), and loses nothing by that. While all of an endpoint's connections
+    /// are movable, it drains them to return to a better-ranked gateway.
+    pub fn set_movable(&self, is_movable: bool) {
+        self.update(|connection, _| connection.set_movable(is_movable));
+    }
+
     /// The class with which new streams start.
     pub fn default_class(&self) -> Class {
         self.inspect(|connection, _| connection.default_class())
@@ -141,12 +148,12 @@ impl Connection {
         self.inspect(|_, entry| entry.is_stalled)
     }
 
-    /// Whether the gateway has announced that it will stop.
+    /// Whether new connections go to another gateway, and should replace this one.
     pub fn is_draining(&self) -> bool {
         self.inspect(|_, entry| entry.is_draining)
     }
 
-    /// Waits until the gateway announces that it will stop, or the connection ends.
+    /// Waits until the connection [is draining](Self::is_draining) or ends.
     pub async fn draining(&self) {
         let _ = self
             .wait_unless_closed(Topic::Draining, |_, entry| entry.is_draining.then_some(()))

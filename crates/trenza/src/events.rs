@@ -15,7 +15,8 @@ pub enum ConnectionEvent {
     Stalled,
     /// A link works again.
     Resumed,
-    /// The gateway is about to stop. New connections go to the next one.
+    /// New connections go to another gateway: this one is about to stop, or all connections are
+    /// movable and a better-ranked one has returned.
     Draining,
 }
 

@@ -200,6 +200,8 @@ impl Client {
         let Some(mut transport) = self.host.endpoint.connection(now, handle) else {
             return false;
         };
+        // Without an operator, a scenario counts every close that no crash explains.
+        transport.set_movable(context.plan.has_operator);
         let node = self.ranking[transport.gateway_index().unwrap_or(0)];
         let flows = connection
             .flows

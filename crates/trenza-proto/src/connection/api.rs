@@ -38,6 +38,13 @@ impl ConnectionRef<'_> {
         self.connection.streams.open_stream(direction)
     }
 
+    /// Client: says whether the application replaces this connection at a
+    /// [`Draining`](crate::ConnectionEvent::Draining) event, and loses nothing by that. While all
+    /// connections are movable, the endpoint uses the event to return to a better-ranked gateway.
+    pub fn set_movable(&mut self, is_movable: bool) {
+        self.connection.registration.is_movable = is_movable;
+    }
+
     /// The next stream that the peer has opened.
     pub fn accept_stream(&mut self, direction: Direction) -> Option<StreamId> {
         self.connection.streams.accept_stream(direction)

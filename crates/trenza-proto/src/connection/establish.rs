@@ -342,6 +342,24 @@ impl Connection {
         );
     }
 
+    /// Client: makes a witness the result of `dial`.
+    pub(crate) fn pass_to_application(&mut self, shared: &mut Shared, dial: crate::DialId) {
+        self.registration.is_held = true;
+        // The server accepts the connection once INSTANCE no longer calls it auxiliary.
+        self.control.push(Control::Instance);
+        let connection = self.handle;
+        shared
+            .events
+            .push_back(Event::Connected { dial, connection });
+        self.announce(shared);
+    }
+
+    /// Client: asks the application to replace the connection.
+    pub(crate) fn report_draining(&mut self, shared: &mut Shared) {
+        self.peer.is_draining = true;
+        self.emit_event(shared, crate::ConnectionEvent::Draining);
+    }
+
     /// Reports the established connection and its open paths to the application.
     pub(super) fn announce(&mut self, shared: &mut Shared) {
         if shared.side == Side::Server {

@@ -117,11 +117,13 @@ impl Connection {
                     .notices
                     .push_back((self.handle, Notice::Instance(instance & !AUXILIARY_FLAG)));
             }
-            Frame::Overload => self.handle_overload(shared),
+            Frame::Overload {
+                queue_delay_ms,
+                bulk_rate,
+            } => self.handle_overload(shared, Duration::from_millis(queue_delay_ms), bulk_rate),
             Frame::Drain => {
                 shared.notices.push_back((self.handle, Notice::Draining));
-                self.peer.is_draining = true;
-                self.emit_event(shared, ConnectionEvent::Draining);
+                self.report_draining(shared);
             }
             _ => self.handle_path_frame(shared, frame)?,
         }
@@ -147,7 +149,7 @@ impl Connection {
             Frame::HandshakeDone | Frame::NewToken(_) | Frame::ObservedAddress { .. } => {
                 (true, Side::Client)
             }
-            Frame::Drain | Frame::Overload => (self.peer.fleet_extension, Side::Client),
+            Frame::Drain | Frame::Overload { .. } => (self.peer.fleet_extension, Side::Client),
             Frame::PathClasses { .. } => (
                 self.peer.fleet_extension && self.peer.multipath,
                 Side::Server,

@@ -244,7 +244,9 @@ impl Connection {
             } else {
                 self.peer.max_ack_delay
             };
-        timeout + path.get_backoff(timeout) + link.overload.get_ack_allowance(packet.info.time)
+        timeout
+            + path.get_backoff(timeout)
+            + link.overload.get_ack_allowance(packet.info.time, &link.rtt)
     }
 
     fn get_overdue_time(&self, path: &Path, link: &Link) -> Instant {

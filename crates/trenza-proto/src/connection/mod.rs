@@ -127,6 +127,8 @@ pub(crate) struct Registration {
     pub(crate) is_urgent: bool,
     /// The application knows the handle, so the slot is kept until it is released.
     pub(crate) is_held: bool,
+    /// Client: the application replaces the connection when it is asked to.
+    pub(crate) is_movable: bool,
     /// Server: established, but the client may still close it as the loser of a handshake race.
     pub(crate) is_tentative: bool,
     /// The peer, and the key in its member list.

@@ -1,10 +1,11 @@
-//! The OVERLOAD frame, by which a gateway says that a delay is its own.
+//! The OVERLOAD frame, by which a gateway limits uploads and says how much of a delay is its own.
 //!
-//! Both ends would otherwise take it for a failing link. Their probes, rescues and retransmissions
+//! Both ends would otherwise take that for a failing link. Their probes, rescues and retransmissions
 //! are ten times the usual packets, which keeps the gateway overloaded after the cause has gone.
 
 use std::time::Duration;
 
+use super::headroom::{MIN_BULK_RATE, MIN_CLIENT_COUNT};
 use super::packet::Packet;
 use super::{Connection, Notice, Shared};
 use crate::Side;
@@ -31,23 +32,46 @@ impl Connection {
         link: LinkId,
         packet: &mut Packet<'_>,
     ) {
-        if shared.headroom.is_overloaded(shared.now) && packet.writer.position() > 0 {
-            shared.links[link].overload.extend_period(shared.now);
-            shared.stats.overload_packets += 1;
-            if self.peer.overload_frame {
-                packet.writer.put_frame(&Frame::Overload);
-            }
+        let report = shared.headroom.get_report(shared.now);
+        let Some((queue_delay, bulk_rate)) = report.filter(|_| packet.writer.position() > 0) else {
+            return;
+        };
+        let link = &mut shared.links[link];
+        link.overload.set_queue_delay(shared.now, queue_delay);
+        link.set_bulk_limit(shared.now, bulk_rate);
+        shared.stats.overload_packets += 1;
+        if self.peer.overload_frame {
+            packet.writer.put_frame(&Frame::Overload {
+                queue_delay_ms: queue_delay.as_millis() as u64,
+                bulk_rate,
+            });
         }
     }
 
-    pub(super) fn handle_overload(&self, shared: &mut Shared) {
+    /// Server: flow control slows the uploads that OVERLOAD cannot. It takes effect only once the
+    /// sender has used its credit.
+    pub(super) fn must_withhold_credit(&self, shared: &Shared) -> bool {
+        shared.load.is_overloaded(shared.now)
+            && (!self.peer.overload_frame || shared.links.peers.len() < MIN_CLIENT_COUNT)
+    }
+
+    pub(super) fn handle_overload(
+        &self,
+        shared: &mut Shared,
+        queue_delay: Duration,
+        bulk_rate: u64,
+    ) {
         let Some((peer, _)) = self.registration.peer else {
             return;
         };
-        let links = shared.links.peers[peer].links.clone().into_iter();
-        let durations = links.map(|link| shared.links[link].overload.extend_period(shared.now));
-        if durations.max() > Some(MAX_OVERLOAD_DURATION) {
-            shared.notices.push_back((self.handle, Notice::Draining));
+        let is_full = !queue_delay.is_zero() && bulk_rate <= MIN_BULK_RATE;
+        for link in shared.links.peers[peer].links.clone() {
+            let link = &mut shared.links[link];
+            link.overload.set_queue_delay(shared.now, queue_delay);
+            link.set_bulk_limit(shared.now, bulk_rate);
+            if is_full && link.overload.extend_full_period(shared.now) > MAX_OVERLOAD_DURATION {
+                shared.notices.push_back((self.handle, Notice::Draining));
+            }
         }
     }
 }

@@ -169,7 +169,7 @@ impl Connection {
         }
 
         self.account_memory(shared);
-        self.streams.set_overload(shared.load.is_overloaded(now));
+        self.streams.set_overload(self.must_withhold_credit(shared));
         let (mut is_ack_eliciting, mut is_probing) = (false, true);
         let is_batching = self.is_batching(shared);
         let mut is_plain_data =

@@ -101,6 +101,10 @@ impl Shared {
     pub(crate) fn advance_time(&mut self, now: Instant) {
         if now - self.now.max(self.expected_call) > MIN_PAUSE {
             self.last_pause_end = now;
+            if self.side == Side::Server {
+                self.headroom
+                    .on_pause_ended(now, now - self.now, self.links.peers.len());
+            }
         }
         self.now = self.now.max(now);
     }

@@ -38,7 +38,9 @@ impl Server {
             HANDSHAKES_PER_ROUND
         };
         if self.started_count < limit && self.next_handshake_time(shared) <= shared.now {
-            shared.headroom.on_handshake_started(shared.now);
+            shared
+                .headroom
+                .on_handshake_started(shared.now, self.waiting.get_longest_wait(shared.now));
             shared.review_headroom();
             self.started_count += 1;
             return self.waiting.pop(shared.now);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::dial::Dials;
 use super::failover::Watch;
 use super::greeting::Greeting;
+use super::rebalance::Rebalancing;
 use super::{ClientConfig, Core, Endpoint, Role};
 use crate::connection::{Connection, Control, Notice, Shared};
 use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, PeerId, ProbeRole};
@@ -46,6 +47,7 @@ pub(super) struct Client {
     /// The gateway that was last connected to. Staying with it lets connections share links.
     pub(super) preferred: PeerId,
     pub(super) dials: Dials,
+    pub(super) rebalancing: Rebalancing,
     deadline: Instant,
 }
 
@@ -64,6 +66,7 @@ impl Client {
             config,
             preferred: 0,
             dials: Dials::default(),
+            rebalancing: Rebalancing::default(),
             deadline: Instant::NEVER,
         }
     }
@@ -80,6 +83,7 @@ impl Client {
     pub(super) fn advance(&mut self, core: &mut Core) {
         let deadline = self
             .advance_watches(core)
+            .min(self.advance_rebalancing(core))
             .min(self.advance_greetings(core))
             .min(self.advance_dials(core));
         self.deadline = deadline.max(core.shared.now + super::MIN_TIMER_DELAY);
@@ -272,6 +276,7 @@ impl Client {
             }
             Notice::InstanceAcknowledged => {
                 self.gateways[gateway].greeting = None;
+                self.return_to_gateway(core, gateway);
                 let is_witness = self
                     .gateways
                     .iter()

@@ -20,7 +20,8 @@ use crate::{Class, ConnectionError, ConnectionHandle, DialId, Instant};
 const VERDICT_DELAY: Duration = Duration::from_secs(2);
 /// The witness's latest round trip must have started this recently, apart from its RTT.
 const WITNESS_FRESHNESS: Duration = Duration::from_millis(700);
-/// After a verdict the witness stays, so that the new connections find its links measured.
+/// After a verdict the witness stays, so that the new connections find its links measured,
+/// and the first `realtime` one needs no handshake.
 const WITNESS_RETENTION: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long one round of witness handshakes goes on without an answer, and the wait after it. A modem
@@ -97,7 +98,7 @@ impl Client {
             .witness
             .and_then(|handle| core.connections.get(handle)?.registration.peer);
         match witness {
-            _ if is_decided => {}
+            _ if is_decided => self.reuse_witness(core, &mut watch),
             Some((other, _)) if watch.is_conclusive(now, links, other) => {
                 self.fail_gateway(core, gateway, other);
                 watch.end_time = now + WITNESS_RETENTION;
@@ -116,6 +117,18 @@ impl Client {
             None => {}
         }
         self.gateways[gateway].watch = Some(watch);
+    }
+
+    fn reuse_witness(&mut self, core: &mut Core, watch: &mut Watch) {
+        if let Some(witness) = watch
+            .witness
+            .and_then(|handle| core.connections.modify(handle))
+            && witness.is_established()
+            && let Some(dial) = self.dials.take_waiting(Class::Realtime)
+        {
+            witness.pass_to_application(&mut core.shared, dial);
+            watch.witness = None;
+        }
     }
 
     fn end_watch(&mut self, core: &mut Core, watch: &Watch) {

@@ -25,6 +25,15 @@ pub(super) struct Greeting {
     next_time: Option<Instant>,
 }
 
+impl Greeting {
+    pub(super) fn with_single_attempt() -> Self {
+        Self {
+            attempt_count: MAX_ATTEMPTS - 1,
+            next_time: None,
+        }
+    }
+}
+
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_greetings(&mut self, core: &Core) -> Instant {

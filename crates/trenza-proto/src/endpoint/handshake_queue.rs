@@ -66,6 +66,11 @@ impl HandshakeQueue {
         !self.realtime.is_empty()
     }
 
+    /// Of the handshakes that are not `realtime`.
+    pub(super) fn get_longest_wait(&self, now: Instant) -> Duration {
+        now - self.others.front().map_or(now, |(time, _)| *time)
+    }
+
     pub(super) fn push(
         &mut self,
         now: Instant,

@@ -9,6 +9,7 @@ mod failover;
 mod greeting;
 mod handshake_queue;
 mod prefetch;
+mod rebalance;
 mod receive;
 mod reset_batch;
 mod server;

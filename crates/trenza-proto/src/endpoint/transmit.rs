@@ -153,6 +153,7 @@ impl Core {
             .congestion
             .next_send_time(now, first_class)
             .max(link.rescues.next_data_time(now, first_class));
+        let send_time = link.apply_bulk_limit(now, first_class, send_time);
         let rate = link.congestion.rate();
         let next_class = link.queue.next_class();
         link.busy_since = next_class.map_or(Instant::NEVER, |_| link.busy_since.min(now));
@@ -179,7 +180,10 @@ impl Core {
         } else {
             usize::MAX
         };
-        let segment_count = (link.congestion.burst_allowance(now)
+        let segment_count = (link
+            .congestion
+            .burst_allowance(now)
+            .min(link.get_bulk_burst(now, class))
             / usize::from(link.mtu.current()))
         .clamp(1, max_segments.min(fair_limit));
         shared.links.mark_ready(id);
@@ -187,11 +191,9 @@ impl Core {
             connections
                 .modify(handle?)?
                 .write_data(shared, id, class, buffer, segment_count)?;
-        shared
-            .links
-            .get_mut(id)?
-            .queue
-            .on_sent(now, class, transmit.length, rate);
+        let link = shared.links.get_mut(id)?;
+        link.queue.on_sent(now, class, transmit.length, rate);
+        link.charge_bulk_limit(now, class, transmit.length);
         Some(transmit)
     }
 }

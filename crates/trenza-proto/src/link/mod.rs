@@ -4,6 +4,7 @@
 //! congestion controller, pacer, MTU and health state for each network path, and each of their QUIC
 //! paths keeps only its connection IDs, packet numbers and loss recovery.
 
+mod bulk_limit;
 mod health;
 mod mtu;
 mod overload;
@@ -21,7 +22,7 @@ use slab::Slab;
 pub use health::LinkHealth;
 pub(crate) use health::{BACKUP_PROBE_INTERVAL, Health, MAX_FIRST_RTT, ProbeRole};
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
-pub(crate) use overload::LinkOverload;
+pub(crate) use overload::{LinkOverload, LinkSample, REPORT_LIFETIME};
 pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
 pub(crate) use reordering::Reordering;
@@ -84,6 +85,7 @@ pub(crate) struct Link {
     pub(crate) congestion: Congestion,
     pub(crate) health: Health,
     pub(crate) overload: LinkOverload,
+    bulk_limit: bulk_limit::BulkLimit,
     pub(crate) mtu: MtuSearch,
     pub(crate) reordering: Reordering,
     pub(crate) queue: SendQueue,
@@ -141,6 +143,7 @@ impl Link {
             congestion: Congestion::new(algorithm, now),
             health: Health::new(now),
             overload: LinkOverload::default(),
+            bulk_limit: Default::default(),
             mtu: MtuSearch::default(),
             reordering: Reordering::default(),
             queue: SendQueue::default(),

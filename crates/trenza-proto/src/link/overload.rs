@@ -1,64 +1,113 @@
 //! What one link knows of an overload of its gateway.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::Instant;
+use crate::congestion::RttEstimator;
 
 /// How long one OVERLOAD frame counts. The vehicle's probes are answered more often.
-const NOTICE_DURATION: Duration = Duration::from_secs(1);
+pub(crate) const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// Covers a growing queue, and leaves the recovery bound time for four retransmissions.
-const ACK_ALLOWANCE: Duration = Duration::from_millis(100);
+const MAX_GROWTH_ALLOWANCE: Duration = Duration::from_millis(100);
+/// The gateway's limits have not held a queue of this length.
+const SEVERE_QUEUE_DELAY: Duration = Duration::from_millis(60);
 /// Each new connection takes this much off the duration of an overload.
 const ADMISSION_CREDIT: Duration = Duration::from_millis(200);
-/// Three quarters of the slowest supported link, in bytes per second.
-const MAX_QUIET_RATE: f64 = 24_000.0;
+/// A growing queue raises the RTT's variation too, so `jitter` follows it by only 1 ms a second.
+const JITTER_GROWTH_DIVISOR: u32 = 1000;
+const MIN_RATE_PERIOD: Duration = Duration::from_millis(20);
+
+pub(crate) struct LinkSample {
+    /// The latest RTT, less its minimum and its usual jitter.
+    pub(crate) queue_delay: Duration,
+    /// In both directions, since the previous sample.
+    pub(crate) byte_rate: u64,
+}
 
 #[derive(Default)]
 pub(crate) struct LinkOverload {
-    start_time: Instant,
+    /// From the latest report, which counts until `end_time`.
+    queue_delay: Duration,
     end_time: Instant,
+    /// Client: the period in which the gateway has had a queue and nothing left to shed.
+    full_period: Range<Instant>,
+    next_rescue_time: Instant,
     /// Server: when the link last counted in the worker's verdict, and its bytes until then.
     sample_time: Instant,
     sampled_bytes: u64,
+    jitter: Duration,
 }
 
 impl LinkOverload {
-    /// The gateway is overloaded now. Returns for how long it has been, less a quarter of the pauses:
+    pub(crate) fn set_queue_delay(&mut self, now: Instant, queue_delay: Duration) {
+        self.queue_delay = queue_delay.min(MAX_QUEUE_DELAY);
+        self.end_time = now + REPORT_LIFETIME;
+    }
+
+    /// The gateway is full now. Returns for how long it has been, less a quarter of the pauses:
     /// a nearly full gateway recovers whenever it stops admitting connections.
-    pub(crate) fn extend_period(&mut self, now: Instant) -> Duration {
-        self.start_time = now.min(self.start_time + (now - self.end_time) * 5 / 4);
-        self.end_time = now + NOTICE_DURATION;
-        now - self.start_time
+    pub(crate) fn extend_full_period(&mut self, now: Instant) -> Duration {
+        let Range { start, end } = self.full_period;
+        self.full_period = now.min(start + (now - end) * 5 / 4)..now + REPORT_LIFETIME;
+        now - self.full_period.start
     }
 
     /// Client: a gateway that admits connections quickly is busy with a storm, and not full.
     pub(crate) fn on_connection_admitted(&mut self) {
-        self.start_time = self.end_time.min(self.start_time + ADMISSION_CREDIT);
+        let period = &mut self.full_period;
+        period.start = period.end.min(period.start + ADMISSION_CREDIT);
     }
 
     pub(crate) fn lasts_beyond(&self, time: Instant) -> bool {
         time < self.end_time
     }
 
-    /// How much later than usual a packet that was sent at `sent_time` is overdue.
-    pub(crate) fn get_ack_allowance(&self, sent_time: Instant) -> Duration {
-        match self.lasts_beyond(sent_time) {
-            true => ACK_ALLOWANCE,
-            false => Duration::ZERO,
-        }
+    pub(crate) fn is_severe(&self, now: Instant) -> bool {
+        self.lasts_beyond(now) && self.queue_delay > SEVERE_QUEUE_DELAY
     }
 
-    /// Once after each `round_start`: whether the link has carried too little to fill a queue of its own.
-    pub(crate) fn sample_quietness(
+    /// How much later than by `rtt` a packet that was sent at `sent_time` is overdue.
+    pub(crate) fn get_ack_allowance(&self, sent_time: Instant, rtt: &RttEstimator) -> Duration {
+        if !self.lasts_beyond(sent_time) {
+            return Duration::ZERO;
+        }
+        let unmeasured_delay = (rtt.min() + self.queue_delay).saturating_sub(rtt.latest());
+        unmeasured_delay + MAX_GROWTH_ALLOWANCE.min(4 * self.queue_delay)
+    }
+
+    /// In a long queue every stream seems to stall. Only a `stall` that it does not explain gets a
+    /// rescue, and the link has at most two in that queue.
+    pub(crate) fn permit_rescue(&mut self, now: Instant, stall: Duration) -> bool {
+        if !self.is_severe(now) {
+            return true;
+        }
+        let is_permitted = stall > 2 * self.queue_delay && self.next_rescue_time <= now;
+        if is_permitted {
+            self.next_rescue_time = now + self.queue_delay / 2;
+        }
+        is_permitted
+    }
+
+    /// Once after each `round_start`: the link's contribution to the worker's verdict.
+    pub(crate) fn take_sample(
         &mut self,
         now: Instant,
         round_start: Instant,
         total_bytes: u64,
-    ) -> Option<bool> {
+        rtt: &RttEstimator,
+    ) -> Option<LinkSample> {
         (self.sample_time < round_start).then(|| {
             let duration = now - std::mem::replace(&mut self.sample_time, now);
             let bytes = total_bytes - std::mem::replace(&mut self.sampled_bytes, total_bytes);
-            (bytes as f64) < MAX_QUIET_RATE * duration.as_secs_f64()
+            self.jitter = rtt
+                .variation()
+                .min(self.jitter + duration / JITTER_GROWTH_DIVISOR);
+            LinkSample {
+                queue_delay: rtt.latest().saturating_sub(rtt.min() + 2 * self.jitter),
+                byte_rate: (bytes as f64 / duration.max(MIN_RATE_PERIOD).as_secs_f64()) as u64,
+            }
         })
     }
 }

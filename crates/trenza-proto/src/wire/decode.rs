@@ -171,7 +171,10 @@ impl<'a> Frames<'a> {
                 self.reader.read_array().ok_or(TRUNCATED)?,
             )),
             DRAIN => Frame::Drain,
-            OVERLOAD => Frame::Overload,
+            OVERLOAD => Frame::Overload {
+                queue_delay_ms: self.read_varint()?,
+                bulk_rate: self.read_varint()?,
+            },
             _ => return Err(reject_encoding("unknown frame type")),
         })
     }

@@ -19,7 +19,6 @@ impl Writer<'_> {
             | Frame::Ping
             | Frame::HandshakeDone
             | Frame::ImmediateAck
-            | Frame::Overload
             | Frame::Drain => self.put_fields(&[kind], &[]),
             Frame::Ack(ack) => self.put_path_frame(
                 kind,
@@ -50,6 +49,10 @@ impl Writer<'_> {
             Frame::PathChallenge(data) | Frame::PathResponse(data) | Frame::Instance(data) => {
                 self.put_fields(&[kind], &[&data.to_be_bytes()])
             }
+            Frame::Overload {
+                queue_delay_ms,
+                bulk_rate,
+            } => self.put_fields(&[kind, queue_delay_ms, bulk_rate], &[]),
             Frame::ReceiveTime(time) => self.put_fields(&[kind], &[&time.to_be_bytes()]),
             Frame::Close {
                 code,

@@ -78,7 +78,11 @@ pub enum Frame<'a> {
     /// Fleet extension: the server is shutting down, and new connections should go elsewhere.
     Drain,
     /// Fleet extension: packets queue up at the server, so a delay is no sign of a failing link.
-    Overload,
+    Overload {
+        queue_delay_ms: u64,
+        /// The bytes per second of `bulk` data that the server has time for on each link.
+        bulk_rate: u64,
+    },
     /// Fleet extension: when the largest packet of the packet's next ACK frame arrived, in
     /// microseconds of the sender's clock, modulo 2^32.
     ReceiveTime(u32),
@@ -135,7 +139,7 @@ impl Frame<'_> {
             Self::Padding
                 | Self::Ack(_)
                 | Self::ReceiveTime(_)
-                | Self::Overload
+                | Self::Overload { .. }
                 | Self::Close { .. }
         )
     }
@@ -197,7 +201,7 @@ impl Frame<'_> {
             Self::Instance(_) => INSTANCE,
             Self::ReceiveTime(_) => RECEIVE_TIME,
             Self::Drain => DRAIN,
-            Self::Overload => OVERLOAD,
+            Self::Overload { .. } => OVERLOAD,
         }
     }
 }

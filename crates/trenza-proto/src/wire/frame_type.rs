@@ -60,4 +60,4 @@ pub const INSTANCE: u64 = 0x2a7e_5a01;
 pub const DRAIN: u64 = 0x2a7e_5a02;
 pub const RECEIVE_TIME: u64 = 0x2a7e_5a03;
 pub const STREAM_RECEIVED: u64 = 0x2a7e_5a04;
-pub const OVERLOAD: u64 = 0x2a7e_5a05;
+pub const OVERLOAD: u64 = 0x2a7e_5a06;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trenza_emulator::RebindMode;
-use trenza_proto::{Class, ConnectionError, InterfaceConfig};
+use trenza_proto::{Class, ConnectionError, ConnectionEvent, Event, InterfaceConfig};
 
 use crate::feed::{Feed, run_feeds};
 use crate::network::{Network, Pair, Setup, build_link, get_node_address, milliseconds};
@@ -95,7 +95,56 @@ fn a_dead_node_is_left_for_the_next() {
     );
     let start = network.now;
     assert_eq!(network.connect(Class::Realtime).server.node, 1);
-    assert!(network.now - start < milliseconds(100));
+    // The witness is reused, so the server accepts it after half a round trip.
+    assert!(network.now - start < milliseconds(30));
+}
+
+#[test]
+fn a_client_returns_to_its_first_node_only_if_all_connections_are_movable() {
+    let (mut network, pair) = connect_to_cluster(2);
+    network.nodes[0].workers.clear();
+    wait_for_client_error(&mut network, pair, Duration::from_secs(3));
+    let pairs = [Class::Realtime, Class::Bulk].map(|class| network.connect(class));
+    let count_draining_events = |network: &mut Network| {
+        network.run_for(Duration::from_secs(90));
+        let events = network.client_events.iter();
+        events
+            .filter(|event| matches!(event, Event::Connection(_, ConnectionEvent::Draining)))
+            .count()
+    };
+    for pair in pairs {
+        network.borrow_client(pair.client).set_movable(true);
+    }
+    assert_eq!(count_draining_events(&mut network), 0);
+    network.restart_node(0);
+    network.borrow_client(pairs[1].client).set_movable(false);
+    assert_eq!(count_draining_events(&mut network), 0);
+    network.borrow_client(pairs[1].client).set_movable(true);
+    assert_eq!(count_draining_events(&mut network), 2);
+    assert_eq!(network.connect(Class::Bulk).server.node, 0);
+    for pair in pairs {
+        assert_eq!(network.borrow_client(pair.client).close_reason(), None);
+    }
+}
+
+#[test]
+fn a_draining_node_drops_the_witness_of_a_client_that_is_gone() {
+    let (mut network, _) = connect_to_cluster(2);
+    network.nodes[0].workers.clear();
+    network.run_for(milliseconds(1500));
+    (0..3).for_each(|link| network.set_black_hole(link, true));
+    let count_connections = |network: &Network| -> usize {
+        let workers = network.nodes[1].workers.iter();
+        workers.map(|worker| worker.stats().connection_count).sum()
+    };
+    network.run_for(Duration::from_secs(20));
+    assert_eq!(count_connections(&network), 1);
+    let now = network.instant();
+    for worker in &mut network.nodes[1].workers {
+        worker.start_draining(now);
+    }
+    network.run_for(Duration::from_secs(9));
+    assert_eq!(count_connections(&network), 0);
 }
 
 #[test]

@@ -334,7 +334,7 @@ impl Connection {
         else {
             return;
         };
-        if shared.links[link_id].overload.lasts_beyond(now) {
+        if !shared.links[link_id].overload.permit_rescue(now, stall) {
             return;
         }
         path.is_rescue_queued = true;

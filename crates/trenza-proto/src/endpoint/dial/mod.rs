@@ -98,6 +98,11 @@ impl Dials {
             .for_each(|dial| dial.close_attempts(core, None));
     }
 
+    /// Removes the oldest dial of `class` that has no handshake. The caller supplies its connection.
+    pub(super) fn take_waiting(&mut self, class: Class) -> Option<DialId> {
+        self.waiting[class.index()].pop_front().map(|dial| dial.id)
+    }
+
     /// The set of routes has changed.
     pub(super) fn retry_now(&mut self) {
         self.active
@@ -274,7 +279,7 @@ impl Client {
             .map(|id| &links[*id])
             .filter(|link| link.is_working() && link.policy.classes.contains(class));
         let best = healthy.min_by_key(|link| (link.policy.backup, link.rtt.min()));
-        best.filter(|link| !link.overload.lasts_beyond(core.shared.now))
+        best.filter(|link| !link.overload.is_severe(core.shared.now))
             .map_or(1, |link| self.dials.window.compute_limit(link))
     }
 

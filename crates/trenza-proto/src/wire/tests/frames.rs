@@ -126,7 +126,10 @@ fn list_frames<'a>(
         },
         Frame::Instance(!c),
         Frame::Drain,
-        Frame::Overload,
+        Frame::Overload {
+            queue_delay_ms: a,
+            bulk_rate: b,
+        },
         Frame::ReceiveTime(c as u32),
     ];
     frames.extend(stream_frames.map(Frame::Stream));

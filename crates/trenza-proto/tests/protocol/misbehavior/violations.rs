@@ -92,7 +92,10 @@ fn frames_about_things_that_do_not_exist_are_protocol_violations() {
             Frame::MaxPathId(1 << 32),
             Frame::Instance(1),
             Frame::Drain,
-            Frame::Overload,
+            Frame::Overload {
+                queue_delay_ms: 0,
+                bulk_rate: 0,
+            },
         ]);
         let others = [Vec::new(), encode_ack(0, 0..1000), encode_ack(path.0, 0..1)];
         assert_rejected(

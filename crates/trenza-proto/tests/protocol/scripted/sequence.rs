@@ -164,7 +164,10 @@ fn generate_frame(session: &Session, input: &mut Unstructured<'_>) -> Result<Vec
         27 if is_server => Frame::Instance(sequence),
         27 => *input.choose(&[
             Frame::Drain,
-            Frame::Overload,
+            Frame::Overload {
+                queue_delay_ms: sequence,
+                bulk_rate: value,
+            },
             Frame::HandshakeDone,
             Frame::NewToken(b"token"),
         ])?,

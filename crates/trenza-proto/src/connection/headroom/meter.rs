@@ -1,0 +1,125 @@
+//! Measures the queue in which all of a worker's input waits.
+//!
+//! The bottleneck may be the worker or the network in front of it. Either queue raises the RTT of
+//! nearly all links at once, which no queue in a vehicle's modem does.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::link::{Link, LinkSample};
+
+/// A longer queue makes probes overdue on the fastest links, and their retransmissions add to it.
+pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(15);
+/// A round with samples from `MIN_LINK_COUNT` links ends after the first duration, any other after the second.
+pub(super) const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
+const MAX_ROUND_DURATION: Duration = Duration::from_millis(500);
+const MIN_LINK_COUNT: usize = 16;
+/// Three quarters of the slowest supported link, in bytes per second. Less fills no queue of its own.
+const MAX_QUIET_RATE: u64 = 24_000;
+/// During a storm, a delay on this share of the links more than usual counts too, if they are quiet.
+const UNUSUAL_SHARE: f32 = 0.1;
+const AVERAGING_PERIOD: Duration = Duration::from_secs(20);
+/// A bottleneck with a queue delivers its capacity, which is no less than this share of the usual input.
+const MIN_SATURATED_SHARE: f32 = 0.75;
+
+/// The outcome of one round.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Measurement {
+    pub(super) duration: Duration,
+    /// The delay that two thirds of the links have.
+    pub(super) queue_delay: Duration,
+    /// Most links are delayed whose own traffic cannot be the cause.
+    pub(super) are_quiet_links_delayed: bool,
+    /// Their median delay, if they are more than usual. The network may queue only some sources.
+    pub(super) unusual_delay: Option<Duration>,
+    /// The worker receives much less than usual, so a delay is no queue in front of it.
+    pub(super) is_input_low: bool,
+    /// Of the busiest link, in bytes per second.
+    pub(super) max_link_rate: u64,
+    /// Started per second.
+    pub(super) handshake_rate: u64,
+    pub(super) max_handshake_wait: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Meter {
+    start_time: Instant,
+    start_datagram_count: u64,
+    samples: Vec<LinkSample>,
+    handshake_count: u32,
+    max_handshake_wait: Duration,
+    /// Averages of the share of links that are quiet and delayed, and of the datagrams per second.
+    usual_share: f32,
+    usual_input_rate: f32,
+}
+
+impl Meter {
+    /// Counts the first RTT sample that `link` has in the round.
+    pub(super) fn record_sample(&mut self, now: Instant, link: &mut Link) {
+        let total_bytes = link.sent_bytes + link.received_bytes;
+        let sample = link
+            .overload
+            .take_sample(now, self.start_time, total_bytes, &link.rtt);
+        self.samples.extend(sample);
+    }
+
+    pub(super) fn record_handshake(&mut self, wait: Duration) {
+        self.handshake_count += 1;
+        self.max_handshake_wait = self.max_handshake_wait.max(wait);
+    }
+
+    /// Ends the round if it is complete. The worker has received `datagram_count` since it started.
+    pub(super) fn finish_round(
+        &mut self,
+        now: Instant,
+        datagram_count: u64,
+    ) -> Option<Measurement> {
+        let (duration, link_count) = (now - self.start_time, self.samples.len());
+        let has_enough_links = link_count >= MIN_LINK_COUNT;
+        if duration < MIN_ROUND_DURATION || (duration < MAX_ROUND_DURATION && !has_enough_links) {
+            return None;
+        }
+        let samples = &mut self.samples;
+        samples.sort_unstable_by_key(|sample| sample.queue_delay);
+        let quiet = samples
+            .iter()
+            .filter(|sample| sample.byte_rate < MAX_QUIET_RATE);
+        let quiet_count = quiet.clone().count();
+        let delayed_count = quiet
+            .clone()
+            .filter(|sample| sample.queue_delay > MAX_QUEUE_DELAY)
+            .count();
+        let median_delay = quiet
+            .rev()
+            .nth(delayed_count / 2)
+            .map(|sample| sample.queue_delay);
+        let share = delayed_count as f32 / link_count.max(1) as f32;
+        let input_rate =
+            (datagram_count - self.start_datagram_count) as f32 / duration.as_secs_f32();
+        let measurement = Measurement {
+            duration,
+            queue_delay: match has_enough_links {
+                true => samples[link_count / 3].queue_delay,
+                false => Duration::ZERO,
+            },
+            are_quiet_links_delayed: 2 * delayed_count > quiet_count,
+            unusual_delay: median_delay.filter(|_| {
+                delayed_count >= MIN_LINK_COUNT && share > self.usual_share + UNUSUAL_SHARE
+            }),
+            is_input_low: input_rate < MIN_SATURATED_SHARE * self.usual_input_rate,
+            max_link_rate: samples
+                .drain(..)
+                .map(|sample| sample.byte_rate)
+                .max()
+                .unwrap_or(0),
+            handshake_rate: (std::mem::take(&mut self.handshake_count) as f32
+                / duration.as_secs_f32()) as u64,
+            max_handshake_wait: std::mem::take(&mut self.max_handshake_wait),
+        };
+        let weight = duration.div_duration_f32(AVERAGING_PERIOD).min(1.0);
+        self.usual_share += (share - self.usual_share) * weight;
+        self.usual_input_rate += (input_rate - self.usual_input_rate) * weight;
+        (self.start_time, self.start_datagram_count) = (now, datagram_count);
+        Some(measurement)
+    }
+}
