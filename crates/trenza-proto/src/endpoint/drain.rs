@@ -67,12 +67,9 @@ impl Drain {
                 let Some(connection) = core.connections.modify(handle) else {
                     continue;
                 };
-                // The loser of a handshake race has given us no token for a stateless reset.
-                let registration = &connection.registration;
-                if self.control == Control::Ping
-                    && registration.is_tentative
-                    && !registration.is_instance_named
-                {
+                // No application has it. A witness has given its verdict by now, and a greeting or
+                // the loser of a handshake race may have been closed at an address that no longer exists.
+                if self.control == Control::Ping && connection.registration.is_tentative {
                     connection.close(&mut core.shared, ConnectionError::ConnectTimeout);
                 } else {
                     connection.queue_control(self.control);
