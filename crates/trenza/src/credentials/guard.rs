@@ -15,7 +15,8 @@ use crate::{CredentialFiles, CredentialSource, Credentials, EndpointError, PeerI
 /// The application error code that closes the connections of a revoked or expired peer.
 pub const CLOSE_CODE_UNAUTHORIZED: u64 = 0x7472_0001;
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Two checks fit in the documented second: one reloads, and the next sees a handshake that had begun.
+const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 
 /// What a TLS configuration needs beside credentials.
 pub(crate) struct TlsSettings {
