@@ -32,8 +32,8 @@ impl Status {
     pub fn is_ready(&self) -> bool {
         match self {
             Self::Gateway(gateway) => !gateway.draining,
-            Self::Agent(agent) => (agent.forwards.iter().map(|forward| &forward.connection))
-                .chain(&agent.upload_connection)
+            Self::Agent(agent) => agent
+                .list_connections()
                 .all(|connection| connection.state == ConnectionState::Connected),
         }
     }
@@ -48,6 +48,13 @@ pub struct AgentStatus {
     pub uploads: UploadStatus,
     pub spool: Option<SpoolStatus>,
     pub transport: TransportStatus,
+}
+
+impl AgentStatus {
+    fn list_connections(&self) -> impl Iterator<Item = &ConnectionStatus> {
+        let forwards = self.forwards.iter().map(|forward| &forward.connection);
+        forwards.chain(&self.upload_connection)
+    }
 }
 
 #[derive(Debug, Deserialize, Serialize)]

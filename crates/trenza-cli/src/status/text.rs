@@ -1,5 +1,7 @@
 //! The report that `trenza status` prints for people.
 
+use std::collections::BTreeSet;
+
 use comfy_table::{Table, presets};
 use indicatif::DecimalBytes;
 
@@ -32,7 +34,7 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
                 status.name,
                 if link.backup { " (backup)" } else { "" }
             ),
-            (status.error.as_ref()).map_or(link.state.to_string(), |e| format!("down: {e}")),
+            link.state.to_string(),
             measure(format!("{:.0} ms", link.rtt_ms)),
             measure(format!("{:.1}%", link.loss_rate * 100.0)),
             measure(format_rate(link.capacity_bits_per_s)),
@@ -68,7 +70,26 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
             forwards,
         ),
         uploads,
+        format_errors(agent),
     ]
+}
+
+/// Why links are down and connections are absent. Connections often share one cause, listed once.
+fn format_errors(agent: &AgentStatus) -> String {
+    let links = agent.links.iter();
+    let link_errors =
+        links.filter_map(|link| Some(format!("Link {}: {}", link.name, link.error.as_ref()?)));
+    let connection_errors: BTreeSet<_> = agent
+        .list_connections()
+        .filter(|connection| connection.state == ConnectionState::Connecting)
+        .filter_map(|connection| {
+            Some(format!(
+                "Connecting after: {}",
+                connection.last_error.as_ref()?
+            ))
+        })
+        .collect();
+    Vec::from_iter(link_errors.chain(connection_errors)).join("\n")
 }
 
 fn format_gateway(gateway: &GatewayStatus) -> Vec<String> {
@@ -126,10 +147,9 @@ fn summarize_link(VehicleLinkStatus { link, .. }: &VehicleLinkStatus) -> String 
 
 fn format_connection(connection: &ConnectionStatus) -> String {
     let state = connection.state;
-    match (state, &connection.gateway, &connection.last_error) {
-        (ConnectionState::Connecting, _, Some(error)) => format!("{state} after: {error}"),
-        (_, Some(gateway), _) => format!("{state} ({gateway})"),
-        _ => state.to_string(),
+    match &connection.gateway {
+        Some(gateway) => format!("{state} ({gateway})"),
+        None => state.to_string(),
     }
 }
 

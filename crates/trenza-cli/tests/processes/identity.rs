@@ -88,6 +88,11 @@ fn revocation_closes_one_vehicle_until_it_gets_a_new_certificate() {
     wait_until("a refused handshake", || {
         agent.read_log().contains("TLS alert CertificateRevoked")
     });
+    wait_until("the reason in the status", || {
+        let report = run_successfully(&mut agent.create_command("status"));
+        let mut lines = report.lines();
+        lines.any(|line| line.starts_with("Connecting after: ") && line.contains("Revoked"))
+    });
     assert_failure(&mut agent.create_command("check"), "Revoked");
     assert_delivery(&other.client, &other.server);
 
