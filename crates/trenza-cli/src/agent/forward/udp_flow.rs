@@ -174,8 +174,28 @@ impl Forward {
     }
 }
 
-/// Delivers replies from one stream after another, until the gateway has ended them after `stop`.
+/// Delivers replies until the gateway has ended them after `stop`.
 async fn receive_replies(
+    flow: &Flow<'_>,
+    reply_count: &mut u64,
+    connection: &Connection,
+    stop: &CancellationToken,
+) -> Result<()> {
+    loop {
+        match follow_reply_streams(flow, reply_count, connection, stop).await {
+            // A stream expired before its first index arrived, so it has no successor yet.
+            Err(error) if is_expiry(&error) => {}
+            result => return result,
+        }
+    }
+}
+
+fn is_expiry(error: &anyhow::Error) -> bool {
+    find_error_code(error) == Some(EXPIRY_CODE)
+}
+
+/// Requests the replies from `reply_count`, and follows them from one stream to the next.
+async fn follow_reply_streams(
     flow: &Flow<'_>,
     reply_count: &mut u64,
     connection: &Connection,
@@ -193,9 +213,9 @@ async fn receive_replies(
                 .copy_to_socket(&mut stream.receive, first_index, reply_count)
                 .await
             {
-                Err(error) if find_error_code(&error) == Some(EXPIRY_CODE) => {
+                Err(error) if is_expiry(&error) => {
                     stop.cancelled().await;
-                    Err(error)
+                    Ok(())
                 }
                 result => result,
             }
