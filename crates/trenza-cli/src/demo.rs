@@ -47,7 +47,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     demo.run_phases(Duration::from_secs(arguments.duration_s.into()))?;
     demo.drain_traffic()?;
     demo.display.clear();
-    demo.report_verdict()
+    demo.report_result()
 }
 
 impl Demo {
@@ -97,7 +97,7 @@ impl Demo {
         Ok(())
     }
 
-    /// Lets the data that has been generated arrive. What does not arrive fails the verdict.
+    /// Lets the data that has been generated arrive. What does not arrive fails the demo.
     fn drain_traffic(&mut self) -> Result<()> {
         self.display.start_phase(&phase::DRAIN);
         phase::DRAIN.apply(&mut self.testbed);
@@ -127,7 +127,7 @@ impl Demo {
         Ok(())
     }
 
-    fn report_verdict(&self) -> Result<()> {
+    fn report_result(&self) -> Result<()> {
         self.display.print_summary(&self.testbed, &self.vehicles);
         let vehicles = self.vehicles.iter();
         let failures: Vec<_> = vehicles

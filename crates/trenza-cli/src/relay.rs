@@ -22,16 +22,16 @@ pub struct TrafficCounters {
 
 impl TrafficCounters {
     pub fn record_open(&self) {
-        add(&self.opened_count, 1);
+        add_to_counter(&self.opened_count, 1);
     }
 
     pub fn record_close(&self, result: &Result<()>) {
-        add(&self.closed_count, 1);
-        add(&self.failed_count, result.is_err().into());
+        add_to_counter(&self.closed_count, 1);
+        add_to_counter(&self.failed_count, result.is_err().into());
     }
 
     pub fn record_dropped_datagrams(&self, count: usize) {
-        add(&self.dropped_datagram_count, count);
+        add_to_counter(&self.dropped_datagram_count, count);
     }
 
     pub fn take_snapshot(&self) -> Traffic {
@@ -47,6 +47,6 @@ impl TrafficCounters {
     }
 }
 
-fn add(counter: &AtomicU64, amount: usize) {
+fn add_to_counter(counter: &AtomicU64, amount: usize) {
     counter.fetch_add(amount as u64, Relaxed);
 }

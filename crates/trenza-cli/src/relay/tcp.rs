@@ -13,7 +13,7 @@ use tokio::io::{Interest, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use trenza::{RecvStream, SendStream};
 
-use super::{TrafficCounters, add};
+use super::{TrafficCounters, add_to_counter};
 use crate::daemon::listener::create_tcp_socket;
 use crate::protocol::Stream;
 
@@ -71,7 +71,7 @@ async fn copy_to_stream(
         }
         match poll_fn(|context| poll_transfer(context, socket, send)).await? {
             Some(0) => break,
-            Some(length) => add(&counters.sent_bytes, length),
+            Some(length) => add_to_counter(&counters.sent_bytes, length),
             None => continue,
         }
         tokio::task::consume_budget().await;
@@ -111,7 +111,7 @@ async fn copy_to_socket(
     counters: &TrafficCounters,
 ) -> Result<()> {
     while let Some(chunk) = receive.read_with(<[u8]>::to_vec).await? {
-        add(&counters.received_bytes, chunk.len());
+        add_to_counter(&counters.received_bytes, chunk.len());
         let mut remaining = &chunk[..];
         while !remaining.is_empty() {
             tokio::select! {

@@ -19,7 +19,7 @@ use trenza::{Connection, ReadExactError, RecvStream, SendStream};
 
 pub use self::backlog::{Backlog, QueueBudget, QueueReceiver, QueueSender};
 use self::deadline::estimate_rtt;
-use super::{TrafficCounters, add};
+use super::{TrafficCounters, add_to_counter};
 use crate::config::ClassName;
 use crate::daemon::listener::bind_address;
 use crate::protocol::{EXPIRY_CODE, UdpRequest};
@@ -138,7 +138,7 @@ impl Flow<'_> {
                     previous_arrival = datagram.arrival;
                     let end_offset = send.written_offset() + unwritten.len() as u64;
                     if datagram.end_offset.replace(end_offset).is_none() {
-                        add(&self.counters.sent_bytes, datagram.payload.len());
+                        add_to_counter(&self.counters.sent_bytes, datagram.payload.len());
                     }
                 }
                 length = send.write(&unwritten), if !unwritten.is_empty() => {
@@ -182,7 +182,7 @@ impl Flow<'_> {
                 continue;
             }
             self.is_active.store(true, Relaxed);
-            add(&self.counters.received_bytes, length);
+            add_to_counter(&self.counters.received_bytes, length);
 
             let now = Instant::now();
             let spacing = match self.request.class {
