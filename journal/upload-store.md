@@ -123,3 +123,25 @@ the file to a private directory first, checks it there, and moves it back if it 
 
 The pause between scans was first 50 times the last scan's duration, to bound its CPU use. On a busy machine one slow scan
 of an almost empty directory then stopped uploads for over 30 s. It now depends on the number of files.
+
+## A real boot
+
+The package ran under systemd in a Debian 12 virtual machine, whose emulator was killed to cut the power. Four producers wrote
+300 kB files: in place, by renaming, with a sync, and one that kept its file open. Over four cuts, 209 files were saved complete
+under their names. The four open files were marked, and so was one complete file from the last moment before a cut.
+
+A clean shutdown was the real problem. systemd stopped the agent at once and a recorder 3 s later, so that recorder's last
+file was marked, as it would be every time.
+
+| Option | Result |
+| --- | --- |
+| Tell operators to order each producer after the agent | The manual did; the default stayed wrong |
+| A "clean stop" record from the agent | Unsafe: the power can fail after it, while producers still write |
+| Start the agent before all services, and stop it after them | The network is down by then, so its connections would end without a close |
+| **A unit that only syncs and logs, before `basic.target` and after it has stopped** | Files from the shutdown and the boot keep their names, and no clock is involved |
+
+## A backlog of large files
+
+The timings had used 10,000 small files or one large one. With 70 files of 20 MB in the spool, on 20 Mbit/s, eight took the agent's whole
+budget and 56 queued for it. `trenza send` of 20 kB then timed out after 30 s, and a small spooled file was still waiting after 60 s.
+Each sender now runs three large files at most, beside its small ones. Those two files take 0.2 and 1.2 s, and `trenza send` of 3 MB takes 5.3 s.
