@@ -9,9 +9,9 @@ use tracing::debug;
 
 use super::receive::Arrival;
 use super::{Connection, Shared};
-use crate::link::{INITIAL_RTT, LinkHealth, LinkId, MAX_FIRST_RTT, PeerId};
+use crate::link::{BASE_MTU, INITIAL_RTT, LinkHealth, LinkId, MAX_FIRST_RTT, PeerId};
 use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation};
-use crate::{Route, Side};
+use crate::{Instant, Route, Side};
 
 /// RFC 9000 section 8.2.4: three times the initial PTO.
 pub(super) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -19,8 +19,6 @@ pub(super) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 /// One challenge of a link's old address serves all the migrations that appear within this time.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Enough for one challenge without padding.
-const REVIVAL_CREDIT: u64 = 120;
 /// A link that has been silent for longer is validated again before it gets a new path.
 const VALIDATION_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -54,6 +52,15 @@ fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
 /// For an address that the peer is known to have used, so one challenge at a time is enough.
 fn create_revalidation(probe_timeout: Duration) -> Validation {
     Validation::new(1, probe_timeout, VALIDATION_TIMEOUT, VALIDATION_TIMEOUT)
+}
+
+/// Challenges an address that the peer has validated, so that the amplification limit does not apply.
+fn challenge_known_address(now: Instant, candidate: &mut Candidate, probe_timeout: Duration) {
+    candidate.credit = candidate.credit.max(BASE_MTU.into());
+    candidate.last_received = now;
+    candidate
+        .validation
+        .get_or_insert_with(|| create_revalidation(probe_timeout));
 }
 
 /// Whether `peer` has validated `route`, and is sending from it.
@@ -100,7 +107,6 @@ impl Connection {
         shared: &mut Shared,
         arrival: &Arrival,
         length: usize,
-        needs_own_id: bool,
     ) {
         let (index, now) = (arrival.path_index, shared.now);
         let probe_timeout = self.get_path_probe_timeout(shared, index);
@@ -109,11 +115,13 @@ impl Connection {
             if let Some(evicted) = path.select_eviction(arrival.is_duplicate) {
                 self.remove_candidate(shared, index, evicted);
             }
-            self.add_candidate(
-                shared,
-                index,
-                Candidate::new(now, arrival.route, needs_own_id),
-            );
+            let needs_own_id =
+                self.paths[index].needs_other_id(arrival.route, arrival.local_sequence);
+            let candidate = Candidate {
+                local_sequence: Some(arrival.local_sequence),
+                ..Candidate::new(now, arrival.route, needs_own_id)
+            };
+            self.add_candidate(index, candidate);
         }
         let Some(candidate) = self.paths[index].find_candidate_mut(arrival.route) else {
             return;
@@ -121,6 +129,7 @@ impl Connection {
         candidate.credit += AMPLIFICATION_FACTOR * length as u64;
         candidate.packet_count = candidate.packet_count.saturating_add(1);
         candidate.last_received = now;
+        candidate.local_sequence = Some(arrival.local_sequence);
         candidate.has_new_packet |= !arrival.is_duplicate;
         if candidate.proof.is_none() {
             let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
@@ -237,7 +246,7 @@ impl Connection {
             None if is_own_address || !is_unanswered => return,
             Some(checks) if checks.is_own_address_alive && !is_unanswered => return,
             _ => {
-                self.credit_candidate(shared, arrival, length, false);
+                self.credit_candidate(shared, arrival, length);
                 self.follow_source(shared, arrival, true);
             }
         }
@@ -346,6 +355,10 @@ impl Connection {
         if let Some(own_id) = candidate.own_id {
             self.replace_remote_id(shared, index, Some(own_id));
         }
+        if let Some(sequence) = candidate.local_sequence {
+            self.paths[index].local_sequence = sequence;
+        }
+        self.retire_paired_ids(shared, index, false);
         self.move_path(shared, index, link);
         if let Some((_, false)) = candidate.proof {
             // RFC 9000 section 8.2.1: the MTU is not validated yet.
@@ -415,12 +428,7 @@ impl Connection {
                 && candidate.proof.is_none()
                 && is_active_address(shared, peer, candidate.route)
             {
-                // The amplification limit does not apply to an address that this peer has validated.
-                candidate.credit = candidate.credit.max(REVIVAL_CREDIT);
-                candidate.last_received = shared.now;
-                candidate
-                    .validation
-                    .get_or_insert_with(|| create_revalidation(probe_timeout));
+                challenge_known_address(shared.now, candidate, probe_timeout);
             }
         }
     }
@@ -444,15 +452,18 @@ impl Connection {
                 link.probe_timeout(),
             );
             if now - time.max(link.health.last_received()) > VALIDATION_TIMEOUT / 2
-                && path.candidates().is_empty()
+                && path
+                    .candidates()
+                    .iter()
+                    .all(|candidate| candidate.local_sequence.is_none())
                 && is_active_address(shared, link.peer, route)
             {
-                let candidate = Candidate {
-                    validation: Some(create_revalidation(probe_timeout)),
-                    credit: 4 * REVIVAL_CREDIT,
-                    ..Candidate::new(now, route, false)
-                };
-                self.add_candidate(shared, index, candidate);
+                self.remove_candidates(shared, index, |candidate| candidate.route != route);
+                if self.paths[index].candidates().is_empty() {
+                    self.add_candidate(index, Candidate::new(now, route, true));
+                }
+                let candidate = &mut self.paths[index].get_checks_mut().candidates[0];
+                challenge_known_address(now, candidate, probe_timeout);
             }
         }
     }
@@ -461,6 +472,7 @@ impl Connection {
     pub(super) fn review_addresses(&mut self, shared: &mut Shared, index: usize) {
         let now = shared.now;
         self.settle_candidates(shared, index);
+        self.retire_paired_ids(shared, index, true);
         let is_open = self.paths[index].state == PathState::Open;
         let Some(checks) = &mut self.paths[index].checks else {
             return;
@@ -485,12 +497,16 @@ impl Connection {
                 }
             }
             // A target stays without being challenged, in case another connection validates it.
+            // An address that `search_peer` has tried keeps its connection ID until one can be replaced.
+            let is_reachable = self.paths[index].get_working_link(&shared.links).is_some();
             let is_stale = |candidate: &Candidate| {
-                !candidate.is_target && now - candidate.last_received > VALIDATION_TIMEOUT
+                !candidate.is_target
+                    && now - candidate.last_received > VALIDATION_TIMEOUT
+                    && (is_reachable || candidate.local_sequence.is_some())
             };
             self.remove_candidates(shared, index, is_stale);
             self.revive_targets(shared, index);
-            self.share_id_when_unreachable(shared, index);
+            self.retire_paired_ids(shared, index, true);
         }
         self.paths[index].checks.take_if(|checks| checks.is_empty());
     }

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::lifecycle::MIGRATION_CHALLENGE_INTERVAL;
 use super::packet::Packet;
 use super::{Connection, Shared};
-use crate::link::BASE_MTU;
+use crate::link::{BASE_MTU, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{Candidate, MIN_CREDIT, Path, PathState, SentChallenge, Validation};
 use crate::wire::Frame;
 use crate::{Instant, Route, Side, Transmit};
@@ -31,7 +30,7 @@ fn get_send_time(validation: Option<&Validation>, has_other_frames: bool) -> Ins
 }
 
 fn get_candidate_send_time(path: &Path, candidate: &Candidate) -> Instant {
-    if !candidate.has_credit() || path.get_candidate_id(candidate).is_none() {
+    if !path.can_send_to(candidate) {
         return Instant::NEVER;
     }
     // An acknowledgment never uses the credit that the next challenge needs.
@@ -87,7 +86,7 @@ impl Connection {
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let (now, path) = (shared.now, &mut self.paths[index]);
-        let (route, link, id) = (path.route, path.sending_link_id()?, path.remote_id?.id);
+        let (route, link) = (path.route, path.sending_link_id()?);
         if get_own_send_time(path) > now {
             return None;
         }
@@ -99,7 +98,7 @@ impl Connection {
             .write_packet(
                 shared,
                 index,
-                id,
+                None,
                 &mut buffer[..PADDED_LENGTH],
                 |connection, shared, packet| {
                     write_validation_frames(packet, &responses, challenge);
@@ -134,10 +133,9 @@ impl Connection {
         self.defer_shared_challenge(shared, index, position);
         let path = &self.paths[index];
         let candidate = &path.checks.as_ref()?.candidates[position];
-        let id = path
-            .get_candidate_id(candidate)
-            .filter(|_| get_candidate_send_time(path, candidate) <= now)?
-            .id;
+        if get_candidate_send_time(path, candidate) > now {
+            return None;
+        }
         let path_id = path.id;
         let candidate = &mut self.paths[index].get_checks_mut().candidates[position];
         let (route, limit) = (
@@ -157,7 +155,7 @@ impl Connection {
             .write_packet(
                 shared,
                 index,
-                id,
+                Some(position),
                 &mut buffer[..limit],
                 |connection, shared, packet| {
                     write_validation_frames(packet, &responses, challenge);
@@ -180,7 +178,7 @@ impl Connection {
                             connection.write_rescue_copies(shared, index, packet);
                         }
                     } else if shared.side == Side::Client {
-                        connection.write_missing_id(shared, path_id, packet);
+                        connection.write_issued_ids(shared, path_id, packet);
                     }
                     // RFC 9000 sections 8.2.1 and 8.2.2: padded unless the amplification limit forbids it.
                     if limit == PADDED_LENGTH && (has_response || challenge.is_some()) {
@@ -202,11 +200,13 @@ impl Connection {
         if shared.links.peers[peer].is_crowded() {
             spacing = spacing.max(match shared.side {
                 Side::Server => CROWDED_SPACING,
-                Side::Client => MIGRATION_CHALLENGE_INTERVAL,
+                Side::Client => REACHABILITY_PROBE_INTERVAL,
             });
         }
-        let candidate = &mut self.paths[index].get_checks_mut().candidates[position];
-        if candidate.has_credit()
+        let path = &mut self.paths[index];
+        let can_send = path.can_send_to(&path.candidates()[position]);
+        let candidate = &mut path.get_checks_mut().candidates[position];
+        if can_send
             && let Some(validation) = candidate
                 .validation
                 .as_mut()

@@ -10,7 +10,8 @@ use crate::link::BASE_MTU;
 use crate::path::PathState;
 use crate::wire::Frame;
 use crate::{
-    ConnectionError, ConnectionEvent, ErrorCode, Instant, Route, Side, Transmit, TransportError,
+    ConnectionError, ConnectionEvent, ErrorCode, Instant, InterfaceId, Route, Side, Transmit,
+    TransportError,
 };
 
 /// Longer reason phrases are cut, in both directions.
@@ -147,7 +148,9 @@ impl Connection {
         let paths = self.paths.iter().enumerate();
         let usable = paths.filter(|(_, path)| {
             path.state == PathState::Open
-                && path.sending_link_id().is_some()
+                && path
+                    .sending_link_id()
+                    .is_some_and(|link| !shared.links[link].is_down)
                 && !(has_regular && path.policy.backup)
         });
         let mut targets: SmallVec<_> = usable.map(|(index, _)| Target::Path(index)).collect();
@@ -156,6 +159,19 @@ impl Connection {
             targets.insert(0, Target::Handshake);
         }
         targets
+    }
+
+    /// Client: `interface` has a new address, from which its paths' IDs must not be used (RFC 9000 section 9.5).
+    pub(crate) fn remove_close_targets(&mut self, interface: InterfaceId) {
+        if let Phase::Closed(closing) = &mut self.phase {
+            closing.targets.retain(|target| {
+                let route = match target {
+                    Target::Handshake => self.handshake.as_ref().map(|handshake| handshake.route),
+                    Target::Path(index) => self.paths.get(*index).map(|path| path.route),
+                };
+                route.is_some_and(|route| route.interface != interface)
+            });
+        }
     }
 
     /// Repeats the close, less often with each packet (RFC 9000 section 10.2.1).
@@ -219,11 +235,11 @@ impl Connection {
                 ))
             }
             Target::Path(index) => {
-                let (route, id) = (self.paths[index].route, self.paths[index].remote_id?.id);
+                let route = self.paths[index].route;
                 let packet = self.write_packet(
                     shared,
                     index,
-                    id,
+                    None,
                     &mut buffer[..BASE_MTU.into()],
                     |_, _, packet| {
                         packet.writer.put_frame(frame);

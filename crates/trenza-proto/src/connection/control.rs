@@ -316,7 +316,7 @@ impl Connection {
             .ids
             .get(path)
             .filter(|slot| !slot.is_issue_acknowledged);
-        if let Some(sequence) = slot.and_then(|slot| slot.first_issued()) {
+        if let Some(sequence) = slot.and_then(|slot| slot.iter_issued().next()) {
             self.write_control_frame(shared, Control::NewId { path, sequence }, packet);
         }
     }

@@ -9,7 +9,7 @@ use super::handshake::reassemble_crypto;
 use super::{Connection, Control, HandshakeIds, Notice, PeerSettings, Phase, Shared};
 use crate::crypto::{Level, OpenError, TlsOutput};
 use crate::link::{Link, ProbeRole};
-use crate::path::{PATH_ID_COUNT, Path, PathState, RemoteId};
+use crate::path::{PATH_ID_COUNT, Path, PathState, REMOTE_ID_LIMIT, RemoteId};
 use crate::qlog::PacketId;
 use crate::recovery::MAX_ACK_DELAY;
 use crate::stream::Streams;
@@ -25,15 +25,6 @@ pub(super) const MIN_ACK_DELAY: Duration = Duration::from_millis(1);
 const PROVIDES_ADDRESSES: u64 = 0;
 const WANTS_ADDRESSES: u64 = 1;
 
-/// Our `active_connection_id_limit`. A client needs spares for interfaces that restart while no
-/// path works; a server stores the peer's IDs for each of many connections.
-pub(super) fn get_remote_id_limit(side: Side) -> u64 {
-    match side {
-        Side::Client => 4,
-        Side::Server => 2,
-    }
-}
-
 impl Connection {
     pub(crate) fn build_parameters(shared: &Shared, ids: &HandshakeIds) -> TransportParameters {
         let is_server = shared.side == Side::Server;
@@ -47,7 +38,7 @@ impl Connection {
             max_udp_payload_size: config.max_udp_payload.into(),
             max_ack_delay: MAX_ACK_DELAY.as_millis() as u64,
             min_ack_delay: Some(MIN_ACK_DELAY.as_micros() as u64),
-            active_connection_id_limit: get_remote_id_limit(shared.side),
+            active_connection_id_limit: REMOTE_ID_LIMIT,
             max_datagram_frame_size: Some(u16::MAX.into()),
             // Multipath section 2.1: not with a zero-length connection ID.
             initial_max_path_id: (config.multipath && !ids.remote.is_empty())
@@ -232,19 +223,13 @@ impl Connection {
         if let Some(peer_max) = peer_max_path {
             self.ids.enable_multipath(peer_max);
         }
-        let first = RemoteId {
-            sequence: 0,
-            id: ids.remote,
-            token: parameters.stateless_reset_token,
-        };
-        let preferred = parameters.preferred_address_id.map(|(id, token)| RemoteId {
-            sequence: 1,
-            id,
-            token: Some(token),
-        });
+        let first = RemoteId::new(0, ids.remote, parameters.stateless_reset_token);
+        let preferred = parameters
+            .preferred_address_id
+            .map(|(id, token)| RemoteId::new(1, id, Some(token)));
         if let Some(slot) = self.ids.get_mut(PathId(0)) {
             for id in [first].into_iter().chain(preferred) {
-                slot.add_remote(id, 0, get_remote_id_limit(shared.side), &mut self.control)?;
+                slot.add_remote(id, 0, &mut self.control)?;
             }
         }
         Ok(())
@@ -279,6 +264,7 @@ impl Connection {
         let sample = sample.filter(|_| !shared.links[link].rtt.has_sample());
         super::addresses::confirm_link(shared, link, sample);
         self.take_remote_id(shared, 0);
+        self.use_remote_id(shared, 0, None);
         self.attach_path(shared, 0, link);
         self.paths[0].state = PathState::Open;
     }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::close::decode_close;
-use super::establish::{MIN_ACK_DELAY, get_remote_id_limit};
+use super::establish::MIN_ACK_DELAY;
 use super::memory::MEMORY_UNIT;
 use super::receive::Arrival;
 use super::{AUXILIARY_FLAG, Connection, Notice, Shared};
@@ -205,21 +205,13 @@ impl Connection {
                 token,
                 ..
             } => {
-                let remote = RemoteId {
-                    sequence,
-                    id,
-                    token: Some(token),
-                };
-                slot.add_remote(
-                    remote,
-                    retire_prior_to,
-                    get_remote_id_limit(shared.side),
-                    &mut self.control,
-                )?;
+                let remote = RemoteId::new(sequence, id, Some(token));
+                slot.add_remote(remote, retire_prior_to, &mut self.control)?;
                 self.refresh_remote_ids(shared, path);
             }
             Frame::RetireConnectionId { sequence, .. } => {
                 slot.retire_issued(sequence, &mut self.control)?;
+                self.needs_path_review |= slot.iter_pairs().next().is_some();
                 self.ids.issue_ids(&mut self.control);
             }
             Frame::PathStatus {

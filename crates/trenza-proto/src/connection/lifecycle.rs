@@ -12,8 +12,8 @@ use super::addresses::VALIDATION_TIMEOUT;
 use super::challenges::get_challenge_spacing;
 use super::{Connection, Control, Shared};
 use crate::link::{INITIAL_RTT, Link, LinkId, ProbeRole};
-use crate::path::{Candidate, IdState, Path, PathState, Validation};
-use crate::{ConnectionEvent, InterfaceConfig, PathEvent, PathId, Route, Side};
+use crate::path::{IdState, Path, PathState, Validation};
+use crate::{ConnectionEvent, InterfaceConfig, PathEvent, PathId, Side};
 
 /// PATH_ABANDON error codes (multipath section 4.2.1).
 const APPLICATION_ABANDON_PATH: u64 = 0x3e;
@@ -22,7 +22,6 @@ pub(super) const PATH_UNSTABLE_OR_POOR: u64 = 0x3e76;
 /// a longer time only saves path IDs and, on a metered link, 1,200 bytes for each challenge.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKUP_OPENING_TIMEOUT: Duration = Duration::from_secs(120);
-pub(super) const MIGRATION_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
 /// On a slower link an announcement is sent twice, since repeating it later would take too long.
 const DOUBLE_ANNOUNCEMENT_RTT: Duration = Duration::from_millis(150);
 
@@ -213,15 +212,7 @@ impl Connection {
                 migration_targets.push(link_id);
             }
         }
-        let routes: SmallVec<[Route; 4]> = migration_targets
-            .iter()
-            .map(|link| shared.links[*link].route)
-            .chain(self.paths.iter().flat_map(Path::iter_due_responses))
-            .collect();
-        self.cancel_migrations(shared, |route| !routes.contains(&route));
-        for link in migration_targets {
-            self.start_migration(shared, link, has_working_path);
-        }
+        self.set_migration_targets(shared, &migration_targets);
     }
 
     fn open_path(&mut self, shared: &mut Shared, link_id: LinkId) -> bool {
@@ -250,52 +241,6 @@ impl Connection {
         self.paths[index].announce(get_announcement_count(shared, &shared.links[link_id]));
         self.advance_opening(shared, index);
         true
-    }
-
-    /// RFC 9000 sections 9.1 and 9.2: probe from the other link with a new connection ID, then move.
-    fn start_migration(&mut self, shared: &mut Shared, link: LinkId, has_working_path: bool) {
-        let route = shared.links[link].route;
-        if self
-            .paths
-            .iter_mut()
-            .any(|path| path.find_candidate_mut(route).is_some())
-        {
-            return;
-        }
-        let has_spare_id = |path: &Path| {
-            self.ids
-                .get(path.id)
-                .is_some_and(|slot| slot.has_spare_remote())
-        };
-        // With no spare left and no path to ask for one, the path keeps its connection ID, as in a NAT
-        // rebinding. RFC 9000 section 9.5 forbids that because an observer of both addresses could link
-        // them, but the alternative is to lose the connection.
-        let is_movable =
-            |path: &Path| has_spare_id(path) || (!has_working_path && path.remote_id.is_some());
-        let movable = self
-            .paths
-            .iter()
-            .enumerate()
-            .filter(|(_, path)| is_movable(path));
-        let Some((index, path)) =
-            movable.min_by_key(|(_, path)| (!has_spare_id(path), path.membership.is_some()))
-        else {
-            return;
-        };
-        let needs_own_id = has_spare_id(path);
-        let validation = Validation::new(
-            1,
-            3 * INITIAL_RTT,
-            MIGRATION_CHALLENGE_INTERVAL,
-            VALIDATION_TIMEOUT,
-        );
-        let candidate = Candidate {
-            validation: Some(validation),
-            credit: u64::MAX,
-            is_target: true,
-            ..Candidate::new(shared.now, route, needs_own_id)
-        };
-        self.add_candidate(shared, index, candidate);
     }
 
     pub(super) fn add_path(&mut self, shared: &mut Shared, path: Path) -> usize {

@@ -17,6 +17,7 @@ mod lifecycle;
 mod load;
 mod loss;
 mod memory;
+mod migration;
 mod overload;
 mod packet;
 mod prefetch;
@@ -200,7 +201,7 @@ impl Connection {
             peer: PeerSettings::default(),
             identity: None,
             paths: Vec::new(),
-            ids: IdTable::new(),
+            ids: IdTable::new(shared.side),
             control: ControlQueue::default(),
             streams: Streams::new(shared.side, &shared.config, class),
             datagrams: Datagrams::default(),
@@ -249,6 +250,9 @@ impl Connection {
         }
         if std::mem::take(&mut self.needs_path_review) {
             self.review_paths(shared);
+            if self.close_without_ids(shared) {
+                return;
+            }
             self.rescue.scan_early(shared.now);
         }
         self.watch_streams(shared);

@@ -5,7 +5,7 @@ use crate::congestion::SentInfo;
 use crate::crypto::{Level, TAG_LENGTH};
 use crate::qlog::PacketId;
 use crate::recovery::{SentFrames, SentPacket};
-use crate::wire::{ConnectionId, Frame, Writer, write_short_header};
+use crate::wire::{Frame, Writer, write_short_header};
 
 /// The largest header and the authentication tag.
 pub(super) const SHORT_PACKET_OVERHEAD: usize = 1 + 20 + 4 + TAG_LENGTH;
@@ -39,14 +39,16 @@ pub(super) struct SealedPacket {
 
 impl Connection {
     /// Writes a packet of at most `buffer.len()` bytes with the frames that `fill` adds, if it adds any.
+    /// It is addressed to the candidate at `candidate_index`, or else to the path's own address.
     pub(super) fn write_packet(
         &mut self,
         shared: &mut Shared,
         index: usize,
-        destination: ConnectionId,
+        candidate_index: Option<usize>,
         buffer: &mut [u8],
         fill: impl FnOnce(&mut Self, &mut Shared, &mut Packet<'_>),
     ) -> Option<SealedPacket> {
+        let destination = self.paths[index].select_id_mut(candidate_index)?.id;
         let (number, number_length) = self.paths[index].sent.peek_number();
         let layout = write_short_header(
             buffer,
@@ -74,6 +76,7 @@ impl Connection {
         }
         writer.pad(MIN_NUMBER_AND_PAYLOAD.saturating_sub(number_length + writer.position()));
         let length = layout.length + writer.position() + TAG_LENGTH;
+        self.use_remote_id(shared, index, candidate_index);
         let path = &mut self.paths[index];
         let id = PacketId(Level::Application, path.id, number);
         self.trace.record_sent(
@@ -103,15 +106,12 @@ impl Connection {
         buffer: &mut [u8],
         fill: impl FnOnce(&mut Self, &mut Shared, &mut Packet<'_>),
     ) -> Option<usize> {
-        let (link_id, destination) = (
-            self.paths[index].link_id()?,
-            self.paths[index].remote_id?.id,
-        );
+        let link_id = self.paths[index].link_id()?;
         let fill = |connection: &mut Self, shared: &mut Shared, packet: &mut Packet<'_>| {
             fill(connection, shared, packet);
             connection.report_overload(shared, link_id, packet);
         };
-        let sealed = self.write_packet(shared, index, destination, buffer, fill)?;
+        let sealed = self.write_packet(shared, index, None, buffer, fill)?;
         let (now, link) = (shared.now, &mut shared.links[link_id]);
         link.on_packet_sent(now, sealed.length);
         if sealed.is_ack_eliciting {

@@ -14,6 +14,8 @@ use crate::{ConnectionError, Route, Side, StreamId};
 pub(super) struct Arrival {
     pub(super) path_index: usize,
     pub(super) route: Route,
+    /// Sequence number of its destination connection ID.
+    pub(super) local_sequence: u32,
     /// Cleared by a frame that could not be stored; the packet is then not acknowledged.
     pub(super) is_stored: bool,
     pub(super) is_duplicate: bool,
@@ -69,6 +71,7 @@ impl Connection {
                     Arrival {
                         path_index: index,
                         route,
+                        local_sequence: local.sequence as u32,
                         is_stored: true,
                         is_duplicate: false,
                         receive_time: None,
@@ -161,11 +164,9 @@ impl Connection {
                     .is_some_and(|link| shared.links[link].health.is_receiving(now));
         }
         if is_own_address {
-            self.paths[index].local_sequence = local.sequence as u32;
+            self.paths[index].local_sequence = arrival.local_sequence;
         } else if shared.side == Side::Server && self.paths[index].state != PathState::Abandoned {
-            let needs_own_id =
-                self.paths[index].needs_other_id(arrival.route, local.sequence as u32);
-            self.credit_candidate(shared, &arrival, packet.len(), needs_own_id);
+            self.credit_candidate(shared, &arrival, packet.len());
         }
 
         self.account_memory(shared);

@@ -1,26 +1,37 @@
 //! Which of the peer's connection IDs each address of a path is sent (RFC 9000 sections 5.1.2 and 9.5).
 //!
-//! An ID that is taken for an address has its reset token registered, until the ID is retired.
+//! An ID has its reset token registered from its first packet until it is retired (section 10.3.1).
 
-use std::time::Duration;
-
+use super::packet::Packet;
 use super::{Connection, Control, Shared};
+use crate::PathId;
 use crate::path::{Candidate, RemoteId};
-use crate::{PathId, Route};
-
-/// After this silence on the working links, a server stops waiting for a spare connection ID.
-const SPARE_ID_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl Connection {
-    fn take_spare_id(&mut self, shared: &mut Shared, path: PathId) -> Option<RemoteId> {
-        let Some(spare) = self.ids.get_mut(path).and_then(|slot| slot.take_remote()) else {
+    fn take_id(&mut self, path: PathId, local_sequence: Option<u32>) -> Option<RemoteId> {
+        let id = self
+            .ids
+            .get_mut(path)
+            .and_then(|slot| slot.take_remote(local_sequence));
+        if id.is_none() {
             self.control.push(Control::IdsBlocked(path));
-            return None;
-        };
-        if let Some(token) = spare.token {
+        }
+        id
+    }
+
+    /// Notes a packet to the candidate at `candidate_index`, or else to the path's own address.
+    pub(super) fn use_remote_id(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        candidate_index: Option<usize>,
+    ) {
+        if let Some(id) = self.paths[index].select_id_mut(candidate_index)
+            && !std::mem::replace(&mut id.is_used, true)
+            && let Some(token) = id.token
+        {
             shared.reset_tokens.entry(token).or_insert(self.handle);
         }
-        Some(spare)
     }
 
     fn retire_id(&mut self, shared: &mut Shared, path: PathId, id: RemoteId) {
@@ -36,7 +47,7 @@ impl Connection {
     }
 
     pub(super) fn take_remote_id(&mut self, shared: &mut Shared, index: usize) {
-        let spare = self.take_spare_id(shared, self.paths[index].id);
+        let spare = self.take_id(self.paths[index].id, None);
         self.replace_remote_id(shared, index, spare);
     }
 
@@ -66,8 +77,7 @@ impl Connection {
                 if let Some(old) = candidate.own_id {
                     self.retire_id(shared, id, old);
                 }
-                let spare = self.take_spare_id(shared, id);
-                self.paths[index].get_checks_mut().candidates[position].own_id = spare;
+                self.take_candidate_id(index, position);
             }
         }
     }
@@ -77,26 +87,64 @@ impl Connection {
             .is_some_and(|(id, slot)| slot.is_remote_active(id.sequence))
     }
 
-    pub(super) fn add_candidate(
-        &mut self,
-        shared: &mut Shared,
-        index: usize,
-        mut candidate: Candidate,
-    ) {
-        if candidate.needs_own_id {
-            candidate.own_id = self.take_spare_id(shared, self.paths[index].id);
+    fn take_candidate_id(&mut self, index: usize, position: usize) {
+        let path = &self.paths[index];
+        let candidate = &path.candidates()[position];
+        let local_sequence = candidate
+            .local_sequence
+            .filter(|_| path.has_local_address_of(candidate.route));
+        let id = self.take_id(path.id, local_sequence);
+        self.paths[index].get_checks_mut().candidates[position].own_id = id;
+    }
+
+    pub(super) fn add_candidate(&mut self, index: usize, candidate: Candidate) {
+        let candidates = &mut self.paths[index].get_checks_mut().candidates;
+        let (position, needs_own_id) = (candidates.len(), candidate.needs_own_id);
+        candidates.push(candidate);
+        if needs_own_id {
+            self.take_candidate_id(index, position);
         }
-        self.paths[index]
-            .get_checks_mut()
-            .candidates
-            .push(candidate);
     }
 
     pub(super) fn remove_candidate(&mut self, shared: &mut Shared, index: usize, position: usize) {
         let path = &mut self.paths[index];
         let (path_id, candidate) = (path.id, path.get_checks_mut().candidates.remove(position));
-        if let Some(own_id) = candidate.own_id {
+        if let (Some(own_id), Some(slot)) = (candidate.own_id, self.ids.get(path_id))
+            && slot
+                .iter_pairs()
+                .all(|(paired, _)| paired.sequence != own_id.sequence)
+        {
             self.retire_id(shared, path_id, own_id);
+        }
+    }
+
+    /// Server: retires paired IDs that no address has. One stays if `keeps_active` and the client may
+    /// still use its partner, unless a spare is needed: during an outage nothing would replace it.
+    pub(super) fn retire_paired_ids(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        keeps_active: bool,
+    ) {
+        let path = &self.paths[index];
+        let (path_id, Some(slot)) = (path.id, self.ids.get(path.id)) else {
+            return;
+        };
+        let is_needed = |id: RemoteId, partner: u32| {
+            let held = path
+                .candidates()
+                .iter()
+                .filter_map(|candidate| candidate.own_id);
+            held.chain(path.remote_id)
+                .any(|held| held.sequence == id.sequence)
+                || (keeps_active && slot.is_issued(partner) && slot.has_spare_remote())
+        };
+        let obsolete: Vec<_> = slot
+            .iter_pairs()
+            .filter(|(id, partner)| !is_needed(*id, *partner))
+            .collect();
+        for (id, _) in obsolete {
+            self.retire_id(shared, path_id, id);
         }
     }
 
@@ -117,27 +165,16 @@ impl Connection {
         self.paths[index].checks = None;
     }
 
-    /// Client: stops probing the routes that `is_obsolete` selects.
-    pub(crate) fn cancel_migrations(
+    /// Client: a probe brings the IDs that its answer may need (RFC 9000 section 8.2).
+    pub(super) fn write_issued_ids(
         &mut self,
         shared: &mut Shared,
-        is_obsolete: impl Fn(Route) -> bool,
+        path: PathId,
+        packet: &mut Packet<'_>,
     ) {
-        for index in 0..self.paths.len() {
-            self.remove_candidates(shared, index, |candidate| is_obsolete(candidate.route));
-        }
-    }
-
-    /// Server: a spare ID can only be requested over a path that works. Without one, a candidate gets
-    /// the path's own ID, which RFC 9000 section 9.5 forbids; the alternative is to lose the connection.
-    pub(super) fn share_id_when_unreachable(&mut self, shared: &Shared, index: usize) {
-        let paths = self.paths.iter();
-        let links = paths.filter_map(|path| path.get_working_link(&shared.links));
-        let last_received = links.map(|link| link.health.last_received()).max();
-        for candidate in &mut self.paths[index].get_checks_mut().candidates {
-            let is_reachable = last_received
-                .is_some_and(|time| shared.now - time.max(candidate.start_time) < SPARE_ID_TIMEOUT);
-            candidate.needs_own_id &= candidate.own_id.is_some() || is_reachable;
+        let slot = self.ids.get(path).into_iter();
+        for sequence in Vec::from_iter(slot.flat_map(|slot| slot.iter_issued())) {
+            self.write_control_frame(shared, Control::NewId { path, sequence }, packet);
         }
     }
 }

@@ -14,10 +14,12 @@ use super::{Load, MemoryBudget};
 use crate::connection_id::IdCodec;
 use crate::crypto::{TokenKey, derive_key};
 use crate::keyed_map::{HashKey, KeyedMap};
-use crate::link::Links;
+use crate::link::{Links, ProbeNonce};
 use crate::recovery::SentPacket;
 use crate::wire::ResetToken;
-use crate::{ConnectionHandle, EndpointStats, Event, Instant, InterfaceId, Side, TransportConfig};
+use crate::{
+    ConnectionHandle, EndpointStats, Event, Instant, InterfaceId, Route, Side, TransportConfig,
+};
 
 /// A timer that is this late shows that the process was not running.
 const MIN_PAUSE: Duration = Duration::from_millis(200);
@@ -33,6 +35,8 @@ pub(crate) enum Notice {
     Token(InterfaceId, Vec<u8>),
     /// Client: the gateway knows this process.
     InstanceAcknowledged,
+    /// Client: a reachability probe is due on this route.
+    Probe(Route, ProbeNonce),
     /// The peer named its process.
     Instance(u64),
 }

@@ -82,6 +82,10 @@ impl Connection {
                 if shared.side == Side::Client
                     && shared.links[link].health.state() != LinkHealth::Healthy
                 {
+                    if !connection.paths[index].announcement.is_unacknowledged {
+                        // If the handshake's ID and the address changed together, the answer needs a spare.
+                        connection.write_missing_id(shared, connection.paths[index].id, packet);
+                    }
                     packet
                         .writer
                         .pad(RECOVERY_PROBE_PAYLOAD.saturating_sub(packet.writer.position()));

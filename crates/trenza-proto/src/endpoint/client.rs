@@ -13,6 +13,7 @@ use super::{ClientConfig, Core, Endpoint, Role};
 use crate::connection::{Connection, Control, Notice, Shared};
 use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, PeerId, ProbeRole};
 use crate::rate_limit::RateLimit;
+use crate::wire::write_reserved_version;
 use crate::{
     ConnectionError, ConnectionHandle, Families, Instant, InterfaceConfig, InterfaceId, Route,
 };
@@ -270,6 +271,10 @@ impl Client {
                 tokens.push_front((interface, token));
                 tokens.truncate(MAX_STORED_TOKENS);
             }
+            Notice::Probe(route, nonce) => core.responses.push(route, |buffer| {
+                write_reserved_version(buffer, &nonce);
+                buffer.len()
+            }),
             Notice::Instance(instance) => {
                 core.connections
                     .register_instance(&mut core.shared, handle, instance)
@@ -310,6 +315,16 @@ impl Endpoint {
                 .tokens
                 .retain(|(interface, _)| *interface != id);
             client.synchronize_links(&mut self.core, gateway, Some(id));
+        }
+        let closed = self
+            .core
+            .connections
+            .iter()
+            .filter(|connection| connection.close_reason().is_some());
+        for handle in Vec::from_iter(closed.map(|connection| connection.handle)) {
+            if let Some(connection) = self.core.connections.modify(handle) {
+                connection.remove_close_targets(id);
+            }
         }
         client.dials.retry_now();
     }

@@ -173,7 +173,7 @@ impl Endpoint {
             (None, Role::Client(_)) if decoded.is_some() => {
                 return self.core.send_reset(&input, destination);
             }
-            (None, Role::Client(_)) => return Outcome::Dropped,
+            (None, Role::Client(_)) => return self.core.handle_probe_answer(&input, &destination),
         };
         let is_long = !matches!(input.parsed.header, Header::Short { .. });
         let is_accepted = self.core.deliver_packet(local, &mut input);
@@ -310,6 +310,21 @@ impl Core {
             )
         });
         Outcome::Consumed
+    }
+
+    /// Client: a packet for no connection may answer a reachability probe.
+    fn handle_probe_answer(&mut self, input: &Input<'_>, destination: &[u8]) -> Outcome {
+        let (now, links) = (self.shared.now, &mut self.shared.links);
+        for gateway in 0..links.peers.len() {
+            if let Some(link) = links.find(gateway, input.route)
+                && matches!(input.parsed.header, Header::VersionNegotiation { .. })
+                && links[link].reachability.accept_answer(now, destination)
+            {
+                links.mark_changed(link);
+                return Outcome::Accepted;
+            }
+        }
+        Outcome::Dropped
     }
 
     /// Answers a packet for a connection that this endpoint has forgotten (RFC 9000 section 10.3).

@@ -261,6 +261,7 @@ impl Server {
             Notice::Confirmed
             | Notice::InstanceAcknowledged
             | Notice::Draining
+            | Notice::Probe(..)
             | Notice::Token(..) => {}
         }
     }

@@ -10,6 +10,7 @@ mod mtu;
 mod overload;
 mod peer;
 mod queue;
+mod reachability;
 mod reordering;
 mod rescue;
 mod table;
@@ -25,6 +26,7 @@ pub(crate) use mtu::{BASE_MTU, MtuSearch};
 pub(crate) use overload::{LinkOverload, LinkSample, REPORT_LIFETIME};
 pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
+pub(crate) use reachability::{ProbeNonce, REACHABILITY_PROBE_INTERVAL, Reachability};
 pub(crate) use reordering::Reordering;
 pub(crate) use rescue::{RescueQueue, RescueRequest, TOLERATED_QUEUE};
 pub(crate) use table::{LinkId, Links, Membership};
@@ -87,6 +89,7 @@ pub(crate) struct Link {
     pub(crate) overload: LinkOverload,
     bulk_limit: bulk_limit::BulkLimit,
     pub(crate) mtu: MtuSearch,
+    pub(crate) reachability: Reachability,
     pub(crate) reordering: Reordering,
     pub(crate) queue: SendQueue,
     pub(crate) rescues: RescueQueue,
@@ -145,6 +148,7 @@ impl Link {
             overload: LinkOverload::default(),
             bulk_limit: Default::default(),
             mtu: MtuSearch::default(),
+            reachability: Reachability::default(),
             reordering: Reordering::default(),
             queue: SendQueue::default(),
             rescues: RescueQueue::default(),
@@ -208,6 +212,15 @@ impl Link {
 
     pub(crate) fn is_working(&self) -> bool {
         self.health.is_working() && !self.is_down
+    }
+
+    /// Client: when a packet last arrived that shows the link to work in both directions.
+    pub(crate) fn last_answer_time(&self) -> Option<Instant> {
+        let is_healthy = self.health.state() == LinkHealth::Healthy;
+        let last_received = is_healthy.then(|| self.health.last_received());
+        last_received
+            .max(Some(self.reachability.last_answer))
+            .filter(|time| *time > Instant::ZERO)
     }
 
     pub(crate) fn is_slow_and_silent(&self, now: Instant) -> bool {

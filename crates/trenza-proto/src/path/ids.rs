@@ -8,12 +8,12 @@ use smallvec::SmallVec;
 use crate::connection::{Control, ControlQueue};
 use crate::connection_id::{MAX_LOCAL_PATH_ID, MAX_LOCAL_SEQUENCE};
 use crate::wire::{ConnectionId, ResetToken};
-use crate::{ClassSet, ErrorCode, Instant, PathId, TransportError};
+use crate::{ClassSet, ErrorCode, Instant, PathId, Side, TransportError};
 
 /// Path IDs that exist at once: four links, and a spare for each.
 pub(crate) const PATH_ID_COUNT: u32 = 8;
-/// Most connection IDs that we issue for one path ID.
-const MAX_ISSUED_IDS: u64 = 4;
+/// Our `active_connection_id_limit`.
+pub(crate) const REMOTE_ID_LIMIT: u64 = 10;
 /// Retirements of one path ID that the peer may leave unacknowledged (RFC 9000 section 5.1.2).
 const MAX_UNACKNOWLEDGED_RETIREMENTS: usize = 32;
 
@@ -23,6 +23,28 @@ pub(crate) struct RemoteId {
     pub(crate) sequence: u64,
     pub(crate) id: ConnectionId,
     pub(crate) token: Option<ResetToken>,
+    /// Whether a packet was addressed with this copy, which registers `token`.
+    pub(crate) is_used: bool,
+}
+
+impl RemoteId {
+    pub(crate) fn new(sequence: u64, id: ConnectionId, token: Option<ResetToken>) -> Self {
+        Self {
+            sequence,
+            id,
+            token,
+            is_used: false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Usage {
+    Spare,
+    Taken,
+    /// Server: answers the packets that have our ID of this sequence number, from any address
+    /// (RFC 9000 section 9.5). Rebindings and forged copies therefore use up no spares.
+    PairedWith(u32),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,8 +93,10 @@ pub(crate) struct IdSlot {
     next_issued: u32,
     /// Whether the peer is known to have a connection ID for this path.
     pub(crate) is_issue_acknowledged: bool,
-    /// The peer's active IDs, each with whether it has been taken for an address.
-    remote: Vec<(RemoteId, bool)>,
+    /// The path changes links by migration, since there are no other path IDs.
+    pub(crate) is_migratory: bool,
+    /// The peer's active IDs.
+    remote: Vec<(RemoteId, Usage)>,
     /// Lower sequence numbers are retired, unless they are in `remote`.
     retired_below: u64,
     /// Sequence numbers from `retired_below` on that we retired ourselves.
@@ -93,6 +117,7 @@ impl IdSlot {
             issued: SmallVec::new(),
             next_issued: 0,
             is_issue_acknowledged: false,
+            is_migratory: false,
             remote: Vec::new(),
             retired_below: 0,
             retired: RareSequences::default(),
@@ -112,8 +137,10 @@ impl IdSlot {
         self.issued.contains(&sequence) && !self.is_abandoned()
     }
 
-    pub(crate) fn first_issued(&self) -> Option<u32> {
-        self.issued.first().copied()
+    /// Sequence numbers of the active IDs that were issued by a frame, not by the handshake.
+    pub(crate) fn iter_issued(&self) -> impl Iterator<Item = u32> {
+        let sequences = self.issued.iter().copied();
+        sequences.filter(|sequence| self.path.0 > 0 || *sequence > 0)
     }
 
     pub(crate) fn next_issued(&self) -> u64 {
@@ -151,7 +178,6 @@ impl IdSlot {
         &mut self,
         new: RemoteId,
         retire_prior_to: u64,
-        limit: u64,
         control: &mut ControlQueue,
     ) -> Result<(), TransportError> {
         let known = self
@@ -180,15 +206,17 @@ impl IdSlot {
             self.queue_retirement(new.sequence, control);
         } else if is_new {
             self.remote.reserve_exact(1);
-            self.remote.push((new, false));
+            self.remote.push((new, Usage::Spare));
         }
         let retirement_count = self
             .unacknowledged_retirements
             .len()
             .max(self.retired.len());
-        if self.remote.len() as u64 > limit || retirement_count > MAX_UNACKNOWLEDGED_RETIREMENTS {
+        if self.remote.len() as u64 > REMOTE_ID_LIMIT
+            || retirement_count > MAX_UNACKNOWLEDGED_RETIREMENTS
+        {
             let reason = format!(
-                "path {} has {} active connection IDs and {retirement_count} pending retirements; active_connection_id_limit is {limit}",
+                "path {} has {} active connection IDs and {retirement_count} pending retirements; active_connection_id_limit is {REMOTE_ID_LIMIT}",
                 self.path,
                 self.remote.len()
             );
@@ -198,7 +226,14 @@ impl IdSlot {
     }
 
     pub(crate) fn has_spare_remote(&self) -> bool {
-        self.remote.iter().any(|(_, is_taken)| !is_taken)
+        self.count_spare_remotes() > 0
+    }
+
+    pub(crate) fn count_spare_remotes(&self) -> usize {
+        self.remote
+            .iter()
+            .filter(|(_, usage)| *usage == Usage::Spare)
+            .count()
     }
 
     pub(crate) fn is_remote_active(&self, sequence: u64) -> bool {
@@ -207,12 +242,26 @@ impl IdSlot {
             .any(|(remote, _)| remote.sequence == sequence)
     }
 
-    /// Takes the oldest ID that has not been used for any address.
-    pub(crate) fn take_remote(&mut self) -> Option<RemoteId> {
-        let spares = self.remote.iter_mut().filter(|(_, is_taken)| !is_taken);
-        let (remote, is_taken) = spares.min_by_key(|(remote, _)| remote.sequence)?;
-        *is_taken = true;
+    /// Takes the ID that is paired with `local_sequence`, or else the oldest spare.
+    pub(crate) fn take_remote(&mut self, local_sequence: Option<u32>) -> Option<RemoteId> {
+        let new_usage = local_sequence.map_or(Usage::Taken, Usage::PairedWith);
+        let usable = self.remote.iter_mut().filter(|(_, usage)| {
+            *usage == Usage::Spare || (*usage == new_usage && local_sequence.is_some())
+        });
+        let (remote, usage) =
+            usable.min_by_key(|(remote, usage)| (*usage == Usage::Spare, remote.sequence))?;
+        *usage = new_usage;
         Some(*remote)
+    }
+
+    /// The paired IDs, each with the sequence number of ours.
+    pub(crate) fn iter_pairs(&self) -> impl Iterator<Item = (RemoteId, u32)> {
+        self.remote
+            .iter()
+            .filter_map(|(remote, usage)| match usage {
+                Usage::PairedWith(sequence) => Some((*remote, *sequence)),
+                _ => None,
+            })
     }
 
     pub(crate) fn retire_remote(&mut self, sequence: u64, control: &mut ControlQueue) {
@@ -270,6 +319,7 @@ impl IdSlot {
 
 /// The path IDs up to our maximum that have not been released. A released one leaves no state.
 pub(crate) struct IdTable {
+    side: Side,
     slots: Vec<IdSlot>,
     local_max: u32,
     pub(crate) peer_max: u32,
@@ -282,13 +332,14 @@ pub(crate) struct IdTable {
 
 impl IdTable {
     /// The table of a connection that has only the handshake's path.
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(side: Side) -> Self {
         let mut first = IdSlot::new(PathId(0));
         first.state = IdState::Used;
         first.issued.push(0);
         first.next_issued = 1;
-        first.is_issue_acknowledged = true;
+        first.is_migratory = true;
         Self {
+            side,
             slots: vec![first],
             local_max: 0,
             peer_max: 0,
@@ -302,6 +353,7 @@ impl IdTable {
         self.peer_max = peer_max;
         self.initial_peer_max = peer_max;
         self.local_max = PATH_ID_COUNT - 1;
+        self.slots[0].is_migratory = false;
         self.slots.reserve_exact(self.local_max as usize);
         self.slots
             .extend((1..PATH_ID_COUNT).map(|path| IdSlot::new(PathId(path))));
@@ -341,9 +393,11 @@ impl IdTable {
     /// Tops up every path ID's connection IDs. The first of each comes before any second, so that
     /// one packet lets the peer open all its paths.
     pub(crate) fn issue_ids(&mut self, control: &mut ControlQueue) {
-        for count in 0..self.peer_limit.min(MAX_ISSUED_IDS) as usize {
+        for count in 0..self.peer_limit.min(REMOTE_ID_LIMIT) as usize {
             for slot in &mut self.slots {
-                let is_allowed = slot.path.0 <= self.peer_max && !slot.is_abandoned();
+                let is_allowed = count < get_issue_count(self.side, slot.is_migratory)
+                    && slot.path.0 <= self.peer_max
+                    && !slot.is_abandoned();
                 if is_allowed
                     && slot.issued.len() == count
                     && slot.next_issued() <= MAX_LOCAL_SEQUENCE
@@ -397,5 +451,16 @@ fn get_release_time(slot: &IdSlot) -> Instant {
             ..
         } => release_time,
         _ => Instant::NEVER,
+    }
+}
+
+/// How many connection IDs `side` issues for a path ID. A server stores few while the path stays on its
+/// link. During migrations it needs one for each that the client uses, and some for late packets.
+fn get_issue_count(side: Side, is_migratory: bool) -> usize {
+    match (side, is_migratory) {
+        (Side::Client, false) => 2,
+        (Side::Server, false) => 4,
+        (Side::Server, true) => 8,
+        (Side::Client, true) => REMOTE_ID_LIMIT as usize,
     }
 }

@@ -5,7 +5,7 @@ mod validation;
 
 use std::time::Duration;
 
-pub(crate) use ids::{IdState, IdTable, PATH_ID_COUNT, RemoteId};
+pub(crate) use ids::{IdState, IdTable, PATH_ID_COUNT, REMOTE_ID_LIMIT, RemoteId};
 pub(crate) use validation::{
     AMPLIFICATION_FACTOR, AddressChecks, Candidate, MIN_CREDIT, SentChallenge, Validation,
 };
@@ -136,10 +136,13 @@ impl Path {
     /// Server: whether a packet on `route` with our connection ID `sequence` has to be answered with
     /// another of the peer's IDs. Only a NAT rebinding keeps the ID (RFC 9000 section 9.5).
     pub(crate) fn needs_other_id(&self, route: Route, sequence: u32) -> bool {
-        let is_rebinding = sequence == self.local_sequence
-            && (route.interface, route.local_ip) == (self.route.interface, self.route.local_ip);
+        let is_rebinding = sequence == self.local_sequence && self.has_local_address_of(route);
         let has_empty_id = self.remote_id.is_some_and(|remote| remote.id.is_empty());
         route != self.route && !is_rebinding && !has_empty_id
+    }
+
+    pub(crate) fn has_local_address_of(&self, route: Route) -> bool {
+        (route.interface, route.local_ip) == (self.route.interface, self.route.local_ip)
     }
 
     pub(crate) fn candidates(&self) -> &[Candidate] {
@@ -156,19 +159,28 @@ impl Path {
             .find(|candidate| candidate.route == route)
     }
 
-    /// The connection ID for packets to `candidate`.
-    pub(crate) fn get_candidate_id(&self, candidate: &Candidate) -> Option<RemoteId> {
-        if candidate.needs_own_id {
-            candidate.own_id
-        } else {
-            self.remote_id
+    /// Whether `candidate` has the credit and the connection ID for a packet.
+    pub(crate) fn can_send_to(&self, candidate: &Candidate) -> bool {
+        let has_id =
+            candidate.own_id.is_some() || (!candidate.needs_own_id && self.remote_id.is_some());
+        has_id && candidate.credit >= MIN_CREDIT
+    }
+
+    /// The connection ID for packets to the candidate at `candidate_index`, or else to the path's own address.
+    pub(crate) fn select_id_mut(
+        &mut self,
+        candidate_index: Option<usize>,
+    ) -> Option<&mut RemoteId> {
+        let candidate =
+            candidate_index.and_then(|index| self.checks.as_mut()?.candidates.get_mut(index));
+        match candidate {
+            Some(candidate) if candidate.needs_own_id => candidate.own_id.as_mut(),
+            _ => self.remote_id.as_mut(),
         }
     }
 
     fn is_response_due(&self, candidate: &Candidate) -> bool {
-        !candidate.responses.is_empty()
-            && candidate.has_credit()
-            && self.get_candidate_id(candidate).is_some()
+        !candidate.responses.is_empty() && self.can_send_to(candidate)
     }
 
     /// The addresses to which the next packets carry responses.
@@ -259,11 +271,11 @@ mod tests {
         });
         for length in [0, 8] {
             let mut path = Path::new(PathId(0), old);
-            path.remote_id = Some(RemoteId {
-                sequence: 0,
-                id: ConnectionId::new(&vec![0; length]).unwrap(),
-                token: None,
-            });
+            path.remote_id = Some(RemoteId::new(
+                0,
+                ConnectionId::new(&vec![0; length]).unwrap(),
+                None,
+            ));
             assert_eq!(path.needs_other_id(new, 1), length > 0);
         }
     }

@@ -146,8 +146,9 @@ pub(crate) struct Candidate {
     /// (RFC 9000 section 9.5). After a NAT rebinding the path's own ID stays in use.
     pub(crate) needs_own_id: bool,
     pub(crate) own_id: Option<RemoteId>,
+    /// Sequence number of our connection ID in the latest packet from the address.
+    pub(crate) local_sequence: Option<u32>,
     pub(crate) is_ack_due: bool,
-    pub(crate) start_time: Instant,
     pub(crate) last_received: Instant,
     pub(crate) packet_count: u32,
     /// Whether anything but duplicates came from the address.
@@ -157,10 +158,6 @@ pub(crate) struct Candidate {
 }
 
 impl Candidate {
-    pub(crate) fn has_credit(&self) -> bool {
-        self.credit >= MIN_CREDIT
-    }
-
     pub(crate) fn new(now: Instant, route: Route, needs_own_id: bool) -> Self {
         Self {
             route,
@@ -171,8 +168,8 @@ impl Candidate {
             is_target: false,
             needs_own_id,
             own_id: None,
+            local_sequence: None,
             is_ack_due: false,
-            start_time: now,
             last_received: now,
             packet_count: 0,
             has_new_packet: false,

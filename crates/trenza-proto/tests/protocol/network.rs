@@ -1,5 +1,6 @@
 //! One vehicle and its gateways, joined by emulated links.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use trenza_emulator::{AddressPool, Direction, Link, LinkConfig, Packet};
 use trenza_proto::pki::{Authority, Role};
 use trenza_proto::tls::{build_client_tls, build_server_tls};
+use trenza_proto::wire::find_short_destination;
 use trenza_proto::{
     Class, ClientConfig, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionRef,
     Endpoint, Event, Families, Instant, InterfaceConfig, InterfaceId, Route, ServerConfig,
@@ -97,6 +99,8 @@ impl Setup {
         };
         let mut network = Network {
             now: Duration::ZERO,
+            address_generations: vec![0; self.links.len()],
+            id_sources: HashMap::new(),
             links: self.links.into_iter().enumerate().map(build).collect(),
             client: Endpoint::new_client(self.client.clone(), [0; 32]),
             client_config: self.client,
@@ -164,6 +168,10 @@ pub struct Network {
     pub capture: Option<Vec<(Direction, Packet<Vec<u8>>)>>,
     /// How late the endpoints' timers fire, unless a packet arrives first.
     pub timer_delay: Duration,
+    /// How often each link's local address has changed.
+    address_generations: Vec<u32>,
+    /// The link and address generation from which the client has used each connection ID.
+    id_sources: HashMap<[u8; 18], (usize, u32)>,
     next_seed: u64,
 }
 
@@ -199,6 +207,7 @@ impl Network {
 
     /// Changes an interface's state, and tells the client.
     pub fn set_link_up(&mut self, link: usize, is_up: bool) {
+        self.address_generations[link] += 1;
         self.links[link].set_up(self.now, is_up);
         self.client.set_interface(
             self.instant(),
@@ -390,6 +399,14 @@ impl Network {
             let link = usize::from(transmit.route.interface.0);
             let source = SocketAddr::new(IpAddr::from([10, 0, link as u8, 2]), 5000);
             for segment in buffer[..transmit.length].chunks(transmit.segment_size) {
+                if let Some(id) = find_short_destination(segment) {
+                    let source = (link, self.address_generations[link]);
+                    let first_source = *self.id_sources.entry(*id).or_insert(source);
+                    assert_eq!(
+                        source, first_source,
+                        "a connection ID is used from two addresses"
+                    );
+                }
                 self.links[link].send(
                     self.now,
                     Direction::Uplink,

@@ -75,7 +75,8 @@ fn retire_prior_to_works_in_any_order_and_with_duplicates() {
 
 #[test]
 fn limit_counts_each_path_after_retirements() {
-    for (side, limit) in [(Side::Server, 2), (Side::Client, 4)] {
+    let limit = 10;
+    for side in SIDES {
         let mut session = Session::start(side);
         for sequence in 0..100u64 {
             for path in 0..8 {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trenza_proto::wire::Frame;
-use trenza_proto::{ConnectionError, InterfaceId, Route, Side};
+use trenza_proto::{ConnectionError, ErrorCode, InterfaceId, Route, Side};
 
 use super::start_download;
 use crate::network::IPV4;
@@ -21,13 +21,13 @@ fn build_new_id(sequence: u64) -> Frame<'static> {
     }
 }
 
-/// A session without multipath, in which each side has all the connection IDs that it may have.
+/// A session without multipath, in which a client has seven spare connection IDs, and a server one.
 fn start_single_path(side: Side) -> Session {
     let mut session = Session::new(side, build_setup());
     session.parameters.initial_max_path_id = None;
     session.parameters.active_connection_id_limit = 4;
     let mut session = session.connect();
-    let limit = if side == Side::Client { 4 } else { 2 };
+    let limit = if side == Side::Client { 8 } else { 2 };
     session.send(&Vec::from_iter((1..limit).map(build_new_id)));
     session
 }
@@ -114,22 +114,57 @@ fn stateless_reset_of_a_probe_ends_the_connection() {
 }
 
 #[test]
-fn server_without_a_spare_id_answers_once_no_path_is_heard() {
-    for is_path_heard in [false, true] {
-        let mut session = start_single_path(Side::Server);
-        let [uplink_only, working] = [1, 2].map(|index| session.get_route(index));
-        for _ in 0..3 {
-            send_probe(&mut session, uplink_only, 1);
-            send_probe(&mut session, working, 2);
-            session.run_for(RTT);
-            if is_path_heard {
-                session.send(&[Frame::Ping]);
-            }
-            session.run_for(10 * RTT);
-        }
-        assert_eq!(list_used_ids(&session, uplink_only), [1]);
-        assert_eq!(session.count_sent_bytes(working) == 0, is_path_heard);
+fn server_without_a_spare_id_answers_only_when_it_gets_one() {
+    let mut session = start_single_path(Side::Server);
+    let [uplink_only, working] = [1, 2].map(|index| session.get_route(index));
+    for _ in 0..10 {
+        send_probe(&mut session, uplink_only, 1);
+        send_probe(&mut session, working, 2);
+        session.run_for(10 * RTT);
     }
+    assert_eq!(session.count_sent_bytes(working), 0);
+    session.send(&[build_new_id(2)]);
+    assert_eq!(list_used_ids(&session, uplink_only), [1]);
+    assert_eq!(list_used_ids(&session, working), [2]);
+}
+
+#[test]
+fn rebindings_of_a_probe_use_one_id_of_the_server() {
+    let mut session = start_single_path(Side::Server);
+    session.send(&[build_new_id(2)]);
+    for index in 1..20 {
+        let route = session.get_route(index);
+        send_probe(&mut session, route, 1);
+        assert_eq!(list_used_ids(&session, route), [1]);
+        session.run_for(20 * RTT * index.into());
+    }
+}
+
+#[test]
+fn client_keeps_its_last_ids_for_a_link_that_answers() {
+    let mut session = start_probing_client();
+    for _ in 0..20 {
+        set_interface_up(&mut session, 1, true);
+        session.run_for(Duration::from_secs(1));
+    }
+    let route = session.get_route(1);
+    assert_eq!(list_used_ids(&session, route), [1, 2, 3, 4]);
+    session.reachable.insert(route);
+    let id = start_download(&mut session, 1000);
+    session.run_for(Duration::from_secs(1));
+    assert_eq!(session.connection().acknowledged_offset(id), Some(1000));
+}
+
+#[test]
+fn client_without_an_address_or_a_spare_id_fails_at_once() {
+    let mut session = Session::start(Side::Client);
+    set_interface_up(&mut session, 0, true);
+    session.run_for(RTT);
+    assert!(matches!(
+        session.connection().close_reason(),
+        Some(ConnectionError::Transport(error)) if error.code == ErrorCode::NO_VIABLE_PATH
+    ));
+    assert!(session.received.is_empty());
 }
 
 #[test]

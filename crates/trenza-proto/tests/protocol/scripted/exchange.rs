@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trenza_proto::wire::{ConnectionId, Frame, Header, parse_packet};
+use trenza_proto::wire::{ConnectionId, Frame, Header, parse_packet, write_version_negotiation};
 use trenza_proto::{Event, Instant, Route, Side};
 
 use super::peer::{PEER_ID_LENGTH, parse_id};
@@ -91,6 +91,20 @@ impl Session {
             match parsed.header {
                 Header::Short { destination } => self.receive_short(route, &destination, packet),
                 _ if !self.reachable.contains(&route) => {}
+                Header::UnknownVersion {
+                    destination,
+                    source,
+                } => {
+                    let mut reply = vec![0; 100];
+                    let length = write_version_negotiation(
+                        &mut reply,
+                        &packet[destination],
+                        &packet[source],
+                        0,
+                    );
+                    reply.truncate(length);
+                    self.replies.push_back((self.now + RTT, route, reply));
+                }
                 Header::Initial {
                     destination,
                     source,

@@ -1,0 +1,131 @@
+//! A client's migration to another link, when it has no path ID for it (RFC 9000 sections 9.1 and 9.2).
+//!
+//! Each address needs a connection ID of its own (section 9.5), and none is replaced during an outage.
+//! The last ones are therefore kept for a link that answers a reachability probe.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::addresses::VALIDATION_TIMEOUT;
+use super::{Connection, Notice, Shared};
+use crate::link::{INITIAL_RTT, LinkId, REACHABILITY_PROBE_INTERVAL};
+use crate::path::{Candidate, Path, Validation};
+use crate::{ErrorCode, Route, Side};
+
+/// The spares of each path ID that are not spent on a link that may be dead.
+const RESERVED_ID_COUNT: usize = 3;
+/// How long an answer shows that a link works.
+const ANSWER_LIFETIME: Duration = Duration::from_millis(700);
+
+impl Connection {
+    /// Probes the links of `targets` and no others. The first that answers gets a path.
+    pub(super) fn set_migration_targets(&mut self, shared: &mut Shared, targets: &[LinkId]) {
+        let routes: SmallVec<[Route; 4]> = targets
+            .iter()
+            .map(|link| shared.links[*link].route)
+            .chain(self.paths.iter().flat_map(Path::iter_due_responses))
+            .collect();
+        self.cancel_migrations(shared, |route| !routes.contains(&route));
+        for link in targets {
+            self.advance_migration(shared, *link);
+        }
+    }
+
+    /// Stops probing the routes that `is_obsolete` selects.
+    pub(crate) fn cancel_migrations(
+        &mut self,
+        shared: &mut Shared,
+        is_obsolete: impl Fn(Route) -> bool,
+    ) {
+        for index in 0..self.paths.len() {
+            self.remove_candidates(shared, index, |candidate| is_obsolete(candidate.route));
+        }
+    }
+
+    fn advance_migration(&mut self, shared: &mut Shared, link: LinkId) {
+        let (now, route) = (shared.now, shared.links[link].route);
+        let answer_time = shared.links[link]
+            .last_answer_time()
+            .filter(|time| now - *time < ANSWER_LIFETIME);
+        if self
+            .paths
+            .iter_mut()
+            .any(|path| path.find_candidate_mut(route).is_some())
+        {
+            return;
+        }
+        let movable = self
+            .paths
+            .iter()
+            .enumerate()
+            .filter(|(_, path)| self.count_spare_ids(path) > 0);
+        let Some((index, path)) =
+            movable.max_by_key(|(_, path)| (path.membership.is_none(), self.count_spare_ids(path)))
+        else {
+            return;
+        };
+        if answer_time.is_none() && self.count_spare_ids(path) <= RESERVED_ID_COUNT {
+            return self.probe_reachability(shared, index, link);
+        }
+        if let Some(slot) = self.ids.get_mut(path.id) {
+            slot.is_migratory = true;
+        }
+        self.ids.issue_ids(&mut self.control);
+        let candidate = Candidate {
+            validation: Some(Validation::new(
+                1,
+                3 * INITIAL_RTT,
+                REACHABILITY_PROBE_INTERVAL,
+                VALIDATION_TIMEOUT,
+            )),
+            credit: u64::MAX,
+            is_target: true,
+            ..Candidate::new(now, route, true)
+        };
+        self.add_candidate(index, candidate);
+    }
+
+    fn count_spare_ids(&self, path: &Path) -> usize {
+        self.ids
+            .get(path.id)
+            .map_or(0, |slot| slot.count_spare_remotes())
+    }
+
+    /// One probe serves all connections. The path at `index` is reviewed when the next is due.
+    fn probe_reachability(&mut self, shared: &mut Shared, index: usize, link: LinkId) {
+        let link = &mut shared.links[link];
+        if let Some(nonce) = link.reachability.start_probe(shared.now, &mut shared.rng) {
+            shared
+                .notices
+                .push_back((self.handle, Notice::Probe(link.route, nonce)));
+        }
+        let (checks, time) = (
+            self.paths[index].get_checks_mut(),
+            link.reachability.next_probe_time,
+        );
+        if checks.next_review <= shared.now || checks.next_review > time {
+            checks.next_review = time;
+        }
+    }
+
+    /// Fails a connection that has neither an address nor an ID for a new one, so that the application
+    /// need not wait for the idle timeout. Returns whether it did.
+    pub(super) fn close_without_ids(&mut self, shared: &mut Shared) -> bool {
+        let is_viable = |path: &Path| {
+            path.membership.is_some()
+                || !path.candidates().is_empty()
+                || self.count_spare_ids(path) > 0
+        };
+        let is_exhausted = shared.side == Side::Client
+            && self.is_established()
+            && !self.paths.iter().any(is_viable)
+            && !self.ids.iter_unused().any(|slot| slot.has_spare_remote());
+        if is_exhausted {
+            let error =
+                ErrorCode::NO_VIABLE_PATH.with_reason("no connection ID is left for a new address");
+            self.close(shared, error.into());
+        }
+        is_exhausted
+    }
+}

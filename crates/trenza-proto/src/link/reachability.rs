@@ -1,0 +1,42 @@
+//! Whether a client's link reaches the server, found out without a connection ID.
+//!
+//! A datagram of a reserved version is answered with Version Negotiation (RFC 9000 sections 6.1 and 15).
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use crate::Instant;
+
+/// Each probe has 1,200 bytes, and a modem without coverage may queue them.
+pub(crate) const REACHABILITY_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Both connection IDs of a link's probes. An answer echoes it.
+pub(crate) type ProbeNonce = [u8; 8];
+
+#[derive(Default)]
+pub(crate) struct Reachability {
+    nonce: Option<ProbeNonce>,
+    pub(crate) next_probe_time: Instant,
+    pub(super) last_answer: Instant,
+}
+
+impl Reachability {
+    /// Returns the nonce if a probe is due, which the caller then sends.
+    pub(crate) fn start_probe(&mut self, now: Instant, rng: &mut StdRng) -> Option<ProbeNonce> {
+        (self.next_probe_time <= now).then(|| {
+            self.next_probe_time = now + REACHABILITY_PROBE_INTERVAL;
+            *self.nonce.get_or_insert_with(|| rng.random())
+        })
+    }
+
+    /// Returns whether Version Negotiation with the ID `destination` answers a probe.
+    pub(crate) fn accept_answer(&mut self, now: Instant, destination: &[u8]) -> bool {
+        let is_answer = self.nonce.is_some_and(|nonce| nonce == destination);
+        if is_answer {
+            self.last_answer = now;
+        }
+        is_answer
+    }
+}
