@@ -9,7 +9,10 @@ use tracing::debug;
 
 use super::receive::Arrival;
 use super::{Connection, Shared};
-use crate::link::{BASE_MTU, INITIAL_RTT, LinkHealth, LinkId, MAX_FIRST_RTT, PeerId};
+use crate::congestion::RttEstimator;
+use crate::link::{
+    BASE_MTU, INITIAL_RTT, LinkHealth, LinkId, MAX_FIRST_RTT, PeerId, compute_standard_timeout,
+};
 use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation};
 use crate::{Instant, Route, Side};
 
@@ -51,7 +54,7 @@ fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
 
 /// For an address that the peer is known to have used, so one challenge at a time is enough.
 fn create_revalidation(probe_timeout: Duration) -> Validation {
-    Validation::new(1, probe_timeout, VALIDATION_TIMEOUT, VALIDATION_TIMEOUT)
+    Validation::new(1, probe_timeout, VALIDATION_TIMEOUT)
 }
 
 /// Challenges an address that the peer has validated, so that the amplification limit does not apply.
@@ -63,10 +66,10 @@ fn challenge_known_address(now: Instant, candidate: &mut Candidate, probe_timeou
         .get_or_insert_with(|| create_revalidation(probe_timeout));
 }
 
-/// Whether `peer` has validated `route`, and is sending from it.
-fn is_active_address(shared: &Shared, peer: PeerId, route: Route) -> bool {
-    shared.links.find(peer, route).is_some_and(|link| {
-        let link = &shared.links[link];
+/// The link at `route`, if `peer` has validated it and is sending from it.
+fn find_active_link(shared: &Shared, peer: PeerId, route: Route) -> Option<LinkId> {
+    shared.links.find(peer, route).filter(|link| {
+        let link = &shared.links[*link];
         link.is_working() && shared.now - link.health.last_received() < RECHECK_INTERVAL
     })
 }
@@ -110,6 +113,12 @@ impl Connection {
     ) {
         let (index, now) = (arrival.path_index, shared.now);
         let probe_timeout = self.get_path_probe_timeout(shared, index);
+        // A new IP address has no RTT estimate yet.
+        let path = &self.paths[index];
+        let link = path
+            .link_id()
+            .filter(|_| path.route.remote.ip() == arrival.route.remote.ip());
+        let challenge_timeout = self.get_standard_timeout(shared, link);
         let path = &mut self.paths[index];
         if path.find_candidate_mut(arrival.route).is_none() && path.can_add_candidate() {
             if let Some(evicted) = path.select_eviction(arrival.is_duplicate) {
@@ -135,7 +144,7 @@ impl Connection {
             let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
             let validation = candidate
                 .validation
-                .get_or_insert_with(|| Validation::new(2, probe_timeout, timeout, timeout));
+                .get_or_insert_with(|| Validation::new(2, challenge_timeout, timeout));
             validation
                 .on_packet_received(now, super::challenges::get_challenge_spacing(probe_timeout));
         }
@@ -145,6 +154,14 @@ impl Connection {
         self.paths[index]
             .link_id()
             .map_or(3 * INITIAL_RTT, |link| shared.links[link].probe_timeout())
+    }
+
+    /// The standard PTO of `link`, or else of an address without an RTT sample.
+    pub(super) fn get_standard_timeout(&self, shared: &Shared, link: Option<LinkId>) -> Duration {
+        let rtt = link.map_or(RttEstimator::new(INITIAL_RTT), |link| {
+            shared.links[link].rtt
+        });
+        compute_standard_timeout(&rtt, self.peer.max_ack_delay)
     }
 
     /// Applies what a new packet's source says, on a path that has validations in progress.
@@ -195,11 +212,12 @@ impl Connection {
             .is_none_or(|time| shared.now - time >= RECHECK_INTERVAL)
         {
             link.last_recheck = Some(shared.now);
-            self.start_own_validation(link.probe_timeout(), index);
+            self.start_own_validation(shared, index);
         }
     }
 
-    fn start_own_validation(&mut self, probe_timeout: Duration, index: usize) {
+    fn start_own_validation(&mut self, shared: &Shared, index: usize) {
+        let probe_timeout = self.get_standard_timeout(shared, self.paths[index].link_id());
         let validation = &mut self.paths[index].get_checks_mut().validation;
         validation.get_or_insert_with(|| create_revalidation(probe_timeout));
     }
@@ -362,7 +380,7 @@ impl Connection {
         self.move_path(shared, index, link);
         if let Some((_, false)) = candidate.proof {
             // RFC 9000 section 8.2.1: the MTU is not validated yet.
-            self.start_own_validation(shared.links[link].probe_timeout(), index);
+            self.start_own_validation(shared, index);
         }
         true
     }
@@ -413,7 +431,7 @@ impl Connection {
     /// Server: challenges a target again once other connections show that the peer is there. An idle
     /// peer whose announcement was acknowledged sends nothing that would restart the validation.
     fn revive_targets(&mut self, shared: &Shared, index: usize) {
-        let probe_timeout = self.get_path_probe_timeout(shared, index);
+        let max_ack_delay = self.peer.max_ack_delay;
         let path = &mut self.paths[index];
         let is_reachable = path
             .link_id()
@@ -426,8 +444,10 @@ impl Connection {
         for candidate in &mut checks.candidates {
             if candidate.is_target
                 && candidate.proof.is_none()
-                && is_active_address(shared, peer, candidate.route)
+                && let Some(link) = find_active_link(shared, peer, candidate.route)
             {
+                let probe_timeout =
+                    compute_standard_timeout(&shared.links[link].rtt, max_ack_delay);
                 challenge_known_address(shared.now, candidate, probe_timeout);
             }
         }
@@ -444,20 +464,18 @@ impl Connection {
             let Some((time, remote)) = link.last_rebinding else {
                 continue;
             };
-            let (route, probe_timeout) = (
-                Route {
-                    remote,
-                    ..path.route
-                },
-                link.probe_timeout(),
-            );
+            let route = Route {
+                remote,
+                ..path.route
+            };
             if now - time.max(link.health.last_received()) > VALIDATION_TIMEOUT / 2
                 && path
                     .candidates()
                     .iter()
                     .all(|candidate| candidate.local_sequence.is_none())
-                && is_active_address(shared, link.peer, route)
+                && let Some(active) = find_active_link(shared, link.peer, route)
             {
+                let probe_timeout = self.get_standard_timeout(shared, Some(active));
                 self.remove_candidates(shared, index, |candidate| candidate.route != route);
                 if self.paths[index].candidates().is_empty() {
                     self.add_candidate(index, Candidate::new(now, route, true));

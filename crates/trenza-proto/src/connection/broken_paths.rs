@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::addresses::VALIDATION_TIMEOUT;
 use super::lifecycle::PATH_UNSTABLE_OR_POOR;
 use super::{Connection, Shared};
 use crate::link::LinkHealth;
@@ -13,7 +14,8 @@ use crate::path::{PathState, Validation};
 
 /// Added to two probe timeouts, so that several challenges are lost before a path is given up.
 const EXTRA_TIMEOUT: Duration = Duration::from_millis(200);
-const MAX_CHALLENGE_INTERVAL: Duration = Duration::from_millis(500);
+/// Added to the timeout, for how old the answer on another path may be.
+const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
 impl Connection {
     /// Challenges the path at `index` if its link has failed, and abandons it if only others answer.
@@ -40,20 +42,18 @@ impl Connection {
             .any(|other| {
                 let round_trip = shared.links[other].health.latest_round_trip();
                 round_trip > link.health.unhealthy_since()
-                    && now - round_trip < timeout + MAX_CHALLENGE_INTERVAL
+                    && now - round_trip < timeout + ANSWER_MARGIN
             });
 
+        // A validation that fails is followed by another, while the link's probes go unanswered.
+        let interval = self.get_standard_timeout(shared, path.link_id());
         let validation = self.paths[index]
             .get_checks_mut()
             .validation
             .get_or_insert_with(|| {
-                Validation::new(3, probe_timeout, MAX_CHALLENGE_INTERVAL, timeout)
+                Validation::new(3, interval, VALIDATION_TIMEOUT.max(3 * timeout))
             });
-        if validation.deadline() > now {
-            return;
-        }
-        validation.extend_deadline(now);
-        if has_other_answered {
+        if has_other_answered && validation.get_age(now) >= Some(timeout) {
             self.abandon_path(shared, id, PATH_UNSTABLE_OR_POOR);
         }
     }

@@ -11,7 +11,7 @@ use tracing::debug;
 use super::addresses::VALIDATION_TIMEOUT;
 use super::challenges::get_challenge_spacing;
 use super::{Connection, Control, Shared};
-use crate::link::{INITIAL_RTT, Link, LinkId, ProbeRole};
+use crate::link::{Link, LinkId, ProbeRole};
 use crate::path::{IdState, Path, PathState, Validation};
 use crate::{ConnectionEvent, InterfaceConfig, PathEvent, PathId, Side};
 
@@ -90,11 +90,12 @@ impl Connection {
     /// Client: opens the path once any connection or handshake has validated its link, and starts
     /// that validation if no other connection has.
     fn advance_opening(&mut self, shared: &mut Shared, index: usize) {
-        let path = &mut self.paths[index];
+        let path = &self.paths[index];
         let Some(link) = path.link_id().filter(|_| path.state == PathState::Opening) else {
             return;
         };
-        let link = &mut shared.links[link];
+        let probe_timeout = self.get_standard_timeout(shared, Some(link));
+        let (path, link) = (&mut self.paths[index], &mut shared.links[link]);
         if link.is_validated {
             if let Some(checks) = &mut path.checks
                 && checks.validation.take().is_some()
@@ -110,8 +111,7 @@ impl Connection {
                 OPENING_TIMEOUT
             };
             path.announce(0);
-            path.get_checks_mut().validation =
-                Some(Validation::new(1, 3 * INITIAL_RTT, timeout, timeout));
+            path.get_checks_mut().validation = Some(Validation::new(1, probe_timeout, timeout));
         } else if link.is_working()
             && shared.now - link.working_since < VALIDATION_TIMEOUT
             && let Some(validation) = path
@@ -120,7 +120,10 @@ impl Connection {
                 .and_then(|checks| checks.validation.as_mut())
         {
             // The answers to the link's probes may all go to other connections.
-            validation.on_packet_received(shared.now, get_challenge_spacing(link.probe_timeout()));
+            validation.on_packet_received(
+                link.health.last_received(),
+                get_challenge_spacing(link.probe_timeout()),
+            );
         }
     }
 

@@ -8,8 +8,9 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::addresses::VALIDATION_TIMEOUT;
+use super::challenges::get_challenge_spacing;
 use super::{Connection, Notice, Shared};
-use crate::link::{INITIAL_RTT, LinkId, REACHABILITY_PROBE_INTERVAL};
+use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{Candidate, Path, Validation};
 use crate::{ErrorCode, Route, Side};
 
@@ -48,11 +49,25 @@ impl Connection {
         let answer_time = shared.links[link]
             .last_answer_time()
             .filter(|time| now - *time < ANSWER_LIFETIME);
-        if self
-            .paths
-            .iter_mut()
-            .any(|path| path.find_candidate_mut(route).is_some())
-        {
+        for index in 0..self.paths.len() {
+            let Some(candidate) = self.paths[index].find_candidate_mut(route) else {
+                continue;
+            };
+            let Some(validation) = &mut candidate.validation else {
+                return;
+            };
+            // The challenges back off, so it is a probe that finds the end of an outage.
+            if let Some(time) = answer_time {
+                validation.on_packet_received(
+                    time,
+                    get_challenge_spacing(shared.links[link].probe_timeout()),
+                );
+            } else if validation
+                .get_age(now)
+                .is_some_and(|age| age >= REACHABILITY_PROBE_INTERVAL)
+            {
+                self.probe_reachability(shared, index, link);
+            }
             return;
         }
         let movable = self
@@ -75,8 +90,7 @@ impl Connection {
         let candidate = Candidate {
             validation: Some(Validation::new(
                 1,
-                3 * INITIAL_RTT,
-                REACHABILITY_PROBE_INTERVAL,
+                self.get_standard_timeout(shared, Some(link)),
                 VALIDATION_TIMEOUT,
             )),
             credit: u64::MAX,

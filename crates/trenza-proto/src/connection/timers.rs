@@ -125,7 +125,11 @@ impl Connection {
             return deadline;
         }
         // RFC 9000 section 10.1.
-        deadline.max(self.timers.idle_start + 3 * self.get_largest_probe_timeout(shared))
+        let timeouts = self
+            .paths
+            .iter()
+            .map(|path| self.get_standard_timeout(shared, path.link_id()));
+        deadline.max(self.timers.idle_start + 3 * timeouts.max().unwrap_or_default())
     }
 
     /// Server: when to stop sending to a client that has not been heard since the handshake. If it has

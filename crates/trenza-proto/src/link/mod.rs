@@ -58,6 +58,11 @@ pub(crate) fn compute_probe_timeout(rtt: &RttEstimator) -> Duration {
     (rtt.smoothed().max(rtt.latest()) + margin).min(rtt.latest() * 5 / 4 + MAX_RTT_MARGIN)
 }
 
+/// The PTO of RFC 9002 section 6.2.1, for the timers that RFC 9000 allows no shorter one.
+pub(crate) fn compute_standard_timeout(rtt: &RttEstimator, max_ack_delay: Duration) -> Duration {
+    rtt.smoothed() + (4 * rtt.variation()).max(MIN_RTT_MARGIN) + max_ack_delay
+}
+
 /// Identifies the links that one client socket has had, in the order of its NAT's rebindings.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lineage {

@@ -33,8 +33,8 @@ pub(crate) struct Validation {
     outstanding: SmallVec<[SentChallenge; 2]>,
     /// Challenges that go out at once, before the timer takes over.
     burst_count: u8,
+    /// The probe timeout, doubled by each expiry (RFC 9000 section 9.4).
     interval: Duration,
-    max_interval: Duration,
     pub(crate) next_send_time: Instant,
     timeout: Duration,
     /// Runs from the first challenge, which may have to wait for a connection ID or for credit.
@@ -42,17 +42,11 @@ pub(crate) struct Validation {
 }
 
 impl Validation {
-    pub(crate) fn new(
-        burst_count: u8,
-        probe_timeout: Duration,
-        max_interval: Duration,
-        timeout: Duration,
-    ) -> Self {
+    pub(crate) fn new(burst_count: u8, probe_timeout: Duration, timeout: Duration) -> Self {
         Self {
             outstanding: SmallVec::new(),
             burst_count,
             interval: probe_timeout,
-            max_interval: max_interval.max(probe_timeout),
             next_send_time: Instant::ZERO,
             timeout,
             deadline: Instant::NEVER,
@@ -73,28 +67,34 @@ impl Validation {
         }
         self.outstanding.push(challenge);
         self.deadline = self.deadline.min(challenge.time + self.timeout);
+        if self.burst_count == 0 {
+            self.interval *= 2;
+        }
         self.burst_count = self.burst_count.saturating_sub(1);
         if self.burst_count == 0 {
             self.next_send_time = challenge.time + self.interval;
-            self.interval = (2 * self.interval).min(self.max_interval);
         }
     }
 
-    /// A packet from the address shows that a challenge could succeed, once the last is `min_age` old.
-    /// The spacing grows, or on a path whose RTT has risen each challenge would be forgotten before its response.
-    pub(crate) fn on_packet_received(&mut self, now: Instant, min_age: Duration) {
-        let elapsed = self
-            .outstanding
-            .first()
-            .map_or(Duration::ZERO, |first| now - first.time);
+    /// The time since the first challenge that is still accepted.
+    pub(crate) fn get_age(&self, now: Instant) -> Option<Duration> {
+        self.outstanding.first().map(|first| now - first.time)
+    }
+
+    /// A packet from the address at `time` shows that a challenge could succeed. It causes one if the
+    /// last was `min_age` old, and leaves the backoff as it is. The spacing grows, or on a path whose
+    /// RTT has risen each challenge would be forgotten before its response.
+    pub(crate) fn on_packet_received(&mut self, time: Instant, min_age: Duration) {
+        let elapsed = self.get_age(time).unwrap_or_default();
         let min_age = min_age.max((elapsed / 3).min(MAX_GROWN_SPACING));
-        // The backoff belongs to the time in which the address was silent.
-        self.interval = self.interval.min(3 * min_age);
-        let earliest = self
+        if self
             .outstanding
             .last()
-            .map_or(now, |last| last.time + min_age);
-        self.next_send_time = self.next_send_time.min(earliest);
+            .is_none_or(|last| time >= last.time + min_age)
+        {
+            self.burst_count = self.burst_count.max(1);
+            self.next_send_time = self.next_send_time.min(time);
+        }
     }
 
     pub(crate) fn find_challenge(&self, response: u64) -> Option<SentChallenge> {

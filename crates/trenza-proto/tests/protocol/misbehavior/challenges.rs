@@ -1,14 +1,23 @@
 //! When challenges and responses are sent (RFC 9000 sections 8.2, 9.3.3 and 9.4).
 
-use trenza_proto::wire::Frame;
-use trenza_proto::{Route, Side};
+use std::time::Duration;
 
+use trenza_proto::wire::Frame;
+use trenza_proto::{Instant, InterfaceId, Route, Side};
+
+use crate::network::{IPV4, milliseconds};
 use crate::scripted::*;
 
 fn list_responses(session: &Session) -> Vec<(u64, Route)> {
     session.collect(|packet, frame| match frame {
         Frame::PathResponse(data) => Some((data, packet.route)),
         _ => None,
+    })
+}
+
+fn list_challenge_times(session: &Session, route: Route) -> Vec<Instant> {
+    session.collect(|packet, frame| {
+        (packet.route == route && matches!(frame, Frame::PathChallenge(_))).then_some(packet.time)
     })
 }
 
@@ -49,5 +58,31 @@ fn each_packet_of_a_challenge_flood_is_answered_at_once_or_not_processed() {
         responses.sort_unstable_by_key(|(data, _)| *data);
         assert_eq!(responses, processed, "{side:?}, {route_count} routes");
         assert!((5..200).contains(&processed.len()));
+    }
+}
+
+#[test]
+fn challenges_of_a_silent_link_back_off_and_its_return_is_noticed() {
+    // With a spare for path 0 the client migrates, and with one for path 1 it opens that.
+    for (path, sequences) in [(0, 1..8), (1, 0..1)] {
+        let mut session = Session::start(Side::Client);
+        for sequence in sequences {
+            session.send(&[session.build_new_id(path, sequence, 0)]);
+        }
+        session.reachable.clear();
+        session
+            .endpoint
+            .set_interface(session.now, InterfaceId(1), Some(IPV4));
+        session.run_for(Duration::from_secs(40));
+        let route = session.get_route(1);
+        let times = list_challenge_times(&session, route);
+        assert!(times.len() > 5);
+        for (index, pair) in times.windows(2).enumerate() {
+            assert!(pair[1] - pair[0] >= milliseconds(475 << index), "{times:?}");
+        }
+        session.reachable.insert(route);
+        let id = super::start_download(&mut session, 1000);
+        session.run_for(milliseconds(700));
+        assert_eq!(session.connection().acknowledged_offset(id), Some(1000));
     }
 }

@@ -76,6 +76,7 @@ pub fn seal_long_packet(
 /// A 1-RTT packet from the endpoint under test.
 #[derive(Clone, Debug)]
 pub struct Received {
+    pub time: Instant,
     pub route: Route,
     pub path: u32,
     /// Sequence number of the connection ID that it was sent to.
@@ -224,6 +225,7 @@ impl Peer {
         let (number, length, payload) =
             (opened.number, packet.len(), packet[opened.payload].to_vec());
         let received = Received {
+            time,
             route,
             path,
             sequence,
