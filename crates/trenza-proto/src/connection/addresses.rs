@@ -10,18 +10,16 @@ use tracing::debug;
 use super::receive::Arrival;
 use super::{Connection, Shared};
 use crate::congestion::RttEstimator;
-use crate::link::{
-    BASE_MTU, INITIAL_RTT, LinkHealth, LinkId, MAX_FIRST_RTT, PeerId, compute_standard_timeout,
-};
+use crate::link::{INITIAL_RTT, LinkHealth, LinkId, MAX_FIRST_RTT, compute_standard_timeout};
 use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation};
-use crate::{Instant, Route, Side};
+use crate::{Route, Side};
 
 /// RFC 9000 section 8.2.4: three times the initial PTO.
 pub(super) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a candidate checks whether another connection has validated its address.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
-/// One challenge of a link's old address serves all the migrations that appear within this time.
-const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The peer has left a link on which it has sent nothing for this long.
+pub(super) const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
 /// A link that has been silent for longer is validated again before it gets a new path.
 const VALIDATION_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -52,28 +50,6 @@ fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
         })
 }
 
-/// For an address that the peer is known to have used, so one challenge at a time is enough.
-fn create_revalidation(probe_timeout: Duration) -> Validation {
-    Validation::new(1, probe_timeout, VALIDATION_TIMEOUT)
-}
-
-/// Challenges an address that the peer has validated, so that the amplification limit does not apply.
-fn challenge_known_address(now: Instant, candidate: &mut Candidate, probe_timeout: Duration) {
-    candidate.credit = candidate.credit.max(BASE_MTU.into());
-    candidate.last_received = now;
-    candidate
-        .validation
-        .get_or_insert_with(|| create_revalidation(probe_timeout));
-}
-
-/// The link at `route`, if `peer` has validated it and is sending from it.
-fn find_active_link(shared: &Shared, peer: PeerId, route: Route) -> Option<LinkId> {
-    shared.links.find(peer, route).filter(|link| {
-        let link = &shared.links[*link];
-        link.is_working() && shared.now - link.health.last_received() < RECHECK_INTERVAL
-    })
-}
-
 impl Connection {
     /// A link at `route` that the path may join without a challenge of its own. A new path may join
     /// any working link of the same identity (multipath section 3.1), and so may one that leaves a
@@ -92,7 +68,7 @@ impl Connection {
             _ if shared.side == Side::Client => link.is_validated && link.is_working(),
             Some(current) if has_new_id => {
                 link.is_working()
-                    && shared.now - shared.links[current].health.last_received() > RECHECK_INTERVAL
+                    && shared.now - shared.links[current].health.last_received() > SILENCE_THRESHOLD
             }
             Some(current) => link.lineage.is_successor_of(shared.links[current].lineage),
             None => link.is_working(),
@@ -132,6 +108,8 @@ impl Connection {
             };
             self.add_candidate(index, candidate);
         }
+        let checks = self.paths[index].get_checks_mut();
+        checks.next_review = checks.next_review.min(now + REVIEW_INTERVAL);
         let Some(candidate) = self.paths[index].find_candidate_mut(arrival.route) else {
             return;
         };
@@ -201,27 +179,6 @@ impl Connection {
         }
     }
 
-    /// RFC 9000 section 9.3.3: a peer that is still at its old address answers from there.
-    fn challenge_own_address(&mut self, shared: &mut Shared, index: usize) {
-        let Some(link_id) = self.paths[index].link_id() else {
-            return;
-        };
-        let link = &mut shared.links[link_id];
-        if link
-            .last_recheck
-            .is_none_or(|time| shared.now - time >= RECHECK_INTERVAL)
-        {
-            link.last_recheck = Some(shared.now);
-            self.start_own_validation(shared, index);
-        }
-    }
-
-    fn start_own_validation(&mut self, shared: &Shared, index: usize) {
-        let probe_timeout = self.get_standard_timeout(shared, self.paths[index].link_id());
-        let validation = &mut self.paths[index].get_checks_mut().validation;
-        validation.get_or_insert_with(|| create_revalidation(probe_timeout));
-    }
-
     /// When a forged copy wins the race, the genuine packet is the duplicate. Its source still shows
     /// where the peer is, which matters if every packet is raced.
     pub(super) fn handle_duplicate(
@@ -289,6 +246,7 @@ impl Connection {
                 checks.validation = None;
                 if let Some(link) = link {
                     confirm_link(shared, link, Some(shared.now - challenge.time));
+                    shared.links[link].needs_padded_challenge = false;
                     self.mark_path_open(shared, index);
                 }
                 return;
@@ -366,7 +324,9 @@ impl Connection {
             .candidates
             .remove(position);
         self.remove_candidates(shared, index, |_| true);
+        let previous = self.create_previous_candidate(shared, index, candidate.own_id.is_some());
         let checks = self.paths[index].get_checks_mut();
+        checks.candidates = Vec::from_iter(previous);
         checks.validation = None;
         checks.is_raced = false;
         checks.responses = candidate.responses;
@@ -378,10 +338,7 @@ impl Connection {
         }
         self.retire_paired_ids(shared, index, false);
         self.move_path(shared, index, link);
-        if let Some((_, false)) = candidate.proof {
-            // RFC 9000 section 8.2.1: the MTU is not validated yet.
-            self.start_own_validation(shared, index);
-        }
+        self.validate_mtu(shared, index);
         true
     }
 
@@ -393,7 +350,7 @@ impl Connection {
     ) -> Option<LinkId> {
         let (peer, now) = (self.registration.peer?.0, shared.now);
         let existing = shared.links.find(peer, candidate.route);
-        let Some((rtt, _)) = candidate.proof else {
+        let Some((rtt, is_padded)) = candidate.proof else {
             return existing;
         };
         let rebound = self.paths[index]
@@ -414,6 +371,9 @@ impl Connection {
             }
         };
         confirm_link(shared, link, Some(rtt));
+        if is_padded || existing.is_none() {
+            shared.links[link].needs_padded_challenge = !is_padded;
+        }
         if let Some(old) = rebound {
             debug!(from = %shared.links[old].route.remote, to = %candidate.route.remote, "link rebound");
             shared.links[link].last_rebinding = Some((now, shared.links[old].route.remote));
@@ -428,74 +388,17 @@ impl Connection {
         Some(link)
     }
 
-    /// Server: challenges a target again once other connections show that the peer is there. An idle
-    /// peer whose announcement was acknowledged sends nothing that would restart the validation.
-    fn revive_targets(&mut self, shared: &Shared, index: usize) {
-        let max_ack_delay = self.peer.max_ack_delay;
-        let path = &mut self.paths[index];
-        let is_reachable = path
-            .link_id()
-            .is_some_and(|link| shared.links[link].health.state() == LinkHealth::Healthy);
-        let (Some((peer, _)), Some(checks), false) =
-            (self.registration.peer, &mut path.checks, is_reachable)
-        else {
-            return;
-        };
-        for candidate in &mut checks.candidates {
-            if candidate.is_target
-                && candidate.proof.is_none()
-                && let Some(link) = find_active_link(shared, peer, candidate.route)
-            {
-                let probe_timeout =
-                    compute_standard_timeout(&shared.links[link].rtt, max_ack_delay);
-                challenge_known_address(shared.now, candidate, probe_timeout);
-            }
-        }
-    }
-
-    /// Server: challenges the address at which the peer's other connections are. If a NAT changes an
-    /// address and changes it back, an idle connection may follow only the first change.
-    pub(super) fn search_peer(&mut self, shared: &mut Shared) {
-        for index in 0..self.paths.len() {
-            let (now, path) = (shared.now, &self.paths[index]);
-            let Some(link) = path.link_id().map(|link| &shared.links[link]) else {
-                continue;
-            };
-            let Some((time, remote)) = link.last_rebinding else {
-                continue;
-            };
-            let route = Route {
-                remote,
-                ..path.route
-            };
-            if now - time.max(link.health.last_received()) > VALIDATION_TIMEOUT / 2
-                && path
-                    .candidates()
-                    .iter()
-                    .all(|candidate| candidate.local_sequence.is_none())
-                && let Some(active) = find_active_link(shared, link.peer, route)
-            {
-                let probe_timeout = self.get_standard_timeout(shared, Some(active));
-                self.remove_candidates(shared, index, |candidate| candidate.route != route);
-                if self.paths[index].candidates().is_empty() {
-                    self.add_candidate(index, Candidate::new(now, route, true));
-                }
-                let candidate = &mut self.paths[index].get_checks_mut().candidates[0];
-                challenge_known_address(now, candidate, probe_timeout);
-            }
-        }
-    }
-
     /// Ends the validations that have timed out, and settles the candidates that others have validated.
     pub(super) fn review_addresses(&mut self, shared: &mut Shared, index: usize) {
         let now = shared.now;
         self.settle_candidates(shared, index);
         self.retire_paired_ids(shared, index, true);
+        self.validate_mtu(shared, index);
         let is_open = self.paths[index].state == PathState::Open;
         let Some(checks) = &mut self.paths[index].checks else {
             return;
         };
-        checks.next_review = now + REVIEW_INTERVAL;
+        checks.next_review = checks.find_first_activity().max(now) + REVIEW_INTERVAL;
         checks
             .validation
             .take_if(|validation| is_open && validation.deadline() <= now);
@@ -520,7 +423,7 @@ impl Connection {
             let is_stale = |candidate: &Candidate| {
                 !candidate.is_target
                     && now - candidate.last_received > VALIDATION_TIMEOUT
-                    && (is_reachable || candidate.local_sequence.is_some())
+                    && (is_reachable || candidate.packet_count > 0)
             };
             self.remove_candidates(shared, index, is_stale);
             self.revive_targets(shared, index);

@@ -92,6 +92,9 @@ impl Connection {
         }
         let checks = path.get_checks_mut();
         let challenge = start_challenge(shared, checks.validation.as_mut(), true);
+        if let Some(age) = challenge.and_then(|_| checks.validation.as_ref()?.get_age(now)) {
+            shared.links[link].last_recheck = Some(now - age);
+        }
         let responses = checks.responses.take(PADDED_LENGTH);
         let has_response = !responses.is_empty();
         let length = self
@@ -206,7 +209,9 @@ impl Connection {
         let path = &mut self.paths[index];
         let can_send = path.can_send_to(&path.candidates()[position]);
         let candidate = &mut path.get_checks_mut().candidates[position];
+        // Each connection owes its previous address a challenge, and has reserved a turn for it.
         if can_send
+            && !candidate.is_previous_address()
             && let Some(validation) = candidate
                 .validation
                 .as_mut()

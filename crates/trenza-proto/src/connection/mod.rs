@@ -26,6 +26,7 @@ mod redundancy;
 mod remote_ids;
 mod rescue;
 mod responses;
+mod revalidation;
 mod schedule;
 mod shared;
 mod timers;

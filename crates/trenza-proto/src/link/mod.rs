@@ -122,6 +122,10 @@ pub(crate) struct Link {
     pub(crate) last_rebinding: Option<(Instant, SocketAddr)>,
     /// Server: when a path last challenged this address because of an apparent migration.
     pub(crate) last_recheck: Option<Instant>,
+    /// Server: the next free turn for such a challenge.
+    pub(crate) next_recheck: Instant,
+    /// Server: the address is validated, but not the MTU.
+    pub(crate) needs_padded_challenge: bool,
     /// Bytes sent since a packet last asked for an immediate acknowledgment.
     pub(crate) bytes_since_immediate_ack: u64,
     /// Since when data has been waiting without interruption; `NEVER` while none is.
@@ -170,6 +174,8 @@ impl Link {
             lineage: Lineage::default(),
             last_rebinding: None,
             last_recheck: None,
+            next_recheck: Instant::ZERO,
+            needs_padded_challenge: false,
             bytes_since_immediate_ack: 0,
             busy_since: Instant::NEVER,
             working_since: Instant::ZERO,

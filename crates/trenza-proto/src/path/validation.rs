@@ -53,6 +53,13 @@ impl Validation {
         }
     }
 
+    pub(crate) fn with_start_time(self, time: Instant) -> Self {
+        Self {
+            next_send_time: time,
+            ..self
+        }
+    }
+
     pub(crate) fn deadline(&self) -> Instant {
         self.deadline
     }
@@ -158,6 +165,11 @@ pub(crate) struct Candidate {
 }
 
 impl Candidate {
+    /// Whether the path has left this address, and nothing has come from it since.
+    pub(crate) fn is_previous_address(&self) -> bool {
+        self.packet_count == 0 && self.local_sequence.is_some()
+    }
+
     pub(crate) fn new(now: Instant, route: Route, needs_own_id: bool) -> Self {
         Self {
             route,
@@ -197,6 +209,21 @@ pub(crate) struct AddressChecks {
 impl AddressChecks {
     pub(crate) fn is_empty(&self) -> bool {
         self.validation.is_none() && self.responses.is_empty() && self.candidates.is_empty()
+    }
+
+    /// A future time if everything waits for its first challenge until then.
+    pub(crate) fn find_first_activity(&self) -> Instant {
+        let own = self.validation.as_ref().map(|validation| {
+            validation
+                .outstanding
+                .first()
+                .map_or(validation.next_send_time, |first| first.time)
+        });
+        let candidates = self
+            .candidates
+            .iter()
+            .map(|candidate| candidate.last_received);
+        candidates.chain(own).min().unwrap_or_default()
     }
 
     pub(crate) fn find_candidate(&self, route: Route) -> Option<usize> {

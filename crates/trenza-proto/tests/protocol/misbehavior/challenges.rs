@@ -86,3 +86,51 @@ fn challenges_of_a_silent_link_back_off_and_its_return_is_noticed() {
         assert_eq!(session.connection().acknowledged_offset(id), Some(1000));
     }
 }
+
+/// Ten connections of one identity, which share a link.
+fn start_fleet_session() -> Session {
+    let mut session = Session::new(Side::Server, build_setup());
+    session.parameters.fleet_extension = true;
+    (0..10).fold(session, |session, _| session.connect())
+}
+
+#[test]
+fn every_connection_challenges_its_previous_address() {
+    for is_forged in [false, true] {
+        let mut session = start_fleet_session();
+        let [old, new] = [0, 1].map(|index| session.get_route(index));
+        session.reachable = [if is_forged { old } else { new }].into();
+        for peer in 0..10 {
+            session.selected = peer;
+            session.take_received();
+            session.send_on(0, new, &[Frame::Ping]);
+            session.run_for(3 * RTT);
+        }
+        session.run_for(Duration::from_secs(20));
+        assert_eq!(
+            list_challenge_times(&session, old).len(),
+            1,
+            "forged: {is_forged}"
+        );
+    }
+}
+
+#[test]
+fn mtu_validation_outlasts_an_outage_and_its_connection() {
+    let mut session = start_fleet_session();
+    let new = session.get_route(1);
+    session.reachable = [new].into();
+    session.send_on(0, new, &[Frame::Ping]);
+    session.reachable.clear();
+    session.run_for(RTT);
+    session.selected = 0;
+    session.send_on(0, new, &[Frame::Ping]);
+    session.selected = 9;
+    session.connection().close(0, "");
+    session.selected = 0;
+    session.run_for(Duration::from_secs(10));
+    session.take_received();
+    session.reachable.insert(new);
+    session.run_for(Duration::from_secs(20));
+    assert_eq!(list_challenge_times(&session, new).len(), 1);
+}

@@ -1,0 +1,160 @@
+//! A server's challenges of addresses that the peer has validated before.
+
+use std::time::Duration;
+
+use super::addresses::{SILENCE_THRESHOLD, VALIDATION_TIMEOUT};
+use super::{Connection, Shared};
+use crate::link::{BASE_MTU, LinkHealth, LinkId, PeerId, compute_standard_timeout};
+use crate::path::{Candidate, Validation};
+use crate::{Instant, Route, Side};
+
+/// Between the challenges that forged copies cause on one link. Each costs 1,200 bytes in both directions.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// For an address that the peer is known to have used, so one challenge at a time is enough.
+fn create_revalidation(probe_timeout: Duration) -> Validation {
+    Validation::new(1, probe_timeout, VALIDATION_TIMEOUT)
+}
+
+/// Challenges an address that the peer has validated, so that the amplification limit does not apply.
+fn challenge_known_address(now: Instant, candidate: &mut Candidate, probe_timeout: Duration) {
+    candidate.credit = candidate.credit.max(BASE_MTU.into());
+    candidate.last_received = now;
+    candidate
+        .validation
+        .get_or_insert_with(|| create_revalidation(probe_timeout));
+}
+
+/// The link at `route`, if `peer` has validated it and is sending from it.
+fn find_active_link(shared: &Shared, peer: PeerId, route: Route) -> Option<LinkId> {
+    shared.links.find(peer, route).filter(|link| {
+        let link = &shared.links[*link];
+        link.is_working() && shared.now - link.health.last_received() < SILENCE_THRESHOLD
+    })
+}
+
+impl Connection {
+    /// RFC 9000 section 9.3.3: a peer that is still at its old address answers from there. The paths
+    /// of a link take turns.
+    pub(super) fn challenge_own_address(&mut self, shared: &mut Shared, index: usize) {
+        let Some(link) = self.paths[index].link_id() else {
+            return;
+        };
+        let probe_timeout = self.get_standard_timeout(shared, Some(link));
+        self.paths[index]
+            .get_checks_mut()
+            .validation
+            .get_or_insert_with(|| {
+                let link = &mut shared.links[link];
+                let time = link.next_recheck.max(shared.now);
+                link.next_recheck = time + RECHECK_INTERVAL;
+                create_revalidation(probe_timeout).with_start_time(time)
+            });
+    }
+
+    /// The address that the path is about to leave, as a candidate that gets the one challenge of
+    /// RFC 9000 section 9.3.3. `None` if it has had that. If `keeps_id`, it takes the path's connection ID.
+    pub(super) fn create_previous_candidate(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        keeps_id: bool,
+    ) -> Option<Candidate> {
+        let link = self.paths[index]
+            .link_id()
+            .filter(|_| shared.side == Side::Server)?;
+        let probe_timeout = self.get_standard_timeout(shared, Some(link));
+        let (now, path, link) = (shared.now, &mut self.paths[index], &mut shared.links[link]);
+        let validation = path.get_checks_mut().validation.as_ref();
+        if validation.is_some_and(|validation| validation.get_age(now).is_some()) {
+            return None;
+        }
+        let time = link.validation_limit.available_time().max(now);
+        link.reserve_validation_packet(now);
+        Some(Candidate {
+            validation: Some(create_revalidation(probe_timeout).with_start_time(time)),
+            credit: BASE_MTU.into(),
+            own_id: path.remote_id.take_if(|_| keeps_id),
+            local_sequence: Some(path.local_sequence),
+            ..Candidate::new(time, path.route, keeps_id)
+        })
+    }
+
+    /// RFC 9000 section 8.2.1: after an unpadded challenge, one path of the link sends padded ones
+    /// until one is answered.
+    pub(super) fn validate_mtu(&mut self, shared: &mut Shared, index: usize) {
+        let Some(link_id) = self.paths[index].link_id() else {
+            return;
+        };
+        let link = &mut shared.links[link_id];
+        if link.needs_padded_challenge
+            && link.is_working()
+            && *link.validator.get_or_insert(self.handle) == self.handle
+        {
+            let probe_timeout = self.get_standard_timeout(shared, Some(link_id));
+            let validation = &mut self.paths[index].get_checks_mut().validation;
+            validation
+                .get_or_insert_with(|| create_revalidation(probe_timeout))
+                .extend_deadline(shared.now);
+        }
+    }
+
+    /// Server: challenges a target again once other connections show that the peer is there. An idle
+    /// peer whose announcement was acknowledged sends nothing that would restart the validation.
+    pub(super) fn revive_targets(&mut self, shared: &Shared, index: usize) {
+        let max_ack_delay = self.peer.max_ack_delay;
+        let path = &mut self.paths[index];
+        let is_reachable = path
+            .link_id()
+            .is_some_and(|link| shared.links[link].health.state() == LinkHealth::Healthy);
+        let (Some((peer, _)), Some(checks), false) =
+            (self.registration.peer, &mut path.checks, is_reachable)
+        else {
+            return;
+        };
+        for candidate in &mut checks.candidates {
+            if candidate.is_target
+                && candidate.proof.is_none()
+                && let Some(link) = find_active_link(shared, peer, candidate.route)
+            {
+                let probe_timeout =
+                    compute_standard_timeout(&shared.links[link].rtt, max_ack_delay);
+                challenge_known_address(shared.now, candidate, probe_timeout);
+            }
+        }
+    }
+
+    /// Server: challenges the address at which the peer's other connections are. If a NAT changes an
+    /// address and changes it back, an idle connection may follow only the first change.
+    pub(super) fn search_peer(&mut self, shared: &mut Shared) {
+        for index in 0..self.paths.len() {
+            let (now, path) = (shared.now, &self.paths[index]);
+            let Some(link) = path.link_id().map(|link| &shared.links[link]) else {
+                continue;
+            };
+            let Some((time, remote)) = link.last_rebinding else {
+                continue;
+            };
+            let route = Route {
+                remote,
+                ..path.route
+            };
+            if now - time.max(link.health.last_received()) > VALIDATION_TIMEOUT / 2
+                && path
+                    .candidates()
+                    .iter()
+                    .all(|candidate| candidate.packet_count == 0)
+                && let Some(active) = find_active_link(shared, link.peer, route)
+            {
+                let probe_timeout = self.get_standard_timeout(shared, Some(active));
+                let path = &mut self.paths[index];
+                if path.candidates().len() < 2 && path.find_candidate_mut(route).is_none() {
+                    self.add_candidate(index, Candidate::new(now, route, true));
+                }
+                if let Some(candidate) = self.paths[index].find_candidate_mut(route) {
+                    challenge_known_address(now, candidate, probe_timeout);
+                }
+            }
+        }
+    }
+}
