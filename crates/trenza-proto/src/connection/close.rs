@@ -155,7 +155,9 @@ impl Connection {
         });
         let mut targets: SmallVec<_> = usable.map(|(index, _)| Target::Path(index)).collect();
         // RFC 9000 section 10.2.3: a server that has a path has confirmed the handshake.
-        if self.handshake.is_some() && (shared.side == Side::Client || targets.is_empty()) {
+        let is_confirmed =
+            self.peer.has_confirmed || (shared.side == Side::Server && !targets.is_empty());
+        if self.handshake.is_some() && !is_confirmed {
             targets.insert(0, Target::Handshake);
         }
         targets

@@ -280,6 +280,7 @@ impl Connection {
 
     pub(super) fn handle_handshake_done(&mut self, shared: &mut Shared) {
         if matches!(self.phase, Phase::Authenticated) {
+            self.peer.has_confirmed = true;
             shared.notices.push_back((self.handle, Notice::Confirmed));
         }
     }

@@ -91,6 +91,8 @@ struct PeerSettings {
     wants_observed_address: bool,
     allows_migration: bool,
     is_draining: bool,
+    /// Client: HANDSHAKE_DONE has arrived.
+    has_confirmed: bool,
     ack_delay_exponent: u8,
     max_udp_payload: u16,
     max_datagram_frame: Option<u16>,
@@ -110,6 +112,7 @@ impl Default for PeerSettings {
             wants_observed_address: false,
             allows_migration: true,
             is_draining: false,
+            has_confirmed: false,
             ack_delay_exponent: 3,
             max_udp_payload: u16::MAX,
             max_datagram_frame: None,
