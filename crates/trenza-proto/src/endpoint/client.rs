@@ -36,6 +36,7 @@ pub(super) struct Gateway {
     pub(super) tokens: VecDeque<(InterfaceId, Vec<u8>)>,
     /// Present while no regular link to the gateway works.
     pub(super) watch: Option<Watch>,
+    pub(super) last_watch_end: Instant,
     pub(super) greeting: Option<Greeting>,
     reset_check_limit: RateLimit<0>,
 }

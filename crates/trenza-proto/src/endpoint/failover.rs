@@ -28,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// without coverage may queue the Initial packets, which would delay the data once it returns.
 const DIAL_DURATION: Duration = Duration::from_secs(3);
 const REDIAL_DELAY: Duration = Duration::from_secs(4);
+/// A failed link that drains its queue ends a watch with each packet, and each next one would dial.
+const RESTART_DELAY: Duration = Duration::from_millis(200);
 
 /// The investigation of one silent gateway.
 pub(super) struct Watch {
@@ -74,7 +76,7 @@ impl Client {
                 last_heard,
                 self_dial_time: now + VERDICT_DELAY,
                 dial: None,
-                next_dial_time: now,
+                next_dial_time: self.gateways[gateway].last_watch_end + RESTART_DELAY,
                 witness: None,
                 witness_since: now,
                 end_time: Instant::NEVER,
@@ -92,6 +94,7 @@ impl Client {
                 .dial
                 .is_some_and(|dial| self.dials.is_answered(core, dial));
         if watch.end_time <= now || (!is_decided && is_heard && !may_be_replaced) {
+            self.gateways[gateway].last_watch_end = now;
             return self.end_watch(core, &watch);
         }
         let witness = watch
