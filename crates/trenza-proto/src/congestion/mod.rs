@@ -10,6 +10,7 @@ mod model;
 mod pacer;
 mod return_delay;
 mod rtt;
+mod silence;
 
 pub use flight::{SendState, SentInfo};
 pub use return_delay::encode_timestamp;
@@ -21,6 +22,7 @@ use flight::{Batch, ControllerState, Flight};
 use max_filter::MaxFilter;
 use model::Model;
 use pacer::Pacer;
+use silence::Silence;
 
 /// The size of a full packet.
 const PACKET_SIZE: f32 = 1472.0;
@@ -86,6 +88,11 @@ trait Controller {
         f32::INFINITY
     }
 
+    /// The seconds after which a packet that is not acknowledged stops the sender.
+    fn compute_ack_timeout(&self) -> f32 {
+        f32::INFINITY
+    }
+
     /// The seconds by which classes above bulk may exceed the target queue, to fill the link's bursts.
     fn compute_burst_allowance(&self) -> f32 {
         0.0
@@ -99,6 +106,8 @@ trait Controller {
     fn on_sent(&mut self, _now: Instant, _size: u16, _is_flight_empty: bool) -> ControllerState {
         ControllerState::None
     }
+
+    fn forget_unused_window(&mut self, _bytes_in_flight: f32) {}
 
     fn on_app_limited(&mut self) {}
 
@@ -139,6 +148,7 @@ pub struct Congestion {
     pacer: Pacer,
     /// Paces the packets that are sent while the queue is above its target.
     bypass_pacer: Pacer,
+    silence: Silence,
 }
 
 impl Congestion {
@@ -158,6 +168,7 @@ impl Congestion {
             bypass_pacer: Pacer::new(now, BYPASS_SHARE * controller.get().rate(), 0.0),
             controller,
             flight: Flight::default(),
+            silence: Silence::default(),
         }
     }
 
@@ -178,7 +189,13 @@ impl Congestion {
         if flight_bytes >= controller.window() + overdraft {
             return Instant::NEVER;
         }
-        let pacer_time = self.pacer.next_send_time(now, overdraft);
+        let pacer_time =
+            self.pacer
+                .next_send_time(now, overdraft)
+                .max(
+                    self.silence
+                        .next_send_time(now, controller.compute_ack_timeout(), overdraft),
+                );
         let excess = self.compute_excess_queue(now, class);
         if excess <= 0.0 {
             return pacer_time;
@@ -203,6 +220,12 @@ impl Congestion {
     /// Records an ack-eliciting packet with `size` bytes of UDP payload.
     pub fn on_sent(&mut self, now: Instant, size: u16) -> SendState {
         self.pacer.on_sent(now, size);
+        let ack_timeout = self.controller.get().compute_ack_timeout();
+        if self.flight.bytes == 0 {
+            // Nothing will acknowledge packets that were discarded.
+            self.silence.on_acknowledged(now);
+        }
+        self.silence.on_sent(now, size, ack_timeout);
         if self.compute_excess_queue(now, Class::Realtime) > 0.0 {
             self.bypass_pacer.on_sent(now, size);
         }
@@ -215,6 +238,13 @@ impl Congestion {
         }
     }
 
+    /// Lets the window grow anew from the part that is in use (RFC 9002 section 7.8).
+    pub fn forget_unused_window(&mut self) {
+        self.controller
+            .get_mut()
+            .forget_unused_window(self.flight.bytes as f32);
+    }
+
     /// Records that the link could send and has no data.
     pub fn on_app_limited(&mut self) {
         self.pacer.set_idle();
@@ -225,6 +255,7 @@ impl Congestion {
     /// Records an acknowledged packet.
     pub fn on_acknowledged(&mut self, _now: Instant, packet: SentInfo) {
         self.flight.on_acknowledged(packet);
+        self.silence.on_acknowledged(packet.time);
     }
 
     /// Records a lost packet.
@@ -262,6 +293,7 @@ impl Congestion {
     pub fn on_outage_end(&mut self, now: Instant) {
         // Rate samples that span the silence would understate the link.
         self.on_app_limited();
+        self.silence.renew_probes();
         self.controller.get_mut().on_outage_end(now);
     }
 

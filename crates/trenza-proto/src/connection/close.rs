@@ -116,6 +116,7 @@ impl Connection {
         let deadline =
             shared.now + (3 * self.get_largest_probe_timeout(shared)).min(MAX_CLOSING_PERIOD);
         let targets = self.select_close_targets(shared);
+        self.release_handshake_flight(shared, false);
         for index in 0..self.paths.len() {
             self.detach_path(shared, index);
             self.clear_checks(shared, index);

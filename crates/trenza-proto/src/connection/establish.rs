@@ -306,6 +306,7 @@ impl Connection {
             tls.expiry = shared.now + TICKET_WAIT;
         }
         self.identity = Some(identity);
+        self.release_handshake_flight(shared, true);
         self.handshake = None;
         self.phase = Phase::Established;
         self.timers.on_packet_received(shared.now);

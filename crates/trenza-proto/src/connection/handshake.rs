@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::congestion::RttEstimator;
+use crate::congestion::{RttEstimator, SentInfo};
 use crate::crypto::{HandshakeKeys, Level, OpenError, TAG_LENGTH, verify_retry};
 use crate::link::{BASE_MTU, INITIAL_RTT, compute_probe_timeout};
 use crate::path::AMPLIFICATION_FACTOR;
@@ -23,6 +23,11 @@ const MAX_CRYPTO_BUFFER: u64 = 32 << 10;
 /// Longer tokens would leave an Initial packet no room.
 const MAX_TOKEN_LENGTH: usize = 900;
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A server does not know the link's RTT (RFC 9002 section 6.2.2). A client does, and its repeated
+/// Initial packet triggers the retransmission, if it comes at least `MIN_REPEAT_DELAY` after the flight.
+const SERVER_INITIAL_TIMEOUT: Duration = Duration::from_millis(1050);
+const MIN_REPEAT_DELAY: Duration = Duration::from_millis(50);
+const MAX_EARLY_PROBE_COUNT: u32 = 4;
 /// A client starts afresh after this long without an answer, since its NAT may have rebound it.
 const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this silence an unvalidated address is probably forged, and a server waits for its next packet.
@@ -76,7 +81,11 @@ impl Space {
     }
 
     fn can_send(&self) -> bool {
-        self.send.has_pending() || self.received.is_pending() || self.needs_probe
+        self.send.has_pending() || self.has_urgent_frames()
+    }
+
+    fn has_urgent_frames(&self) -> bool {
+        self.received.is_pending() || self.needs_probe
     }
 
     fn write_frames(&mut self, now: Instant, writer: &mut Writer<'_>) -> bool {
@@ -113,10 +122,14 @@ pub(crate) struct Handshake {
     last_progress: Option<Instant>,
     last_ack_eliciting: Instant,
     probe_count: u32,
-    /// How often a client repeats its first flight while nothing answers.
-    pub(crate) max_unanswered_probes: u32,
-    /// How long that flight may wait in the server's queue before it is repeated.
-    pub(crate) queue_allowance: Duration,
+    /// The least probe timeout while there is no RTT sample.
+    pub(crate) min_initial_timeout: Duration,
+    /// CRYPTO data waits for a turn in the link's queue.
+    pub(super) is_queued: bool,
+    /// The datagrams that count against the link's congestion window.
+    pub(super) link_flight: Vec<SentInfo>,
+    /// The first path's current connection ID, which takes precedence over `ids.remote`.
+    pub(super) replacement_id: Option<ConnectionId>,
 }
 
 impl Handshake {
@@ -145,8 +158,13 @@ impl Handshake {
             last_progress: None,
             last_ack_eliciting: now,
             probe_count: 0,
-            max_unanswered_probes: u32::MAX,
-            queue_allowance: Duration::ZERO,
+            min_initial_timeout: match side {
+                Side::Client => Duration::ZERO,
+                Side::Server => SERVER_INITIAL_TIMEOUT,
+            },
+            is_queued: false,
+            link_flight: Vec::new(),
+            replacement_id: None,
         }
     }
 
@@ -229,6 +247,16 @@ impl Handshake {
                 .received
                 .insert(now, number, is_ack_eliciting, AckPolicy::IMMEDIATE);
         }
+        // RFC 9002 section 6.2.3.
+        if self.side == Side::Server
+            && is_ack_eliciting
+            && matches!(level, Level::Initial)
+            && self.has_packets_in_flight()
+            && self.probe_count < MAX_EARLY_PROBE_COUNT
+            && now - self.last_ack_eliciting >= MIN_REPEAT_DELAY
+        {
+            self.handle_probe_timeout(now);
+        }
     }
 
     /// Returns the bytes that have become contiguous.
@@ -308,8 +336,31 @@ impl Handshake {
             .is_none_or(|credit| credit >= DATAGRAM_SIZE as u64)
     }
 
+    fn has_space_with(&self, condition: impl Fn(&Space) -> bool) -> bool {
+        self.spaces.iter().flatten().any(condition)
+    }
+
+    pub(super) fn has_pending_crypto(&self) -> bool {
+        self.has_space_with(|space| space.send.has_pending())
+    }
+
+    pub(super) fn has_packets_in_flight(&self) -> bool {
+        self.has_space_with(|space| !space.in_flight.is_empty())
+    }
+
+    pub(super) fn is_probe_due(&self) -> bool {
+        self.has_space_with(|space| space.needs_probe)
+    }
+
+    /// Whether the first datagram still waits for the link, so that no timer has started.
+    fn is_unsent(&self) -> bool {
+        self.last_progress.is_none() && !self.has_space_with(|space| space.next_number > 0)
+    }
+
     pub(super) fn can_send(&self) -> bool {
-        self.has_credit() && self.spaces.iter().flatten().any(Space::can_send)
+        self.has_credit()
+            && (self.has_space_with(Space::has_urgent_frames)
+                || (self.has_pending_crypto() && !self.is_queued))
     }
 
     /// Writes one datagram with a packet of each level that has something to send, or with `close`.
@@ -322,6 +373,9 @@ impl Handshake {
     ) -> usize {
         if !self.has_credit() {
             return 0;
+        }
+        if self.is_unsent() {
+            self.start_time = now;
         }
         let mut is_sending = self.spaces.each_ref().map(|space| {
             space
@@ -347,7 +401,7 @@ impl Handshake {
             let layout = write_long_header(
                 packet,
                 token,
-                &self.ids.remote,
+                &self.replacement_id.unwrap_or(self.ids.remote),
                 &self.ids.local,
                 space.next_number,
                 4,
@@ -394,26 +448,24 @@ impl Handshake {
     /// A client always has the timer armed, because the server may be blocked by its amplification
     /// limit (RFC 9002 section 6.2.2.1).
     pub(super) fn get_probe_deadline(&self) -> Instant {
-        let has_packets_in_flight = self
-            .spaces
-            .iter()
-            .flatten()
-            .any(|space| !space.in_flight.is_empty());
         let silence = self.last_ack_eliciting - self.last_progress.unwrap_or(self.start_time);
-        let is_unanswered = (self.credit.is_some() && silence > SERVER_PROBE_PERIOD)
-            || (self.last_progress.is_none() && self.probe_count >= self.max_unanswered_probes);
+        let is_unanswered = self.credit.is_some() && silence > SERVER_PROBE_PERIOD;
         if !self.has_credit()
             || is_unanswered
-            || !(has_packets_in_flight || self.side == Side::Client)
+            || self.is_unsent()
+            || !(self.has_packets_in_flight() || self.side == Side::Client)
         {
             return Instant::NEVER;
         }
         let mut timeout = compute_probe_timeout(&self.rtt);
-        if self.last_progress.is_none() {
-            timeout = timeout.max(self.rtt.smoothed() + self.queue_allowance);
+        if !self.rtt.has_sample() {
+            timeout = timeout.max(self.min_initial_timeout);
         }
-        self.last_ack_eliciting
-            + (timeout * (1 << self.probe_count.min(16))).min(MAX_PROBE_INTERVAL.max(timeout))
+        let max_interval = self
+            .last_progress
+            .filter(|_| self.credit.is_none())
+            .map_or(Duration::MAX, |_| MAX_PROBE_INTERVAL.max(timeout));
+        self.last_ack_eliciting + (timeout * (1 << self.probe_count.min(16))).min(max_interval)
     }
 
     pub(super) fn handle_probe_timeout(&mut self, now: Instant) {
@@ -433,8 +485,10 @@ impl Handshake {
         let limit = self.start_time + HANDSHAKE_TIMEOUT;
         let silence = CLIENT_SILENCE_TIMEOUT.max(5 * self.rtt.smoothed());
         match self.side {
-            Side::Client => limit.min(self.last_progress.unwrap_or(self.start_time) + silence),
-            Side::Server => limit,
+            Side::Client if !self.is_unsent() => {
+                limit.min(self.last_progress.unwrap_or(self.start_time) + silence)
+            }
+            _ => limit,
         }
     }
 }

@@ -12,6 +12,7 @@ mod establish;
 mod frames;
 mod handover;
 mod handshake;
+mod handshake_pacing;
 mod headroom;
 mod lifecycle;
 mod load;

@@ -30,6 +30,7 @@ const LOSSY_LINK_LOSS: f32 = 0.005;
 /// A link that has carried less has no meaningful loss rate.
 const LOSS_EVIDENCE_BYTES: u64 = 300_000;
 const DOUBLE_REPEAT_RATE: u64 = 100_000;
+const CROWDED_WAITER_COUNT: usize = 2;
 /// A link is working through a queue if it has this much extra delay, and has delivered within the gap.
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(30);
 const MAX_DELIVERY_GAP: Duration = Duration::from_secs(1);
@@ -85,6 +86,12 @@ impl Connection {
             congestion, queue, ..
         } = &shared.links[best.link];
         if congestion.loss_rate() < LOSSY_LINK_LOSS && queue.waiter_count(Class::Video) > 0 {
+            return 0;
+        }
+        // The repetition would take a quarter of a slow link from the handshakes and messages that wait.
+        if congestion.rate() < DOUBLE_REPEAT_RATE
+            && queue.waiter_count(Class::Standard) >= CROWDED_WAITER_COUNT
+        {
             return 0;
         }
         // A copy that arrives much later than the next packet would does not replace the repetition.

@@ -1,6 +1,7 @@
 //! Entering the connection in the queues of the links that should carry its pending frames.
 
 use super::{Connection, Shared};
+use crate::link::LinkId;
 use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::{Class, ClassSet};
@@ -49,6 +50,7 @@ impl Connection {
     }
 
     pub(super) fn schedule(&mut self, shared: &mut Shared) {
+        self.schedule_handshake(shared);
         let pending = ClassSet::from_bits(
             self.streams.pending_classes().bits() | self.datagrams.pending_classes().bits(),
         );
@@ -89,6 +91,15 @@ impl Connection {
             if control_path == Some(index) || must_announce {
                 self.enqueue(shared, index, self.get_control_class(), 0);
             }
+        }
+    }
+
+    /// The traffic of the `suspect` link is about to move to the others, whose rate may have fallen at
+    /// the same time. At their old rate, it would leave no link with a short queue.
+    pub(super) fn prepare_other_links(&self, shared: &mut Shared, suspect: LinkId) {
+        let links = self.paths.iter().filter_map(Path::link_id);
+        for link in links.filter(|link| *link != suspect) {
+            shared.links[link].congestion.forget_unused_window();
         }
     }
 

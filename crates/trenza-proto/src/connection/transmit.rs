@@ -41,15 +41,8 @@ impl Connection {
         if !self.maintain_keys(shared) || self.close_reason().is_some() {
             return self.write_close(shared, buffer);
         }
-        if let Some(handshake) = self
-            .handshake
-            .as_mut()
-            .filter(|handshake| handshake.can_send())
-        {
-            return Some(Transmit::from_datagram(
-                handshake.route,
-                handshake.write_datagram(shared.now, buffer, None, &mut self.trace),
-            ));
+        if let Some(transmit) = self.write_handshake(shared, buffer) {
+            return Some(transmit);
         }
         (0..self.paths.len()).find_map(|index| {
             self.write_validation_packet(shared, index, buffer)
@@ -104,6 +97,9 @@ impl Connection {
         buffer: &mut [u8],
         max_segments: usize,
     ) -> Option<Transmit> {
+        if let Some(transmit) = self.write_queued_handshake(shared, link, class, buffer) {
+            return Some(transmit);
+        }
         let index = self
             .paths
             .iter()

@@ -10,6 +10,7 @@ mod misbehavior;
 mod mtu;
 mod network;
 mod paths;
+mod queues;
 mod recovery;
 mod scheduling;
 mod scripted;

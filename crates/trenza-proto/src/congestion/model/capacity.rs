@@ -20,6 +20,8 @@ const BUSY_SHARE: f32 = 0.55;
 const CARRY_OVER: Margin = Margin(0.0, 3.0);
 const ROUTE_CHANGE: Margin = Margin(0.01, 6.0);
 const MAX_JITTER: f32 = 0.04;
+/// Packets that arrive this many times faster than the estimate were not spaced by the bottleneck.
+const MAX_COMPRESSION: f32 = 32.0;
 /// A queue is long if it exceeds this multiple of the target by a packet.
 const LONG_QUEUE_FACTOR: f32 = 2.0;
 /// An interval normally lasts this long, and at least one RTT.
@@ -128,6 +130,10 @@ impl Capacity {
         } else {
             return;
         };
+        // So do the packets on both sides of that change, while the old route's delay passes for a queue.
+        if previous.queue > MAX_JITTER && duration * MAX_COMPRESSION < bytes / self.rate {
+            return;
+        }
         self.interval.bytes += bytes;
         self.interval.acknowledged_bytes += acknowledged_bytes;
         self.interval.has_long_queue |= previous.filtered_queue.max(current.filtered_queue)

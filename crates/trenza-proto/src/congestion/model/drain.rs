@@ -29,6 +29,8 @@ pub struct Drain {
     /// `Instant::NEVER` until the modelled queue is empty.
     end: Instant,
     margin: f32,
+    /// The longest RTT since `start`.
+    peak_rtt: f32,
 }
 
 impl Default for Drain {
@@ -37,6 +39,7 @@ impl Default for Drain {
             start: Instant::NEVER,
             end: Instant::NEVER,
             margin: MARGIN.0,
+            peak_rtt: 0.0,
         }
     }
 }
@@ -49,13 +52,22 @@ impl Drain {
             .then_some(-self.margin)
     }
 
+    pub fn add_sample(&mut self, now: Instant, rtt: f32) {
+        if now >= self.start {
+            self.peak_rtt = self.peak_rtt.max(rtt);
+        }
+    }
+
     /// Whether a packet sent at `time` belongs to a drain that the model will never complete,
     /// because it takes another sender's queue for its own.
-    pub fn is_overdue(&self, time: Instant, rtt: f32) -> bool {
-        time > self.start && count_seconds(self.start, time) > TIMEOUT + 2.0 * rtt
+    pub fn is_overdue(&self, time: Instant) -> bool {
+        time > self.start && count_seconds(self.start, time) > TIMEOUT + 2.0 * self.peak_rtt
     }
 
     pub fn restart(&mut self, start: Instant) {
+        if start > self.start {
+            self.peak_rtt = 0.0;
+        }
         (self.start, self.end) = (start, Instant::NEVER);
     }
 

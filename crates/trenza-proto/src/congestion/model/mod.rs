@@ -50,6 +50,13 @@ const PROVEN_FACTOR: f32 = 2.0;
 const MAX_RESTORE_FACTOR: f32 = 1.3;
 /// The share of the peak return delay that remains after one more sample.
 const RETURN_EXCESS_DECAY: f32 = 0.9;
+/// The window covers this much return delay at once, and more only at this many seconds per second. A
+/// sudden queue on the way back often means that the rate has fallen in both directions.
+const MAX_RETURN_JITTER: f32 = 0.02;
+const RETURN_EXCESS_GROWTH: f32 = 0.05;
+/// After an outage of this many seconds plus RTTs, the link's rate is unknown (RFC 9002 section 7.6).
+const LONG_OUTAGE: f32 = 2.0;
+const LONG_OUTAGE_RTTS: f32 = 3.0;
 /// With a shorter RTT, the initial window says nothing about the rate.
 const MIN_INITIAL_RTT: f32 = 0.001;
 /// An RTT within this many seconds, plus half the old RTT, confirms that a path is the same.
@@ -110,6 +117,11 @@ pub(super) struct Model {
     settled_rate: f32,
     /// The recent peak of the ACKs' extra delay, which the window has to cover.
     return_excess: f32,
+    /// The latest RTT sample without that delay.
+    latest_rtt: f32,
+    last_sample_time: Instant,
+    /// Packets sent before this time do not raise `proven_window`.
+    restart_time: Instant,
     burst_start: Instant,
     burst_bytes: f32,
     is_app_limited: bool,
@@ -131,6 +143,9 @@ impl Model {
             saved_path: None,
             settled_rate: 0.0,
             return_excess: 0.0,
+            latest_rtt: f32::INFINITY,
+            last_sample_time: now,
+            restart_time: Instant::ZERO,
             burst_start: now,
             burst_bytes: 0.0,
             is_app_limited: true,
@@ -141,7 +156,11 @@ impl Model {
     /// its first RTT sample matches (Careful Resume). Delay and loss make it retreat as at any other time.
     pub fn create_successor(&self, now: Instant) -> Self {
         let current = self.baseline.has_sample().then(|| SavedPath {
-            window: self.window(),
+            window: if self.is_outdated(now) {
+                INITIAL_WINDOW
+            } else {
+                self.window()
+            },
             capacity: self.capacity,
             target: self.target,
             baseline: self.baseline,
@@ -152,11 +171,21 @@ impl Model {
         }
     }
 
-    fn compute_desired_window(&self) -> f32 {
-        let margin = self.target.compute(&self.baseline)
+    fn is_outdated(&self, now: Instant) -> bool {
+        count_seconds(self.last_sample_time, now)
+            > LONG_OUTAGE + LONG_OUTAGE_RTTS * self.baseline.rtt()
+    }
+
+    /// The seconds by which an acknowledgment may follow the RTT.
+    fn compute_ack_margin(&self) -> f32 {
+        self.target.compute(&self.baseline)
             + self.return_excess
             + WINDOW_MARGIN
-            + WINDOW_NOISE_FACTOR * self.baseline.noise();
+            + WINDOW_NOISE_FACTOR * self.baseline.noise()
+    }
+
+    fn compute_desired_window(&self) -> f32 {
+        let margin = self.compute_ack_margin();
         // A bursty link often stalls, and the feed then waits behind all that is in flight.
         let reduction = self.baseline.compute_burst_allowance();
         let duration = self.baseline.rtt() + (margin - reduction).max(0.0);
@@ -248,7 +277,8 @@ impl Model {
         if is_competing {
             return;
         }
-        let is_empty = state.predicted_queue <= 0.0 || self.drain.is_overdue(packet.time, rtt);
+        self.drain.add_sample(now, rtt);
+        let is_empty = state.predicted_queue <= 0.0 || self.drain.is_overdue(packet.time);
         // Beside a known competitor, each round trip spent on confirmation costs a share of the link.
         let is_current =
             self.baseline.can_confirm_rise(packet.time) || self.competition.is_established();
@@ -317,7 +347,10 @@ impl Controller for Model {
     fn on_feedback(&mut self, feedback: &Feedback) {
         let acknowledged_bytes = feedback.batch.acknowledged_bytes as f32;
         // A window that the sender does not use proves nothing (RFC 9002 section 7.8).
-        if PROVEN_FACTOR * (feedback.bytes_in_flight + acknowledged_bytes) >= self.proven_window {
+        let newest = feedback.batch.newest_acknowledged;
+        if newest.is_some_and(|packet| packet.time >= self.restart_time)
+            && PROVEN_FACTOR * (feedback.bytes_in_flight + acknowledged_bytes) >= self.proven_window
+        {
             self.proven_window += acknowledged_bytes;
         }
         let limit = PROVEN_FACTOR * self.compute_desired_window();
@@ -332,16 +365,31 @@ impl Controller for Model {
         let Some(rtt) = feedback.latest_rtt else {
             return;
         };
+        let elapsed = count_seconds(
+            std::mem::replace(&mut self.last_sample_time, feedback.now),
+            feedback.now,
+        );
+        let max_excess =
+            (self.return_excess + RETURN_EXCESS_GROWTH * elapsed).max(MAX_RETURN_JITTER);
         self.return_excess = feedback
             .return_excess
+            .min(max_excess)
             .max(RETURN_EXCESS_DECAY * self.return_excess);
         let rtt = (rtt - feedback.return_excess).max(MIN_RTT);
         self.confirm_path(feedback.now, rtt);
+        self.latest_rtt = rtt;
         if let Some(packet) = feedback.batch.newest_acknowledged
             && let ControllerState::Model(state) = packet.state.controller
         {
             self.handle_sample(feedback, packet, state, rtt);
         }
+    }
+
+    /// Once a sample has shown a queue, the simulation holds the sender back.
+    fn compute_ack_timeout(&self) -> f32 {
+        self.baseline.rtt().max(self.latest_rtt)
+            + self.compute_ack_margin()
+            + WINDOW_SPARE_PACKETS * PACKET_SIZE / self.rate()
     }
 
     fn compute_burst_allowance(&self) -> f32 {
@@ -400,11 +448,19 @@ impl Controller for Model {
         ControllerState::Model(state)
     }
 
+    fn forget_unused_window(&mut self, bytes_in_flight: f32) {
+        self.proven_window = self.proven_window.min(bytes_in_flight + INITIAL_WINDOW);
+    }
+
     fn on_app_limited(&mut self) {
         self.is_app_limited = true;
     }
 
     fn on_outage_end(&mut self, now: Instant) {
+        if self.is_outdated(now) {
+            self.forget_unused_window(0.0);
+            self.restart_time = now;
+        }
         self.queue = QueueModel::new(now, self.sent_bytes);
         self.capacity.restart_interval();
         self.loss.restart_interval(now);

@@ -1,6 +1,7 @@
 //! The start and the end of one of a dial's handshakes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::RngExt;
 
@@ -17,6 +18,12 @@ use crate::{
     Class, ConnectionError, ConnectionHandle, ErrorCode, Event, Instant, PathId, PeerIdentity,
     Route, Side,
 };
+
+/// A modem without coverage may queue a witness's Initial packets in front of the data. With these
+/// probe timeouts, a dial of 3 s sends three, two or one.
+const FIRST_DIAL_TIMEOUT: Duration = Duration::from_millis(450);
+const LATER_DIAL_TIMEOUT: Duration = Duration::from_millis(1050);
+const LATER_GATEWAY_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
     pub(super) fn start_attempt(
@@ -63,13 +70,14 @@ impl Client {
             ids,
             known_rtt.map(|rtt| rtt.smoothed()),
         );
-        if let Purpose::Witness(_) = purpose {
-            // A modem without coverage may queue these packets in front of the data.
-            handshake.max_unanswered_probes = 1;
-        }
-        if class != Class::Realtime && known_rtt.is_some() {
-            handshake.queue_allowance = PROGRESS_MARGIN;
-        }
+        handshake.min_initial_timeout = match (purpose, known_rtt) {
+            (Purpose::Witness(silent), _) => {
+                self.select_witness_timeout(shared.now, position, silent, gateway)
+            }
+            // The Initial packet may wait in the gateway's queue.
+            (_, Some(rtt)) if class != Class::Realtime => rtt.smoothed() + PROGRESS_MARGIN,
+            _ => Duration::ZERO,
+        };
         let tokens = &mut self.gateways[gateway].tokens;
         if let Some((_, token)) = tokens
             .iter()
@@ -86,6 +94,26 @@ impl Client {
             self.synchronize_links(core, gateway, None);
         }
         Ok(handle)
+    }
+
+    fn select_witness_timeout(
+        &self,
+        now: Instant,
+        position: usize,
+        silent: PeerId,
+        gateway: PeerId,
+    ) -> Duration {
+        let (first, watch) = (
+            self.dials.active[position].attempts.first(),
+            self.gateways[silent].watch.as_ref(),
+        );
+        if first.is_some_and(|attempt| attempt.gateway != gateway) {
+            LATER_GATEWAY_TIMEOUT
+        } else if watch.is_some_and(|watch| now < watch.self_dial_time) {
+            FIRST_DIAL_TIMEOUT
+        } else {
+            LATER_DIAL_TIMEOUT
+        }
     }
 
     /// The first attempt whose handshake is confirmed wins: only then can it leave its link.
@@ -129,7 +157,7 @@ impl Client {
         {
             self.dials
                 .window
-                .on_completed(core.shared.now - attempt.start_time, links[link].rtt.min());
+                .on_completed(core.shared.now - attempt.start_time, &links[link]);
         }
         self.request_advance();
         let Some(connection) = core.connections.modify(handle) else {

@@ -280,7 +280,11 @@ impl Client {
             .filter(|link| link.is_working() && link.policy.classes.contains(class));
         let best = healthy.min_by_key(|link| (link.policy.backup, link.rtt.min()));
         best.filter(|link| !link.overload.is_severe(core.shared.now))
-            .map_or(1, |link| self.dials.window.compute_limit(link))
+            .map_or(1, |link| {
+                self.dials
+                    .window
+                    .compute_limit(link, self.dials.waiting[class.index()].len())
+            })
     }
 
     pub(super) fn is_dialling(&self, id: DialId) -> bool {

@@ -1,0 +1,72 @@
+//! Stops the sender as soon as an acknowledgment is late, however much of its window is unused.
+//!
+//! A window bounds the queue only at the rate for which it was computed. If the link stalls or becomes
+//! slower, a sender that used a tenth of its window would queue the other nine tenths too, mostly
+//! retransmissions. The flight is therefore limited in time as well as in bytes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::pacer::Pacer;
+use super::{PACKET_SIZE, count_seconds};
+use crate::Instant;
+
+/// Packets that are sent within this time share an entry.
+const RESOLUTION: Duration = Duration::from_millis(4);
+/// Covers two seconds of uninterrupted sending.
+const MAX_ENTRY_COUNT: usize = 512;
+/// Two packets may follow the timeout, as after a probe timeout (RFC 9002 section 6.2.4). They repair
+/// a lost tail or a lost acknowledgment.
+const PROBE_BALANCE: f32 = PACKET_SIZE;
+/// The rate after those packets, so that the sender never depends on another timer to resume.
+const PROBE_RATE: f32 = PACKET_SIZE;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Silence {
+    /// The send times of the packets after the newest acknowledged one.
+    send_times: VecDeque<Instant>,
+    /// Paces the packets that were sent since the first of `send_times` timed out.
+    probe_pacer: Option<Pacer>,
+}
+
+impl Silence {
+    /// Records a packet. An acknowledgment is late `timeout` seconds after its packet.
+    pub fn on_sent(&mut self, now: Instant, size: u16, timeout: f32) {
+        if self.has_timed_out(now, timeout) {
+            self.probe_pacer
+                .get_or_insert(Pacer::new(now, PROBE_RATE, PROBE_BALANCE))
+                .on_sent(now, size);
+        } else {
+            self.probe_pacer = None;
+        }
+        let is_new = |last: &Instant| now - *last >= RESOLUTION;
+        if self.send_times.back().is_none_or(is_new) {
+            if self.send_times.len() == MAX_ENTRY_COUNT {
+                self.send_times.pop_front();
+            }
+            self.send_times.push_back(now);
+        }
+    }
+
+    /// Earlier packets have left the queue too, whether they arrived or not.
+    pub fn on_acknowledged(&mut self, send_time: Instant) {
+        let is_covered = |time: &mut Instant| *time <= send_time;
+        while self.send_times.pop_front_if(is_covered).is_some() {}
+    }
+
+    pub fn renew_probes(&mut self) {
+        self.probe_pacer = None;
+    }
+
+    /// When a sender that may exceed the probes by `overdraft` bytes may send.
+    pub fn next_send_time(&self, now: Instant, timeout: f32, overdraft: f32) -> Instant {
+        self.probe_pacer
+            .filter(|_| self.has_timed_out(now, timeout))
+            .map_or(now, |pacer| pacer.next_send_time(now, overdraft))
+    }
+
+    fn has_timed_out(&self, now: Instant, timeout: f32) -> bool {
+        let is_late = |first: &Instant| count_seconds(*first, now) > timeout;
+        self.send_times.front().is_some_and(is_late)
+    }
+}

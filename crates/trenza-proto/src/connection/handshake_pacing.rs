@@ -1,0 +1,97 @@
+//! A handshake's share of its link's queue, pacer and congestion window.
+//!
+//! CRYPTO data waits for its turn like a control frame. An acknowledgment or a probe may not wait
+//! (RFC 9000 section 13.2.1, RFC 9002 section 7.5), and is only charged to the link.
+
+use super::{Connection, Shared};
+use crate::congestion::SentInfo;
+use crate::link::LinkId;
+use crate::{Class, Transmit};
+
+impl Connection {
+    fn find_handshake_link(&self, shared: &Shared) -> Option<LinkId> {
+        let route = self.handshake.as_ref()?.route;
+        shared.links.find(self.registration.peer?.0, route)
+    }
+
+    /// Enters the handshake in its link's queue. On a link that does not work, it is a probe.
+    pub(super) fn schedule_handshake(&mut self, shared: &mut Shared) {
+        let (link, class) = (self.find_handshake_link(shared), self.get_control_class());
+        let Some(handshake) = &mut self.handshake else {
+            return;
+        };
+        // RFC 9000 section 5.1.2: the server may retire the handshake's ID before HANDSHAKE_DONE arrives.
+        handshake.replacement_id = self.paths.first().and_then(|path| Some(path.remote_id?.id));
+        match link.filter(|link| shared.links[*link].is_working()) {
+            Some(link) if handshake.has_pending_crypto() && !handshake.is_queued => {
+                handshake.is_queued = true;
+                shared.links[link].queue.push(class, self.handle, 0);
+                shared.links.mark_ready(link);
+            }
+            Some(_) => {}
+            None => handshake.is_queued = false,
+        }
+        if handshake.is_probe_due() {
+            self.release_handshake_flight(shared, false);
+        } else if !handshake.has_packets_in_flight() {
+            self.release_handshake_flight(shared, true);
+        }
+    }
+
+    /// Takes the connection's turn for `class` on `link`, if its handshake has waited for that turn.
+    pub(super) fn write_queued_handshake(
+        &mut self,
+        shared: &mut Shared,
+        link: LinkId,
+        class: Class,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        if self.find_handshake_link(shared)? != link || self.get_control_class() != class {
+            return None;
+        }
+        self.handshake.as_mut()?.is_queued = false;
+        self.write_handshake(shared, buffer)
+    }
+
+    /// Writes the handshake's next datagram, unless it has to wait for its turn.
+    pub(super) fn write_handshake(
+        &mut self,
+        shared: &mut Shared,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        if !self.handshake.as_ref()?.can_send() || self.close_reason().is_some() {
+            return None;
+        }
+        let (now, link) = (shared.now, self.find_handshake_link(shared));
+        let handshake = self.handshake.as_mut()?;
+        let length = handshake.write_datagram(now, buffer, None, &mut self.trace);
+        if let Some(link) = link.map(|link| &mut shared.links[link]) {
+            link.on_packet_sent(now, length);
+            let size = length as u16;
+            handshake.link_flight.push(SentInfo {
+                time: now,
+                size,
+                state: link.congestion.on_sent(now, size),
+            });
+        }
+        Some(Transmit::from_datagram(handshake.route, length))
+    }
+
+    /// Takes the handshake's datagrams out of the link's window. They give no RTT sample and no loss
+    /// signal, because a gateway queues and drops new handshakes to protect its CPU.
+    pub(super) fn release_handshake_flight(&mut self, shared: &mut Shared, is_delivered: bool) {
+        let (Some(link), Some(handshake)) = (self.find_handshake_link(shared), &mut self.handshake)
+        else {
+            return;
+        };
+        for datagram in handshake.link_flight.drain(..) {
+            let congestion = &mut shared.links[link].congestion;
+            if is_delivered {
+                congestion.on_acknowledged(shared.now, datagram);
+            } else {
+                congestion.on_discarded(datagram);
+            }
+            shared.links.mark_ready(link);
+        }
+    }
+}
