@@ -31,6 +31,9 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     if generator.draw_event(0.06) && scenario.backend_node_count == 1 {
         add_background_vehicles(&mut scenario);
     }
+    if generator.draw_event(0.06) {
+        generator.add_shared_cells(&mut scenario);
+    }
     scenario
 }
 
@@ -217,6 +220,33 @@ impl Generator {
                 ..Fault::new((at_s * 100.0).round() / 100.0, Some(duration_s), kind)
             });
             at_s += duration_s + self.draw_value(0.5..=8.0);
+        }
+    }
+
+    /// A further vehicle joins, and the first link or all of them become cells that the vehicles share.
+    /// The cells' rates fall together, or within 1.5 s, to a share that may be too low to be usable.
+    fn add_shared_cells(&mut self, scenario: &mut Scenario) {
+        let group = &mut scenario.vehicle_groups[0];
+        group.vehicle_count += 1;
+        let vehicle_count = group.vehicle_count as f64;
+        let cell_count = self.choose(&[1, group.links.len()]);
+        let (start_s, max_offset_s) = (self.draw_value(0.0..=18.0), self.choose(&[0.0, 1.5]));
+        for name in group.links.values().take(cell_count) {
+            if let Some(profile) = scenario.link_profiles.get_mut(name) {
+                profile.shared_uplink_kbit_s = Some(vehicle_count * self.choose(&[1000.0, 3000.0]));
+            }
+            let kind = FaultKind::SetCellRate {
+                link_profile: name.clone(),
+                shared_uplink_kbit_s: vehicle_count
+                    * self.choose(&[0.0, 100.0, 256.0, 333.0, 800.0]),
+            };
+            let at_s = scenario.warmup_s + start_s + self.draw_value(0.0..=max_offset_s);
+            let duration_s = self.draw_value(0.05..=MAX_FAULT_S);
+            scenario.faults.push(Fault::new(
+                (at_s * 100.0).round() / 100.0,
+                Some(duration_s),
+                kind,
+            ));
         }
     }
 
