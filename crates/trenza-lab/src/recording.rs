@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use trenza_proto::EndpointStats;
 
 use crate::plan::{FlowId, Plan};
-use crate::time::Time;
+use crate::scenario::Interface;
+use crate::time::{Period, Time};
 
 /// Something that an application did or saw.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -96,6 +97,17 @@ pub struct Rebind {
     pub rtt: Time,
 }
 
+/// A packet that took a second or more to cross a link.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct SlowCrossing {
+    /// The link.
+    pub interface: Interface,
+    /// Whether the vehicle sent it.
+    pub is_uplink: bool,
+    /// From entering the queue to the arrival.
+    pub period: Period,
+}
+
 /// What crossed one vehicle's links.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct WireRecord {
@@ -107,6 +119,8 @@ pub struct WireRecord {
     pub late_sink_packet: Option<Time>,
     /// The rebindings by a fault after which the link carried a packet.
     pub rebinds: Vec<Rebind>,
+    /// The packets that waited in a long queue.
+    pub slow_crossings: Vec<SlowCrossing>,
 }
 
 /// The resource use of all backend processes together.

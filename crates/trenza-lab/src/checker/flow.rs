@@ -163,7 +163,7 @@ impl FlowChecker<'_, '_, '_> {
                     });
                 }
             }
-            let violations = links.filter_map(|link| {
+            let violations = links.clone().filter_map(|link| {
                 Some((
                     parts
                         .iter()
@@ -174,10 +174,16 @@ impl FlowChecker<'_, '_, '_> {
             let Some((period, interface)) = violations.min_by_key(|(period, _)| period.end) else {
                 continue;
             };
-            for mut selection in self.select(Metric::RecoveryViolationCount) {
-                selection.add(period.end - 1, 1.0, || {
-                    describe(interface, period.start, measure(&period))
-                });
+            let is_unavoidable = self
+                .vehicle
+                .is_unavoidable(links, flow.is_uplink(), &period);
+            let subset = is_unavoidable.then_some(Metric::UnavoidableViolationCount);
+            for metric in [Metric::RecoveryViolationCount].into_iter().chain(subset) {
+                for mut selection in self.select(metric) {
+                    selection.add(period.end - 1, 1.0, || {
+                        describe(interface, period.start, measure(&period))
+                    });
+                }
             }
         }
     }

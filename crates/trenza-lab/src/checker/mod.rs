@@ -3,6 +3,7 @@
 mod connection;
 mod flow;
 mod history;
+mod queues;
 pub(crate) mod resources;
 mod tally;
 #[cfg(test)]
@@ -74,6 +75,7 @@ fn compute_value(
         | UnexpectedCloseCount
         | OutageCloseCount
         | RecoveryViolationCount
+        | UnavoidableViolationCount
         | FalseSavedBytes
         | SavedUnreadBytes
         | UndeliveredMessageCount

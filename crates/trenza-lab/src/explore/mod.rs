@@ -14,14 +14,15 @@ use rayon::prelude::*;
 pub use generator::generate_scenario;
 
 use crate::plan::Plan;
-use crate::report::Report;
-use crate::scenario::{Level, Scenario};
+use crate::report::{Outcome, Report};
+use crate::scenario::{Check, Level, Metric, Scenario};
 use crate::simulation::simulate;
 
 /// How a scenario failed.
 #[derive(Clone, Debug)]
 pub struct Failure {
-    /// The metric of the first promise that failed, `panic` or `error`.
+    /// The metric of the first promise that failed, `panic` or `error`. It is
+    /// `unavoidable_violation_count` if that metric accounts for everything that failed.
     pub kind: String,
     /// The failed check with its incidents, or the message.
     pub description: String,
@@ -30,13 +31,31 @@ pub struct Failure {
 /// Simulates `scenario` and returns its first failed promise.
 pub fn find_failure(scenario: &Scenario) -> Option<Failure> {
     let run = || {
-        let plan = Plan::new(scenario.clone(), 1.0, None)?;
+        let mut scenario = scenario.clone();
+        scenario.checks.push(Check {
+            min: Some(0.0),
+            ..Check::new(Level::Promise, Metric::UnavoidableViolationCount)
+        });
+        let plan = Plan::new(scenario, 1.0, None)?;
         anyhow::Ok(Report::new(&plan, simulate(&plan)?, None))
     };
     let (kind, description) = match catch_unwind(AssertUnwindSafe(run)) {
         Ok(Ok(report)) => {
-            let outcome = report.list_failures(Level::Promise).next()?;
-            (outcome.check.metric.to_string(), outcome.to_string())
+            let unavoidable = report.checks.last()?;
+            let is_avoidable = |outcome: &&Outcome| {
+                outcome.check.metric != Metric::RecoveryViolationCount
+                    || outcome.value != unavoidable.value
+            };
+            let list_failures = || report.list_failures(Level::Promise);
+            let (metric, outcome) = match list_failures().find(is_avoidable) {
+                Some(outcome) => (outcome.check.metric, outcome),
+                None => (unavoidable.check.metric, list_failures().next()?),
+            };
+            let count = unavoidable.value.unwrap_or_default();
+            (
+                metric.to_string(),
+                format!("{outcome}\n     unavoidable violations: {count}"),
+            )
         }
         Ok(Err(error)) => ("error".to_owned(), format!("{error:#}")),
         Err(payload) => {

@@ -183,6 +183,8 @@ impl Edge {
                 rtt: link.rtt,
             });
             self.wire.record.rebinds.extend(rebind);
+            self.wire
+                .on_crossing(link.interface, true, payload.sent_time..now);
         }
         payload.trace_arrival(now, link.interface, Direction::Uplink, source);
         self.wire.on_uplink_arrival(

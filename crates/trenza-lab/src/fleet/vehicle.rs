@@ -308,6 +308,11 @@ impl Vehicle {
             Direction::Downlink,
             packet.source,
         );
+        wire.on_crossing(
+            self.links[index].plan.interface,
+            false,
+            packet.payload.sent_time..now,
+        );
         let has_socket = packet.destination == self.links[index].local_address;
         let Some(client) = self.client.as_mut().filter(|_| has_socket) else {
             return false;

@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use rustc_hash::FxHashMap;
 
 use crate::plan::Plan;
-use crate::recording::{Amplification, WireCounters, WireRecord};
-use crate::time::{SECOND, Time};
+use crate::recording::{Amplification, SlowCrossing, WireCounters, WireRecord};
+use crate::scenario::Interface;
+use crate::time::{Period, SECOND, Time};
 
 /// A sink may be sent packets for this long after its last copy.
 const SINK_TIMEOUT: Time = 10 * SECOND;
@@ -62,6 +63,17 @@ impl WireObserver {
         let counters = self.get_counters(plan, now);
         counters.bytes += wire_size;
         counters.metered_bytes += if is_metered { wire_size } else { 0 };
+    }
+
+    /// A packet has taken `period` to cross the link of `interface`.
+    pub fn on_crossing(&mut self, interface: Interface, is_uplink: bool, period: Period) {
+        if period.start + SECOND <= period.end {
+            self.record.slow_crossings.push(SlowCrossing {
+                interface,
+                is_uplink,
+                period,
+            });
+        }
     }
 
     /// A packet that the vehicle sent at `sent_time` reaches a node, itself or as a copy.

@@ -70,6 +70,8 @@ pub enum Metric {
     OutageCloseCount,
     /// Stalls that contain 1 s + 3 RTT of a usable link.
     RecoveryViolationCount,
+    /// Those of them in which every usable link was draining bytes sent before any feedback on a fault.
+    UnavoidableViolationCount,
     /// Highest ratio of a stall's time with a usable link to that link's 1 s + 3 RTT.
     RecoveryBoundRatio,
     /// Bytes reported as saved that no surviving application read.

@@ -12,7 +12,7 @@ const NODE_CRASH: &str =
     "[[faults]]\nat_s = 10\nduration_s = 5\nkind = 'node_crash'\nnode_index = 0";
 
 /// Units are read 20 ms after their generation, but those of `stalled` not during `stall`.
-fn record_stall(plan: &Plan, stalled: FlowId, stall: Period) -> Recording {
+pub(super) fn record_stall(plan: &Plan, stalled: FlowId, stall: Period) -> Recording {
     record_deliveries(plan, |flow, generated| match generated + 20 * MILLISECOND {
         arrival if flow == stalled && stall.contains(&arrival) => stall.end,
         arrival => arrival,

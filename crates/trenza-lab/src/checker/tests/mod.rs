@@ -3,6 +3,7 @@
 mod addresses;
 mod delivery;
 mod integrity;
+mod queues;
 mod schedule;
 
 use super::measure_checks;
