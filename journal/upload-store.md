@@ -145,3 +145,9 @@ file was marked, as it would be every time.
 The timings had used 10,000 small files or one large one. With 70 files of 20 MB in the spool, on 20 Mbit/s, eight took the agent's whole
 budget and 56 queued for it. `trenza send` of 20 kB then timed out after 30 s, and a small spooled file was still waiting after 60 s.
 Each sender now runs three large files at most, beside its small ones. Those two files take 0.2 and 1.2 s, and `trenza send` of 3 MB takes 5.3 s.
+The cost shows only on loopback, in one run each: 300 files of 1.1 MB took 3.7 s instead of 1.7 s, and 40 of 25 MB 6.5 s instead of 5.0 s.
+With four, the spool and one command would fill the budget again.
+
+Other inputs that had not been tried showed no such gap: 1,000 forwards connect in 0.8 s, 1,000 UDP sources cost no more time for each
+datagram than one, and 60,000 spooled files take 53 s and 66 MiB. `trenza cert` takes 70 ms with any number of certificates, nearly all
+of it in the cryptography library's entropy source.
