@@ -62,7 +62,8 @@ impl Connection {
                     time,
                     get_challenge_spacing(shared.links[link].probe_timeout()),
                 );
-            } else if validation
+            }
+            if validation
                 .get_age(now)
                 .is_some_and(|age| age >= REACHABILITY_PROBE_INTERVAL)
             {

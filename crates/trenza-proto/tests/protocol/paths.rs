@@ -197,7 +197,7 @@ fn inject_random_fault(network: &mut Network, rng: &mut StdRng) {
 
 #[test]
 fn any_one_link_resumes_delivery_after_random_faults() {
-    for seed in 0..120 {
+    for seed in (0..120).chain([869]) {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut setup = Setup::new([30, 40, 60].map(|rtt| build_link(10_000, rtt, 0.0)), 1, 1);
         setup.servers[0].transport = Arc::new(TransportConfig {
