@@ -66,5 +66,12 @@ fn new_ip_address_starts_from_initial_values() {
     rtt.update(now, Duration::from_millis(10), Duration::ZERO);
     congestion.on_ack_end(now, &rtt, true);
     assert_ne!(get_values(&congestion.inherit(now, true)), initial);
-    assert_eq!(get_values(&congestion.inherit(now, false)), initial);
+    let mut successor = congestion.inherit(now, false);
+    assert_eq!(get_values(&successor), initial);
+    // The validation's RTT sample matches, but restores nothing.
+    rtt.update(now, Duration::from_millis(12), Duration::ZERO);
+    let mut unrelated = Congestion::new(CongestionAlgorithm::Model, now);
+    successor.on_ack_end(now, &rtt, true);
+    unrelated.on_ack_end(now, &rtt, true);
+    assert_eq!(get_values(&successor), get_values(&unrelated));
 }

@@ -30,6 +30,8 @@ use target::Target;
 /// Bounds the rate at which the queue is filled up to its target.
 const PACING_GAIN: f32 = 1.5;
 const PROBE_PACING_GAIN: f32 = 2.5;
+/// Spreads the initial window of a new address, less its first burst, over the whole round trip.
+const RESUME_PACING_GAIN: f32 = 0.7;
 /// The window only bounds the queue while ACKs are missing. Beyond one RTT and the target it holds
 /// this many seconds, multiples of the noise, and packets.
 const WINDOW_MARGIN: f32 = 1.3 * ACK_INTERVAL;
@@ -111,8 +113,10 @@ pub(super) struct Model {
     /// Grows by the acknowledged bytes, so that the window at most doubles in a round trip, however
     /// far the estimate of the rate jumps.
     proven_window: f32,
-    /// Present until the first RTT sample at a new address.
+    /// Present until the first acknowledgment at a new address.
     saved_path: Option<SavedPath>,
+    /// When `saved_path` was applied. The predictions for earlier packets assume the initial rate.
+    resume_time: Instant,
     /// The rate when the queue was last near its target.
     settled_rate: f32,
     /// The recent peak of the ACKs' extra delay, which the window has to cover.
@@ -141,6 +145,7 @@ impl Model {
             sampled_bytes: 0,
             proven_window: INITIAL_WINDOW,
             saved_path: None,
+            resume_time: Instant::ZERO,
             settled_rate: 0.0,
             return_excess: 0.0,
             latest_rtt: f32::INFINITY,
@@ -152,8 +157,8 @@ impl Model {
         }
     }
 
-    /// A model with initial values (RFC 9000 section 9.4), which jumps to half of this one's window if
-    /// its first RTT sample matches (Careful Resume). Delay and loss make it retreat as at any other time.
+    /// A model with initial values (RFC 9000 section 9.4). If its first acknowledgment has this one's
+    /// RTT, it jumps to this one's rate, much as in Careful Resume. Delay and loss make it retreat.
     pub fn create_successor(&self, now: Instant) -> Self {
         let current = self.baseline.has_sample().then(|| SavedPath {
             window: if self.is_outdated(now) {
@@ -196,22 +201,24 @@ impl Model {
         cubic.map_or(window, Controller::window)
     }
 
-    /// Handles the first RTT sample of the link, or of its new address.
-    fn confirm_path(&mut self, now: Instant, rtt: f32) {
-        if self.baseline.has_sample() {
-            return;
+    /// Handles the first RTT sample of the link, and the first acknowledgment at a new address.
+    fn confirm_path(&mut self, now: Instant, rtt: f32, is_acknowledgment: bool) {
+        if !self.baseline.has_sample() {
+            self.baseline = Baseline::new(now, rtt);
+            self.capacity = Capacity::new(INITIAL_WINDOW / rtt.max(MIN_INITIAL_RTT));
+            self.drain.postpone(now, &self.baseline);
         }
-        self.baseline = Baseline::new(now, rtt);
-        self.capacity = Capacity::new(INITIAL_WINDOW / rtt.max(MIN_INITIAL_RTT));
-        self.drain.postpone(now, &self.baseline);
-        if let Some(saved) = self.saved_path.take()
+        if let Some(saved) = self.saved_path.take_if(|_| is_acknowledgment)
             && (rtt - saved.baseline.rtt()).abs()
                 < saved.baseline.rtt() / 2.0 + 4.0 * saved.baseline.noise() + RESUME_RTT_TOLERANCE
         {
             (self.capacity, self.target) = (saved.capacity, saved.target);
-            self.capacity.restart_interval();
             self.baseline = saved.baseline;
-            self.proven_window = self.proven_window.max(saved.window / 2.0);
+            self.on_outage_end(now);
+            self.resume_time = now;
+            let flight = self.rate() * (rtt + self.target.compute(&self.baseline));
+            let window = flight.clamp(saved.window / 2.0, saved.window);
+            self.proven_window = self.proven_window.max(window);
         }
     }
 
@@ -333,7 +340,9 @@ impl Controller for Model {
     }
 
     fn pacing_rate(&self) -> f32 {
-        let gain = if self.target.is_probing() {
+        let gain = if self.saved_path.is_some() {
+            RESUME_PACING_GAIN
+        } else if self.target.is_probing() {
             PROBE_PACING_GAIN
         } else {
             PACING_GAIN
@@ -376,9 +385,10 @@ impl Controller for Model {
             .min(max_excess)
             .max(RETURN_EXCESS_DECAY * self.return_excess);
         let rtt = (rtt - feedback.return_excess).max(MIN_RTT);
-        self.confirm_path(feedback.now, rtt);
+        self.confirm_path(feedback.now, rtt, acknowledged_bytes > 0.0);
         self.latest_rtt = rtt;
         if let Some(packet) = feedback.batch.newest_acknowledged
+            && packet.time >= self.resume_time
             && let ControllerState::Model(state) = packet.state.controller
         {
             self.handle_sample(feedback, packet, state, rtt);
