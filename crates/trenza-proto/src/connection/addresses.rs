@@ -110,6 +110,11 @@ impl Connection {
         }
         let checks = self.paths[index].get_checks_mut();
         checks.next_review = checks.next_review.min(now + REVIEW_INTERVAL);
+        if !arrival.is_duplicate {
+            for candidate in &mut checks.candidates {
+                candidate.has_newest_packet = candidate.route == arrival.route;
+            }
+        }
         let Some(candidate) = self.paths[index].find_candidate_mut(arrival.route) else {
             return;
         };
@@ -117,7 +122,6 @@ impl Connection {
         candidate.packet_count = candidate.packet_count.saturating_add(1);
         candidate.last_received = now;
         candidate.local_sequence = Some(arrival.local_sequence);
-        candidate.has_new_packet |= !arrival.is_duplicate;
         if candidate.proof.is_none() {
             let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
             let validation = candidate

@@ -201,15 +201,17 @@ impl Path {
     }
 
     /// The candidate to give up before another is added. Forged sources that change with each
-    /// packet displace one another, not the address that keeps sending. So do replays.
+    /// packet displace one another, not the address that keeps sending. So do replays. Those that
+    /// change more slowly are the least recently heard.
     pub(crate) fn select_eviction(&self, is_for_duplicate: bool) -> Option<usize> {
         let candidates = self.candidates().iter().enumerate();
         let removable = candidates.filter(|(_, candidate)| !self.is_response_due(candidate));
         let weakest = removable.min_by_key(|(_, candidate)| {
             (
-                is_for_duplicate && candidate.has_new_packet,
-                candidate.validation.is_some(),
-                candidate.packet_count,
+                candidate.is_target && candidate.proof.is_some(),
+                is_for_duplicate && candidate.has_newest_packet,
+                candidate.packet_count > 1,
+                candidate.last_received,
             )
         });
         weakest

@@ -158,8 +158,8 @@ pub(crate) struct Candidate {
     pub(crate) is_ack_due: bool,
     pub(crate) last_received: Instant,
     pub(crate) packet_count: u32,
-    /// Whether anything but duplicates came from the address.
-    pub(crate) has_new_packet: bool,
+    /// Whether this is the last candidate from which anything but a duplicate came.
+    pub(crate) has_newest_packet: bool,
     /// A packet has arrived again from another address, to which the next challenge is left.
     pub(crate) is_suspected_copier: bool,
 }
@@ -184,7 +184,7 @@ impl Candidate {
             is_ack_due: false,
             last_received: now,
             packet_count: 0,
-            has_new_packet: false,
+            has_newest_packet: false,
             is_suspected_copier: false,
         }
     }

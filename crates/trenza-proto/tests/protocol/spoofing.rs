@@ -402,3 +402,26 @@ fn copies_from_the_vehicles_other_addresses_cause_no_stall() {
         }
     }
 }
+
+#[test]
+fn rebinding_is_followed_while_the_forged_source_keeps_changing() {
+    for (rtt, period_ms) in [(30, 400), (30, 100), (650, 100)] {
+        let mut network = Setup::new([build_link(2000, rtt, 0.0)], 1, 1).start();
+        let (_, mut feeds) = start_feeds(&mut network, Class::Standard);
+        for port in 1..60 {
+            let spoofing = Spoofing {
+                source: get_forged_address(port),
+                probability: 1.0,
+                offset_seconds: -0.005,
+                corrupted: false,
+            };
+            network.links[0].set_spoofing(network.now, Some(spoofing));
+            if port == 10 {
+                network.links[0].rebind(network.now, RebindMode::AddressAndPort);
+            }
+            let age = run_feeds(&mut network, &mut feeds, milliseconds(period_ms));
+            assert!(age < milliseconds(200 + 3 * rtt), "RTT {rtt} ms: {age:?}");
+        }
+        assert_eq!(network.nodes[0].workers[0].stats().migrations, 1);
+    }
+}
