@@ -61,7 +61,12 @@ impl Connection {
     pub(super) fn queue_response(&mut self, shared: &mut Shared, arrival: &Arrival, data: u64) {
         let path = &mut self.paths[arrival.path_index];
         if let Some(link) = path.link_id().filter(|_| path.route == arrival.route) {
-            let responses = &mut path.get_checks_mut().responses;
+            let checks = path.get_checks_mut();
+            if let (Some(validation), Side::Client) = (&mut checks.validation, shared.side) {
+                // It replaces padding, and guards against the loss of the last one.
+                validation.request_challenge();
+            }
+            let responses = &mut checks.responses;
             // A stalled queue releases a dozen challenges at once, and our gateway needs one response
             // for all connections.
             if responses.is_empty() && shared.side == Side::Client && self.peer.fleet_extension {

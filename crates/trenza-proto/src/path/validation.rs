@@ -99,9 +99,14 @@ impl Validation {
             .last()
             .is_none_or(|last| time >= last.time + min_age)
         {
-            self.burst_count = self.burst_count.max(1);
-            self.next_send_time = self.next_send_time.min(time);
+            self.request_challenge();
         }
+    }
+
+    /// Makes a challenge due, without an expiry of the timer.
+    pub(crate) fn request_challenge(&mut self) {
+        self.burst_count = self.burst_count.max(1);
+        self.next_send_time = Instant::ZERO;
     }
 
     pub(crate) fn find_challenge(&self, response: u64) -> Option<SentChallenge> {
