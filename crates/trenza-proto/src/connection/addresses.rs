@@ -5,41 +5,18 @@
 
 use std::time::Duration;
 
-use tracing::debug;
-
 use super::receive::Arrival;
+use super::validated_links::confirm_link;
 use super::{Connection, Shared};
+use crate::Side;
 use crate::congestion::RttEstimator;
-use crate::link::{INITIAL_RTT, LinkHealth, LinkId, MAX_FIRST_RTT, compute_standard_timeout};
-use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation};
-use crate::{Route, Side};
+use crate::link::{INITIAL_RTT, LinkHealth, LinkId, compute_standard_timeout};
+use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation, ValidationResult};
 
 /// RFC 9000 section 8.2.4: three times the initial PTO.
 pub(super) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a candidate checks whether another connection has validated its address.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
-/// The peer has left a link on which it has sent nothing for this long.
-pub(super) const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
-/// A link that has been silent for longer is validated again before it gets a new path.
-const VALIDATION_LIFETIME: Duration = Duration::from_secs(30);
-
-/// Records that the peer answered on `link`, after `rtt` if that was measured.
-pub(super) fn confirm_link(shared: &mut Shared, link_id: LinkId, rtt: Option<Duration>) {
-    let now = shared.now;
-    let link = &mut shared.links[link_id];
-    if let Some(rtt) = rtt.filter(|rtt| *rtt < MAX_FIRST_RTT) {
-        link.rtt.update(now, rtt, Duration::ZERO);
-        link.congestion.on_ack_end(now, &link.rtt, true);
-    }
-    let sent_time = now - rtt.unwrap_or(link.rtt.smoothed());
-    link.validator = None;
-    if !std::mem::replace(&mut link.is_validated, true) {
-        shared.links.mark_changed(link_id);
-    }
-    shared
-        .links
-        .update_health(now, link_id, |health| health.on_round_trip(now, sent_time));
-}
+pub(super) const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Whether the link is healthy, and the latest challenge of its address is not overdue.
 fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
@@ -51,35 +28,6 @@ fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
 }
 
 impl Connection {
-    /// A link at `route` that the path may join without a challenge of its own. A new path may join
-    /// any working link of the same identity (multipath section 3.1), and so may one that leaves a
-    /// silent link with a new connection ID. Any other may only follow a rebinding that another
-    /// connection on its link has validated.
-    pub(super) fn find_validated_link(
-        &self,
-        shared: &Shared,
-        index: usize,
-        route: Route,
-        has_new_id: bool,
-    ) -> Option<LinkId> {
-        let link_id = shared.links.find(self.registration.peer?.0, route)?;
-        let link = &shared.links[link_id];
-        let is_allowed = match self.paths[index].link_id() {
-            _ if shared.side == Side::Client => link.is_validated && link.is_working(),
-            Some(current) if has_new_id => {
-                link.is_working()
-                    && shared.now - shared.links[current].health.last_received() > SILENCE_THRESHOLD
-            }
-            Some(current) => link.lineage.is_successor_of(shared.links[current].lineage),
-            None => link.is_working(),
-        };
-        let last_evidence = link
-            .health
-            .last_received()
-            .max(link.health.latest_round_trip());
-        (is_allowed && shared.now - last_evidence < VALIDATION_LIFETIME).then_some(link_id)
-    }
-
     /// Server: accounts for a packet from an address that is not the path's own.
     pub(super) fn credit_candidate(
         &mut self,
@@ -122,7 +70,7 @@ impl Connection {
         candidate.packet_count = candidate.packet_count.saturating_add(1);
         candidate.last_received = now;
         candidate.local_sequence = Some(arrival.local_sequence);
-        if candidate.proof.is_none() {
+        if candidate.result.is_none() {
             let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
             let validation = candidate
                 .validation
@@ -175,63 +123,11 @@ impl Connection {
                 // Until its own address is heard, an earlier target may be the genuine one.
                 candidate.is_target = is_source || (candidate.is_target && !is_own_address);
             }
-            if !self.settle_candidates(shared, index) && is_new_target {
+            if !self.move_to_validated_target(shared, index) && is_new_target {
                 self.challenge_own_address(shared, index);
             }
         } else {
-            self.settle_candidates(shared, index);
-        }
-    }
-
-    /// When a forged copy wins the race, the genuine packet is the duplicate. Its source still shows
-    /// where the peer is, which matters if every packet is raced.
-    pub(super) fn handle_duplicate(
-        &mut self,
-        shared: &mut Shared,
-        arrival: &Arrival,
-        length: usize,
-    ) {
-        if shared.side == Side::Client {
-            return;
-        }
-        let path = &mut self.paths[arrival.path_index];
-        let is_own_address = path.is_at(arrival.route);
-        // The path may have moved to an observer that still forwards the peer's packets, but not ours.
-        let is_unanswered = path
-            .link_id()
-            .is_some_and(|link| shared.links[link].health.state() != LinkHealth::Healthy);
-        if let Some(link) = path.link_id().filter(|_| is_own_address && is_unanswered) {
-            shared.links[link]
-                .health
-                .request_probe(shared.now - REVIEW_INTERVAL / 2);
-            shared.links.mark_ready(link);
-        }
-        let is_rival = |candidate: &Candidate| {
-            (candidate.is_target || is_own_address) && candidate.route != arrival.route
-        };
-        let contested = path
-            .checks
-            .as_mut()
-            .filter(|checks| checks.candidates.iter().any(is_rival));
-        match contested {
-            Some(checks) if is_own_address => {
-                checks.is_own_address_alive = true;
-                checks.is_raced = true;
-                checks
-                    .candidates
-                    .iter_mut()
-                    .for_each(|candidate| candidate.is_target = false);
-            }
-            None if is_own_address || !is_unanswered => return,
-            Some(checks) if checks.is_own_address_alive && !is_unanswered => return,
-            _ => {
-                self.credit_candidate(shared, arrival, length);
-                self.follow_source(shared, arrival, true);
-            }
-        }
-        for candidate in &mut self.paths[arrival.path_index].get_checks_mut().candidates {
-            candidate.is_suspected_copier =
-                candidate.route != arrival.route && (is_own_address || candidate.proof.is_none());
+            self.move_to_validated_target(shared, index);
         }
     }
 
@@ -262,7 +158,10 @@ impl Connection {
                     .and_then(|validation| validation.find_challenge(data))
                 {
                     candidate.validation = None;
-                    candidate.proof = Some((shared.now - challenge.time, challenge.is_padded));
+                    candidate.result = Some(ValidationResult {
+                        rtt: shared.now - challenge.time,
+                        is_padded: challenge.is_padded,
+                    });
                     // The rest of the packet may have a challenge for one of the candidates.
                     self.needs_path_review = true;
                     return;
@@ -271,21 +170,8 @@ impl Connection {
         }
     }
 
-    /// Whether another connection's validation lets the path at `index` move to `candidate`.
-    fn is_validated_by_another(
-        &self,
-        shared: &Shared,
-        index: usize,
-        candidate: &Candidate,
-    ) -> bool {
-        (!candidate.needs_own_id || candidate.own_id.is_some())
-            && self
-                .find_validated_link(shared, index, candidate.route, candidate.needs_own_id)
-                .is_some()
-    }
-
     /// Moves the path to a target whose address is validated. Returns whether it moved.
-    fn settle_candidates(&mut self, shared: &mut Shared, index: usize) -> bool {
+    fn move_to_validated_target(&mut self, shared: &mut Shared, index: usize) -> bool {
         let path = &self.paths[index];
         let Some(checks) = &path.checks else {
             return false;
@@ -310,7 +196,7 @@ impl Connection {
         }
         let is_ready = |candidate: &Candidate| {
             candidate.is_target
-                && (candidate.proof.is_some()
+                && (candidate.result.is_some()
                     || self.is_validated_by_another(shared, index, candidate))
         };
         let Some(position) = checks.candidates.iter().rposition(is_ready) else {
@@ -346,56 +232,10 @@ impl Connection {
         true
     }
 
-    fn find_target_link(
-        &self,
-        shared: &mut Shared,
-        index: usize,
-        candidate: &Candidate,
-    ) -> Option<LinkId> {
-        let (peer, now) = (self.registration.peer?.0, shared.now);
-        let existing = shared.links.find(peer, candidate.route);
-        let Some((rtt, is_padded)) = candidate.proof else {
-            return existing;
-        };
-        let rebound = self.paths[index]
-            .link_id()
-            .filter(|_| !candidate.needs_own_id && shared.side == Side::Server);
-        let link = match (existing, rebound) {
-            (Some(link), _) => link,
-            _ if shared.side == Side::Client => return None,
-            (None, Some(old)) => shared.links.insert(shared.links[old].create_successor(
-                now,
-                candidate.route,
-                shared.config.congestion,
-            )),
-            (None, None) => {
-                shared
-                    .links
-                    .insert(self.create_server_link(shared, peer, candidate.route))
-            }
-        };
-        confirm_link(shared, link, Some(rtt));
-        if is_padded || existing.is_none() {
-            shared.links[link].needs_padded_challenge = !is_padded;
-        }
-        if let Some(old) = rebound {
-            debug!(from = %shared.links[old].route.remote, to = %candidate.route.remote, "link rebound");
-            shared.links[link].last_rebinding = Some((now, shared.links[old].route.remote));
-            shared.links[old].last_rebinding = Some((now, candidate.route.remote));
-            let old_lineage = shared.links[old].lineage;
-            shared.links[link].lineage.succeed(old_lineage);
-            shared
-                .links
-                .update_health(now, old, |health| health.mark_failed(now));
-            shared.links.mark_changed(old);
-        }
-        Some(link)
-    }
-
-    /// Ends the validations that have timed out, and settles the candidates that others have validated.
+    /// Ends the validations that have timed out, and moves to a target that others have validated.
     pub(super) fn review_addresses(&mut self, shared: &mut Shared, index: usize) {
         let now = shared.now;
-        self.settle_candidates(shared, index);
+        self.move_to_validated_target(shared, index);
         self.retire_paired_ids(shared, index, true);
         self.validate_mtu(shared, index);
         let is_open = self.paths[index].state == PathState::Open;
@@ -430,7 +270,7 @@ impl Connection {
                     && (is_reachable || candidate.packet_count > 0)
             };
             self.remove_candidates(shared, index, is_stale);
-            self.revive_targets(shared, index);
+            self.revalidate_targets(shared, index);
             self.retire_paired_ids(shared, index, true);
         }
         self.paths[index].checks.take_if(|checks| checks.is_empty());

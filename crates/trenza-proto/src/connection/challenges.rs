@@ -231,7 +231,7 @@ impl Connection {
         packet: &mut Packet<'_>,
     ) -> bool {
         let is_written = shared.side == Side::Server
-            && self.peer.wants_observed_address
+            && self.peer.requests_observed_address
             && packet.writer.put_frame(&Frame::ObservedAddress {
                 sequence: self.observation_sequence.into(),
                 address: route.remote,

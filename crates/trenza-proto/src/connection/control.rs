@@ -129,7 +129,7 @@ impl Connection {
             packet
                 .frames
                 .extend(is_written.then_some(SentFrame::Control(control)));
-            return is_written || !self.peer.wants_observed_address;
+            return is_written || !self.peer.requests_observed_address;
         }
         let token = match control {
             // The client files a token under the interface on which it arrives.

@@ -23,7 +23,7 @@ const TICKET_WAIT: Duration = Duration::from_secs(5);
 pub(super) const MIN_ACK_DELAY: Duration = Duration::from_millis(1);
 /// Values of the address discovery transport parameter.
 const PROVIDES_ADDRESSES: u64 = 0;
-const WANTS_ADDRESSES: u64 = 1;
+const REQUESTS_ADDRESSES: u64 = 1;
 
 impl Connection {
     pub(crate) fn build_parameters(shared: &Shared, ids: &HandshakeIds) -> TransportParameters {
@@ -46,7 +46,7 @@ impl Connection {
             address_discovery: Some(if is_server {
                 PROVIDES_ADDRESSES
             } else {
-                WANTS_ADDRESSES
+                REQUESTS_ADDRESSES
             }),
             fleet_extension: true,
             overload_frame: !is_server,
@@ -201,7 +201,7 @@ impl Connection {
             fleet_extension: parameters.fleet_extension,
             overload_frame: parameters.overload_frame,
             ack_frequency: parameters.min_ack_delay.is_some(),
-            wants_observed_address: parameters
+            requests_observed_address: parameters
                 .address_discovery
                 .is_some_and(|role| role != PROVIDES_ADDRESSES),
             allows_migration: !parameters.disable_active_migration,
@@ -262,7 +262,7 @@ impl Connection {
         };
         // A handshake's RTT includes signing and verifying, so it only seeds a link without samples.
         let sample = sample.filter(|_| !shared.links[link].rtt.has_sample());
-        super::addresses::confirm_link(shared, link, sample);
+        super::validated_links::confirm_link(shared, link, sample);
         self.take_remote_id(shared, 0);
         self.use_remote_id(shared, 0, None);
         self.attach_path(shared, 0, link);

@@ -8,6 +8,7 @@ mod broken_paths;
 mod challenges;
 mod close;
 mod control;
+mod duplicates;
 mod establish;
 mod frames;
 mod handover;
@@ -32,6 +33,7 @@ mod schedule;
 mod shared;
 mod timers;
 mod transmit;
+mod validated_links;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,7 +91,7 @@ struct PeerSettings {
     fleet_extension: bool,
     overload_frame: bool,
     ack_frequency: bool,
-    wants_observed_address: bool,
+    requests_observed_address: bool,
     allows_migration: bool,
     is_draining: bool,
     /// Client: HANDSHAKE_DONE has arrived.
@@ -110,7 +112,7 @@ impl Default for PeerSettings {
             fleet_extension: false,
             overload_frame: false,
             ack_frequency: false,
-            wants_observed_address: false,
+            requests_observed_address: false,
             allows_migration: true,
             is_draining: false,
             has_confirmed: false,

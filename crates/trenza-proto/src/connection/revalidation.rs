@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use super::addresses::{SILENCE_THRESHOLD, VALIDATION_TIMEOUT};
+use super::addresses::VALIDATION_TIMEOUT;
+use super::validated_links::SILENCE_THRESHOLD;
 use super::{Connection, Shared};
 use crate::link::{BASE_MTU, LinkHealth, LinkId, PeerId, compute_standard_timeout};
 use crate::path::{Candidate, Validation};
@@ -101,7 +102,7 @@ impl Connection {
 
     /// Server: challenges a target again once other connections show that the peer is there. An idle
     /// peer whose announcement was acknowledged sends nothing that would restart the validation.
-    pub(super) fn revive_targets(&mut self, shared: &Shared, index: usize) {
+    pub(super) fn revalidate_targets(&mut self, shared: &Shared, index: usize) {
         let max_ack_delay = self.peer.max_ack_delay;
         let path = &mut self.paths[index];
         let is_reachable = path
@@ -114,7 +115,7 @@ impl Connection {
         };
         for candidate in &mut checks.candidates {
             if candidate.is_target
-                && candidate.proof.is_none()
+                && candidate.result.is_none()
                 && let Some(link) = find_active_link(shared, peer, candidate.route)
             {
                 let probe_timeout =

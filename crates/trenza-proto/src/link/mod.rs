@@ -65,12 +65,12 @@ pub(crate) fn compute_standard_timeout(rtt: &RttEstimator, max_ack_delay: Durati
 
 /// Identifies the links that one client socket has had, in the order of its NAT's rebindings.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Lineage {
+pub(crate) struct RebindingOrder {
     origin: u64,
     generation: u32,
 }
 
-impl Lineage {
+impl RebindingOrder {
     pub(crate) fn is_successor_of(self, other: Self) -> bool {
         self.origin == other.origin && self.generation > other.generation
     }
@@ -117,7 +117,7 @@ pub(crate) struct Link {
     pub(crate) address_epoch: u8,
     /// Paces the padded packets of address validation.
     pub(crate) validation_limit: RateLimit<200>,
-    pub(crate) lineage: Lineage,
+    pub(crate) rebinding_order: RebindingOrder,
     /// Server: the time and the other address of the latest rebinding to or from this link.
     pub(crate) last_rebinding: Option<(Instant, SocketAddr)>,
     /// Server: when a path last challenged this address because of an apparent migration.
@@ -171,7 +171,7 @@ impl Link {
             observed_address: None,
             address_epoch: 0,
             validation_limit: RateLimit::default(),
-            lineage: Lineage::default(),
+            rebinding_order: RebindingOrder::default(),
             last_rebinding: None,
             last_recheck: None,
             next_recheck: Instant::ZERO,

@@ -52,7 +52,7 @@ impl Links {
 
     pub(crate) fn insert(&mut self, mut link: Link) -> LinkId {
         self.created_count += 1;
-        link.lineage.origin = self.created_count;
+        link.rebinding_order.origin = self.created_count;
         let key = (link.peer, link.route);
         let id = LinkId(self.links.insert(Box::new(link)) as u32);
         self.by_route.insert(key, id);

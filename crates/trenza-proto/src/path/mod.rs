@@ -8,6 +8,7 @@ use std::time::Duration;
 pub(crate) use ids::{IdState, IdTable, PATH_ID_COUNT, REMOTE_ID_LIMIT, RemoteId};
 pub(crate) use validation::{
     AMPLIFICATION_FACTOR, AddressChecks, Candidate, MIN_CREDIT, SentChallenge, Validation,
+    ValidationResult,
 };
 
 use self::validation::MAX_CANDIDATES;
@@ -208,7 +209,7 @@ impl Path {
         let removable = candidates.filter(|(_, candidate)| !self.is_response_due(candidate));
         let weakest = removable.min_by_key(|(_, candidate)| {
             (
-                candidate.is_target && candidate.proof.is_some(),
+                candidate.is_target && candidate.result.is_some(),
                 is_for_duplicate && candidate.has_newest_packet,
                 candidate.packet_count > 1,
                 candidate.last_received,

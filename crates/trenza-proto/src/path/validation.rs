@@ -27,6 +27,13 @@ pub(crate) struct SentChallenge {
     pub(crate) is_padded: bool,
 }
 
+/// The challenge that was answered.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ValidationResult {
+    pub(crate) rtt: Duration,
+    pub(crate) is_padded: bool,
+}
+
 /// One attempt to validate an address. Each PATH_CHALLENGE carries new data.
 #[derive(Debug)]
 pub(crate) struct Validation {
@@ -147,8 +154,7 @@ pub(crate) struct Candidate {
     pub(crate) route: Route,
     /// `None` once it has succeeded or timed out.
     pub(crate) validation: Option<Validation>,
-    /// The RTT of the challenge that validated the address, and whether it was padded.
-    pub(crate) proof: Option<(Duration, bool)>,
+    pub(crate) result: Option<ValidationResult>,
     pub(crate) responses: Responses,
     /// Bytes that the amplification limit still allows.
     pub(crate) credit: u64,
@@ -179,7 +185,7 @@ impl Candidate {
         Self {
             route,
             validation: None,
-            proof: None,
+            result: None,
             responses: Responses::default(),
             credit: 0,
             is_target: false,
