@@ -100,6 +100,9 @@ struct RunArguments {
     /// Threads of the load generator [default: three quarters of the cores].
     #[arg(long, conflicts_with = "simulate")]
     threads: Option<usize>,
+    /// Sends through TUN devices in a private network namespace, which takes less CPU time. Needs root.
+    #[arg(long, conflicts_with = "simulate")]
+    tun: bool,
 }
 
 fn main() -> Result<ExitCode> {
@@ -147,6 +150,7 @@ fn run_scenario(arguments: &RunArguments) -> Result<bool> {
             trace_directory: arguments.trace_directory.clone(),
             worker_count: arguments.workers,
             thread_count: arguments.threads,
+            uses_tun: arguments.tun,
         };
         let (recording, generator) = real::run_processes(&plan, &options)?;
         (recording, Some(generator))

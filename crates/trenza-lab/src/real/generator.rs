@@ -6,7 +6,6 @@ use anyhow::Result;
 use hdrhistogram::Histogram;
 
 use super::clock::Clock;
-use super::system::count_socket_drops;
 use crate::fleet::{Datagram, Fleet};
 use crate::report::GeneratorStats;
 use crate::time::{MILLISECOND, Time};
@@ -19,8 +18,8 @@ pub const MAX_LOOKAHEAD: Time = 20 * MILLISECOND;
 
 /// What carries datagrams between the emulated NATs and the backend.
 pub trait Sockets {
-    /// The UDP ports that it has bound.
-    fn list_ports(&self) -> impl Iterator<Item = u16>;
+    /// The datagrams from the backend that the kernel dropped before these `threads` read them.
+    fn count_drops(threads: &[&Self]) -> Result<u64>;
 
     /// Sends `datagrams`, and may reorder those of different sources.
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()>;
@@ -71,20 +70,20 @@ impl<'a, S: Sockets> Generator<'a, S> {
     }
 }
 
-pub fn summarize_generators(generators: &[Generator<impl Sockets>]) -> Result<GeneratorStats> {
+pub fn summarize_generators<S: Sockets>(generators: &[Generator<S>]) -> Result<GeneratorStats> {
     let mut lag = Histogram::<u64>::new(3)?;
     generators
         .iter()
         .try_for_each(|generator| lag.add(&generator.lag))?;
-    let ports: Vec<u16> = generators
+    let sockets: Vec<&S> = generators
         .iter()
-        .flat_map(|generator| generator.sockets.list_ports())
+        .map(|generator| &generator.sockets)
         .collect();
     Ok(GeneratorStats {
         thread_count: generators.len(),
         lag_p999_ms: lag.value_at_quantile(0.999) as f64 / 1e3,
         lag_max_ms: lag.max() as f64 / 1e3,
-        dropped_packets: count_socket_drops(&ports)?,
+        dropped_packets: S::count_drops(&sockets)?,
         backend_dropped_packets: 0,
     })
 }

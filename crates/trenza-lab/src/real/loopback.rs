@@ -15,6 +15,7 @@ use mio::{Events, Interest, Poll, Token};
 use trenza::io::{Addresses, DatagramIo, ReceiveBatch, SendBatch, SocketOptions, UdpIo};
 
 use super::generator::Sockets;
+use super::system::count_socket_drops;
 use crate::fleet::Datagram;
 use crate::plan::Plan;
 
@@ -59,10 +60,11 @@ impl LoopbackSockets {
 }
 
 impl Sockets for LoopbackSockets {
-    fn list_ports(&self) -> impl Iterator<Item = u16> {
-        self.sockets
-            .iter()
-            .map(|socket| socket.local_address().port())
+    fn count_drops(threads: &[&Self]) -> Result<u64> {
+        let sockets = threads.iter().flat_map(|thread| &thread.sockets);
+        count_socket_drops(&Vec::from_iter(
+            sockets.map(|socket| socket.local_address().port()),
+        ))
     }
 
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()> {

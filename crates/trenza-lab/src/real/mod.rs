@@ -10,6 +10,7 @@ mod node;
 mod prefault;
 mod supervisor;
 pub(crate) mod system;
+mod tun;
 
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
@@ -26,7 +27,7 @@ pub use node::run_node;
 
 use self::clock::Clock;
 use self::event_log::read_events;
-use self::generator::{Generator, MAX_LOOKAHEAD, summarize_generators};
+use self::generator::{Generator, MAX_LOOKAHEAD, Sockets, summarize_generators};
 use self::loopback::LoopbackSockets;
 use self::node::NodeSettings;
 use self::prefault::prefault_heap;
@@ -34,6 +35,7 @@ use self::supervisor::{NodeRecord, Supervisor};
 use self::system::{
     ProcessUsage, count_backlog_drops, list_sample_times, raise_file_limit, read_machine_time,
 };
+use self::tun::TunSockets;
 use crate::credentials::{locate_credentials, write_credentials};
 use crate::fleet::{Backend, Fleet, GATEWAY_NAME};
 use crate::plan::Plan;
@@ -55,6 +57,10 @@ pub struct Options {
     pub worker_count: Option<usize>,
     /// The threads of the load generator. By default three for every four cores.
     pub thread_count: Option<usize>,
+    /// Whether to use TUN devices in place of loopback sockets; only for the main thread. It saves the
+    /// generator XX of its CPU time, but needs root. Set it when the generator cannot keep its
+    /// schedule (journal/load-generator.md).
+    pub uses_tun: bool,
 }
 
 /// Runs `plan`, and returns what was observed and how well the load generator kept its schedule.
@@ -62,6 +68,43 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
     check_real_time_support(plan)?;
     raise_file_limit()?;
     let core_count = std::thread::available_parallelism()?.get();
+    let shards = plan.partition_vehicles(options.thread_count.unwrap_or(core_count * 3 / 4).max(1));
+    let worker_count = options
+        .worker_count
+        .unwrap_or(core_count / 2 / plan.nodes.len())
+        .max(1);
+    if options.uses_tun {
+        let sockets = TunSockets::enter_namespace(shards.len())?;
+        run_on_network(
+            plan,
+            options,
+            (tun::BACKEND_IP, worker_count),
+            &shards,
+            sockets,
+        )
+    } else {
+        let sockets = shards
+            .iter()
+            .map(|_| LoopbackSockets::bind())
+            .collect::<Result<_>>()?;
+        run_on_network(
+            plan,
+            options,
+            (Ipv4Addr::LOCALHOST, worker_count),
+            &shards,
+            sockets,
+        )
+    }
+}
+
+/// Runs the nodes, and one generator thread for each of `shards` with its `sockets`.
+fn run_on_network(
+    plan: &Plan,
+    options: &Options,
+    (backend_ip, worker_count): (Ipv4Addr, usize),
+    shards: &[Vec<usize>],
+    sockets: Vec<impl Sockets + Send>,
+) -> Result<(Recording, GeneratorStats)> {
     let directory = tempfile::tempdir()?;
     let authority = create_authority(directory.path())?;
     let settings = NodeSettings {
@@ -70,11 +113,8 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
         trace_directory: options.trace_directory.clone(),
         directory: directory.path().to_owned(),
         index: 0,
-        listen: (Ipv4Addr::LOCALHOST, 0).into(),
-        worker_count: options
-            .worker_count
-            .unwrap_or(core_count / 2 / plan.nodes.len())
-            .max(1),
+        listen: (backend_ip, 0).into(),
+        worker_count,
         ticket_secret: rand::random(),
     };
     let start_node = |index| {
@@ -100,15 +140,15 @@ pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, Gener
             .collect(),
         authority: &authority,
     };
-    let shards = plan.partition_vehicles(options.thread_count.unwrap_or(core_count * 3 / 4).max(1));
-    let create_generator = |vehicles: &Vec<usize>| {
+    let create_generator = |(vehicles, sockets): (&Vec<usize>, _)| {
         Generator::new(
             Fleet::new(plan, &backend, vehicles, MAX_LOOKAHEAD)?,
-            LoopbackSockets::bind()?,
+            sockets,
         )
     };
     let mut generators: Vec<Generator<_>> = shards
         .par_iter()
+        .zip(sockets)
         .map(create_generator)
         .collect::<Result<_>>()?;
 
@@ -179,7 +219,7 @@ fn join_threads<T>(threads: Vec<ScopedJoinHandle<Result<T>>>) -> Result<Vec<T>> 
 fn run_threads(
     plan: &Plan,
     supervisors: Vec<Supervisor>,
-    generators: &mut [Generator<LoopbackSockets>],
+    generators: &mut [Generator<impl Sockets + Send>],
 ) -> Result<(Vec<NodeRecord>, Vec<ResourceSample>)> {
     let start = SystemTime::now() + START_DELAY;
     let (clock, is_aborted) = (Clock::new(start), &AtomicBool::new(false));

@@ -93,6 +93,14 @@ pub fn count_socket_drops(ports: &[u16]) -> Result<u64> {
     })
 }
 
+/// The packets that the network device `name` has dropped at a full transmit queue.
+pub fn count_device_drops(name: &str) -> Result<u64> {
+    let status = procfs::net::dev_status()?.remove(name);
+    Ok(status
+        .with_context(|| format!("device {name} does not exist"))?
+        .sent_drop)
+}
+
 /// The packets that the whole machine has dropped at a full backlog queue, before any socket.
 pub fn count_backlog_drops() -> Result<u64> {
     sum_lines("/proc/net/softnet_stat", |fields| {

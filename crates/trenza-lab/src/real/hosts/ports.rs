@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::fleet::Datagram;
 use crate::real::generator::Sockets;
+use crate::real::system::count_socket_drops;
 
 const EVENT_CAPACITY: usize = 256;
 
@@ -74,9 +75,10 @@ impl Ports {
 }
 
 impl Sockets for Ports {
-    fn list_ports(&self) -> impl Iterator<Item = u16> {
-        let sockets = self.sockets.iter();
-        sockets.filter_map(|(socket, _)| Some(socket.local_addr().ok()?.port()))
+    fn count_drops(threads: &[&Self]) -> Result<u64> {
+        let sockets = threads.iter().flat_map(|thread| &thread.sockets);
+        let ports = sockets.filter_map(|(socket, _)| Some(socket.local_addr().ok()?.port()));
+        count_socket_drops(&Vec::from_iter(ports))
     }
 
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()> {
