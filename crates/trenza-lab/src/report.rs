@@ -1,7 +1,9 @@
 //! The outcome of a run, as JSON and as text.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
@@ -46,6 +48,9 @@ pub struct Report {
     pub metrics: Vec<Outcome>,
 }
 
+/// How many of the seconds with late packets are printed.
+const LATE_SECOND_COUNT: usize = 8;
+
 /// How well the load generator kept its schedule.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct GeneratorStats {
@@ -55,6 +60,8 @@ pub struct GeneratorStats {
     pub lag_p999_ms: f64,
     /// The longest such delay.
     pub lag_max_ms: f64,
+    /// The packets that were later than [`Report::MAX_LAG_MS`], by the second in which they were due.
+    pub late_packets: BTreeMap<u64, u64>,
     /// Datagrams that the generator's own sockets dropped.
     pub dropped_packets: u64,
     /// Datagrams that the backend's sockets dropped. They do not make a run invalid.
@@ -341,6 +348,17 @@ impl fmt::Display for Report {
                 stats.dropped_packets,
                 stats.backend_dropped_packets
             )?;
+            if !stats.late_packets.is_empty() {
+                let worst = stats
+                    .late_packets
+                    .iter()
+                    .k_largest_by_key(LATE_SECOND_COUNT, |(_, count)| **count);
+                let list = worst
+                    .sorted()
+                    .map(|(second, count)| format!("{count} at {second} s"))
+                    .join(", ");
+                writeln!(formatter, "Most late packets: {list}")?;
+            }
         }
         writeln!(formatter)?;
         for outcome in &self.checks {

@@ -61,7 +61,24 @@ fn invalid_scenario_is_an_error_that_names_the_file_and_the_key() {
 
 #[test]
 fn real_processes_keep_the_promises_through_every_fault() {
-    let (output, report) = run_scenario(EVERY_FAULT, &["--workers", "2", "--threads", "2"]);
+    check_real_run(run_scenario(
+        EVERY_FAULT,
+        &["--workers", "2", "--threads", "2"],
+    ));
+}
+
+#[test]
+fn tun_devices_carry_every_fault() {
+    let (output, report) =
+        run_scenario(EVERY_FAULT, &["--workers", "2", "--threads", "2", "--tun"]);
+    if String::from_utf8_lossy(&output.stderr).contains("--tun needs root") {
+        eprintln!("skipped: --tun needs root");
+        return;
+    }
+    check_real_run((output, report));
+}
+
+fn check_real_run((output, report): (Output, Value)) {
     // On a busy machine the load generator may lag. The run is then invalid, and no evidence of timing.
     let checks = report["checks"].as_array().unwrap().iter();
     for check in checks

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use trenza_emulator::{Delivery, Direction, Nat, Packet, RebindMode};
+use trenza_proto::prefetch::prefetch_value;
 
 use super::Datagram;
 use super::transit::Payload;
@@ -96,6 +97,12 @@ impl Edge {
             min_delay: states.map(find_min_delay).min().unwrap_or(0),
             links: links.iter().enumerate().map(create_link).collect(),
         }
+    }
+
+    /// Starts loading what an uplink packet on the link with `index` needs.
+    pub fn prefetch_link(&self, index: usize) {
+        prefetch_value(&self.wire);
+        prefetch_value(&self.links[index]);
     }
 
     /// The NAT of the link with `index`, whose addresses the caller changes at `now`.

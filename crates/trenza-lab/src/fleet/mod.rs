@@ -24,7 +24,7 @@ use trenza_proto::tls::build_client_tls;
 use self::addressee::Addressees;
 use self::client::Settings;
 use self::edge::Edge;
-use self::transit::Transit;
+use self::transit::{Arrival, Transit};
 use self::vehicle::Vehicle;
 use crate::plan::{Plan, Swap, find_sink_owner};
 use crate::recording::{Event, Recording};
@@ -69,6 +69,8 @@ pub struct Fleet<'a> {
     /// In the order of `vehicles`.
     edges: Vec<Edge>,
     transit: Transit,
+    /// Empty between calls of [`Fleet::deliver_arrivals`].
+    arrivals: Vec<Arrival>,
     max_lookahead: Time,
     /// The position in `vehicles` by the index in the plan.
     positions: FxHashMap<usize, usize>,
@@ -114,6 +116,7 @@ impl<'a> Fleet<'a> {
             vehicles: Vec::with_capacity(indices.len()),
             edges: Vec::with_capacity(indices.len()),
             transit: Transit::default(),
+            arrivals: Vec::new(),
             max_lookahead,
             positions,
             timers: Timers::default(),
@@ -140,7 +143,7 @@ impl<'a> Fleet<'a> {
         Ok(fleet)
     }
 
-    /// When to call [`Fleet::visit_vehicles`] or [`Fleet::poll_arrival`].
+    /// When to call [`Fleet::visit_vehicles`] or [`Fleet::deliver_arrivals`].
     pub fn next_timeout(&self) -> Time {
         let action = self.actions.front().map_or(NEVER, |(time, _)| *time);
         action
@@ -196,20 +199,29 @@ impl<'a> Fleet<'a> {
         event_time.saturating_add(lookahead.min(self.max_lookahead))
     }
 
-    /// The next datagram that has reached the backend by `now`, with the time at which it was due.
-    pub fn poll_arrival(&mut self, now: Time) -> Option<(Time, Datagram)> {
-        loop {
-            let limit = self.transit.next_arrival().min(now);
-            while let Some((time, action)) = self.actions.pop_front_if(|(time, _)| *time <= limit) {
-                match action {
-                    Action::Swap(links) => self.swap_addresses(time, links),
-                    Action::SetCellRate(cell, rate) => cell.set_rate(rate),
-                }
-            }
-            let ((position, link), delivery) = self.transit.pop_arrival(now)?;
+    /// Passes the datagrams that have reached the backend by `now` to `deliver`, with the times at which they were due.
+    pub fn deliver_arrivals(&mut self, now: Time, mut deliver: impl FnMut(Time, Datagram)) {
+        let mut arrivals = std::mem::take(&mut self.arrivals);
+        self.transit.pop_arrivals(now, &mut arrivals);
+        for ((position, link), _) in &arrivals {
+            self.edges[*position].prefetch_link(*link);
+        }
+        for ((position, link), delivery) in arrivals.drain(..) {
             let time = from_duration(delivery.time);
+            self.apply_actions(time);
             if let Some(datagram) = self.edges[position].pass_uplink(self.plan, link, delivery) {
-                return Some((time, datagram));
+                deliver(time, datagram);
+            }
+        }
+        self.arrivals = arrivals;
+        self.apply_actions(now);
+    }
+
+    fn apply_actions(&mut self, now: Time) {
+        while let Some((time, action)) = self.actions.pop_front_if(|(time, _)| *time <= now) {
+            match action {
+                Action::Swap(links) => self.swap_addresses(time, links),
+                Action::SetCellRate(cell, rate) => cell.set_rate(rate),
             }
         }
     }

@@ -6,7 +6,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use slab::Slab;
+use smallvec::SmallVec;
 use trenza_emulator::{Delivery, Direction};
+use trenza_proto::prefetch::prefetch_value;
 
 use crate::scenario::Interface;
 use crate::time::{NEVER, Time, from_duration};
@@ -46,13 +48,14 @@ impl AsMut<[u8]> for Payload {
 
 /// A vehicle's position in its fleet, and a link's index in the vehicle.
 type Origin = (usize, usize);
+pub type Arrival = (Origin, Delivery<Payload>);
 
 /// The uplink packets between their queue and their NAT.
 #[derive(Default)]
 pub struct Transit {
     /// Arrival time, a sequence number that keeps equal times in order, and the key in `packets`.
     arrivals: BinaryHeap<Reverse<(Time, u64, usize)>>,
-    packets: Slab<(Origin, Delivery<Payload>)>,
+    packets: Slab<Arrival>,
     sequence: u64,
     /// Buffers of packets that have been sent. The last is likely to be in the CPU cache.
     pub spare_buffers: Vec<Vec<u8>>,
@@ -80,12 +83,16 @@ impl Transit {
             .map_or(NEVER, |Reverse((time, ..))| *time)
     }
 
-    /// The earliest packet, if it has arrived by `now`.
-    pub fn pop_arrival(&mut self, now: Time) -> Option<(Origin, Delivery<Payload>)> {
-        if self.next_arrival() > now {
-            return None;
+    /// Moves the packets that have arrived by `now` to `output`, earliest first.
+    pub fn pop_arrivals(&mut self, now: Time, output: &mut Vec<Arrival>) {
+        let mut keys = SmallVec::<[usize; 256]>::new();
+        while self.next_arrival() <= now
+            && let Some(Reverse((.., key))) = self.arrivals.pop()
+        {
+            keys.push(key);
         }
-        let Reverse((.., key)) = self.arrivals.pop()?;
-        Some(self.packets.remove(key))
+        keys.iter()
+            .for_each(|key| prefetch_value(&self.packets[*key]));
+        output.extend(keys.iter().map(|key| self.packets.remove(*key)));
     }
 }

@@ -7,6 +7,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use trenza_emulator::{Delivery, Direction, Link, Packet};
+use trenza_proto::prefetch::prefetch_value;
 use trenza_proto::{EndpointStats, Families, Instant, InterfaceId, Route};
 
 use super::Backend;
@@ -187,6 +188,8 @@ impl Vehicle {
         should_yield: impl Fn() -> bool,
     ) -> Time {
         let _span = tracing::info_span!("vehicle", index = self.settings.vehicle).entered();
+        prefetch_value(self);
+        prefetch_value(&self.links[..]);
         let mut end = context.now;
         let (mut timeout, mut step_count) = (self.next_event_time(), 0);
         loop {

@@ -1,14 +1,16 @@
 //! One thread of the load generator: a part of the fleet on real sockets.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use hdrhistogram::Histogram;
+use itertools::Itertools;
 
 use super::clock::Clock;
 use crate::fleet::{Datagram, Fleet};
-use crate::report::GeneratorStats;
-use crate::time::{MILLISECOND, Time};
+use crate::report::{GeneratorStats, Report};
+use crate::time::{MILLISECOND, SECOND, Time, to_milliseconds};
 
 /// The interval at which a thread serves its sockets. It never waits on them, because the backend
 /// would pay for waking it.
@@ -33,6 +35,8 @@ pub struct Generator<'a, S> {
     pub sockets: S,
     /// How late each packet was sent, in microseconds.
     pub lag: Histogram<u64>,
+    /// The packets that passed the limit on lag, by the second in which they were due.
+    late_packets: BTreeMap<u64, u64>,
 }
 
 impl<'a, S: Sockets> Generator<'a, S> {
@@ -41,7 +45,15 @@ impl<'a, S: Sockets> Generator<'a, S> {
             fleet,
             sockets,
             lag: Histogram::new(3)?,
+            late_packets: BTreeMap::new(),
         })
+    }
+
+    fn record_lag(&mut self, due_time: Time, lag: Time) -> Result<()> {
+        if to_milliseconds(lag) > Report::MAX_LAG_MS {
+            *self.late_packets.entry(due_time / SECOND).or_default() += 1;
+        }
+        Ok(self.lag.record(lag / 1000)?)
     }
 
     /// Runs until `end`, or until another thread sets `is_aborted`.
@@ -50,12 +62,13 @@ impl<'a, S: Sockets> Generator<'a, S> {
         clock.sleep_until(0);
         while clock.now() < end && !is_aborted.load(Ordering::Relaxed) {
             let tick = clock.now();
-            output.extend(std::iter::from_fn(|| self.fleet.poll_arrival(tick)));
+            self.fleet
+                .deliver_arrivals(tick, |time, datagram| output.extend([(time, datagram)]));
             let (due_times, datagrams) = &mut output;
             self.sockets.send_datagrams(datagrams)?;
             let sent_time = clock.now();
             for (due_time, datagram) in due_times.drain(..).zip(datagrams.drain(..)) {
-                self.lag.record((sent_time - due_time) / 1000)?;
+                self.record_lag(due_time, sent_time - due_time)?;
                 self.fleet.recycle_buffer(datagram.payload);
             }
             self.sockets
@@ -79,10 +92,14 @@ pub fn summarize_generators<S: Sockets>(generators: &[Generator<S>]) -> Result<G
         .iter()
         .map(|generator| &generator.sockets)
         .collect();
+    let late_packets = generators
+        .iter()
+        .flat_map(|generator| generator.late_packets.clone());
     Ok(GeneratorStats {
         thread_count: generators.len(),
         lag_p999_ms: lag.value_at_quantile(0.999) as f64 / 1e3,
         lag_max_ms: lag.max() as f64 / 1e3,
+        late_packets: late_packets.into_grouping_map().sum().into_iter().collect(),
         dropped_packets: S::count_drops(&sockets)?,
         backend_dropped_packets: 0,
     })

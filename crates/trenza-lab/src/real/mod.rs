@@ -58,7 +58,7 @@ pub struct Options {
     /// The threads of the load generator. By default three for every four cores.
     pub thread_count: Option<usize>,
     /// Whether to use TUN devices in place of loopback sockets; only for the main thread. It saves the
-    /// generator XX of its CPU time, but needs root. Set it when the generator cannot keep its
+    /// generator a sixth of its CPU time, but needs root. Set it when the generator cannot keep its
     /// schedule (journal/load-generator.md).
     pub uses_tun: bool,
 }
@@ -152,7 +152,7 @@ fn run_on_network(
         .map(create_generator)
         .collect::<Result<_>>()?;
 
-    prefault_heap(plan, &shards);
+    prefault_heap(plan, shards);
     let backlog_drops = count_backlog_drops()?;
     let (nodes, resources) = run_threads(plan, supervisors, &mut generators)?;
     let mut stats = summarize_generators(&generators)?;

@@ -3,12 +3,13 @@
 //! The generator then pays for the backend's receive path only, and not for a send path of its own.
 //! The backend's sockets are the same as on loopback, and every packet arrives by itself.
 
-use std::io::{ErrorKind, IoSlice};
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use anyhow::{Context, Result, bail, ensure};
 use etherparse::{IpNumber, Ipv4Header, Ipv4Slice, UdpHeader, UdpSlice};
 use nix::sched::{CloneFlags, unshare};
+use trenza_proto::prefetch::prefetch_value;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::generator::Sockets;
@@ -28,6 +29,7 @@ pub struct TunSockets {
     device: SyncDevice,
     /// The first of the 65,536 addresses that the thread's NATs use.
     first_nat_ip: u32,
+    buffer: Vec<u8>,
 }
 
 impl TunSockets {
@@ -50,11 +52,12 @@ impl TunSockets {
             .mtu(MTU)
             .tx_queue_len(QUEUE_LENGTH)
             .build_sync()
-            .context("cannot create a TUN device")?;
+            .context("cannot create a device with /dev/net/tun")?;
         device.set_nonblocking(true)?;
         Ok(Self {
             device,
             first_nat_ip: device_ip + 1,
+            buffer: Vec::new(),
         })
     }
 
@@ -87,7 +90,7 @@ impl TunSockets {
         })
     }
 
-    fn send_datagram(&self, datagram: &Datagram) -> Result<()> {
+    fn send_datagram(&mut self, datagram: &Datagram) -> Result<()> {
         let (SocketAddr::V4(source), SocketAddr::V4(destination)) =
             (datagram.source, datagram.destination)
         else {
@@ -113,11 +116,12 @@ impl TunSockets {
             destination_ip,
         )?;
         ip.header_checksum = ip.calc_header_checksum();
-        self.device.send_vectored(&[
-            IoSlice::new(&ip.to_bytes()),
-            IoSlice::new(&udp.to_bytes()),
-            IoSlice::new(&datagram.payload),
-        ])?;
+        // One copy here costs less than a vectored write.
+        self.buffer.clear();
+        for part in [&ip.to_bytes()[..], &udp.to_bytes(), &datagram.payload] {
+            self.buffer.extend_from_slice(part);
+        }
+        self.device.send(&self.buffer)?;
         Ok(())
     }
 }
@@ -129,9 +133,13 @@ impl Sockets for TunSockets {
     }
 
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()> {
-        datagrams
-            .iter()
-            .try_for_each(|datagram| self.send_datagram(datagram))
+        for (index, datagram) in datagrams.iter().enumerate() {
+            if let Some(next) = datagrams.get(index + 1) {
+                prefetch_value(&next.payload[..]);
+            }
+            self.send_datagram(datagram)?;
+        }
+        Ok(())
     }
 
     fn receive_datagrams(&mut self, mut deliver: impl FnMut(Datagram)) -> Result<()> {

@@ -188,7 +188,7 @@ impl<'a> Shard<'a> {
                 continue;
             }
             self.fleet.visit_vehicles(now, || false);
-            while let Some((_, datagram)) = self.fleet.poll_arrival(now) {
+            self.fleet.deliver_arrivals(now, |_, datagram| {
                 if let Some(node) = self
                     .nodes
                     .iter_mut()
@@ -196,7 +196,7 @@ impl<'a> Shard<'a> {
                 {
                     node.receive(now, datagram);
                 }
-            }
+            });
         }
     }
 }

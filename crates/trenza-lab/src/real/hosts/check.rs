@@ -118,6 +118,9 @@ fn add_share(
     stats.thread_count += share.stats.thread_count;
     stats.lag_max_ms = stats.lag_max_ms.max(share.stats.lag_max_ms);
     stats.dropped_packets += share.stats.dropped_packets;
+    for (second, packet_count) in share.stats.late_packets {
+        *stats.late_packets.entry(second).or_default() += packet_count;
+    }
     Ok(())
 }
 
