@@ -31,7 +31,7 @@ const MAX_EARLY_PROBE_COUNT: u32 = 4;
 /// A client starts afresh after this long without an answer, since its NAT may have rebound it.
 const CLIENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this silence an unvalidated address is probably forged, and a server waits for its next packet.
-const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(6);
+const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(8);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The connection IDs that the transport parameters authenticate (RFC 9000 section 7.3).
@@ -448,10 +448,7 @@ impl Handshake {
     /// A client always has the timer armed, because the server may be blocked by its amplification
     /// limit (RFC 9002 section 6.2.2.1).
     pub(super) fn get_probe_deadline(&self) -> Instant {
-        let silence = self.last_ack_eliciting - self.last_progress.unwrap_or(self.start_time);
-        let is_unanswered = self.credit.is_some() && silence > SERVER_PROBE_PERIOD;
         if !self.has_credit()
-            || is_unanswered
             || self.is_unsent()
             || !(self.has_packets_in_flight() || self.side == Side::Client)
         {
@@ -465,7 +462,14 @@ impl Handshake {
             .last_progress
             .filter(|_| self.credit.is_none())
             .map_or(Duration::MAX, |_| MAX_PROBE_INTERVAL.max(timeout));
-        self.last_ack_eliciting + (timeout * (1 << self.probe_count.min(16))).min(max_interval)
+        let deadline =
+            self.last_ack_eliciting + (timeout * (1 << self.probe_count.min(16))).min(max_interval);
+        let silence = deadline - self.last_progress.unwrap_or(self.start_time);
+        if self.credit.is_some() && silence > SERVER_PROBE_PERIOD {
+            Instant::NEVER
+        } else {
+            deadline
+        }
     }
 
     pub(super) fn handle_probe_timeout(&mut self, now: Instant) {
