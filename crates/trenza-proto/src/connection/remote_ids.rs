@@ -57,6 +57,9 @@ impl Connection {
         index: usize,
         new: Option<RemoteId>,
     ) {
+        if let (Some(new), Some(slot)) = (new, self.ids.get_mut(self.paths[index].id)) {
+            slot.unpair_remote(new.sequence);
+        }
         if let Some(old) = std::mem::replace(&mut self.paths[index].remote_id, new) {
             self.retire_id(shared, self.paths[index].id, old);
         }

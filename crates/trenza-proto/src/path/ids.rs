@@ -254,6 +254,17 @@ impl IdSlot {
         Some(*remote)
     }
 
+    /// The ID with `sequence` has become the path's own, and is given to no candidate from now on.
+    pub(crate) fn unpair_remote(&mut self, sequence: u64) {
+        if let Some((_, usage)) = self
+            .remote
+            .iter_mut()
+            .find(|(remote, _)| remote.sequence == sequence)
+        {
+            *usage = Usage::Taken;
+        }
+    }
+
     /// The paired IDs, each with the sequence number of ours.
     pub(crate) fn iter_pairs(&self) -> impl Iterator<Item = (RemoteId, u32)> {
         self.remote

@@ -141,6 +141,21 @@ fn rebindings_of_a_probe_use_one_id_of_the_server() {
 }
 
 #[test]
+fn id_of_a_migrated_path_is_not_given_to_a_later_probe() {
+    let mut session = start_single_path(Side::Server);
+    session.send(&[build_new_id(2), build_new_id(3)]);
+    let [current, other] = [1, 2].map(|index| session.get_route(index));
+    session.reachable = [current].into();
+    send_probe(&mut session, current, 1);
+    session.run_for(10 * RTT);
+    assert_eq!(session.list_path_events().len(), 1);
+    send_probe(&mut session, current, 2);
+    send_probe(&mut session, other, 1);
+    assert_eq!(list_used_ids(&session, current), [1]);
+    assert_eq!(list_used_ids(&session, other), [2]);
+}
+
+#[test]
 fn client_keeps_its_last_ids_for_a_link_that_answers() {
     let mut session = start_probing_client();
     for _ in 0..20 {
