@@ -18,6 +18,7 @@ pub(super) struct ConnectionTable {
     pub(super) dirty: VecDeque<ConnectionHandle>,
     /// Connections with a packet that waits for no link.
     pub(super) urgent: VecDeque<ConnectionHandle>,
+    last_serial: Option<u64>,
 }
 
 impl ConnectionTable {
@@ -26,13 +27,17 @@ impl ConnectionTable {
     }
 
     /// The handle for the next `insert`, if connection IDs can name another connection.
-    pub(super) fn create_handle(&self, shared: &mut Shared) -> Option<ConnectionHandle> {
+    pub(super) fn create_handle(&mut self, shared: &mut Shared) -> Option<ConnectionHandle> {
         let slot = u32::try_from(self.slots.vacant_key())
             .ok()
             .filter(|slot| *slot <= MAX_SLOT)?;
+        // RFC 9000 section 10.3.2: no connection ID may repeat, which random serials would. The
+        // random start sets them apart from those of an earlier process with the same key.
+        let serial = self.last_serial.get_or_insert_with(|| shared.rng.random());
+        *serial = serial.wrapping_add(1) & SERIAL_MASK;
         Some(ConnectionHandle {
             slot,
-            serial: shared.rng.random::<u64>() & SERIAL_MASK,
+            serial: *serial,
         })
     }
 
