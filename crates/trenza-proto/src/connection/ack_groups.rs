@@ -5,10 +5,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
 
 use crate::link::LinkId;
 use crate::prefetch::prefetch_value;
 use crate::{Instant, PathId};
+
+/// A group leaves this much earlier if it can share a message with another packet.
+const EARLY_PERIOD: Duration = Duration::from_millis(30);
 
 /// A connection's slot, and its path. Either may be gone when the group is due.
 pub(crate) type AckMember = (u32, PathId);
@@ -42,6 +46,16 @@ impl AckGroups {
         if deadline < group.deadline {
             group.deadline = deadline;
             self.deadlines.push(Reverse((deadline, link)));
+        }
+    }
+
+    /// Makes the group of `link` expire `now`, if it would soon.
+    pub(super) fn expire_early(&mut self, link: LinkId, now: Instant) {
+        if let Some(group) = self.groups.get_mut(link.index())
+            && (now..now + EARLY_PERIOD).contains(&group.deadline)
+        {
+            group.deadline = now;
+            self.deadlines.push(Reverse((now, link)));
         }
     }
 

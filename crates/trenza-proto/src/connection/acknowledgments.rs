@@ -10,7 +10,6 @@ use super::packet::Packet;
 use super::{Connection, Shared};
 use crate::congestion::encode_timestamp;
 use crate::link::{BASE_MTU, LinkHealth};
-use crate::recovery::MAX_ACK_DELAY;
 use crate::scheduler::Ranking;
 use crate::wire::Frame;
 use crate::{Class, Instant, InterfaceConfig, PathId, Side, Transmit};
@@ -24,8 +23,8 @@ const YIELDING_ACK_DELAY: Duration = Duration::from_millis(300);
 
 /// A busy server lets this many times the requested number of packets share an acknowledgment.
 const BATCH_THRESHOLD_FACTOR: u32 = 3;
-/// A busy server pads acknowledgments to this length, since a segmented message needs equal datagrams.
-const BATCH_DATAGRAM_LENGTH: usize = 80;
+/// A busy server pads shorter payloads to this length, since a segmented message needs equal datagrams.
+const BATCH_PAYLOAD_LENGTH: usize = 62;
 
 impl Connection {
     /// Notes a packet that the path at `index` has to acknowledge.
@@ -46,12 +45,7 @@ impl Connection {
         received.insert(shared.now, number, is_ack_eliciting, policy);
         received.record_payload_length(payload_length);
         let (deadline, path) = (received.deadline(), &mut self.paths[index]);
-        // With a longer delay, a group could outlast the deadline of a later, shorter policy.
-        if !is_ack_eliciting
-            || deadline <= shared.now
-            || policy.max_delay > MAX_ACK_DELAY
-            || shared.side == Side::Client
-        {
+        if !is_ack_eliciting || deadline <= shared.now || shared.side == Side::Client {
             return;
         }
         if let Some(link) = path.link_id().filter(|_| !path.is_ack_grouped)
@@ -62,6 +56,28 @@ impl Connection {
                 .ack_groups
                 .add_member(link, deadline, (self.handle.slot, path.id));
         }
+    }
+
+    /// Lets the link's waiting acknowledgments follow `packet` in the same segmented message.
+    pub(super) fn join_ack_group(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        packet: &mut Packet<'_>,
+    ) {
+        let (path, length) = (&self.paths[index], packet.writer.position());
+        let Some(link) = path
+            .link_id()
+            .filter(|_| length > 0 && self.is_batching(shared))
+        else {
+            return;
+        };
+        if path.policy == InterfaceConfig::default() {
+            let (_, number_length) = path.sent.peek_number();
+            let padding = BATCH_PAYLOAD_LENGTH.saturating_sub(number_length + length);
+            packet.writer.pad(padding.min(packet.writer.remaining()));
+        }
+        shared.ack_groups.expire_early(link, shared.now);
     }
 
     /// Sends the acknowledgment of path `id`, whose group is due. Also returns whether that has left
@@ -140,14 +156,6 @@ impl Connection {
                         connection.write_first_stream_controls(packet);
                     }
                     connection.request_link_sample(shared, carrier, packet);
-                    if connection.is_batching(shared)
-                        && connection.paths[carrier].policy == InterfaceConfig::default()
-                    {
-                        packet.writer.pad(
-                            (packet.writer.remaining() + BATCH_DATAGRAM_LENGTH)
-                                .saturating_sub(BASE_MTU.into()),
-                        );
-                    }
                 },
             )
         });

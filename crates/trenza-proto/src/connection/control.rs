@@ -9,7 +9,7 @@ use super::packet::Packet;
 use super::{AUXILIARY_FLAG, Connection, Notice, Shared};
 use crate::connection_id::LocalId;
 use crate::path::IdState;
-use crate::recovery::{AckPolicy, SentFrame};
+use crate::recovery::SentFrame;
 use crate::wire::Frame;
 use crate::{Instant, PathId, Side};
 
@@ -161,12 +161,7 @@ impl Connection {
             Control::Ping | Control::LivenessCheck => Frame::Ping,
             Control::HandshakeDone => Frame::HandshakeDone,
             Control::NewToken | Control::ObservedAddress => return None,
-            Control::AckFrequency => Frame::AckFrequency {
-                sequence: 0,
-                threshold: AckPolicy::REQUESTED.threshold.into(),
-                max_delay_us: self.peer.max_ack_delay.as_micros() as u64,
-                reordering: AckPolicy::REQUESTED.reordering.into(),
-            },
+            Control::AckFrequency => self.build_ack_frequency(),
             Control::NewId { path, sequence } => {
                 self.ids.get(path).filter(|slot| slot.is_issued(sequence))?;
                 let id = shared.codec.encode(LocalId {
@@ -239,7 +234,7 @@ impl Connection {
                 .push_back((self.handle, Notice::InstanceAcknowledged)),
             _ => {}
         }
-        if control != Control::MaxPathId {
+        if !matches!(control, Control::MaxPathId | Control::AckFrequency) {
             // A copy may have been queued when the packet was overdue.
             self.control.remove(control);
         }

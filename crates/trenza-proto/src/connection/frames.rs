@@ -4,18 +4,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::close::decode_close;
-use super::establish::MIN_ACK_DELAY;
 use super::memory::MEMORY_UNIT;
 use super::receive::Arrival;
 use super::{AUXILIARY_FLAG, Connection, Notice, Shared};
 use crate::path::{IdState, RemoteId};
-use crate::recovery::AckPolicy;
 use crate::stream::Accepted;
 use crate::wire::{Frame, StreamFrame};
 use crate::{ConnectionError, ConnectionEvent, ErrorCode, PathId, Side, StreamId, TransportError};
-
-/// Values of `max_ack_delay` from here on are invalid (RFC 9000 section 18.2).
-const ACK_DELAY_LIMIT: Duration = Duration::from_millis(1 << 14);
 
 pub(super) fn reject_frame(frame: &Frame<'_>, reason: &str) -> TransportError {
     let frame_type = frame.frame_type();
@@ -268,30 +263,6 @@ impl Connection {
             *release_time = (*release_time).min(shared.now + retention);
         }
         self.timers.path_release = self.ids.next_release_time();
-    }
-
-    fn handle_ack_frequency(
-        &mut self,
-        sequence: u64,
-        threshold: u64,
-        max_delay: Duration,
-        reordering: u64,
-    ) -> Result<(), TransportError> {
-        if !(MIN_ACK_DELAY..ACK_DELAY_LIMIT).contains(&max_delay) {
-            return Err(report_violation(format!(
-                "requested max_ack_delay {max_delay:?} is outside {MIN_ACK_DELAY:?} to {ACK_DELAY_LIMIT:?}"
-            )));
-        }
-        if sequence >= self.peer.next_ack_policy_sequence {
-            self.peer.next_ack_policy_sequence = sequence + 1;
-            let narrow = |value: u64| value.min(u16::MAX.into()) as u32;
-            self.peer.ack_policy = AckPolicy {
-                threshold: narrow(threshold),
-                reordering: narrow(reordering),
-                max_delay,
-            };
-        }
-        Ok(())
     }
 
     /// A changed address means that the NAT has rebound the link. The server learns the new address

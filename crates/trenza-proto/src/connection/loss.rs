@@ -238,12 +238,7 @@ impl Connection {
 
     /// Time after sending at which `packet` should have been acknowledged.
     fn get_ack_timeout(&self, path: &Path, link: &Link, packet: &SentPacket) -> Duration {
-        let timeout = link.probe_timeout()
-            + if packet.requests_immediate_ack {
-                Duration::ZERO
-            } else {
-                self.peer.max_ack_delay
-            };
+        let timeout = link.probe_timeout() + packet.get_ack_delay(self.peer.max_ack_delay);
         timeout
             + path.get_backoff(timeout)
             + link.overload.get_ack_allowance(packet.info.time, &link.rtt)

@@ -1,5 +1,6 @@
 //! One connection. Its state is declared here; each submodule handles one kind of input or output.
 
+mod ack_frequency;
 mod ack_groups;
 mod acknowledgments;
 mod addresses;
@@ -261,6 +262,9 @@ impl Connection {
                 return;
             }
             self.rescue.scan_early(shared.now);
+        }
+        if self.is_batching(shared) && self.is_established() {
+            self.request_long_ack_delay();
         }
         self.watch_streams(shared);
         self.account_memory(shared);

@@ -4,7 +4,7 @@ use super::{Connection, Shared};
 use crate::congestion::SentInfo;
 use crate::crypto::{Level, TAG_LENGTH};
 use crate::qlog::PacketId;
-use crate::recovery::{SentFrames, SentPacket};
+use crate::recovery::{AckTiming, SentFrames, SentPacket};
 use crate::wire::{Frame, Writer, write_short_header};
 
 /// The largest header and the authentication tag.
@@ -110,17 +110,17 @@ impl Connection {
         let fill = |connection: &mut Self, shared: &mut Shared, packet: &mut Packet<'_>| {
             fill(connection, shared, packet);
             connection.report_overload(shared, link_id, packet);
+            connection.join_ack_group(shared, index, packet);
         };
         let sealed = self.write_packet(shared, index, None, buffer, fill)?;
         let (now, link) = (shared.now, &mut shared.links[link_id]);
         link.on_packet_sent(now, sealed.length);
         if sealed.is_ack_eliciting {
             let size = sealed.length as u16;
-            link.bytes_since_immediate_ack = if sealed.requests_immediate_ack {
-                0
-            } else {
-                link.bytes_since_immediate_ack + u64::from(size)
-            };
+            link.bytes_since_immediate_ack += u64::from(size);
+            if sealed.requests_immediate_ack {
+                (link.bytes_since_immediate_ack, link.last_immediate_ack) = (0, now);
+            }
             let info = SentInfo {
                 time: now,
                 size,
@@ -138,7 +138,11 @@ impl Connection {
                 is_in_flight,
                 frames: sealed.frames,
                 key_generation: self.keys.as_ref()?.generation(),
-                requests_immediate_ack: sealed.requests_immediate_ack,
+                ack_timing: if sealed.requests_immediate_ack {
+                    AckTiming::Immediate
+                } else {
+                    AckTiming::Delayed
+                },
                 is_mtu_probe: size > link.mtu.current(),
             });
             self.timers.on_ack_eliciting_sent(now);

@@ -5,7 +5,7 @@ use tracing::trace;
 use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
 use super::schedule::can_announce;
 use super::{Connection, Shared};
-use crate::link::{BASE_MTU, Link, LinkHealth, LinkId};
+use crate::link::{BASE_MTU, LinkHealth, LinkId};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
 use crate::stream::{ChunkRequest, SentStreamFrame};
@@ -17,8 +17,6 @@ const IPV6_EXTRA_HEADER: u16 = 20;
 const STREAM_PACKET_OVERHEAD: u64 = 64;
 /// A packet with less room left is padded, so that the next can share its segmentation batch.
 const MAX_BATCH_PADDING: usize = 32;
-/// With a smaller window, waiting for the peer's acknowledgment threshold would leave the link idle.
-const SMALL_WINDOW_PACKETS: u64 = 40;
 
 /// From a new address, a probe with this payload earns the server the credit for two challenges.
 const RECOVERY_PROBE_PAYLOAD: usize = 12;
@@ -211,7 +209,7 @@ impl Connection {
         let empty_room = packet.writer.remaining();
         self.write_announcement(shared, index, packet);
         self.write_pending_acks(shared, index, packet);
-        if skip.is_some() && needs_prompt_ack(&shared.links[turn.link]) {
+        if skip.is_some() && self.needs_prompt_ack(shared.now, &shared.links[turn.link]) {
             self.write_ack_request(packet);
         }
         if has_copies || (skip.is_some() && self.streams.backlog(class) > 0) {
@@ -280,14 +278,4 @@ impl Connection {
                 .saturating_sub(FRAME_HEADER),
         )
     }
-}
-
-/// Whether the next packet should be acknowledged without delay.
-fn needs_prompt_ack(link: &Link) -> bool {
-    let (window, mtu) = (link.congestion.window(), u64::from(link.mtu.current()));
-    let fills_window = link.congestion.bytes_in_flight() + 2 * mtu > window;
-    let is_starved = fills_window
-        && window < SMALL_WINDOW_PACKETS * mtu
-        && link.bytes_since_immediate_ack >= window / 4;
-    is_starved || link.health.state() == LinkHealth::Suspect
 }

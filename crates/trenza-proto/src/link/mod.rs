@@ -128,6 +128,7 @@ pub(crate) struct Link {
     pub(crate) needs_padded_challenge: bool,
     /// Bytes sent since a packet last asked for an immediate acknowledgment.
     pub(crate) bytes_since_immediate_ack: u64,
+    pub(crate) last_immediate_ack: Instant,
     /// Since when data has been waiting without interruption; `NEVER` while none is.
     pub(crate) busy_since: Instant,
     /// When the link last started to work.
@@ -177,6 +178,7 @@ impl Link {
             next_recheck: Instant::ZERO,
             needs_padded_challenge: false,
             bytes_since_immediate_ack: 0,
+            last_immediate_ack: now,
             busy_since: Instant::NEVER,
             working_since: Instant::ZERO,
             sent_bytes: 0,

@@ -19,6 +19,10 @@ fn start_network(idle_count: usize) -> Network {
     network
 }
 
+fn count_sent(network: &Network) -> u64 {
+    network.nodes[0].workers[0].stats().sent_datagrams
+}
+
 #[test]
 fn upload_keeps_its_rate_with_fewer_acknowledgments() {
     let [(idle_rate, idle_count), (busy_rate, busy_count)] =
@@ -27,7 +31,6 @@ fn upload_keeps_its_rate_with_fewer_acknowledgments() {
             let pair = network.connect(Class::Bulk);
             let mut feed = Feed::start_transfer(&mut network, pair, true);
             measure_rate(&mut network, &mut feed, Duration::from_secs(3));
-            let count_sent = |network: &Network| network.nodes[0].workers[0].stats().sent_datagrams;
             let before = count_sent(&network);
             let rate = measure_rate(&mut network, &mut feed, Duration::from_secs(10));
             (rate, count_sent(&network) - before)
@@ -40,6 +43,35 @@ fn upload_keeps_its_rate_with_fewer_acknowledgments() {
         busy_count < idle_count * 3 / 4,
         "{busy_count} of {idle_count} datagrams"
     );
+}
+
+#[test]
+fn feed_causes_fewer_acknowledgments() {
+    let [idle_count, busy_count] = [1, BUSY_CONNECTION_COUNT].map(|idle_count| {
+        let mut network = start_network(idle_count);
+        let pair = network.connect(Class::Realtime);
+        let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+        run_feeds(&mut network, &mut feeds, Duration::from_secs(1));
+        let before = count_sent(&network);
+        run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+        count_sent(&network) - before
+    });
+    assert!(
+        busy_count < idle_count * 2 / 3,
+        "{busy_count} of {idle_count} datagrams"
+    );
+}
+
+#[test]
+fn upload_leaves_a_failed_link_without_the_long_acknowledgment_delay() {
+    let mut network = start_network(BUSY_CONNECTION_COUNT);
+    let pair = network.connect(Class::Bulk);
+    let mut feeds = [Feed::start_transfer(&mut network, pair, true)];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+    network.set_black_hole(0, true);
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(2));
+    let gap = feeds[0].worst_gap;
+    assert!(gap < milliseconds(100), "{gap:?}");
 }
 
 #[test]
@@ -58,8 +90,8 @@ fn grouped_acknowledgments_are_sent_within_the_delay() {
     let mut network = start_network(BUSY_CONNECTION_COUNT);
     let pairs = [(); 40].map(|()| network.connect(Class::Standard));
     network.run_for(Duration::from_secs(3));
-    // The faster link's RTT, the acknowledgment delay, and the time to serialize the packets.
-    let bound = milliseconds(30 + 25 + 3);
+    // The faster link's RTT, the negotiated acknowledgment delay, and the time to serialize the packets.
+    let bound = milliseconds(30 + 75 + 3);
     let mut writes = Vec::new();
     for step in 0..3 * pairs.len() {
         if let Some(pair) = pairs.get(step) {
@@ -77,5 +109,14 @@ fn grouped_acknowledgments_are_sent_within_the_delay() {
                 );
             }
         }
+    }
+    for pair in pairs {
+        assert_eq!(
+            network
+                .borrow_client(pair.client)
+                .stats()
+                .retransmitted_bytes,
+            0
+        );
     }
 }

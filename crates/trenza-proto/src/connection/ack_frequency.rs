@@ -1,0 +1,85 @@
+//! How often each end asks the other to acknowledge (ACK frequency sections 4 and 5).
+//!
+//! Acknowledgments take a third of a busy server's time. It therefore asks for a longer delay, and
+//! our client answers by asking for the same. A sender that depends on prompt feedback keeps the
+//! usual interval with IMMEDIATE_ACK frames. See `journal/acknowledgment-delay.md`.
+
+use std::time::Duration;
+
+use super::establish::MIN_ACK_DELAY;
+use super::{Connection, Control};
+use crate::link::{Link, LinkHealth};
+use crate::recovery::{AckPolicy, MAX_ACK_DELAY};
+use crate::wire::Frame;
+use crate::{ErrorCode, Instant, TransportError};
+
+/// Values of `max_ack_delay` from here on are invalid (RFC 9000 section 18.2).
+const ACK_DELAY_LIMIT: Duration = Duration::from_millis(1 << 14);
+/// With a smaller window, waiting for the peer's acknowledgment threshold would leave the link idle.
+const SMALL_WINDOW_PACKETS: u64 = 40;
+/// What a busy server and its clients ask of each other.
+const LONG_ACK_DELAY: Duration = Duration::from_millis(75);
+
+impl Connection {
+    /// Asks a peer that is known to bear it for the long delay, once.
+    pub(super) fn request_long_ack_delay(&mut self) {
+        let peer = &mut self.peer;
+        if peer.fleet_extension && peer.ack_frequency && peer.max_ack_delay < LONG_ACK_DELAY {
+            peer.max_ack_delay = LONG_ACK_DELAY;
+            self.control.push(Control::AckFrequency);
+        }
+    }
+
+    pub(super) fn build_ack_frequency(&self) -> Frame<'static> {
+        Frame::AckFrequency {
+            sequence: (self.peer.max_ack_delay == LONG_ACK_DELAY).into(),
+            threshold: AckPolicy::REQUESTED.threshold.into(),
+            max_delay_us: self.peer.max_ack_delay.as_micros() as u64,
+            reordering: AckPolicy::REQUESTED.reordering.into(),
+        }
+    }
+
+    pub(super) fn handle_ack_frequency(
+        &mut self,
+        sequence: u64,
+        threshold: u64,
+        max_delay: Duration,
+        reordering: u64,
+    ) -> Result<(), TransportError> {
+        if !(MIN_ACK_DELAY..ACK_DELAY_LIMIT).contains(&max_delay) {
+            return Err(ErrorCode::PROTOCOL_VIOLATION.with_reason(format!(
+                "requested max_ack_delay {max_delay:?} is outside {MIN_ACK_DELAY:?} to {ACK_DELAY_LIMIT:?}"
+            )));
+        }
+        if sequence >= self.peer.next_ack_policy_sequence {
+            self.peer.next_ack_policy_sequence = sequence + 1;
+            let narrow = |value: u64| value.min(u16::MAX.into()) as u32;
+            self.peer.ack_policy = AckPolicy {
+                threshold: narrow(threshold),
+                reordering: narrow(reordering),
+                max_delay,
+            };
+            if max_delay == LONG_ACK_DELAY {
+                self.request_long_ack_delay();
+            }
+            // A group may outlast the new delay.
+            self.paths
+                .iter_mut()
+                .for_each(|path| path.is_ack_grouped = false);
+        }
+        Ok(())
+    }
+
+    /// Whether the next packet with data on `link` should be acknowledged without delay.
+    pub(super) fn needs_prompt_ack(&self, now: Instant, link: &Link) -> bool {
+        let (window, mtu) = (link.congestion.window(), u64::from(link.mtu.current()));
+        let fills_window = link.congestion.bytes_in_flight() + 2 * mtu > window;
+        let is_starved = fills_window
+            && window < SMALL_WINDOW_PACKETS * mtu
+            && link.bytes_since_immediate_ack >= window / 4;
+        let needs_feedback = self.peer.max_ack_delay > MAX_ACK_DELAY
+            && (self.has_single_link || fills_window || now - link.busy_since >= MAX_ACK_DELAY)
+            && now - link.last_immediate_ack >= MAX_ACK_DELAY;
+        is_starved || needs_feedback || link.health.state() == LinkHealth::Suspect
+    }
+}
