@@ -48,9 +48,8 @@ struct Core {
     connections: ConnectionTable,
     timers: TimerQueue,
     responses: receive::Responses,
-    /// The messages of the batch that have yet to be handled.
-    arrivals: VecDeque<Option<prefetch::Target>>,
-    /// The latest short header's connection ID, which the next datagram of a message repeats.
+    arrivals: VecDeque<Option<prefetch::Arrival>>,
+    /// The latest packet's connection ID, which the next one often repeats.
     latest_id: Option<([u8; LOCAL_ID_LENGTH], LocalId)>,
 }
 
@@ -140,6 +139,11 @@ impl Endpoint {
         if let (Role::Server(_), shared) = (&self.role, &mut self.core.shared) {
             shared.load.set_backlog(shared.now, has_backlog);
         }
+    }
+
+    /// Server: whether the worker has so many connections that it trades some delay for CPU time.
+    pub fn is_busy(&self) -> bool {
+        self.core.shared.load.is_busy()
     }
 
     /// When to call [`handle_timeout`](Self::handle_timeout). The time may already have passed.

@@ -5,6 +5,8 @@ use smallvec::SmallVec;
 use super::{Core, Endpoint};
 use crate::PathId;
 use crate::connection::{Access, PREFETCH_DEPTH};
+use crate::connection_id::{LOCAL_ID_LENGTH, LocalId};
+use crate::wire::find_short_destination;
 
 /// Connections whose state fits the second-level cache with room to spare.
 pub(super) const PREFETCH_BATCH: usize = 64;
@@ -16,6 +18,12 @@ const MIN_DATA_LENGTH: usize = 100;
 /// A connection's slot, and what it is about to do.
 pub(super) type Target = (u32, Access);
 
+/// A message of the batch that has yet to be handled.
+pub(super) struct Arrival {
+    id: ([u8; LOCAL_ID_LENGTH], LocalId),
+    target: Target,
+}
+
 impl Endpoint {
     /// Optional: speeds up passing a batch of messages to [`handle_datagram`](Self::handle_datagram).
     /// Takes the first datagram of each.
@@ -26,26 +34,34 @@ impl Endpoint {
             return;
         }
         for datagram in datagrams {
-            let target = core
-                .decode_short_header(datagram)
-                .map(|local| match datagram.len() {
-                    MIN_DATA_LENGTH.. => (local.handle.slot, Access::Data(local.path)),
-                    _ => (local.handle.slot, Access::Any),
-                });
-            core.arrivals.push_back(target);
+            let arrival = find_short_destination(datagram).and_then(|id| {
+                let local = core.shared.codec.decode_bytes(id)?;
+                let access = match datagram.len() {
+                    MIN_DATA_LENGTH.. => Access::Data(local.path),
+                    _ => Access::Any,
+                };
+                Some(Arrival {
+                    id: (*id, local),
+                    target: (local.handle.slot, access),
+                })
+            });
+            core.arrivals.push_back(arrival);
         }
         // A loop of its own, so that the cache misses on the table overlap.
-        for target in &mut core.arrivals {
-            target.take_if(|(slot, _)| core.connections.find_by_slot(*slot).is_none());
+        for arrival in &mut core.arrivals {
+            arrival.take_if(|arrival| core.connections.find_by_slot(arrival.target.0).is_none());
         }
-        core.prefetch_batch(core.arrivals.iter().take(PREFETCH_DEPTH).flatten().copied());
+        let first = core.arrivals.iter().take(PREFETCH_DEPTH).flatten();
+        core.prefetch_batch(first.map(|arrival| arrival.target));
     }
 
     /// Call before each message of the batch that [`start_prefetch`](Self::start_prefetch) was given.
     pub fn advance_prefetch(&mut self) {
-        self.core.arrivals.pop_front();
-        self.core
-            .prefetch_ahead(|index| *self.core.arrivals.get(index)?);
+        let core = &mut self.core;
+        if let Some(Some(arrival)) = core.arrivals.pop_front() {
+            core.latest_id = Some(arrival.id);
+        }
+        core.prefetch_ahead(|index| Some(core.arrivals.get(index)?.as_ref()?.target));
     }
 }
 

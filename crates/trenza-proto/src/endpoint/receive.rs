@@ -10,8 +10,7 @@ use crate::connection_id::{LOCAL_ID_LENGTH, LocalId};
 use crate::crypto::Level;
 use crate::link::BASE_MTU;
 use crate::wire::{
-    ConnectionId, Header, ParsedPacket, ResetToken, find_short_destination, parse_packet,
-    write_version_negotiation,
+    ConnectionId, Header, ParsedPacket, ResetToken, parse_packet, write_version_negotiation,
 };
 use crate::{ConnectionError, ConnectionHandle, Instant, Route, Side, Transmit};
 
@@ -92,9 +91,6 @@ impl Endpoint {
             .map(|token| ResetToken(*token));
         let mut offset = 0;
         let mut is_recognized = false;
-        if let Some(is_accepted) = self.core.deliver_short_datagram(route, datagram) {
-            (offset, is_recognized) = (datagram_length, is_accepted);
-        }
         while offset < datagram_length
             && let Some(parsed) = parse_packet(&datagram[offset..], LOCAL_ID_LENGTH)
         {
@@ -150,7 +146,7 @@ impl Endpoint {
             // RFC 9000 section 14.1.
             return Outcome::Dropped;
         }
-        let decoded = self.core.shared.codec.decode(&destination);
+        let decoded = self.core.decode_destination(&destination);
         let local = decoded.filter(|local| {
             self.core
                 .connections
@@ -193,8 +189,8 @@ impl Endpoint {
 }
 
 impl Core {
-    pub(super) fn decode_short_header(&mut self, datagram: &[u8]) -> Option<LocalId> {
-        let id = find_short_destination(datagram)?;
+    fn decode_destination(&mut self, id: &ConnectionId) -> Option<LocalId> {
+        let id: &[u8; LOCAL_ID_LENGTH] = (&**id).try_into().ok()?;
         if self
             .latest_id
             .as_ref()
@@ -205,29 +201,8 @@ impl Core {
         self.latest_id.map(|(_, local)| local)
     }
 
-    /// Handles `datagram` if it is a 1-RTT packet of an established connection, and returns whether
-    /// it was accepted.
-    fn deliver_short_datagram(&mut self, route: Route, datagram: &mut [u8]) -> Option<bool> {
-        let local = self.decode_short_header(datagram)?;
-        let connection = self
-            .connections
-            .get_mut(local.handle)
-            .filter(|connection| connection.is_established())?;
-        let reception = connection.handle_short_packet(
-            &mut self.shared,
-            route,
-            local,
-            datagram,
-            1 + LOCAL_ID_LENGTH,
-        );
-        if reception != Reception::Complete {
-            self.connections.modify(local.handle);
-        }
-        Some(reception != Reception::Dropped)
-    }
-
     fn deliver_packet(&mut self, local: LocalId, input: &mut Input<'_>) -> bool {
-        let Some(connection) = self.connections.modify(local.handle) else {
+        let Some(connection) = self.connections.get_mut(local.handle) else {
             return false;
         };
         let (shared, route) = (&mut self.shared, input.route);
@@ -241,10 +216,12 @@ impl Core {
             input.parsed.packet_number_offset,
         );
         let is_handshake_route = connection.credit_handshake(route, credited_length);
-        match &input.parsed.header {
+        let is_accepted = match &input.parsed.header {
             Header::Short { .. } => {
-                connection.handle_short_packet(shared, route, local, packet, number_offset)
-                    != Reception::Dropped
+                match connection.handle_short_packet(shared, route, local, packet, number_offset) {
+                    Reception::Complete => return true,
+                    reception => reception != Reception::Dropped,
+                }
             }
             _ if !is_handshake_route => false,
             // RFC 9000 section 17.2.2: a server's Initial packet has no token.
@@ -285,7 +262,9 @@ impl Core {
                 is_valid
             }
             _ => false,
-        }
+        };
+        self.connections.modify(local.handle);
+        is_accepted
     }
 
     /// RFC 9000 sections 5.2.2 and 6.1.

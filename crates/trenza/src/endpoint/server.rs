@@ -13,7 +13,7 @@ use crate::config::MAX_WORKER_COUNT;
 use crate::credentials::{Guard, TlsSettings};
 use crate::io::{Backend, UdpIo, register_reader};
 use crate::secret::load_secret;
-use crate::worker::{Command, Driver, Handler, Inbox, Moderator, Server, Worker, create_inbox};
+use crate::worker::{Command, Driver, Handler, Inbox, Server, Worker, create_inbox};
 use crate::{Connection, Credentials, EndpointError, ServerConfig};
 
 /// What lives until the last of a server's threads has ended.
@@ -176,12 +176,8 @@ fn start_worker(
     socket: Backend,
     commands: mpsc::Receiver<Command>,
 ) -> io::Result<()> {
-    let moderator = Arc::new(Moderator::default());
-    let (park_moderator, unpark_moderator) = (moderator.clone(), moderator.clone());
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(move || park_moderator.pause_thread())
-        .on_thread_unpark(move || unpark_moderator.record_wake())
         .thread_name("trenza-blocking")
         .build()?;
     // Unlike dropping, this waits for no blocking task and is allowed inside another runtime.
@@ -194,7 +190,6 @@ fn start_worker(
             Server {
                 inboxes: group.inboxes.clone(),
                 handler: group.handler.clone(),
-                moderator,
             },
         );
         driver

@@ -8,7 +8,11 @@ use trenza_proto::Steering;
 use super::{DatagramIo, ReceiveBatch, SendBatch, UdpIo};
 
 /// What a worker sends and receives through.
-pub(crate) struct Backend(Box<dyn DatagramIo + Send + Sync>);
+pub(crate) struct Backend {
+    io: Box<dyn DatagramIo + Send + Sync>,
+    /// The full-size packets that can wait to be received.
+    pub packet_capacity: usize,
+}
 
 impl Backend {
     /// Adds AF_XDP on the interface `name` to the sockets of a server's workers.
@@ -19,7 +23,13 @@ impl Backend {
         steering: &Steering,
     ) -> io::Result<Vec<Self>> {
         let workers = super::xdp::XdpIo::attach_group(name, sockets, steering)?;
-        Ok(workers.into_iter().map(|io| Self(Box::new(io))).collect())
+        Ok(workers
+            .into_iter()
+            .map(|io| Self {
+                io: Box::new(io),
+                packet_capacity: super::xdp::RECEIVE_FRAME_COUNT as usize,
+            })
+            .collect())
     }
 
     #[cfg(not(feature = "xdp"))]
@@ -31,22 +41,25 @@ impl Backend {
 
 impl From<UdpIo> for Backend {
     fn from(socket: UdpIo) -> Self {
-        Self(Box::new(socket))
+        Self {
+            packet_capacity: socket.get_packet_capacity(),
+            io: Box::new(socket),
+        }
     }
 }
 
 impl DatagramIo for Backend {
     fn receive(&mut self, batch: &mut ReceiveBatch) -> io::Result<usize> {
-        self.0.receive(batch)
+        self.io.receive(batch)
     }
 
     fn send(&mut self, batch: &mut SendBatch) -> io::Result<()> {
-        self.0.send(batch)
+        self.io.send(batch)
     }
 }
 
 impl AsRawFd for Backend {
     fn as_raw_fd(&self) -> RawFd {
-        self.0.as_raw_fd()
+        self.io.as_raw_fd()
     }
 }

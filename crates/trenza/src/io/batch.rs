@@ -69,6 +69,13 @@ impl ReceiveBatch {
         self.messages.len()
     }
 
+    /// The number of datagrams received.
+    pub fn count_datagrams(&self) -> usize {
+        let count_segments =
+            |message: &Message| message.length.div_ceil(message.segment_size.max(1));
+        self.messages.iter().map(count_segments).sum()
+    }
+
     /// Whether every slot was used, so that more datagrams may be waiting.
     pub fn is_full(&self) -> bool {
         self.messages.len() == self.slot_count

@@ -7,7 +7,7 @@ use std::{io, mem, ptr};
 
 use libc::{c_int, iovec, mmsghdr, msghdr, sock_filter, sockaddr_in, sockaddr_in6};
 use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use tokio::io::unix::{AsyncFd, AsyncFdRegisterError};
 
 use super::batch::{Message, RECEIVE_SLOT_LENGTH, ReceiveBatch, SendBatch};
 use super::{Addresses, Backend};
@@ -296,6 +296,13 @@ unsafe impl DescriptorOwner for Backend {}
 
 /// Registers `owner` with the current runtime, for reading.
 pub fn register_reader<T: DescriptorOwner>(owner: T) -> io::Result<AsyncFd<T>> {
+    Ok(try_register_reader(owner)?)
+}
+
+/// Like [`register_reader`], but the error contains `owner`.
+pub fn try_register_reader<T: DescriptorOwner>(
+    owner: T,
+) -> Result<AsyncFd<T>, AsyncFdRegisterError<T>> {
     // SAFETY: `DescriptorOwner` keeps the descriptor open, and no caller swaps the inner value.
-    Ok(unsafe { AsyncFd::register_with_interest(owner, Interest::READABLE) }?)
+    unsafe { AsyncFd::register_with_interest(owner, Interest::READABLE) }
 }

@@ -9,6 +9,9 @@ use socket2::{Domain, SockRef, Socket, Type};
 use super::system::{Headers, attach_group_filter, set_option};
 use super::{DatagramIo, ReceiveBatch, SendBatch};
 
+/// What Linux charges to a socket's buffer for a full-size packet.
+const PACKET_BUFFER_SIZE: usize = 2304;
+
 /// How to open a [`UdpIo`].
 #[derive(Clone, Debug)]
 pub struct SocketOptions {
@@ -113,6 +116,11 @@ impl UdpIo {
     /// The bound address, with the port that the kernel chose.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// The full-size packets that the receive buffer holds.
+    pub(super) fn get_packet_capacity(&self) -> usize {
+        SockRef::from(self).recv_buffer_size().unwrap_or(0) / PACKET_BUFFER_SIZE
     }
 
     fn bound_ip(&self) -> Option<IpAddr> {

@@ -10,10 +10,11 @@ use std::time::Duration;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
-use trenza_proto::{Families, Handover, Instant, InterfaceId, Route};
+use trenza_proto::{Endpoint, Families, Handover, Instant, InterfaceId, Route};
 
+use super::moderation::Moderator;
 use super::sockets::Sockets;
-use super::{Delivery, Moderator, Phase, State, Worker};
+use super::{Delivery, Phase, State, Worker};
 use crate::Connection;
 use crate::io::{Backend, ReceiveBatch};
 
@@ -46,6 +47,10 @@ pub(crate) struct Driver {
     deliveries: Vec<Delivery>,
     timer: Pin<Box<Sleep>>,
     server: Option<Server>,
+    /// Only a server pauses.
+    moderator: Moderator,
+    /// When to read the socket next, while it is polled.
+    poll_time: Option<Instant>,
 }
 
 /// What only a server's driver has.
@@ -53,7 +58,6 @@ pub(crate) struct Server {
     /// Indexed by worker.
     pub inboxes: Arc<[Inbox]>,
     pub handler: Handler,
-    pub moderator: Arc<Moderator>,
 }
 
 impl Driver {
@@ -72,11 +76,14 @@ impl Driver {
             deliveries: Vec::new(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             server: None,
+            moderator: Moderator::default(),
+            poll_time: None,
         }
     }
 
     /// Makes it one of a server's workers.
     pub fn serve(&mut self, socket: AsyncFd<Backend>, server: Server) {
+        self.moderator = Moderator::new(socket.get_ref().packet_capacity);
         self.sockets.replace_socket(InterfaceId(0), Some(socket));
         self.sockets.is_server = true;
         self.server = Some(server);
@@ -95,8 +102,11 @@ impl Driver {
     /// Does a bounded amount of each kind of work. `Continue` means that some is left.
     fn poll_step(&mut self, context: &mut Context) -> Poll<ControlFlow<()>> {
         let worker = self.worker.clone();
+        let is_paused = self
+            .poll_time
+            .is_some_and(|time| worker.read_clock() < time);
         let (mut is_busy, mut has_input_backlog) = (false, false);
-        for interface in self.sockets.interface_ids() {
+        for interface in self.sockets.interface_ids().filter(|_| !is_paused) {
             let Poll::Ready(has_more) =
                 self.sockets
                     .poll_receive(context, interface, &mut self.received)
@@ -104,29 +114,11 @@ impl Driver {
                 continue;
             };
             has_input_backlog |= has_more;
-            if let Some(server) = &self.server {
-                server
-                    .moderator
-                    .count_messages(self.received.message_count());
-            }
             let (mut state, now) = worker.lock();
             // A connection that was handed over must arrive before the datagrams that follow it.
             is_busy |= self.handle_commands(context, &mut state, now);
-            state
-                .endpoint
-                .start_prefetch(self.received.first_datagrams());
-            for (addresses, datagrams) in self.received.iter_messages() {
-                state.endpoint.advance_prefetch();
-                let local_ip = addresses.local_ip.filter(|_| self.server.is_some());
-                let route = Route {
-                    interface,
-                    local_ip,
-                    remote: addresses.remote,
-                };
-                for datagram in datagrams {
-                    state.endpoint.handle_datagram(now, route, datagram);
-                }
-            }
+            self.handle_messages(&mut state.endpoint, now, interface);
+            is_busy |= self.server.is_some() && self.plan_next_read(&state.endpoint, now, has_more);
         }
 
         let (mut state, now) = worker.lock();
@@ -155,6 +147,8 @@ impl Driver {
             deadline = deadline.min(stop_deadline);
         }
         is_busy |= deadline <= now;
+        // Later timers wait for the end of a pause too.
+        let deadline = self.poll_time.unwrap_or(deadline);
         state.driver = (!is_busy).then(|| context.waker().clone());
         drop(state);
 
@@ -167,6 +161,35 @@ impl Driver {
         } else {
             Poll::Pending
         }
+    }
+
+    fn handle_messages(&mut self, endpoint: &mut Endpoint, now: Instant, interface: InterfaceId) {
+        endpoint.start_prefetch(self.received.first_datagrams());
+        for (addresses, datagrams) in self.received.iter_messages() {
+            endpoint.advance_prefetch();
+            let route = Route {
+                interface,
+                local_ip: addresses.local_ip.filter(|_| self.server.is_some()),
+                remote: addresses.remote,
+            };
+            for datagram in datagrams {
+                endpoint.handle_datagram(now, route, datagram);
+            }
+        }
+    }
+
+    /// Returns true if the socket is no longer polled, and has yet to be given the task's waker.
+    fn plan_next_read(&mut self, endpoint: &Endpoint, now: Instant, has_more: bool) -> bool {
+        let moderator = &mut self.moderator;
+        moderator.needs_short_pause |=
+            std::mem::take(&mut self.sockets.has_sent_data) || !endpoint.is_busy();
+        moderator.record_read(now, self.received.count_datagrams(), !has_more);
+        let (pause_end, was_polled) = (moderator.pause_end(), self.poll_time.is_some());
+        let is_polled = self
+            .sockets
+            .set_polling(InterfaceId(0), pause_end.is_some());
+        self.poll_time = is_polled.then(|| pause_end.unwrap_or(now));
+        was_polled && !is_polled
     }
 
     /// Returns whether there were any, in which case the inbox must be polled again.

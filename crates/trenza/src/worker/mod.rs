@@ -18,7 +18,6 @@ use trenza_proto::{self as proto, Class, ConnectionHandle, ConnectionRef, DialId
 use crate::{Connection, ConnectionError, PeerIdentity};
 
 pub(crate) use driver::{Command, Driver, Handler, Inbox, Server, create_inbox};
-pub(crate) use moderation::Moderator;
 pub(crate) use table::{Entry, SendEnd, Topic};
 
 /// How long a stopping worker keeps trying to send its closes.
@@ -95,10 +94,11 @@ impl Worker {
 
     /// Reads the clock after locking, so that the protocol's time never goes backwards.
     pub fn lock(&self) -> (MutexGuard<'_, State>, Instant) {
-        (
-            self.state.lock(),
-            self.convert_instant(std::time::Instant::now()),
-        )
+        (self.state.lock(), self.read_clock())
+    }
+
+    fn read_clock(&self) -> Instant {
+        self.convert_instant(std::time::Instant::now())
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, State> {

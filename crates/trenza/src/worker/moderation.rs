@@ -1,83 +1,83 @@
-//! Limits how often a busy server thread wakes up, like a network card's interrupt moderation.
+//! Limits how often a server reads its socket, like a network card's interrupt moderation.
 //!
-//! A wake-up costs more than a packet. So a worker that has just been woken pauses before it waits
-//! again, and then finds a batch. `journal/worker-batching.md` has the measurements.
+//! A wake-up costs as much as 15 packets, mostly in cache misses.
+//! So under a steady flow a worker polls its socket on a timer instead of waiting for it.
+//! `journal/worker-batching.md` has the measurements.
 
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use trenza_proto::Instant;
 
-/// The shortest time between wake-ups. Twice this is the most latency that a pause adds.
-const INTERVAL: Duration = Duration::from_millis(1);
-/// Below this many messages in a batch, the interval is doubled.
-const EFFICIENT_MESSAGES: u32 = 128;
-/// A pause that collects fewer messages has only delayed them, as in a request-response exchange.
-const MIN_USEFUL_MESSAGES: u32 = 3;
+/// The runtime's timer adds a millisecond on average to each pause.
+const MIN_PAUSE: Duration = Duration::from_micros(100);
+/// A pacer makes up for this delay.
+const SHORT_PAUSE: Duration = Duration::from_millis(1);
+/// For a worker with many connections that sends only small packets.
+const LONG_PAUSE: Duration = Duration::from_millis(3);
+/// A pause that collects fewer packets has only delayed them, as in a request-response exchange.
+const MIN_USEFUL_COUNT: u32 = 3;
 const MAX_BACKOFF: u32 = 4096;
+/// A larger batch saves nothing more.
+const MAX_TARGET_COUNT: usize = 160;
+/// A pause fills at most this fraction of the socket's buffer.
+const BUFFER_DIVISOR: usize = 4;
 
 #[derive(Default)]
-pub(crate) struct Moderator {
-    message_count: AtomicU32,
-    policy: Mutex<Policy>,
-}
-
-#[derive(Default)]
-struct Policy {
-    last_wake: Option<Instant>,
-    has_paused: bool,
+pub(super) struct Moderator {
+    /// The packets that a pause should collect.
+    target_count: u32,
+    /// The packets since the socket was last drained.
+    packet_count: u32,
+    last_drain: Instant,
+    pause_end: Option<Instant>,
+    /// Whether the next pause must be a short one.
+    pub needs_short_pause: bool,
     /// Waits without a pause after the next useless one; doubles with each.
     backoff: u32,
     skip_count: u32,
 }
 
-impl Policy {
-    /// `message_count` arrived since the previous call.
-    fn choose_pause(&mut self, now: Instant, message_count: u32) -> Option<Duration> {
-        if std::mem::take(&mut self.has_paused) {
-            let is_useful = message_count >= MIN_USEFUL_MESSAGES;
-            self.skip_count = if is_useful { 0 } else { self.backoff };
-            self.backoff = if is_useful {
-                self.backoff / 2
-            } else {
-                (2 * self.backoff + 1).min(MAX_BACKOFF)
-            };
+impl Moderator {
+    /// For a socket that holds `packet_capacity` packets.
+    pub fn new(packet_capacity: usize) -> Self {
+        Self {
+            target_count: (packet_capacity / BUFFER_DIVISOR).min(MAX_TARGET_COUNT) as u32,
+            ..Self::default()
+        }
+    }
+
+    /// When to read the socket next. `None` means as soon as it is readable.
+    pub fn pause_end(&self) -> Option<Instant> {
+        self.pause_end
+    }
+
+    /// Records a read of `packet_count` packets, and chooses the next pause if the socket `is_drained`.
+    pub fn record_read(&mut self, now: Instant, packet_count: usize, is_drained: bool) {
+        self.packet_count = self.packet_count.saturating_add(packet_count as u32);
+        if is_drained {
+            self.pause_end = self.choose_pause(now).map(|pause| now + pause);
+        }
+    }
+
+    fn choose_pause(&mut self, now: Instant) -> Option<Duration> {
+        let packet_count = std::mem::take(&mut self.packet_count);
+        let period = now - std::mem::replace(&mut self.last_drain, now);
+        let max_pause = if std::mem::take(&mut self.needs_short_pause) {
+            SHORT_PAUSE
+        } else {
+            LONG_PAUSE
+        };
+        if self.pause_end.is_some() && packet_count >= MIN_USEFUL_COUNT {
+            self.backoff /= 2;
+        } else if self.pause_end.is_some() {
+            self.skip_count = self.backoff;
+            self.backoff = (2 * self.backoff + 1).min(MAX_BACKOFF);
         }
         if self.skip_count > 0 {
             self.skip_count -= 1;
             return None;
         }
-        let factor = if message_count < EFFICIENT_MESSAGES {
-            2
-        } else {
-            1
-        };
-        let pause = (self.last_wake? + factor * INTERVAL).checked_duration_since(now);
-        self.has_paused = pause.is_some();
-        pause
-    }
-}
-
-impl Moderator {
-    pub fn count_messages(&self, count: usize) {
-        self.message_count
-            .fetch_add(count as u32, Ordering::Relaxed);
-    }
-
-    /// Call when the thread has no task left to run.
-    pub fn pause_thread(&self) {
-        let message_count = self.message_count.swap(0, Ordering::Relaxed);
-        let pause = self
-            .policy
-            .lock()
-            .choose_pause(Instant::now(), message_count);
-        if let Some(pause) = pause {
-            std::thread::sleep(pause);
-        }
-    }
-
-    pub fn record_wake(&self) {
-        self.policy.lock().last_wake = Some(Instant::now());
+        Some((period / packet_count.max(1) * self.target_count).clamp(MIN_PAUSE, max_pause))
     }
 }
 
@@ -85,22 +85,28 @@ impl Moderator {
 mod tests {
     use super::*;
 
-    /// Pauses in 100,000 waits that each follow `work_time` of work on `message_count` messages.
-    fn count_pauses(work_time: Duration, message_count: u32) -> usize {
-        let start = Instant::now();
-        let mut policy = Policy {
-            last_wake: Some(start),
-            ..Policy::default()
+    /// The pauses after 100,000 reads of `packet_count` packets, one each millisecond.
+    fn list_pauses(capacity: usize, packet_count: usize, needs_short_pause: bool) -> Vec<Duration> {
+        let mut moderator = Moderator::new(capacity);
+        let read_socket = |index| {
+            let now = Instant::ZERO + Duration::from_millis(index);
+            moderator.needs_short_pause = needs_short_pause;
+            moderator.record_read(now, packet_count, true);
+            Some(moderator.pause_end()? - now)
         };
-        (0..100_000)
-            .filter_map(|_| policy.choose_pause(start + work_time, message_count))
-            .count()
+        (1..=100_000).filter_map(read_socket).collect()
     }
 
     #[test]
-    fn only_a_steady_flow_with_idle_time_pauses() {
-        assert_eq!(count_pauses(INTERVAL / 10, 10), 100_000);
-        assert_eq!(count_pauses(3 * INTERVAL, 10), 0);
-        assert!(count_pauses(INTERVAL / 10, 1) < 50);
+    fn only_a_steady_flow_pauses() {
+        assert_eq!(list_pauses(4000, 10, false), vec![LONG_PAUSE; 100_000]);
+        assert_eq!(list_pauses(4000, 10, true), vec![SHORT_PAUSE; 100_000]);
+        assert!(list_pauses(4000, 1, false).len() < 50);
+    }
+
+    #[test]
+    fn pause_leaves_most_of_a_small_buffer_free() {
+        let expected = Duration::from_micros(500);
+        assert_eq!(list_pauses(200, 100, false), vec![expected; 100_000]);
     }
 }

@@ -6,11 +6,21 @@ use std::task::{Context, Poll};
 use tokio::io::unix::AsyncFd;
 use trenza_proto::{Endpoint, Instant, InterfaceId};
 
-use crate::io::{Addresses, Backend, DatagramIo, MAX_SEGMENTS, ReceiveBatch, SendBatch};
+use crate::io::{
+    Addresses, Backend, DatagramIo, MAX_SEGMENTS, ReceiveBatch, SendBatch, try_register_reader,
+};
+
+const MIN_DATA_LENGTH: usize = 1000;
+
+enum Socket {
+    Registered(AsyncFd<Backend>),
+    /// Unknown to the runtime, so that arriving packets do not wake the thread.
+    Polled(Backend),
+}
 
 #[derive(Default)]
 struct Interface {
-    socket: Option<AsyncFd<Backend>>,
+    socket: Option<Socket>,
     batch: SendBatch,
 }
 
@@ -19,6 +29,8 @@ pub(super) struct Sockets {
     /// The interface of the last transmit. The next is written into its batch, and usually stays.
     likely_index: usize,
     pub is_server: bool,
+    /// Set by each packet that is large enough for a pacer to delay the next.
+    pub has_sent_data: bool,
 }
 
 impl Sockets {
@@ -28,6 +40,7 @@ impl Sockets {
             interfaces,
             likely_index: 0,
             is_server: false,
+            has_sent_data: false,
         }
     }
 
@@ -36,7 +49,22 @@ impl Sockets {
     }
 
     pub fn replace_socket(&mut self, id: InterfaceId, socket: Option<AsyncFd<Backend>>) {
-        self.interfaces[usize::from(id.0)].socket = socket;
+        self.interfaces[usize::from(id.0)].socket = socket.map(Socket::Registered);
+    }
+
+    /// Chooses whether the socket is polled or wakes the task. Returns whether it is polled, which
+    /// it remains if the runtime cannot register it.
+    pub fn set_polling(&mut self, id: InterfaceId, is_polled: bool) -> bool {
+        let socket = &mut self.interfaces[usize::from(id.0)].socket;
+        *socket = socket.take().map(|socket| match (socket, is_polled) {
+            (Socket::Registered(socket), true) => Socket::Polled(socket.into_inner()),
+            (Socket::Polled(socket), false) => try_register_reader(socket).map_or_else(
+                |error| Socket::Polled(error.into_parts().0),
+                Socket::Registered,
+            ),
+            (socket, _) => socket,
+        });
+        matches!(socket, Some(Socket::Polled(_)))
     }
 
     /// Reads one batch. `Ready(true)` means that the socket must be polled again without waiting.
@@ -46,18 +74,16 @@ impl Sockets {
         id: InterfaceId,
         batch: &mut ReceiveBatch,
     ) -> Poll<bool> {
-        let Some(socket) = &mut self.interfaces[usize::from(id.0)].socket else {
-            return Poll::Pending;
+        let socket = match &mut self.interfaces[usize::from(id.0)].socket {
+            Some(Socket::Registered(socket)) => socket,
+            Some(Socket::Polled(socket)) => return Poll::Ready(receive_batch(socket, batch)),
+            None => return Poll::Pending,
         };
         let Poll::Ready(Ok(mut guard)) = socket.poll_read_ready_mut(context) else {
             return Poll::Pending;
         };
-        match guard.get_inner_mut().receive(batch) {
-            Ok(_) if batch.is_full() => return Poll::Ready(true),
-            Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
-                tracing::debug!(%error, "cannot receive datagrams");
-            }
-            _ => {}
+        if receive_batch(guard.get_inner_mut(), batch) {
+            return Poll::Ready(true);
         }
         // A short batch drained the queue, which saves the call that would return `WouldBlock`.
         guard.clear_ready();
@@ -76,6 +102,7 @@ impl Sockets {
                 return false;
             };
             let (route, length) = (transmit.route, transmit.length);
+            self.has_sent_data |= length >= MIN_DATA_LENGTH;
             let index = usize::from(route.interface.0);
             if let Ok([from, to]) = self.interfaces.get_disjoint_mut([self.likely_index, index]) {
                 to.batch.spare_buffer()[..length]
@@ -99,12 +126,25 @@ impl Sockets {
     /// queue: waiting for it would hold up the other interfaces and destinations.
     pub fn send_batches(&mut self) {
         for Interface { socket, batch } in &mut self.interfaces {
-            if let Some(socket) = socket
-                && let Err(error) = socket.get_mut().send(batch)
-            {
+            let result = match socket {
+                Some(Socket::Registered(socket)) => socket.get_mut().send(batch),
+                Some(Socket::Polled(socket)) => socket.send(batch),
+                None => Ok(()),
+            };
+            if let Err(error) = result {
                 tracing::debug!(%error, "the socket's send buffer is full");
             }
             batch.clear();
         }
     }
+}
+
+/// Returns whether `batch` is full.
+fn receive_batch(socket: &mut Backend, batch: &mut ReceiveBatch) -> bool {
+    if let Err(error) = socket.receive(batch)
+        && error.kind() != io::ErrorKind::WouldBlock
+    {
+        tracing::debug!(%error, "cannot receive datagrams");
+    }
+    batch.is_full()
 }

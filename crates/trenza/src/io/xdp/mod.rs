@@ -30,6 +30,7 @@ use self::program::{Program, describe_error};
 use self::queue::{MAX_FRAME_LENGTH, Queue};
 use super::batch::Message;
 use super::{DatagramIo, ReceiveBatch, SendBatch, UdpIo};
+pub(super) use queue::RECEIVE_FRAME_COUNT;
 
 /// Bounds the time for which other workers' frames can keep a worker from its own connections.
 const MAX_BURST_COUNT: usize = 16;

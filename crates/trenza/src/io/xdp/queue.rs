@@ -18,7 +18,7 @@ use xdp::{CompletionRing, FillRing, RingConfigBuilder, RxRing, TxRing, Umem};
 /// A frame of 2 KiB without `XDP_PACKET_HEADROOM`.
 pub const MAX_FRAME_LENGTH: usize = 2048 - 256;
 /// About as many full datagrams as a UDP socket's buffer holds.
-const RECEIVE_FRAME_COUNT: u32 = 4096;
+pub const RECEIVE_FRAME_COUNT: u32 = 4096;
 const SEND_FRAME_COUNT: u32 = 1024;
 /// In copy mode one system call sends this many frames (`TX_BATCH_SIZE` in `net/xdp/xsk.c`).
 const FRAMES_PER_CALL: usize = 32;
