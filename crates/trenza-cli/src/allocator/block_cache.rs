@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::ptr;
 
 use mimalloc::MiMalloc;
+use trenza_proto::prefetch::prefetch_bytes;
 
 /// A page of a stream's buffer.
 const MAX_SIZE: usize = 2048;
@@ -32,7 +33,11 @@ impl FreeLists {
         let (block, length) = list.get();
         let length = length.checked_sub(1)?;
         // SAFETY: `push` has written the pointer, and the list owns the block.
-        list.set((unsafe { block.cast::<*mut u8>().read() }, length));
+        let next = unsafe { block.cast::<*mut u8>().read() };
+        if length > 0 {
+            prefetch_bytes(next, class.0);
+        }
+        list.set((next, length));
         Some(block)
     }
 
