@@ -1,7 +1,7 @@
 //! One timer queue for all connections and links of an endpoint.
 //!
-//! Deadlines mostly move later, so an entry is added only for an earlier deadline, and its owner
-//! re-arms when it fires. Idle timeouts are kept in a second heap, which keeps the heap that every
+//! Deadlines mostly move later, so an entry is added only for an earlier deadline, and is added
+//! again when it fires. Idle timeouts are kept in a second heap, which keeps the heap that every
 //! acknowledgment timer passes through small enough for the CPU cache.
 
 use std::cmp::Reverse;
@@ -11,6 +11,8 @@ use std::time::Duration;
 use crate::Instant;
 use crate::link::LinkId;
 
+/// A timer that is already due when it is armed fires after this long, which rules out a busy loop.
+pub(crate) const MIN_TIMER_DELAY: Duration = Duration::from_micros(1);
 /// Deadlines further away go to the second heap.
 const NEAR_LIMIT: Duration = Duration::from_secs(1);
 /// Bounds how long the entry of a removed owner stays in memory.
@@ -22,21 +24,20 @@ pub(crate) enum TimerOwner {
     Link(LinkId),
 }
 
-/// The times of an owner's valid entry in each heap.
+/// One owner's timer.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Armed([Instant; 2]);
+pub(crate) struct Armed {
+    deadline: Instant,
+    /// The time of its valid entry in each heap.
+    entries: [Instant; 2],
+}
 
 impl Default for Armed {
     fn default() -> Self {
-        Self([Instant::NEVER; 2])
-    }
-}
-
-impl Armed {
-    /// Records that the entry for `time` left the queue. Returns false if it was superseded.
-    pub(crate) fn take_entry(&mut self, time: Instant) -> bool {
-        let entry = self.0.iter_mut().find(|armed| **armed == time);
-        entry.map(|armed| *armed = Instant::NEVER).is_some()
+        Self {
+            deadline: Instant::NEVER,
+            entries: [Instant::NEVER; 2],
+        }
     }
 }
 
@@ -46,7 +47,7 @@ pub(crate) struct TimerQueue {
 }
 
 impl TimerQueue {
-    /// Makes sure that `owner` is returned by `pop_expired` at `deadline` or earlier.
+    /// Makes sure that `owner` is returned by `pop_entry` at `deadline` or earlier.
     pub(crate) fn arm(
         &mut self,
         now: Instant,
@@ -54,13 +55,14 @@ impl TimerQueue {
         armed: &mut Armed,
         deadline: Instant,
     ) {
+        armed.deadline = deadline;
         if deadline == Instant::NEVER {
             return;
         }
-        let time = deadline.min(now + FAR_LIMIT);
-        if armed.0.iter().all(|armed_time| time < *armed_time) {
+        let time = deadline.clamp(now + MIN_TIMER_DELAY, now + FAR_LIMIT);
+        if armed.entries.iter().all(|armed_time| time < *armed_time) {
             let index = usize::from(time > now + NEAR_LIMIT);
-            armed.0[index] = time;
+            armed.entries[index] = time;
             self.heaps[index].push(Reverse((time, owner)));
         }
     }
@@ -70,9 +72,60 @@ impl TimerQueue {
         times.min().unwrap_or(Instant::NEVER)
     }
 
-    pub(crate) fn pop_expired(&mut self, now: Instant) -> Option<(Instant, TimerOwner)> {
+    /// Returns whether the owner of a popped `entry` has reached its deadline. If not, it stays armed.
+    pub(crate) fn review_entry(
+        &mut self,
+        now: Instant,
+        (time, owner): (Instant, TimerOwner),
+        armed: &mut Armed,
+    ) -> bool {
+        let Some(entry) = armed.entries.iter_mut().find(|entry| **entry == time) else {
+            return false;
+        };
+        *entry = Instant::NEVER;
+        if armed.deadline > now {
+            self.arm(now, owner, armed, armed.deadline);
+        }
+        armed.deadline <= now
+    }
+
+    pub(crate) fn pop_entry(&mut self, now: Instant) -> Option<(Instant, TimerOwner)> {
         let mut heaps = self.heaps.iter_mut();
         let heap = heaps.find(|heap| heap.peek().is_some_and(|entry| entry.0.0 <= now))?;
         heap.pop().map(|entry| entry.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Arms one timer with each `(now, deadline)`, and returns when it first expires, in microseconds.
+    fn find_expiry(calls: &[(u64, u64)]) -> Option<u64> {
+        let to_instant = |micros: u64| Instant::ZERO + Duration::from_micros(micros);
+        let (mut queue, mut armed) = (TimerQueue::default(), Armed::default());
+        for &(now, deadline) in calls {
+            let owner = TimerOwner::Connection(0);
+            queue.arm(to_instant(now), owner, &mut armed, to_instant(deadline));
+        }
+        loop {
+            let now = queue.next_deadline();
+            let entry = queue.pop_entry(now)?;
+            if queue.review_entry(now, entry, &mut armed) {
+                return Some(now.as_nanos() / 1000);
+            }
+        }
+    }
+
+    #[test]
+    fn timer_expires_at_its_latest_deadline() {
+        assert_eq!(find_expiry(&[(0, 100), (10, 50)]), Some(50));
+        assert_eq!(find_expiry(&[(0, 100), (10, 90_000_000)]), Some(90_000_000));
+        assert_eq!(find_expiry(&[(0, 100), (10, u64::MAX)]), None);
+    }
+
+    #[test]
+    fn arming_an_overdue_timer_again_does_not_postpone_it() {
+        assert_eq!(find_expiry(&[(10, 5), (11, 5)]), Some(11));
     }
 }

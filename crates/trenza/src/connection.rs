@@ -219,11 +219,10 @@ impl Connection {
         }))
     }
 
-    /// For calls that give the driver nothing to do.
-    pub(crate) fn inspect<T>(&self, query: impl FnOnce(&mut ConnectionRef, &mut Entry) -> T) -> T {
+    /// For queries, and for opening, accepting, reading and stopping streams.
+    pub(crate) fn inspect<T>(&self, call: impl FnOnce(&mut ConnectionRef, &mut Entry) -> T) -> T {
         let (mut state, now) = self.0.worker.lock();
-        let (mut connection, entry) = state.get_connection(now, self.0.handle);
-        query(&mut connection, entry)
+        state.access_receiver(now, self.0.handle, call)
     }
 
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut ConnectionRef, &mut Entry) -> T) -> T {
@@ -253,7 +252,7 @@ impl Connection {
                 waker.clone_from(context.waker());
                 return Poll::Pending;
             }
-            self.update(|connection, entry| {
+            self.inspect(|connection, entry| {
                 if let Some(key) = key.take() {
                     entry.waiters.remove(key);
                 }
@@ -314,17 +313,15 @@ impl Connection {
         id: StreamId,
         buffer: &mut [u8],
     ) -> Poll<Result<Option<usize>, ReadError>> {
-        let (mut state, now) = self.0.worker.lock();
-        let result = state.endpoint.read_stream(now, self.0.handle, id, buffer);
-        if state.endpoint.has_pending_work() {
-            state.wake_driver();
-        }
-        if let Err(ReadError::Blocked) = result {
-            state.get_entry(self.0.handle).get_held_stream(id).reader =
-                Some(context.waker().clone());
-            return Poll::Pending;
-        }
-        Poll::Ready(result)
+        self.inspect(|connection, entry| match connection.read(id, buffer) {
+            Err(ReadError::Blocked) => {
+                let reader = &mut entry.get_held_stream(id).reader;
+                reader.take_if(|reader| !reader.will_wake(context.waker()));
+                reader.get_or_insert_with(|| context.waker().clone());
+                Poll::Pending
+            }
+            result => Poll::Ready(result),
+        })
     }
 
     fn build_halves(&self, id: StreamId) -> (SendStream, RecvStream) {

@@ -80,8 +80,8 @@ impl Connection {
         shared.ack_groups.expire_early(link, shared.now);
     }
 
-    /// Sends the acknowledgment of path `id`, whose group is due. Also returns whether that has left
-    /// the connection in no need of an update.
+    /// Sends the acknowledgment of path `id`, whose group is due. Also returns whether that has
+    /// changed only the receiver's state.
     pub(crate) fn write_grouped_ack(
         &mut self,
         shared: &mut Shared,
@@ -108,7 +108,7 @@ impl Connection {
             && path.sent.len() == sent_count
             && !path.received.is_pending()
             && path.checks.is_none();
-        (transmit, is_ack_only && self.try_short_update(shared))
+        (transmit, is_ack_only)
     }
 
     /// Sends the acknowledgment that is due on the path at `index`. It bypasses congestion control.

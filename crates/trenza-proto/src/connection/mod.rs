@@ -267,23 +267,21 @@ impl Connection {
             self.request_long_ack_delay();
         }
         self.watch_streams(shared);
-        self.account_memory(shared);
         self.schedule(shared);
-        self.flush_due_events(shared);
+        self.update_receiver(shared);
     }
 
-    /// Stands in for `update` after stream data was received, read or acknowledged, which moves no
-    /// deadline earlier. Returns false if there is anything to send, and `update` is needed after all.
-    pub(crate) fn try_short_update(&mut self, shared: &mut Shared) -> bool {
-        if self.streams.has_queued_controls()
-            || self.streams.has_unacknowledged_data()
-            || !self.is_established()
-        {
-            return false;
-        }
+    /// The part of `update` that receiving, reading or acknowledging stream data always needs.
+    pub(crate) fn update_receiver(&mut self, shared: &mut Shared) {
         self.account_memory(shared);
-        self.flush_due_events(shared);
-        true
+        if self.is_established() && !self.defers_events(shared) {
+            self.flush_stream_events(shared);
+        }
+    }
+
+    /// Whether these need the rest of `update` too. They move no deadline earlier.
+    pub(crate) fn needs_scheduling(&self) -> bool {
+        self.streams.has_queued_controls() || !self.is_established()
     }
 
     /// Only our own clients are known to bear it (`journal/worker-batching.md`).
@@ -297,12 +295,6 @@ impl Connection {
             && self.streams.default_class() != Class::Realtime
             && self.streams.can_defer_events()
             && self.paths.iter().any(|path| path.received.is_pending())
-    }
-
-    fn flush_due_events(&mut self, shared: &mut Shared) {
-        if self.is_established() && !self.defers_events(shared) {
-            self.flush_stream_events(shared);
-        }
     }
 
     fn flush_stream_events(&mut self, shared: &mut Shared) {

@@ -30,8 +30,8 @@ pub(crate) enum Reception {
     /// It could not be authenticated, and so may be a stateless reset.
     Dropped,
     NeedsUpdate,
-    /// The connection needs no update.
-    Complete,
+    /// It had only stream data, whose acknowledgment needs no timer.
+    StreamData,
 }
 
 impl Connection {
@@ -232,12 +232,9 @@ impl Connection {
             }
         }
         let path = &self.paths[index];
-        let is_complete = is_plain_data
-            && path.is_ack_grouped
-            && path.received.deadline() > now
-            && self.try_short_update(shared);
+        let is_complete = is_plain_data && path.is_ack_grouped && path.received.deadline() > now;
         Ok(if is_complete {
-            Reception::Complete
+            Reception::StreamData
         } else {
             Reception::NeedsUpdate
         })

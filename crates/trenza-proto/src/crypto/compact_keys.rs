@@ -15,7 +15,7 @@ use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aws_lc_rs::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
 use rustls::crypto::CipherSuiteCommon;
 use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
-use rustls::crypto::cipher::{AeadKey, Iv, Nonce};
+use rustls::crypto::cipher::{AeadKey, Iv};
 use rustls::quic::{Algorithm, HeaderProtectionKey, PacketKey, Tag};
 use rustls::{Error, Tls13CipherSuite};
 use zeroize::Zeroizing;
@@ -87,7 +87,11 @@ impl Algorithm for CompactAes128Gcm {
     fn packet_key(&self, key: AeadKey, iv: Iv) -> Box<dyn PacketKey> {
         Box::new(CompactPacketKey {
             key: RawKey::new(&key),
-            iv,
+            iv: iv
+                .as_ref()
+                .iter()
+                .fold(0, |value, byte| value << 8 | u128::from(*byte))
+                << 32,
         })
     }
 
@@ -102,7 +106,8 @@ impl Algorithm for CompactAes128Gcm {
 
 struct CompactPacketKey {
     key: RawKey,
-    iv: Iv,
+    /// In the upper 96 bits.
+    iv: u128,
 }
 
 impl CompactPacketKey {
@@ -114,7 +119,9 @@ impl CompactPacketKey {
         number: u64,
         apply: impl FnOnce(&LessSafeKey, aead::Nonce) -> R,
     ) -> R {
-        let nonce = aead::Nonce::assume_unique_for_key(Nonce::for_path(path, &self.iv, number).0);
+        // Multipath section 2.4. Unlike rustls's function, this stays in registers.
+        let nonce = (self.iv ^ (u128::from(path) << 96 | u128::from(number) << 32)).to_be_bytes();
+        let nonce = aead::Nonce::assume_unique_for_key(std::array::from_fn(|index| nonce[index]));
         let expand = |bytes: &[u8]| {
             LessSafeKey::new(UnboundKey::new(&AES_128_GCM, bytes).expect("a 16-byte key"))
         };

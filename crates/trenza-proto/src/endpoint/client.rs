@@ -88,7 +88,7 @@ impl Client {
             .min(self.advance_rebalancing(core))
             .min(self.advance_greetings(core))
             .min(self.advance_dials(core));
-        self.deadline = deadline.max(core.shared.now + super::MIN_TIMER_DELAY);
+        self.deadline = deadline.max(core.shared.now + crate::timer::MIN_TIMER_DELAY);
     }
 
     /// The route from `interface` to `gateway`, if the interface is up and has the gateway's address family.

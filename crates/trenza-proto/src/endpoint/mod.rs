@@ -18,7 +18,6 @@ mod transmit;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -30,17 +29,12 @@ use crate::connection_id::{IdCodec, LOCAL_ID_LENGTH, LocalId};
 use crate::crypto::{TokenKey, derive_key};
 use crate::link::{LinkId, Peer};
 use crate::timer::{TimerOwner, TimerQueue};
-use crate::{
-    ConnectionHandle, EndpointStats, Event, Instant, LinkStats, ReadError, Side, StreamId,
-};
+use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side};
 
 use client::Client;
 use prefetch::PREFETCH_BATCH;
 use server::Server;
 use table::ConnectionTable;
-
-/// A timer that is already due when it is armed fires after this long, which rules out a busy loop.
-const MIN_TIMER_DELAY: Duration = Duration::from_micros(1);
 
 /// The state that every endpoint has.
 struct Core {
@@ -58,6 +52,31 @@ impl Core {
         self.timers
             .next_deadline()
             .min(self.shared.ack_groups.next_deadline())
+    }
+
+    /// The next connection whose timer has expired. Links whose timer has are made ready.
+    fn pop_expired_connection(&mut self) -> Option<ConnectionHandle> {
+        let (now, timers, links) = (self.shared.now, &mut self.timers, &mut self.shared.links);
+        loop {
+            let entry = timers.pop_entry(now)?;
+            match entry.1 {
+                TimerOwner::Connection(slot) => {
+                    if let Some(handle) = self.connections.find_handle(slot)
+                        && let Some(connection) = self.connections.get_mut(handle)
+                        && timers.review_entry(now, entry, &mut connection.registration.timer)
+                    {
+                        return Some(handle);
+                    }
+                }
+                TimerOwner::Link(id) => {
+                    if let Some(link) = links.get_mut(id)
+                        && timers.review_entry(now, entry, &mut link.timer)
+                    {
+                        links.mark_ready(id);
+                    }
+                }
+            }
+        }
     }
 }
 
@@ -164,52 +183,24 @@ impl Endpoint {
     /// Handles the timers that have expired.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.core.shared.advance_time(now);
-        let now = self.core.shared.now;
         if let Role::Server(server) = &mut self.role
             && let Some(drain) = &mut server.drain
         {
             drain.notify_clients(&mut self.core);
         }
         loop {
-            let expired = std::iter::from_fn(|| self.core.timers.pop_expired(now));
-            let batch: SmallVec<[_; PREFETCH_BATCH]> = expired.take(PREFETCH_BATCH).collect();
-            if batch.is_empty() {
+            let handles: SmallVec<[_; PREFETCH_BATCH]> =
+                std::iter::from_fn(|| self.core.pop_expired_connection())
+                    .take(PREFETCH_BATCH)
+                    .collect();
+            if handles.is_empty() {
                 return;
             }
-            self.core
-                .prefetch_connections(batch.iter().filter_map(|(_, owner)| match owner {
-                    TimerOwner::Connection(slot) => Some(*slot),
-                    TimerOwner::Link(_) => None,
-                }));
-            for (time, owner) in batch {
-                self.handle_timer(time, owner);
-            }
-        }
-    }
-
-    fn handle_timer(&mut self, time: Instant, owner: TimerOwner) {
-        let Core {
-            shared,
-            connections,
-            ..
-        } = &mut self.core;
-        match owner {
-            TimerOwner::Connection(slot) => {
-                if let Some(connection) = connections
-                    .find_handle(slot)
-                    .and_then(|handle| connections.modify(handle))
-                    && connection.registration.timer.take_entry(time)
-                {
-                    connection.handle_timeout(shared);
-                }
-            }
-            TimerOwner::Link(id) => {
-                if shared
-                    .links
-                    .get_mut(id)
-                    .is_some_and(|link| link.timer.take_entry(time))
-                {
-                    shared.links.mark_ready(id);
+            let core = &mut self.core;
+            core.prefetch_connections(handles.iter().map(|handle| handle.slot));
+            for handle in handles {
+                if let Some(connection) = core.connections.modify(handle) {
+                    connection.handle_timeout(&mut core.shared);
                 }
             }
         }
@@ -233,27 +224,26 @@ impl Endpoint {
         })
     }
 
-    /// Like [`ConnectionRef::read`], but spares the connection an update unless the read gives it
-    /// something to send.
-    pub fn read_stream(
+    /// Like [`connection`](Self::connection), but cheaper. `call` may only query the connection, and
+    /// open, accept, read and stop streams.
+    pub fn access_receiver<T>(
         &mut self,
         now: Instant,
         handle: ConnectionHandle,
-        id: StreamId,
-        buffer: &mut [u8],
-    ) -> Result<Option<usize>, ReadError> {
+        call: impl FnOnce(&mut ConnectionRef) -> T,
+    ) -> Option<T> {
         let Core {
             shared,
             connections,
             ..
         } = &mut self.core;
         shared.advance_time(now);
-        let connection = connections.get_mut(handle).ok_or(ReadError::ClosedStream)?;
-        let result = ConnectionRef { connection, shared }.read(id, buffer);
-        if !connection.try_short_update(shared) {
-            connections.modify(handle);
-        }
-        result
+        let connection = connections
+            .get_mut(handle)
+            .filter(|connection| connection.registration.is_held)?;
+        let result = call(&mut ConnectionRef { connection, shared });
+        connections.update_receiver(shared, handle);
+        Some(result)
     }
 
     /// Whether calls on connections have left work for `poll_event` or `poll_transmit`.
@@ -389,7 +379,7 @@ impl Endpoint {
             shared.now,
             TimerOwner::Connection(handle.slot),
             &mut registration.timer,
-            deadline.max(shared.now + MIN_TIMER_DELAY),
+            deadline,
         );
         if is_urgent && !std::mem::replace(&mut registration.is_urgent, true) {
             connections.urgent.push_back(handle);

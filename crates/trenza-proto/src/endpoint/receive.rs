@@ -219,7 +219,10 @@ impl Core {
         let is_accepted = match &input.parsed.header {
             Header::Short { .. } => {
                 match connection.handle_short_packet(shared, route, local, packet, number_offset) {
-                    Reception::Complete => return true,
+                    Reception::StreamData => {
+                        self.connections.update_receiver(shared, local.handle);
+                        return true;
+                    }
                     reception => reception != Reception::Dropped,
                 }
             }

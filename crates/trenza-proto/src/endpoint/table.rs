@@ -80,6 +80,16 @@ impl ConnectionTable {
         Some(connection)
     }
 
+    /// Follows a change that concerned only the receiver's state, and so rarely needs a whole update.
+    pub(super) fn update_receiver(&mut self, shared: &mut Shared, handle: ConnectionHandle) {
+        match self.get_mut(handle) {
+            Some(connection) if !connection.needs_scheduling() => {
+                connection.update_receiver(shared)
+            }
+            _ => _ = self.modify(handle),
+        }
+    }
+
     pub(super) fn find_by_slot(&self, slot: u32) -> Option<&Connection> {
         self.slots
             .get(slot as usize)

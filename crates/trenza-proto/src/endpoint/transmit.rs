@@ -1,6 +1,6 @@
 //! Choosing what the endpoint sends next.
 
-use super::{Core, Endpoint, MIN_TIMER_DELAY, Role};
+use super::{Core, Endpoint, Role};
 use crate::link::LinkId;
 use crate::timer::TimerOwner;
 use crate::{Class, Instant, PathId, Transmit};
@@ -87,8 +87,10 @@ impl Core {
     ) -> Option<Transmit> {
         let handle = self.connections.find_handle(slot)?;
         let connection = self.connections.get_mut(handle)?;
-        let (transmit, is_complete) = connection.write_grouped_ack(&mut self.shared, path, buffer);
-        if !is_complete {
+        let (transmit, is_ack_only) = connection.write_grouped_ack(&mut self.shared, path, buffer);
+        if is_ack_only {
+            self.connections.update_receiver(&mut self.shared, handle);
+        } else {
             self.connections.modify(handle);
         }
         transmit
@@ -166,12 +168,7 @@ impl Core {
                 .min(link.rescues.next_rescue_time())
                 .min(probe_time)
                 .min(link.health.failure_deadline(probe_timeout));
-            timers.arm(
-                now,
-                TimerOwner::Link(id),
-                &mut link.timer,
-                deadline.max(now + MIN_TIMER_DELAY),
-            );
+            timers.arm(now, TimerOwner::Link(id), &mut link.timer, deadline);
             return None;
         };
         let handle = link.queue.pop(class);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::prefetch::prefetch_value;
+use crate::prefetch::{prefetch_bytes, prefetch_value};
 
 /// Little more than a packet, so that a page is filled while it is still in the CPU cache.
 const PAGE_SIZE: usize = 2048;
@@ -48,6 +48,9 @@ impl Pages {
                 0 => &self.first,
                 _ => &self.rest[index - 1],
             };
+            if let Some(next_page) = self.rest.get(index).filter(|_| !tail.is_empty()) {
+                prefetch_bytes(next_page.as_ptr(), tail.len().min(PAGE_SIZE));
+            }
             head.copy_from_slice(&page[position..position + length]);
             (index, position, destination) = (index + 1, 0, tail);
         }

@@ -178,7 +178,7 @@ impl RecvStream {
 
 impl Drop for RecvStream {
     fn drop(&mut self) {
-        self.connection.update(|connection, entry| {
+        self.connection.inspect(|connection, entry| {
             connection.stop(self.id, 0);
             entry.release_stream(self.id);
         });

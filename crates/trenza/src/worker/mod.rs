@@ -23,6 +23,8 @@ pub(crate) use table::{Entry, SendEnd, Topic};
 /// How long a stopping worker keeps trying to send its closes.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
+const RELEASED_ERROR: &str = "a connection is released only when its last handle is dropped";
+
 type DialResult = Result<Connection, ConnectionError>;
 
 /// A worker's state behind its lock, which is uncontended while tasks run on the worker's thread.
@@ -187,17 +189,30 @@ impl State {
         let connection = self.endpoint.connection(now, handle);
         connection
             .zip(self.entries[handle.index()].as_mut())
-            .expect("a connection is released only when its last handle is dropped")
+            .expect(RELEASED_ERROR)
+    }
+
+    /// Like [`get_connection`](Self::get_connection), for what [`proto::Endpoint::access_receiver`] allows.
+    pub fn access_receiver<T>(
+        &mut self,
+        now: Instant,
+        handle: ConnectionHandle,
+        call: impl FnOnce(&mut ConnectionRef, &mut Entry) -> T,
+    ) -> T {
+        let entry = self.entries[handle.index()].as_mut();
+        let result = self
+            .endpoint
+            .access_receiver(now, handle, |connection| Some(call(connection, entry?)));
+        if self.endpoint.has_pending_work() {
+            table::wake_task(&mut self.driver);
+        }
+        result.flatten().expect(RELEASED_ERROR)
     }
 
     pub fn get_entry(&mut self, handle: ConnectionHandle) -> &mut Entry {
         self.entries[handle.index()]
             .as_mut()
             .expect("an entry exists while a handle does")
-    }
-
-    pub fn wake_driver(&mut self) {
-        table::wake_task(&mut self.driver);
     }
 
     pub fn release_connection(&mut self, now: Instant, handle: ConnectionHandle) {
