@@ -16,6 +16,8 @@ pub use flight::{SendState, SentInfo};
 pub use return_delay::encode_timestamp;
 pub use rtt::RttEstimator;
 
+use std::time::Duration;
+
 use crate::{Class, CongestionAlgorithm, Instant};
 use cubic::Cubic;
 use flight::{Batch, ControllerState, Flight};
@@ -219,13 +221,24 @@ impl Congestion {
 
     /// Records an ack-eliciting packet with `size` bytes of UDP payload.
     pub fn on_sent(&mut self, now: Instant, size: u16) -> SendState {
+        self.on_sent_with_delay(now, size, Duration::ZERO)
+    }
+
+    /// Like `on_sent`, for a packet whose acknowledgment may take `extra_ack_delay` longer than usual.
+    pub fn on_sent_with_delay(
+        &mut self,
+        now: Instant,
+        size: u16,
+        extra_ack_delay: Duration,
+    ) -> SendState {
         self.pacer.on_sent(now, size);
         let ack_timeout = self.controller.get().compute_ack_timeout();
         if self.flight.bytes == 0 {
             // Nothing will acknowledge packets that were discarded.
             self.silence.on_acknowledged(now);
         }
-        self.silence.on_sent(now, size, ack_timeout);
+        self.silence
+            .on_sent(now, size, ack_timeout, extra_ack_delay);
         if self.compute_excess_queue(now, Class::Realtime) > 0.0 {
             self.bypass_pacer.on_sent(now, size);
         }

@@ -23,15 +23,15 @@ const PROBE_RATE: f32 = PACKET_SIZE;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Silence {
-    /// The send times of the packets after the newest acknowledged one.
-    send_times: VecDeque<Instant>,
+    /// The send times of the packets after the newest acknowledged one, and when their timeouts start.
+    send_times: VecDeque<(Instant, Instant)>,
     /// Paces the packets that were sent since the first of `send_times` timed out.
     probe_pacer: Option<Pacer>,
 }
 
 impl Silence {
-    /// Records a packet. An acknowledgment is late `timeout` seconds after its packet.
-    pub fn on_sent(&mut self, now: Instant, size: u16, timeout: f32) {
+    /// Records a packet. An acknowledgment is late `timeout` seconds and `extra_delay` after its packet.
+    pub fn on_sent(&mut self, now: Instant, size: u16, timeout: f32, extra_delay: Duration) {
         if self.has_timed_out(now, timeout) {
             self.probe_pacer
                 .get_or_insert(Pacer::new(now, PROBE_RATE, PROBE_BALANCE))
@@ -39,18 +39,21 @@ impl Silence {
         } else {
             self.probe_pacer = None;
         }
-        let is_new = |last: &Instant| now - *last >= RESOLUTION;
-        if self.send_times.back().is_none_or(is_new) {
+        if let Some((last_time, start)) = self.send_times.back_mut()
+            && now - *last_time < RESOLUTION
+        {
+            *start = (*start).min(now + extra_delay);
+        } else {
             if self.send_times.len() == MAX_ENTRY_COUNT {
                 self.send_times.pop_front();
             }
-            self.send_times.push_back(now);
+            self.send_times.push_back((now, now + extra_delay));
         }
     }
 
     /// Earlier packets have left the queue too, whether they arrived or not.
     pub fn on_acknowledged(&mut self, send_time: Instant) {
-        let is_covered = |time: &mut Instant| *time <= send_time;
+        let is_covered = |(time, _): &mut (Instant, _)| *time <= send_time;
         while self.send_times.pop_front_if(is_covered).is_some() {}
     }
 
@@ -66,7 +69,11 @@ impl Silence {
     }
 
     fn has_timed_out(&self, now: Instant, timeout: f32) -> bool {
-        let is_late = |first: &Instant| count_seconds(*first, now) > timeout;
-        self.send_times.front().is_some_and(is_late)
+        let is_late = |time: Instant| count_seconds(time.min(now), now) > timeout;
+        let mut oldest = self
+            .send_times
+            .iter()
+            .take_while(|(time, _)| is_late(*time));
+        oldest.any(|(_, start)| is_late(*start))
     }
 }

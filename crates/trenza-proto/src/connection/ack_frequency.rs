@@ -1,8 +1,9 @@
 //! How often each end asks the other to acknowledge (ACK frequency sections 4 and 5).
 //!
 //! Acknowledgments take a third of a busy server's time. It therefore asks for a longer delay, and
-//! our client answers by asking for the same. A sender that depends on prompt feedback keeps the
-//! usual interval with IMMEDIATE_ACK frames. See `journal/acknowledgment-delay.md`.
+//! our client answers by asking for the same. Both apply it only to small packets, since a flow of
+//! large ones fills a queue while its feedback is late. A sender that depends on prompt feedback
+//! keeps the usual interval with IMMEDIATE_ACK frames. See `journal/acknowledgment-delay.md`.
 
 use std::time::Duration;
 
@@ -20,7 +21,30 @@ const SMALL_WINDOW_PACKETS: u64 = 40;
 /// What a busy server and its clients ask of each other.
 const LONG_ACK_DELAY: Duration = Duration::from_millis(75);
 
+/// A packet of this size keeps the usual delay.
+const MIN_PROMPT_SIZE: usize = 1000;
+
 impl Connection {
+    /// `max_delay` as it applies to a packet of `size` bytes, in either direction.
+    pub(super) fn limit_ack_delay(&self, max_delay: Duration, size: usize) -> Duration {
+        let is_agreed =
+            self.peer.fleet_extension && self.peer.ack_policy.max_delay == LONG_ACK_DELAY;
+        if is_agreed && size >= MIN_PROMPT_SIZE {
+            MAX_ACK_DELAY
+        } else {
+            max_delay
+        }
+    }
+
+    /// The longest that the peer delays the acknowledgment of a packet.
+    pub(super) fn get_peer_ack_delay(&self, size: u16, requests_immediate_ack: bool) -> Duration {
+        if requests_immediate_ack {
+            Duration::ZERO
+        } else {
+            self.limit_ack_delay(self.peer.max_ack_delay, size.into())
+        }
+    }
+
     /// Asks a peer that is known to bear it for the long delay, once.
     pub(super) fn request_long_ack_delay(&mut self) {
         let peer = &mut self.peer;
@@ -79,7 +103,7 @@ impl Connection {
             && link.bytes_since_immediate_ack >= window / 4;
         let needs_feedback = self.peer.max_ack_delay > MAX_ACK_DELAY
             && (self.has_single_link || fills_window || now - link.busy_since >= MAX_ACK_DELAY)
-            && now - link.last_immediate_ack >= MAX_ACK_DELAY;
+            && now - link.last_prompt_packet >= MAX_ACK_DELAY;
         is_starved || needs_feedback || link.health.state() == LinkHealth::Suspect
     }
 }

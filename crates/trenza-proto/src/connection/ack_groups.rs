@@ -11,7 +11,7 @@ use crate::link::LinkId;
 use crate::prefetch::prefetch_value;
 use crate::{Instant, PathId};
 
-/// A group leaves this much earlier if it can share a message with another packet.
+/// An acknowledgment leaves up to this much earlier if it can share a message with another packet.
 const EARLY_PERIOD: Duration = Duration::from_millis(30);
 
 /// A connection's slot, and its path. Either may be gone when the group is due.
@@ -19,7 +19,7 @@ pub(crate) type AckMember = (u32, PathId);
 
 struct Group {
     deadline: Instant,
-    members: Vec<AckMember>,
+    members: Vec<(Instant, AckMember)>,
 }
 
 #[derive(Default)]
@@ -42,7 +42,20 @@ impl AckGroups {
             });
         }
         let group = &mut self.groups[link.index()];
-        group.members.push(member);
+        group.members.push((deadline, member));
+        self.advance_deadline(link, deadline);
+    }
+
+    pub(super) fn remove_member(&mut self, link: LinkId, member: AckMember) {
+        if let Some(Group { members, .. }) = self.groups.get_mut(link.index())
+            && let Some(index) = members.iter().rposition(|(_, other)| *other == member)
+        {
+            members.swap_remove(index);
+        }
+    }
+
+    fn advance_deadline(&mut self, link: LinkId, deadline: Instant) {
+        let group = &mut self.groups[link.index()];
         if deadline < group.deadline {
             group.deadline = deadline;
             self.deadlines.push(Reverse((deadline, link)));
@@ -51,11 +64,10 @@ impl AckGroups {
 
     /// Makes the group of `link` expire `now`, if it would soon.
     pub(super) fn expire_early(&mut self, link: LinkId, now: Instant) {
-        if let Some(group) = self.groups.get_mut(link.index())
+        if let Some(group) = self.groups.get(link.index())
             && (now..now + EARLY_PERIOD).contains(&group.deadline)
         {
-            group.deadline = now;
-            self.deadlines.push(Reverse((now, link)));
+            self.advance_deadline(link, now);
         }
     }
 
@@ -65,7 +77,7 @@ impl AckGroups {
             .map_or(Instant::NEVER, |entry| entry.0.0)
     }
 
-    /// Moves expired groups to `due`.
+    /// Moves the members of expired groups to `due`.
     pub(crate) fn collect_expired(&mut self, now: Instant) {
         while self.next_deadline() <= now
             && let Some(Reverse((deadline, link))) = self.deadlines.pop()
@@ -73,7 +85,18 @@ impl AckGroups {
             let group = &mut self.groups[link.index()];
             if group.deadline == deadline {
                 group.deadline = Instant::NEVER;
-                self.due.extend(group.members.drain(..));
+                let is_due = |(deadline, _): &mut (Instant, _)| *deadline < now + EARLY_PERIOD;
+                self.due.extend(
+                    group
+                        .members
+                        .extract_if(.., is_due)
+                        .map(|(_, member)| member),
+                );
+                if let Some(&(deadline, _)) =
+                    group.members.iter().min_by_key(|(deadline, _)| *deadline)
+                {
+                    self.advance_deadline(link, deadline);
+                }
             }
         }
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::packet::Packet;
+use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
 use super::{Connection, Shared};
 use crate::congestion::encode_timestamp;
 use crate::link::{BASE_MTU, LinkHealth};
@@ -40,7 +40,10 @@ impl Connection {
         if is_batching {
             policy.threshold *= BATCH_THRESHOLD_FACTOR;
         }
+        policy.max_delay =
+            self.limit_ack_delay(policy.max_delay, payload_length + SHORT_PACKET_OVERHEAD);
         let received = &mut self.paths[index].received;
+        let previous_deadline = received.deadline();
         let is_isolated = received.is_isolated(shared.now);
         received.insert(shared.now, number, is_ack_eliciting, policy);
         received.record_payload_length(payload_length);
@@ -48,13 +51,16 @@ impl Connection {
         if !is_ack_eliciting || deadline <= shared.now || shared.side == Side::Client {
             return;
         }
-        if let Some(link) = path.link_id().filter(|_| !path.is_ack_grouped)
-            && (is_batching || (is_isolated && shared.links[link].members.len() > 1))
-        {
+        let Some(link) = path.link_id().filter(|_| deadline < previous_deadline) else {
+            return;
+        };
+        let member = (self.handle.slot, path.id);
+        if std::mem::take(&mut path.is_ack_grouped) {
+            shared.ack_groups.remove_member(link, member);
+        }
+        if is_batching || (is_isolated && shared.links[link].members.len() > 1) {
             path.is_ack_grouped = true;
-            shared
-                .ack_groups
-                .add_member(link, deadline, (self.handle.slot, path.id));
+            shared.ack_groups.add_member(link, deadline, member);
         }
     }
 

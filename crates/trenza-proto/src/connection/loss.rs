@@ -238,7 +238,8 @@ impl Connection {
 
     /// Time after sending at which `packet` should have been acknowledged.
     fn get_ack_timeout(&self, path: &Path, link: &Link, packet: &SentPacket) -> Duration {
-        let timeout = link.probe_timeout() + packet.get_ack_delay(self.peer.max_ack_delay);
+        let timeout = link.probe_timeout()
+            + self.get_peer_ack_delay(packet.info.size, packet.requests_immediate_ack);
         timeout
             + path.get_backoff(timeout)
             + link.overload.get_ack_allowance(packet.info.time, &link.rtt)

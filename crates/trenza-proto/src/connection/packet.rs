@@ -4,7 +4,7 @@ use super::{Connection, Shared};
 use crate::congestion::SentInfo;
 use crate::crypto::{Level, TAG_LENGTH};
 use crate::qlog::PacketId;
-use crate::recovery::{AckTiming, SentFrames, SentPacket};
+use crate::recovery::{MAX_ACK_DELAY, SentFrames, SentPacket};
 use crate::wire::{Frame, Writer, write_short_header};
 
 /// The largest header and the authentication tag.
@@ -117,14 +117,20 @@ impl Connection {
         link.on_packet_sent(now, sealed.length);
         if sealed.is_ack_eliciting {
             let size = sealed.length as u16;
-            link.bytes_since_immediate_ack += u64::from(size);
-            if sealed.requests_immediate_ack {
-                (link.bytes_since_immediate_ack, link.last_immediate_ack) = (0, now);
+            link.bytes_since_immediate_ack = if sealed.requests_immediate_ack {
+                0
+            } else {
+                link.bytes_since_immediate_ack + u64::from(size)
+            };
+            let ack_delay = self.get_peer_ack_delay(size, sealed.requests_immediate_ack);
+            let extra_delay = ack_delay.saturating_sub(MAX_ACK_DELAY);
+            if extra_delay.is_zero() {
+                link.last_prompt_packet = now;
             }
             let info = SentInfo {
                 time: now,
                 size,
-                state: link.congestion.on_sent(now, size),
+                state: link.congestion.on_sent_with_delay(now, size, extra_delay),
             };
             // Like PTO probes, these packets are limited by a timer. They would hold the shared
             // window for seconds.
@@ -138,11 +144,7 @@ impl Connection {
                 is_in_flight,
                 frames: sealed.frames,
                 key_generation: self.keys.as_ref()?.generation(),
-                ack_timing: if sealed.requests_immediate_ack {
-                    AckTiming::Immediate
-                } else {
-                    AckTiming::Delayed
-                },
+                requests_immediate_ack: sealed.requests_immediate_ack,
                 is_mtu_probe: size > link.mtu.current(),
             });
             self.timers.on_ack_eliciting_sent(now);

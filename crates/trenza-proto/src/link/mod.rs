@@ -128,7 +128,8 @@ pub(crate) struct Link {
     pub(crate) needs_padded_challenge: bool,
     /// Bytes sent since a packet last asked for an immediate acknowledgment.
     pub(crate) bytes_since_immediate_ack: u64,
-    pub(crate) last_immediate_ack: Instant,
+    /// When a packet was last sent whose acknowledgment takes at most `MAX_ACK_DELAY`.
+    pub(crate) last_prompt_packet: Instant,
     /// Since when data has been waiting without interruption; `NEVER` while none is.
     pub(crate) busy_since: Instant,
     /// When the link last started to work.
@@ -178,7 +179,7 @@ impl Link {
             next_recheck: Instant::ZERO,
             needs_padded_challenge: false,
             bytes_since_immediate_ack: 0,
-            last_immediate_ack: now,
+            last_prompt_packet: now,
             busy_since: Instant::NEVER,
             working_since: Instant::ZERO,
             sent_bytes: 0,

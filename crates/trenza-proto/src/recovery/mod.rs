@@ -4,4 +4,4 @@ mod received;
 mod sent;
 
 pub(crate) use received::{AckPolicy, MAX_ACK_DELAY, ReceivedPackets};
-pub(crate) use sent::{AckTiming, SentFrame, SentFrames, SentPacket, SentPackets};
+pub(crate) use sent::{SentFrame, SentFrames, SentPacket, SentPackets};

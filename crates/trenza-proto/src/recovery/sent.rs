@@ -2,12 +2,10 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
-use super::MAX_ACK_DELAY;
 use crate::congestion::SentInfo;
 use crate::connection::Control;
 use crate::stream::{Chunk, SentStreamFrame};
@@ -35,15 +33,6 @@ pub(crate) enum SentFrame {
 
 pub(crate) type SentFrames = SmallVec<[SentFrame; 1]>;
 
-/// When the peer acknowledges a packet.
-#[derive(Clone, Copy, Eq, PartialEq)]
-pub(crate) enum AckTiming {
-    Immediate,
-    /// A packet with IMMEDIATE_ACK has followed within `MAX_ACK_DELAY`.
-    Prompt,
-    Delayed,
-}
-
 pub(crate) struct SentPacket {
     pub(crate) number: u64,
     pub(crate) info: SentInfo,
@@ -51,20 +40,11 @@ pub(crate) struct SentPacket {
     pub(crate) is_in_flight: bool,
     pub(crate) frames: SentFrames,
     pub(crate) key_generation: u8,
-    pub(crate) ack_timing: AckTiming,
+    pub(crate) requests_immediate_ack: bool,
     pub(crate) is_mtu_probe: bool,
 }
 
 impl SentPacket {
-    /// The longest that a peer with `max_ack_delay` delays the acknowledgment.
-    pub(crate) fn get_ack_delay(&self, max_ack_delay: Duration) -> Duration {
-        match self.ack_timing {
-            AckTiming::Immediate => Duration::ZERO,
-            AckTiming::Prompt => max_ack_delay.min(MAX_ACK_DELAY),
-            AckTiming::Delayed => max_ack_delay,
-        }
-    }
-
     pub(crate) fn has_stream_data(&self) -> bool {
         self.frames
             .iter()
@@ -124,15 +104,6 @@ impl SentPackets {
         if self.packets.capacity() == 0 {
             // Most connections have one packet in flight at a time.
             self.packets.reserve_exact(1);
-        }
-        if packet.ack_timing == AckTiming::Immediate {
-            let is_covered = |earlier: &&mut SentPacket| {
-                earlier.ack_timing == AckTiming::Delayed
-                    && packet.info.time - earlier.info.time <= MAX_ACK_DELAY
-            };
-            for earlier in self.packets.iter_mut().rev().take_while(is_covered) {
-                earlier.ack_timing = AckTiming::Prompt;
-            }
         }
         self.packets.push_back(packet);
     }
