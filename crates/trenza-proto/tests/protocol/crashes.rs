@@ -154,12 +154,13 @@ fn the_only_live_node_of_a_large_cluster_is_found_at_any_rank() {
         for index in (0..12).filter(|index| *index != survivor) {
             network.nodes[index].workers.clear();
         }
+        let timeout_ms = if survivor <= 7 {
+            3500
+        } else {
+            3000 + 2500 * survivor as u64
+        };
         assert_eq!(
-            wait_for_client_error(
-                &mut network,
-                pair,
-                milliseconds(3000 + 2500 * survivor as u64)
-            ),
+            wait_for_client_error(&mut network, pair, milliseconds(timeout_ms)),
             Some(ConnectionError::GatewayFailed),
             "survivor {survivor}"
         );

@@ -10,6 +10,11 @@ use crate::endpoint::client::Client;
 use crate::link::{Link, LinkHealth, PeerId};
 use crate::{Instant, Route};
 
+/// Gateways often fail together. If the first does not answer, a witness dials up to this many at once.
+const WITNESS_FAN_OUT: usize = 6;
+/// In bytes per second. A slower modem that queues those packets without coverage would delay the data behind them.
+const MIN_FAN_OUT_RATE: u64 = 200_000;
+
 /// The order in which one gateway's links are tried. Those of equal stage start together, except
 /// that a healthy link is tried alone.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
@@ -34,6 +39,7 @@ impl Client {
 
     /// Starts the next attempts of a dial. Returns how long to wait for them.
     pub(super) fn start_next_stage(&mut self, core: &mut Core, position: usize) -> Duration {
+        self.fan_out_witness(core, position);
         let dial = &self.dials.active[position];
         let gateways = self
             .order_gateways(core.shared.now)
@@ -68,19 +74,61 @@ impl Client {
             routes.iter().filter(|(other, _)| *other == stage).count()
         };
         for (_, route) in routes.into_iter().take(count) {
-            match self.start_attempt(core, position, gateway, route) {
-                Ok(handle) => self.dials.active[position].attempts.push(Attempt {
-                    handle,
-                    gateway,
-                    route,
-                    start_time: core.shared.now,
-                }),
-                Err(error) => self.reject_gateway(core, position, gateway, error),
-            }
+            self.add_attempt(core, position, gateway, route);
         }
         match stage {
             Stage::Healthy(rtt) => 2 * rtt + PROGRESS_MARGIN,
             _ => STAGE_DELAY,
+        }
+    }
+
+    /// In a witness's second stage, dials the next gateways over the fastest regular link.
+    fn fan_out_witness(&mut self, core: &mut Core, position: usize) {
+        let (dial, links) = (&self.dials.active[position], &core.shared.links);
+        let (Purpose::Witness(silent), Some(first)) = (dial.purpose, dial.attempts.first()) else {
+            return;
+        };
+        let regular = links.peers[silent]
+            .links
+            .iter()
+            .map(|link| &links[*link])
+            .filter(|link| !link.policy.backup && link.congestion.rate() >= MIN_FAN_OUT_RATE);
+        let is_second_stage = dial
+            .attempts
+            .iter()
+            .all(|attempt| attempt.gateway == first.gateway);
+        let Some(link) = regular
+            .min_by_key(|link| link.rtt.min())
+            .filter(|_| is_second_stage)
+        else {
+            return;
+        };
+        let targets: Vec<_> = self
+            .order_gateways(core.shared.now)
+            .into_iter()
+            .filter(|gateway| ![silent, first.gateway].contains(gateway) && dial.may_try(*gateway))
+            .filter_map(|gateway| {
+                Some((
+                    gateway,
+                    self.find_route(gateway, link.route.interface.0.into())?,
+                ))
+            })
+            .take(WITNESS_FAN_OUT)
+            .collect();
+        for (gateway, route) in targets {
+            self.add_attempt(core, position, gateway, route);
+        }
+    }
+
+    fn add_attempt(&mut self, core: &mut Core, position: usize, gateway: PeerId, route: Route) {
+        match self.start_attempt(core, position, gateway, route) {
+            Ok(handle) => self.dials.active[position].attempts.push(Attempt {
+                handle,
+                gateway,
+                route,
+                start_time: core.shared.now,
+            }),
+            Err(error) => self.reject_gateway(core, position, gateway, error),
         }
     }
 
