@@ -106,8 +106,7 @@ impl Shared {
         if now - self.now.max(self.expected_call) > MIN_PAUSE {
             self.last_pause_end = now;
             if self.side == Side::Server {
-                self.headroom
-                    .on_pause_ended(now, now - self.now, self.links.peers.len());
+                self.headroom.on_pause_ended(now, now - self.now);
             }
         }
         self.now = self.now.max(now);

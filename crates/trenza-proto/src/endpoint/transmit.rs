@@ -110,7 +110,8 @@ impl Core {
             timers,
             ..
         } = self;
-        let (now, probe_timeout) = (shared.now, shared.links[id].probe_timeout());
+        let (now, link) = (shared.now, &shared.links[id]);
+        let probe_timeout = link.probe_timeout() + link.overload.get_ack_allowance(now, &link.rtt);
         if shared.links[id].health.failure_deadline(probe_timeout) <= now {
             shared
                 .links

@@ -31,7 +31,7 @@ pub(crate) struct LinkOverload {
     /// From the latest report, which counts until `end_time`.
     queue_delay: Duration,
     end_time: Instant,
-    /// Client: the period in which the gateway has had a queue and nothing left to shed.
+    /// Client: the period in which the gateway has had a queue and no uploads left to shed.
     full_period: Range<Instant>,
     next_rescue_time: Instant,
     /// Server: when the link last counted in the worker's verdict, and its bytes until then.

@@ -14,6 +14,11 @@ pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(15);
 pub(super) const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
 const MAX_ROUND_DURATION: Duration = Duration::from_millis(500);
 const MIN_LINK_COUNT: usize = 16;
+/// This many quiet links in a row with a delay show a queue before the round ends, unless delays
+/// are so common that such a run has more than this probability.
+const MIN_RUN_LENGTH: i32 = 5;
+const MAX_RUN_PROBABILITY: f32 = 1e-6;
+const PROBABILITY_SAMPLE_COUNT: f32 = 500.0;
 /// Three quarters of the slowest supported link, in bytes per second. Less fills no queue of its own.
 const MAX_QUIET_RATE: u64 = 24_000;
 /// During a storm, a delay on this share of the links more than usual counts too, if they are quiet.
@@ -46,6 +51,10 @@ pub(super) struct Meter {
     start_time: Instant,
     start_datagram_count: u64,
     samples: Vec<LinkSample>,
+    /// How many of the latest quiet links were all delayed.
+    delayed_run: i32,
+    /// The average share of quiet links that are delayed while there is no queue.
+    delay_probability: f32,
     handshake_count: u32,
     max_handshake_wait: Duration,
     /// Averages of the share of links that are quiet and delayed, and of the datagrams per second.
@@ -54,13 +63,20 @@ pub(super) struct Meter {
 }
 
 impl Meter {
-    /// Counts the first RTT sample that `link` has in the round.
-    pub(super) fn record_sample(&mut self, now: Instant, link: &mut Link) {
+    /// Counts the first RTT sample that `link` has in the round. Returns its delay if a queue has formed.
+    pub(super) fn record_sample(&mut self, now: Instant, link: &mut Link) -> Option<Duration> {
         let total_bytes = link.sent_bytes + link.received_bytes;
         let sample = link
             .overload
-            .take_sample(now, self.start_time, total_bytes, &link.rtt);
-        self.samples.extend(sample);
+            .take_sample(now, self.start_time, total_bytes, &link.rtt)?;
+        let (queue_delay, is_quiet) = (sample.queue_delay, sample.byte_rate < MAX_QUIET_RATE);
+        self.samples.push(sample);
+        if is_quiet {
+            self.delayed_run = (self.delayed_run + 1) * i32::from(queue_delay > MAX_QUEUE_DELAY);
+        }
+        let is_significant = self.delayed_run >= MIN_RUN_LENGTH
+            && self.delay_probability.powi(self.delayed_run) < MAX_RUN_PROBABILITY;
+        (is_quiet && is_significant).then_some(queue_delay)
     }
 
     pub(super) fn record_handshake(&mut self, wait: Duration) {
@@ -79,6 +95,7 @@ impl Meter {
         if duration < MIN_ROUND_DURATION || (duration < MAX_ROUND_DURATION && !has_enough_links) {
             return None;
         }
+        self.delayed_run *= i32::from(has_enough_links);
         let samples = &mut self.samples;
         samples.sort_unstable_by_key(|sample| sample.queue_delay);
         let quiet = samples
@@ -117,6 +134,11 @@ impl Meter {
             max_handshake_wait: std::mem::take(&mut self.max_handshake_wait),
         };
         let weight = duration.div_duration_f32(AVERAGING_PERIOD).min(1.0);
+        if measurement.queue_delay <= MAX_QUEUE_DELAY {
+            let probability = delayed_count as f32 / quiet_count.max(1) as f32;
+            let weight = (quiet_count as f32 / PROBABILITY_SAMPLE_COUNT).min(1.0);
+            self.delay_probability += (probability - self.delay_probability) * weight;
+        }
         self.usual_share += (share - self.usual_share) * weight;
         self.usual_input_rate += (input_rate - self.usual_input_rate) * weight;
         (self.start_time, self.start_datagram_count) = (now, datagram_count);

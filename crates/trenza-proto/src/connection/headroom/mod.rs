@@ -5,6 +5,8 @@
 //! `journal/overload.md` has the measurements.
 
 mod meter;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -16,6 +18,8 @@ use crate::rate_limit::RateLimit;
 
 /// Fewer clients cause no storm, and their queues cannot be told from the worker's.
 pub(super) const MIN_CLIENT_COUNT: usize = 12;
+/// The most by which a growing queue is reported longer than it was measured.
+const MAX_EXTRAPOLATION: Duration = Duration::from_millis(200);
 /// The longest queue that is presumed after a pause.
 const MAX_PRESUMED_DELAY: Duration = Duration::from_secs(1);
 
@@ -42,6 +46,7 @@ const MAX_BULK_GROWTH: f32 = 0.25;
 
 pub(crate) struct Headroom {
     meter: Meter,
+    has_enough_clients: bool,
     previous_delay: Duration,
     handshake_rate: u64,
     handshake_limit: RateLimit<10>,
@@ -58,6 +63,7 @@ impl Default for Headroom {
     fn default() -> Self {
         Self {
             meter: Meter::default(),
+            has_enough_clients: false,
             previous_delay: Duration::ZERO,
             handshake_rate: MAX_HANDSHAKE_RATE,
             handshake_limit: RateLimit::default(),
@@ -99,8 +105,8 @@ impl Headroom {
 
     /// Input has piled up while the process was suspended for `duration`. The first sample comes
     /// only through that queue, by which time the retransmissions would have filled it again.
-    pub(super) fn on_pause_ended(&mut self, now: Instant, duration: Duration, client_count: usize) {
-        if client_count >= MIN_CLIENT_COUNT {
+    pub(super) fn on_pause_ended(&mut self, now: Instant, duration: Duration) {
+        if self.has_enough_clients {
             self.queue_delay = duration.min(MAX_PRESUMED_DELAY).max(self.queue_delay);
             self.presumption_end = now + 2 * MAX_PRESUMED_DELAY;
             self.report_end = self.presumption_end;
@@ -114,7 +120,14 @@ impl Headroom {
                 .queue_delay
                 .min(link.rtt.latest().saturating_sub(link.rtt.min()));
         }
-        self.meter.record_sample(now, link);
+        // Every link that takes the queue for a failure adds its probes to it, so each millisecond counts.
+        if let Some(delay) = self.meter.record_sample(now, link)
+            && self.has_enough_clients
+            && self.previous_delay <= MAX_QUEUE_DELAY
+        {
+            self.queue_delay = self.queue_delay.max(MAX_EXTRAPOLATION.min(2 * delay));
+            self.report_end = self.report_end.max(now + REPORT_LIFETIME);
+        }
     }
 
     pub(crate) fn next_handshake_time(&self) -> Instant {
@@ -138,7 +151,8 @@ impl Headroom {
         is_saturated: bool,
     ) {
         let previous_delay = std::mem::replace(&mut self.previous_delay, round.queue_delay);
-        if client_count < MIN_CLIENT_COUNT {
+        self.has_enough_clients = client_count >= MIN_CLIENT_COUNT;
+        if !self.has_enough_clients {
             (self.handshake_rate, self.bulk_rate) = (MAX_HANDSHAKE_RATE, MAX_BULK_RATE);
             self.queue_delay = Duration::ZERO;
             return;
@@ -146,14 +160,23 @@ impl Headroom {
         let client_count = client_count as u64;
         if self.presumption_end <= now {
             // One round may have too few samples to show the queue.
-            self.queue_delay = self.queue_delay.saturating_sub(round.duration);
+            self.queue_delay = self.queue_delay.saturating_sub(round.duration) / 2;
         }
         let are_handshakes_waiting = round.max_handshake_wait > MAX_HANDSHAKE_WAIT;
         let used_rate = self.handshake_rate.min(round.handshake_rate);
+        let step_count = round.duration.div_duration_f32(MIN_ROUND_DURATION);
+        self.bulk_growth = (self.bulk_growth + step_count * BULK_GROWTH_STEP).min(MAX_BULK_GROWTH);
         if round.queue_delay > MAX_QUEUE_DELAY {
             let is_shared = is_saturated || round.are_quiet_links_delayed;
             if is_shared {
-                self.queue_delay = round.queue_delay;
+                // The samples entered the queue that long ago, and it has grown since.
+                let growth = round.queue_delay.saturating_sub(previous_delay);
+                let growth_rate = growth.div_duration_f32(round.duration).min(1.0);
+                self.queue_delay = round.queue_delay
+                    + round
+                        .queue_delay
+                        .mul_f32(2.0 * growth_rate)
+                        .min(MAX_EXTRAPOLATION);
             }
             // A queue that falls this fast shows that the earlier cuts suffice.
             if round.queue_delay + round.duration / 8 < previous_delay {
@@ -165,6 +188,7 @@ impl Headroom {
                     true => 2.0,
                     false => 1.0 + round.queue_delay.div_duration_f32(HALVING_DELAY).min(1.0),
                 };
+                self.bulk_growth = 0.0;
                 is_bulk_cut = self.reduce_bulk_rate(round, divisor);
             } else {
                 self.raise_bulk_rate(round);
@@ -191,8 +215,7 @@ impl Headroom {
             }
             // A rate that is not used has not been tested.
             let max_rate = (2 * round.handshake_rate).max(INITIAL_CLIENT_RATE * client_count);
-            let step_count = round.duration.div_duration_f32(MIN_ROUND_DURATION) as u64;
-            let growth = step_count * self.handshake_rate.max(client_count) / 8;
+            let growth = step_count as u64 * self.handshake_rate.max(client_count) / 8;
             self.handshake_rate = max_rate.min(self.handshake_rate + growth);
         }
     }
@@ -204,13 +227,11 @@ impl Headroom {
             self.bulk_rate = round.max_link_rate;
         }
         self.bulk_rate = ((self.bulk_rate as f32 / divisor) as u64).max(MIN_BULK_RATE);
-        self.bulk_growth = 0.0;
         self.bulk_rate > MIN_BULK_RATE
     }
 
     fn raise_bulk_rate(&mut self, round: Measurement) {
         let step_count = round.duration.div_duration_f32(MIN_ROUND_DURATION);
-        self.bulk_growth = (self.bulk_growth + step_count * BULK_GROWTH_STEP).min(MAX_BULK_GROWTH);
         let rate = self.bulk_rate as f32 * (1.0 + step_count * self.bulk_growth);
         self.bulk_rate = (rate as u64).min(MAX_BULK_RATE);
     }

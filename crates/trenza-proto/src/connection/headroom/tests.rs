@@ -1,0 +1,156 @@
+use super::*;
+use crate::link::ProbeRole;
+use crate::{CongestionAlgorithm, InterfaceId, Route};
+
+const CLIENT_COUNT: usize = 100;
+const ROUNDS_PER_SECOND: u64 = 20;
+const BASE_RTT: Duration = Duration::from_millis(30);
+const DELAY: Duration = Duration::from_millis(40);
+const UPLOAD_RATE: u64 = 1_000_000;
+
+/// A worker with one link for each client.
+#[derive(Default)]
+struct Worker {
+    headroom: Headroom,
+    links: Vec<Link>,
+    now: Instant,
+    datagram_count: u64,
+    /// Every second link carries an upload.
+    has_uploads: bool,
+    /// Handshakes wait, and use their whole rate.
+    has_storm: bool,
+    is_saturated: bool,
+}
+
+impl Worker {
+    fn start(has_uploads: bool) -> Self {
+        let route = Route {
+            interface: InterfaceId(0),
+            local_ip: None,
+            remote: ([127, 0, 0, 1], 1).into(),
+        };
+        let create_link = |peer| {
+            Link::new(
+                Instant::ZERO,
+                peer,
+                route,
+                CongestionAlgorithm::Model,
+                ProbeRole::Server,
+            )
+        };
+        let mut worker = Self {
+            links: (0..CLIENT_COUNT).map(create_link).collect(),
+            has_uploads,
+            ..Self::default()
+        };
+        worker.run_rounds(60 * ROUNDS_PER_SECOND, |_| false);
+        worker
+    }
+
+    fn run_rounds(&mut self, round_count: u64, is_delayed: impl Fn(usize) -> bool) {
+        for _ in 0..round_count {
+            self.now = self.now + MIN_ROUND_DURATION;
+            let (now, headroom) = (self.now, &mut self.headroom);
+            for (index, link) in self.links.iter_mut().enumerate() {
+                let rate = match self.has_uploads && index % 2 == 0 {
+                    true => UPLOAD_RATE.min(headroom.bulk_rate),
+                    false => 20_000,
+                };
+                link.received_bytes += rate / ROUNDS_PER_SECOND;
+                self.datagram_count += rate / ROUNDS_PER_SECOND / 1000;
+                link.rtt.update(
+                    now,
+                    BASE_RTT + DELAY * u32::from(is_delayed(index)),
+                    Duration::ZERO,
+                );
+                headroom.record_sample(now - MIN_ROUND_DURATION / 2, link);
+            }
+            for _ in 0..u64::from(self.has_storm) * headroom.handshake_rate / ROUNDS_PER_SECOND {
+                headroom.on_handshake_started(now, 2 * MAX_HANDSHAKE_WAIT);
+            }
+            if let Some(round) = headroom.meter.finish_round(now, self.datagram_count) {
+                headroom.adjust_limits(now, round, CLIENT_COUNT, self.is_saturated);
+            }
+        }
+    }
+}
+
+#[test]
+fn uploads_yield_before_handshakes_and_resume_after_them() {
+    let mut worker = Worker::start(true);
+    let initial_rate = worker.headroom.handshake_rate;
+    worker.has_storm = true;
+    worker.is_saturated = true;
+    worker.run_rounds(3, |_| true);
+    assert_eq!(worker.headroom.bulk_rate, UPLOAD_RATE / 8);
+    assert!(worker.headroom.handshake_rate > initial_rate * 3 / 4);
+    worker.run_rounds(ROUNDS_PER_SECOND, |_| false);
+    assert_eq!(worker.headroom.bulk_rate, UPLOAD_RATE / 8);
+    assert!(worker.headroom.handshake_rate > 4 * initial_rate);
+    worker.has_storm = false;
+    worker.run_rounds(ROUNDS_PER_SECOND, |_| false);
+    assert!(worker.headroom.bulk_rate > UPLOAD_RATE);
+}
+
+#[test]
+fn queues_of_the_uploading_links_limit_nothing() {
+    let mut worker = Worker::start(true);
+    worker.run_rounds(ROUNDS_PER_SECOND, |index| index % 2 == 0 || index < 40);
+    assert_eq!(worker.headroom.bulk_rate, MAX_BULK_RATE);
+    assert_eq!(worker.headroom.queue_delay, Duration::ZERO);
+}
+
+#[test]
+fn longer_route_for_all_clients_leaves_uploads_a_third_of_their_rate() {
+    let mut worker = Worker::start(true);
+    for _ in 0..5 * ROUNDS_PER_SECOND {
+        worker.run_rounds(1, |_| true);
+        assert!(worker.headroom.bulk_rate > UPLOAD_RATE / 3);
+    }
+    worker.run_rounds(20 * ROUNDS_PER_SECOND, |_| true);
+    assert_eq!(worker.headroom.bulk_rate, MAX_BULK_RATE);
+}
+
+#[test]
+fn minority_of_delayed_links_counts_until_it_is_usual() {
+    let mut worker = Worker::start(false);
+    worker.has_storm = true;
+    worker.run_rounds(ROUNDS_PER_SECOND, |index| index < 30);
+    assert_eq!(worker.headroom.handshake_rate, CLIENT_COUNT as u64);
+    assert!(worker.headroom.queue_delay > DELAY / 2);
+    worker.run_rounds(15 * ROUNDS_PER_SECOND, |index| index < 30);
+    assert!(worker.headroom.handshake_rate > 4 * CLIENT_COUNT as u64);
+}
+
+#[test]
+fn few_samples_do_not_slow_the_growth() {
+    let mut worker = Worker::start(false);
+    let initial_rate = worker.headroom.handshake_rate;
+    worker.has_storm = true;
+    worker.links.truncate(2);
+    worker.run_rounds(ROUNDS_PER_SECOND / 2, |_| true);
+    assert_eq!(worker.headroom.handshake_rate, 2 * initial_rate);
+}
+
+#[test]
+fn first_sample_after_a_pause_replaces_the_presumed_queue() {
+    let mut worker = Worker::start(false);
+    let pause = Duration::from_millis(700);
+    worker.headroom.on_pause_ended(worker.now, pause);
+    assert_eq!(
+        worker.headroom.get_report(worker.now),
+        Some((pause, MAX_BULK_RATE))
+    );
+    worker.run_rounds(1, |_| false);
+    assert!(worker.headroom.queue_delay < Duration::from_millis(1));
+}
+
+#[test]
+fn run_of_delayed_links_is_reported_at_once_unless_delays_are_common() {
+    let mut worker = Worker::start(false);
+    let is_delayed = |index| index % 12 < 6;
+    worker.run_rounds(1, is_delayed);
+    assert!(worker.headroom.get_report(worker.now).is_some());
+    worker.run_rounds(2 * ROUNDS_PER_SECOND, is_delayed);
+    assert_eq!(worker.headroom.get_report(worker.now), None);
+}
