@@ -45,8 +45,9 @@ number of source addresses, so rebindings and copies use none. S1 is 9.49 KiB, a
 `any_one_link_resumes_delivery_after_random_faults` on 2,400 seeds had one late run: an answer just after a challenge caused no new one, and also stopped the probes.
 An assertion in the test network found a reuse that no review had: a closing connection sent its CONNECTION_CLOSE from a restarted interface.
 
-The pool is still finite. A link that answers a probe and restarts before the new IDs arrive takes one, and so does a forged answer.
-A connection bears at least two of these in a row without multipath, and about 20 with it. No schedule did that.
+A link that answers a probe and restarts before its challenge is answered still takes an ID. No random schedule used up the pool that way, but a test
+that restarts the only interface every one to two round trips did, and the connection failed. Keeping the last spare until the link is 3 s old saved
+the connection, but took 3.2 s against a bound of 1.6. It now waits 800 ms from the first answer, which is more than a round trip and within the bound.
 
 ## The challenge timer (9.4)
 

@@ -12,10 +12,13 @@ use super::challenges::get_challenge_spacing;
 use super::{Connection, Notice, Shared};
 use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{Candidate, Path, Validation};
-use crate::{ErrorCode, Route, Side};
+use crate::{ErrorCode, Instant, Route, Side};
 
 /// The spares of each path ID that are not spent on a link that may be dead.
 const RESERVED_ID_COUNT: usize = 3;
+/// A link that keeps restarting may answer each probe, but no challenge. So it has to last more than a
+/// further round trip before it gets the last spare.
+const LAST_ID_DELAY: Duration = Duration::from_millis(800);
 /// How long an answer shows that a link works.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(700);
 
@@ -84,6 +87,16 @@ impl Connection {
         if answer_time.is_none() && self.count_spare_ids(path) <= RESERVED_ID_COUNT {
             return self.probe_reachability(shared, index, link);
         }
+        let stable_time = shared.links[link]
+            .reachability
+            .first_answer
+            .map_or(Instant::NEVER, |time| time + LAST_ID_DELAY);
+        if now < stable_time && self.is_last_attempt(path) {
+            self.probe_reachability(shared, index, link);
+            let checks = self.paths[index].get_checks_mut();
+            checks.next_review = checks.next_review.min(stable_time);
+            return;
+        }
         if let Some(slot) = self.ids.get_mut(path.id) {
             slot.is_migratory = true;
         }
@@ -99,6 +112,20 @@ impl Connection {
             ..Candidate::new(now, route, true)
         };
         self.add_candidate(index, candidate);
+    }
+
+    /// Whether failed attempts have left the connection only one spare, that of `path`.
+    fn is_last_attempt(&self, path: &Path) -> bool {
+        let spare_count: usize = self
+            .paths
+            .iter()
+            .map(|path| self.count_spare_ids(path))
+            .sum();
+        spare_count == 1
+            && self
+                .ids
+                .get(path.id)
+                .is_some_and(|slot| slot.max_remote_count > 3)
     }
 
     fn count_spare_ids(&self, path: &Path) -> usize {

@@ -19,6 +19,7 @@ pub(crate) type ProbeNonce = [u8; 8];
 pub(crate) struct Reachability {
     nonce: Option<ProbeNonce>,
     pub(crate) next_probe_time: Instant,
+    pub(crate) first_answer: Option<Instant>,
     pub(super) last_answer: Instant,
 }
 
@@ -35,6 +36,7 @@ impl Reachability {
     pub(crate) fn accept_answer(&mut self, now: Instant, destination: &[u8]) -> bool {
         let is_answer = self.nonce.is_some_and(|nonce| nonce == destination);
         if is_answer {
+            self.first_answer.get_or_insert(now);
             self.last_answer = now;
         }
         is_answer

@@ -97,6 +97,8 @@ pub(crate) struct IdSlot {
     pub(crate) is_migratory: bool,
     /// The peer's active IDs.
     remote: Vec<(RemoteId, Usage)>,
+    /// The most IDs that `remote` has held.
+    pub(crate) max_remote_count: u8,
     /// Lower sequence numbers are retired, unless they are in `remote`.
     retired_below: u64,
     /// Sequence numbers from `retired_below` on that we retired ourselves.
@@ -119,6 +121,7 @@ impl IdSlot {
             is_issue_acknowledged: false,
             is_migratory: false,
             remote: Vec::new(),
+            max_remote_count: 0,
             retired_below: 0,
             retired: RareSequences::default(),
             unacknowledged_retirements: RareSequences::default(),
@@ -207,6 +210,7 @@ impl IdSlot {
         } else if is_new {
             self.remote.reserve_exact(1);
             self.remote.push((new, Usage::Spare));
+            self.max_remote_count = self.max_remote_count.max(self.remote.len() as u8);
         }
         let retirement_count = self
             .unacknowledged_retirements

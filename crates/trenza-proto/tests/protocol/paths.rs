@@ -147,6 +147,38 @@ fn the_only_interface_may_restart_many_times_during_an_outage() {
 }
 
 #[test]
+fn the_only_interface_may_restart_faster_than_ids_are_replaced() {
+    for (index, rtt) in (0..32).flat_map(|index| [30, 200, 650].map(|rtt| (index, rtt))) {
+        let (multipath, uptime_ms) = (index % 2 == 0, rtt * (4 + index / 2) / 5);
+        let mut setup = Setup::new([build_link(10_000, rtt, 0.0)], 1, 2);
+        setup.servers[0].transport = Arc::new(TransportConfig {
+            multipath,
+            ..TransportConfig::default()
+        });
+        let mut network = setup.start();
+        let pair = network.connect(Class::Standard);
+        for _ in 0..60 {
+            network.set_link_up(0, false);
+            network.set_link_up(0, true);
+            network.run_for(milliseconds(uptime_ms));
+        }
+        network.set_link_up(0, true);
+        let mut connection = network.borrow_server(pair.server);
+        let id = connection
+            .open_stream(trenza_proto::Direction::Unidirectional)
+            .unwrap();
+        connection.write(id, b"data").unwrap();
+        let is_delivered = network.run_until(get_recovery_bound(rtt), |network| {
+            network.borrow_client(pair.client).read(id, &mut [0; 4]) == Ok(Some(4))
+        });
+        assert!(
+            is_delivered,
+            "multipath {multipath}, RTT {rtt} ms, uptime {uptime_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn a_connection_without_multipath_migrates_between_links() {
     let mut setup = Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 1.0)), 1, 1);
     setup.servers[0].transport = Arc::new(TransportConfig {
