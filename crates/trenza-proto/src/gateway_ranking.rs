@@ -2,19 +2,17 @@
 
 use std::cmp::Reverse;
 
-use aws_lc_rs::hmac;
-
-use crate::crypto::compute_mac;
+use crate::crypto::MacKey;
 
 /// The indices of `gateways`, best first for `client_name`, by rendezvous hashing.
 ///
 /// The order of two gateways depends only on their names and the client's, so adding or removing
 /// one moves only the clients that rank it first, and spreads them evenly over the others.
 pub fn rank_gateways<T: AsRef<str>>(client_name: &str, gateways: &[T]) -> Vec<usize> {
-    let key = hmac::Key::new(hmac::HMAC_SHA256, client_name.as_bytes());
+    let key = MacKey::new(client_name.as_bytes());
     let mut indices: Vec<usize> = (0..gateways.len()).collect();
     indices.sort_by_cached_key(|index| {
-        Reverse(compute_mac::<8>(&key, gateways[*index].as_ref().as_bytes()))
+        Reverse(key.compute_mac::<8>(gateways[*index].as_ref().as_bytes()))
     });
     indices
 }

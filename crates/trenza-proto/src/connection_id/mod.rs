@@ -13,12 +13,11 @@ mod steering;
 
 use aes::Aes128;
 use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
-use aws_lc_rs::hmac;
 
 pub use socket_filter::FilterInstruction;
 pub use steering::Steering;
 
-use crate::crypto::{compute_mac, derive_key};
+use crate::crypto::{MacKey, derive_key};
 use crate::wire::{ConnectionId, ResetToken};
 use crate::{ConnectionHandle, PathId};
 
@@ -54,7 +53,7 @@ pub struct LocalId {
 /// Converts between connection IDs and their meaning, for one worker.
 pub struct IdCodec {
     cipher: Aes128,
-    reset_key: hmac::Key,
+    reset_key: MacKey,
     node_id: u16,
     steering: Steering,
     worker_index: u16,
@@ -72,10 +71,7 @@ impl IdCodec {
         let key = load_balancer_key.unwrap_or_else(|| derive_key(secret, b"connection ID"));
         Self {
             cipher: Aes128::new(&key.into()),
-            reset_key: hmac::Key::new(
-                hmac::HMAC_SHA256,
-                &derive_key::<32>(secret, b"stateless reset"),
-            ),
+            reset_key: MacKey::new(&derive_key::<32>(secret, b"stateless reset")),
             node_id,
             steering,
             worker_index,
@@ -132,7 +128,7 @@ impl IdCodec {
     /// The stateless reset token of `id` (RFC 9000 section 10.3.2). It covers the steering byte,
     /// so altering that byte to reach another worker reveals no live token (section 21.11).
     pub fn derive_reset_token(&self, id: &ConnectionId) -> ResetToken {
-        ResetToken(compute_mac(&self.reset_key, id))
+        ResetToken(self.reset_key.compute_mac(id))
     }
 }
 

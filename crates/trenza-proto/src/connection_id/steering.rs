@@ -2,12 +2,10 @@
 
 use std::fmt;
 
-use aws_lc_rs::hmac;
-
 use super::half_siphash::{build_initial_state, compute_hash};
 use super::socket_filter::compile_filter;
 use super::{FilterInstruction, LOCAL_ID_LENGTH};
-use crate::crypto::{compute_mac, derive_key};
+use crate::crypto::{MacKey, derive_key};
 use crate::wire::LONG_HEADER_BIT;
 
 /// Maps connection IDs to workers by a function that a socket filter can compute and an
@@ -16,7 +14,7 @@ use crate::wire::LONG_HEADER_BIT;
 #[derive(Clone)]
 pub struct Steering {
     hash_key: [u32; 2],
-    identity_key: [u8; 32],
+    identity_key: MacKey,
     worker_count: u16,
 }
 
@@ -28,7 +26,7 @@ impl Steering {
     pub fn new(secret: &[u8; 32], worker_count: u16) -> Self {
         Self {
             hash_key: split_words(derive_key(secret, b"steering")),
-            identity_key: derive_key(secret, b"identity steering"),
+            identity_key: MacKey::new(&derive_key::<32>(secret, b"identity steering")),
             worker_count: worker_count.clamp(1, Self::MAX_WORKER_COUNT),
         }
     }
@@ -58,8 +56,8 @@ impl Steering {
 
     /// The worker that serves all connections of the client with this `certificate`.
     pub fn select_identity_worker(&self, certificate: &[u8]) -> u16 {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, &self.identity_key);
-        (u32::from_be_bytes(compute_mac(&key, certificate)) % u32::from(self.worker_count)) as u16
+        (u32::from_be_bytes(self.identity_key.compute_mac(certificate))
+            % u32::from(self.worker_count)) as u16
     }
 
     /// A classic BPF program for `SO_ATTACH_REUSEPORT_CBPF` that gives the same result as

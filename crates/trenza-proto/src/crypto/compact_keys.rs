@@ -16,18 +16,21 @@ use aws_lc_rs::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
 use rustls::crypto::CipherSuiteCommon;
 use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::crypto::cipher::{AeadKey, Iv};
+use rustls::crypto::tls13::HkdfUsingHmac;
 use rustls::quic::{Algorithm, HeaderProtectionKey, PacketKey, Tag};
 use rustls::{Error, Tls13CipherSuite};
 use zeroize::Zeroizing;
 
 use super::TAG_LENGTH;
+use super::mac::HmacSha256;
 use crate::wire::LONG_HEADER_BIT;
 
-/// rustls's TLS_AES_128_GCM_SHA256 with compact QUIC keys.
+/// rustls's TLS_AES_128_GCM_SHA256 with compact QUIC keys and a faster key schedule.
 pub(crate) static AES_128_GCM_SUITE: LazyLock<Tls13CipherSuite> = LazyLock::new(|| {
     let standard = TLS13_AES_128_GCM_SHA256.tls13().expect("a TLS 1.3 suite");
     Tls13CipherSuite {
         common: CipherSuiteCommon { ..standard.common },
+        hkdf_provider: &HkdfUsingHmac(&HmacSha256),
         quic: Some(&CompactAes128Gcm),
         ..*standard
     }
