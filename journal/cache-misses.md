@@ -70,15 +70,28 @@ Other AES-GCM libraries, in ns to open a packet with an expanded key, and with t
 
 Integer durations were not tried: `time.rs` had 0.7% of the samples, mostly as the first load of an object.
 
+## Updates that change nothing
+
+A timer entry whose deadline has moved no longer causes an update, nor does accepting, stopping or querying a stream, and the allocator prefetches its
+next block. With the [longer acknowledgment delay](acknowledgment-delay.md), a node went from 0.488, 0.488 and 0.499 cores to 0.454, 0.462 and 0.454, and the load generator
+saved 5%. The timers alone gave 0.561, 0.594 and 0.535 against 0.598, 0.612 and 0.538. The others were not timed apart; each was under 1% of the profile.
+
+The first version of the timer kept the deadline after moving it 1 µs into the future. A connection that was updated at every step then never reached it.
+
+| Rejected | Without | With |
+| --- | --- | --- |
+| Reading 256 messages and sorting them by connection, so that state and key are loaded once; 28,000 packets/s | 0.206, 0.209, 0.203 | 0.210, 0.213, 0.207 |
+| The same with 512 messages at 95,000 packets/s | 0.532, 0.534 | 0.536, 0.558 |
+| A core for the worker alone | 0.440, 0.433 | 0.431, 0.444 |
+
+Sorting did lower key expansion from 2.9% to 1.8% of the profile, but sorting and reloading the datagrams took as much.
+
 ## What is left
 
 Of about 5.4 µs in `peak`, the kernel takes 2.1: 1.2 to receive, and the rest to send about one message for every six packets.
 The cipher takes 0.7, and the application with its copy and verification 0.7. The remaining 1.9 has no part above 0.15.
 
-A full handshake spends 55% in two P-256 verifications, one signature and X25519, and 12% in the rest of TLS. noq runs the same TLS
-configuration, so twice its rate needs the remaining 33% cut to 22%, of which the kernel alone takes 10%.
-Remembering verified chains would save 19% in S4, whose 32 certificates repeat. It was not built, because a real vehicle's further
-connections resume instead.
+[handshake-cost.md](handshake-cost.md) has the handshakes.
 
 The published `forward-5000` and `agent` figures rose with a change of machine. Both versions at the same time on one machine, with
 all of the release's other changes: 17.4 before and 15.8 µs after for each forwarded record, and 5.4 and 5.8% of a core for the agent.

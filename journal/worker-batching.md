@@ -140,3 +140,12 @@ busy: `trenza-lab run --scale F --workers N --threads 16`. Median (worst) of thr
 
 The cost does not grow from 4 to 16 workers with equal load on each. One worker was cheaper in two of its three runs. A
 lightly loaded worker costs about a third more for each packet.
+
+## A pause that follows the load
+
+At 28,000 packets/s, reads 4 ms apart instead of 2 took 0.206, 0.209 and 0.203 cores against 0.228, 0.233 and 0.226, so a wake-up costs about 90 µs.
+At 95,000 they gained nothing, and the kernel began to interrupt other cores to free their buffers. The monitor's median age rises by 1 ms.
+The pause therefore aims at 160 packets. It is long only on a worker with 512 connections that has sent no large packet, since a pacer tolerates only 3 ms.
+
+The pause is now the driver's timer, while the socket is removed from epoll. By itself that gained nothing, but the application's tasks and handovers no longer wait for it.
+A lightly loaded worker still pays about a third more for each packet, presumably because more of its state has left the shared cache.

@@ -1,0 +1,39 @@
+# The acknowledgment delay of a busy worker
+
+## Problem
+
+The fleet's peak took 7.0 cores with 12 workers and 8.2 with 15, against a target of 7. A call graph of one worker with 160 vehicles
+and 95,000 packets/s gave:
+
+| Cause | % |
+| --- | --- |
+| `recvmmsg` | 19 |
+| `sendmmsg`: 21,900 packets/s in 13,600 messages | 18 |
+| Building those packets, and connection updates | 12 |
+| Decryption, a third of it key expansion | 14 |
+| Frames and stream buffers; prefetching | 12; 4 |
+| The application, with its copy and verification | 13 |
+| Timers; sleeping and waking | 2; 2 |
+
+Only the packets sent back are the transport's choice. An earlier attempt ([cache-misses.md](cache-misses.md)) lengthened the delay for all but
+`realtime` connections and gained nothing: each link's feed still caused a message every 40 ms.
+
+## Options
+
+The server asks for 75 ms with ACK_FREQUENCY, and the client answers with the same request, so no new frame is needed. Variants ran at the same
+time on one 8-vCPU virtual machine. Stalls are those past the bound in `regressions/cell_rate_fall.toml` with other seeds, against 25 ms in the same build.
+
+| Variant | Packets/s sent | Messages/s | Node's CPU | Stalls |
+| --- | --- | --- | --- | --- |
+| 25 ms | 21,900 | 13,600 | | |
+| 75 ms for all packets; a link's ACKs join any other packet after 25 ms | 14,100 | 7,700 | -8% | |
+| The same after 45 to 50 ms (commit fce3b60) | 13,000 | 8,200 | 1.5% lower still | 444 against 196, 24 seeds |
+| 100 ms, and reads 8 ms apart | 11,200 | 7,600 | 2.5% lower still; monitor age +3.5 ms | |
+| **75 ms for packets under 1,000 bytes only** | 17,100 | 8,500 | -1 to -7% in three runs | 698 against 639, 96 seeds |
+
+- The guess was that a sender could keep its feedback with IMMEDIATE_ACK whenever its link is saturated or its only one. That holds for F1 to F4, R1, T1 and T2: with
+  every worker forced to count as busy, their medians over 16 to 100 simulated seeds did not get worse by more than 1 ms.
+- It does not hold when the rate of a link with spare capacity falls. The sender learns of it 50 ms later, and has queued 25 kB more, which at 333 kbit/s takes
+  0.6 s. So large packets keep 25 ms, which gives up about half of the gain.
+- With every worker forced to count as busy, that scenario has 1,244 stalls against 1,037, so the chosen variant may still cost a little. Batching itself costs more there.
+- Packets to one link must be equally long to share a message. Padding to 97 bytes instead of 80 covers a receipt with its ACK frames.
