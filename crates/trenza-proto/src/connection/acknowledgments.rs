@@ -19,8 +19,6 @@ const CARRIER_RTT_TOLERANCE: Duration = Duration::from_millis(4);
 /// Holds a RECEIVE_TIME frame and any ACK frame of one range, so that the two are never parted.
 const TIMED_ACK_ROOM: usize = 48;
 
-const YIELDING_ACK_DELAY: Duration = Duration::from_millis(300);
-
 /// A busy server lets this many times the requested number of packets share an acknowledgment.
 const BATCH_THRESHOLD_FACTOR: u32 = 3;
 /// A busy server pads shorter payloads to this length, since a segmented message needs equal datagrams.
@@ -124,9 +122,18 @@ impl Connection {
         index: usize,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        if self.yield_to_rescues(shared, index) {
+        if self.queue_ack(shared, index) {
             return None;
         }
+        self.write_due_ack(shared, index, buffer)
+    }
+
+    pub(super) fn write_due_ack(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
         if let Some(checks) = self.paths[index]
             .checks
             .as_mut()
@@ -138,12 +145,8 @@ impl Connection {
             });
         }
         let carrier = self.select_ack_carrier(shared, index);
-        // A waiting rescue adds a third to this packet, and saves its own.
-        if let Some(link) = self.paths[index]
-            .link_id()
-            .filter(|_| carrier == Some(index) && self.paths[index].is_rescue_queued)
-            && shared.links.peers[shared.links[link].peer].is_crowded()
-            && let Some(transmit) = self.write_rescue(shared, link, false, buffer)
+        if carrier == Some(index)
+            && let Some(transmit) = self.write_rescue_with_ack(shared, index, buffer)
         {
             return Some(transmit);
         }
@@ -157,10 +160,6 @@ impl Connection {
                         connection.write_ack_frame(shared, index, packet);
                     }
                     connection.write_pending_acks(shared, carrier, packet);
-                    // The peer's rescue has found a link that works, which our best one may not.
-                    if connection.streams.has_pending_report() {
-                        connection.write_first_stream_controls(packet);
-                    }
                     connection.request_link_sample(shared, carrier, packet);
                 },
             )
@@ -176,29 +175,6 @@ impl Connection {
             path.is_ack_pinned = true;
         }
         Some(Transmit::from_datagram(self.paths[carrier?].route, length?))
-    }
-
-    /// Postpones an acknowledgment while many late rescues wait for its link. It takes as much of a
-    /// slow link as a rescue does, and may then ride on one. Returns whether it was postponed.
-    fn yield_to_rescues(&mut self, shared: &mut Shared, index: usize) -> bool {
-        let path = &mut self.paths[index];
-        let start = if path.is_rescue_queued {
-            shared.now
-        } else {
-            path.received.largest_time()
-        };
-        let deadline = start + YIELDING_ACK_DELAY;
-        let must_yield = path.link_id().is_some_and(|link| {
-            deadline > shared.now
-                && self.streams.default_class() != Class::Realtime
-                && path.checks.is_none()
-                && path.received.is_sparse()
-                && !shared.links[link].rescues.permit_ack(shared.now)
-        });
-        if must_yield {
-            path.received.postpone_ack(deadline);
-        }
-        must_yield
     }
 
     /// Acknowledges again after an outage of the only link. The peer would otherwise spend a round trip
@@ -258,6 +234,8 @@ impl Connection {
         carrier: usize,
         packet: &mut Packet<'_>,
     ) {
+        // First, so that the acknowledgment of duplicate bytes does not count as progress.
+        self.streams.write_reports(&mut packet.writer);
         self.write_own_ack(shared, carrier, packet);
         let Some(carrier_link) = self.paths[carrier]
             .link_id()

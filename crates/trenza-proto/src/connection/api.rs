@@ -80,7 +80,7 @@ impl ConnectionRef<'_> {
     /// Ends the stream after the bytes written so far.
     pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
         self.check_open().map_err(WriteError::Connection)?;
-        self.connection.streams.finish(id)
+        self.connection.streams.finish(self.shared.now, id)
     }
 
     /// Abandons the sending half. The peer's reads end in an error with `code`.

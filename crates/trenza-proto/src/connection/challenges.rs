@@ -118,9 +118,9 @@ impl Connection {
             shared.links.mark_ready(link);
         }
         let link = &mut shared.links[link];
-        link.on_packet_sent(now, length);
+        link.on_packet_sent(now, length, false);
         if has_response {
-            link.health.on_response_sent(now, link.probe_timeout());
+            link.health.start_verification(now);
         }
         Some(Transmit::from_datagram(route, length))
     }
@@ -200,7 +200,7 @@ impl Connection {
             return;
         };
         let mut spacing = get_challenge_spacing(self.get_path_probe_timeout(shared, index));
-        if shared.links.peers[peer].is_crowded() {
+        if shared.links.peers[peer].has_many_connections() {
             spacing = spacing.max(match shared.side {
                 Side::Server => CROWDED_SPACING,
                 Side::Client => REACHABILITY_PROBE_INTERVAL,

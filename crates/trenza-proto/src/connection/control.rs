@@ -73,18 +73,15 @@ impl Connection {
             || self.tls.as_ref().is_some_and(|tls| tls.send.has_pending())
     }
 
-    pub(super) fn write_first_stream_controls(&mut self, packet: &mut Packet<'_>) {
+    pub(super) fn write_stream_controls(&mut self, max_count: usize, packet: &mut Packet<'_>) {
         self.streams
-            .write_first_controls(&mut packet.writer, |frame| {
+            .write_control_frames(&mut packet.writer, max_count, |frame| {
                 packet.frames.push(SentFrame::Stream(frame))
             });
     }
 
     pub(super) fn write_control_frames(&mut self, shared: &mut Shared, packet: &mut Packet<'_>) {
-        self.streams
-            .write_control_frames(&mut packet.writer, |frame| {
-                packet.frames.push(SentFrame::Stream(frame))
-            });
+        self.write_stream_controls(usize::MAX, packet);
         while let Some(&control) = self.control.0.front() {
             if !self.write_control_frame(shared, control, packet) {
                 return;

@@ -39,16 +39,31 @@ impl Connection {
         match frame {
             Frame::Padding | Frame::Ping => {}
             Frame::Stream(frame) => {
+                if let StreamFrame::Received { id, offset } = frame
+                    && self
+                        .streams
+                        .acknowledged_offset(id)
+                        .is_some_and(|known| known < offset)
+                {
+                    // The latest rescue has missed the bytes that the reader waits for.
+                    self.rescue.restart_attempts(shared.now);
+                }
                 let accepted = self.streams.handle_frame(frame)?;
                 arrival.is_stored &= accepted != Accepted::No;
-                if let StreamFrame::Received { .. } = frame {
-                    // The latest rescue has missed the bytes that the reader waits for.
-                    self.rescue.on_miss(shared.now);
+                if let Some(link) = self.paths[arrival.path_index]
+                    .link_id()
+                    .filter(|_| arrival.requests_immediate_ack && shared.side == Side::Client)
+                {
+                    // The stream may have stalled, and then has little time left for a rebinding.
+                    shared.links[link].health.start_verification(shared.now);
+                    shared.links.mark_ready(link);
                 }
                 match (frame, accepted) {
                     (StreamFrame::Data { id, .. }, Accepted::Stale) => self.report_progress(id),
-                    (StreamFrame::Data { id, .. }, Accepted::Duplicate) => {
-                        arrival.duplicate_streams.push(id)
+                    (StreamFrame::Data { id, .. }, Accepted::Duplicate)
+                        if arrival.requests_immediate_ack =>
+                    {
+                        self.report_progress(id)
                     }
                     _ => {}
                 }
@@ -61,10 +76,7 @@ impl Connection {
                 let path = &mut self.paths[arrival.path_index];
                 path.received.request_ack(shared.now);
                 path.is_ack_pinned = true;
-                // A rescue ends with this frame.
-                for id in std::mem::take(&mut arrival.duplicate_streams) {
-                    self.report_progress(id);
-                }
+                arrival.requests_immediate_ack = true;
             }
             Frame::Datagram(data) => {
                 let mut limit = shared.config.datagram_buffer;

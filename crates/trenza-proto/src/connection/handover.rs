@@ -30,6 +30,8 @@ impl Connection {
             let frames = packet.frames.clone();
             self.requeue_frames(index, &frames);
         }
+        // A copy on the slow link would replace the retransmission on the fast one.
+        self.redundancy.remove_copies(self.paths[index].id);
         // These packets no longer time out, so a probe has to show whether the link works.
         shared.links[link_id].health.request_probe(sent_time);
         shared.links.mark_ready(link_id);

@@ -66,7 +66,7 @@ impl Connection {
         let handshake = self.handshake.as_mut()?;
         let length = handshake.write_datagram(now, buffer, None, &mut self.trace);
         if let Some(link) = link.map(|link| &mut shared.links[link]) {
-            link.on_packet_sent(now, length);
+            link.on_packet_sent(now, length, false);
             let size = length as u16;
             handshake.link_flight.push(SentInfo {
                 time: now,

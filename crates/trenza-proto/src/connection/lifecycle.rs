@@ -27,7 +27,8 @@ const DOUBLE_ANNOUNCEMENT_RTT: Duration = Duration::from_millis(150);
 
 fn get_announcement_count(shared: &Shared, link: &Link) -> u8 {
     1 + u8::from(
-        !shared.links.peers[link.peer].is_crowded() && link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT,
+        !shared.links.peers[link.peer].has_many_connections()
+            && link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT,
     )
 }
 
@@ -277,9 +278,9 @@ impl Connection {
     /// Takes the path off its link. What it had in flight is sent again, and is no sign of congestion.
     pub(super) fn detach_path(&mut self, shared: &mut Shared, index: usize) {
         self.discard_flight(shared, index);
+        self.dequeue_rescue(shared, index);
         let path = &mut self.paths[index];
         path.received.rearm_repeats();
-        path.is_rescue_queued = false;
         path.first_overtaken = None;
         path.queued = crate::ClassSet::EMPTY;
         if let Some(membership) = path.membership.take() {
@@ -309,6 +310,7 @@ impl Connection {
     pub(super) fn mark_path_open(&mut self, shared: &mut Shared, index: usize) {
         let path = &mut self.paths[index];
         self.needs_path_review = true;
+        self.rescue.restart_attempts(shared.now);
         if path.state == PathState::Opening {
             path.state = PathState::Open;
             let event = PathEvent::Opened {

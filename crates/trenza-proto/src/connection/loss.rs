@@ -47,7 +47,7 @@ impl Connection {
         path.sent.validate_ack(ack)?;
         path.sent
             .record_largest_acknowledged(ack, source == path.route);
-        for chunk in path.sent.take_stranded(ack) {
+        for chunk in path.sent.take_retained_chunks(ack) {
             self.streams
                 .on_acknowledged(Instant::ZERO, SentStreamFrame::Data(chunk));
         }
@@ -84,7 +84,7 @@ impl Connection {
             })
         {
             // The link was only slow, so the packets behind this one are still on their way too.
-            for chunk in self.paths[index].sent.revive_overdue(ack.largest) {
+            for chunk in self.paths[index].sent.clear_overdue(ack.largest) {
                 self.streams.cancel_retransmission(chunk);
             }
         }
@@ -194,13 +194,7 @@ impl Connection {
         if let Some(keys) = &mut self.keys {
             keys.on_packet_acknowledged(now, packet.key_generation);
         }
-        // On a throttled link every flow is near the bound, so the stall clock must not start late.
-        let lag = if link.rescues.is_throttled() {
-            Duration::ZERO
-        } else {
-            MAX_ACK_LAG
-        };
-        let expected_time = now.min(packet.info.time + link.get_stall_rtt() + lag);
+        let expected_time = now.min(packet.info.time + link.rtt.min());
         for frame in packet.frames {
             if is_awaited_control(&frame) {
                 self.rescue.control_wait_start = Instant::NEVER;
@@ -362,7 +356,7 @@ impl Connection {
         };
         let was_overdue = sent.is_overdue(&packet);
         sent.record_loss(now, &packet);
-        sent.strand_chunks(&packet);
+        sent.retain_lost_chunks(&packet);
         self.trace
             .record_lost(now, self.paths[index].id, packet.number);
         trace!(

@@ -261,7 +261,7 @@ impl Connection {
             if self.close_without_ids(shared) {
                 return;
             }
-            self.rescue.scan_early(shared.now);
+            self.review_rescues(shared);
         }
         if self.is_batching(shared) && self.is_established() {
             self.request_long_ack_delay();

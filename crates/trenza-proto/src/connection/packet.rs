@@ -114,7 +114,7 @@ impl Connection {
         };
         let sealed = self.write_packet(shared, index, None, buffer, fill)?;
         let (now, link) = (shared.now, &mut shared.links[link_id]);
-        link.on_packet_sent(now, sealed.length);
+        link.on_packet_sent(now, sealed.length, sealed.is_ack_eliciting);
         if sealed.is_ack_eliciting {
             let size = sealed.length as u16;
             link.bytes_since_immediate_ack = if sealed.requests_immediate_ack {

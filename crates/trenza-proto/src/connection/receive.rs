@@ -1,14 +1,12 @@
 //! 1-RTT packets: decryption, duplicates, and what their arrival says about paths.
 
-use smallvec::SmallVec;
-
 use super::{Connection, Phase, Shared};
 use crate::connection_id::LocalId;
 use crate::crypto::{Level, OpenError, Opened};
 use crate::path::{IdState, Path, PathState};
 use crate::qlog::PacketId;
 use crate::wire::{Frame, Frames, StreamFrame};
-use crate::{ConnectionError, Route, Side, StreamId};
+use crate::{ConnectionError, Route, Side};
 
 /// The packet whose frames are being handled.
 pub(super) struct Arrival {
@@ -21,7 +19,8 @@ pub(super) struct Arrival {
     pub(super) is_duplicate: bool,
     /// From a RECEIVE_TIME frame, for the next ACK frame.
     pub(super) receive_time: Option<u32>,
-    pub(super) duplicate_streams: SmallVec<[StreamId; 2]>,
+    /// An IMMEDIATE_ACK frame has been handled. A rescue starts with one.
+    pub(super) requests_immediate_ack: bool,
 }
 
 /// What became of a packet.
@@ -75,7 +74,7 @@ impl Connection {
                         is_stored: true,
                         is_duplicate: false,
                         receive_time: None,
-                        duplicate_streams: SmallVec::new(),
+                        requests_immediate_ack: false,
                     },
                     local,
                     packet,

@@ -63,6 +63,10 @@ impl Redundancy {
         self.copies.push((path, chunk));
     }
 
+    pub(super) fn remove_copies(&mut self, path: PathId) {
+        self.copies.retain(|(other, _)| *other != path);
+    }
+
     pub(super) fn copies(&self) -> &[(PathId, Chunk)] {
         &self.copies
     }
@@ -213,7 +217,7 @@ impl Connection {
             packet.is_some_and(|packet| !link.health.has_delivered_since(packet.info.time))
         };
         link.sent_bytes > LOSS_EVIDENCE_BYTES
-            && !link.rescues.is_throttled()
+            && !link.is_throttled()
             && link.congestion.loss_rate() < LOSSY_LINK_LOSS
             && link.rtt.latest() > link.rtt.min() + MIN_QUEUE_DELAY
             && shared.now - link.health.last_progress() < MAX_DELIVERY_GAP

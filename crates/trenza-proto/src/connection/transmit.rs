@@ -173,7 +173,11 @@ impl Connection {
         let is_worthwhile = self.get_backlog(turn.class) + STREAM_PACKET_OVERHEAD
             > link.mtu.current().into()
             && turn.ranking.find_rank(turn.index).is_some();
-        if !is_worthwhile || size > buffer.len() || link.health.state() != LinkHealth::Healthy {
+        if !is_worthwhile
+            || link.is_throttled()
+            || size > buffer.len()
+            || link.health.state() != LinkHealth::Healthy
+        {
             return None;
         }
         shared.links[turn.link].mtu.on_probe_sent();

@@ -166,13 +166,18 @@ impl Client {
         let regular = ids.iter().map(|id| &shared.links[*id]).filter(|link| {
             !link.policy.backup && link.is_working() && !link.is_slow_and_silent(shared.now)
         });
-        let regular_rtt = regular.map(|link| link.rtt.min()).min();
+        // The minimum takes up to 20 s to follow a longer route.
+        let regular_rtt = regular.map(Link::get_current_rtt).min();
         let is_primary = |link: &Link| {
             link.policy == InterfaceConfig::default() && link.health.state() == LinkHealth::Healthy
         };
         let candidates = ids.iter().filter(|id| is_primary(&shared.links[**id]));
         let primary = candidates
-            .map(|id| (shared.links[*id].rtt.min(), *id))
+            .map(|id| {
+                let link = &shared.links[*id];
+                let rtt = link.get_current_rtt().saturating_sub(STANDBY_RTT_MARGIN);
+                (rtt.max(link.rtt.min()), *id)
+            })
             .min();
         for id in ids {
             let link = &mut shared.links[id];
@@ -182,7 +187,9 @@ impl Client {
             };
             let role = if link.policy.backup && regular_rtt.is_some_and(is_covered) {
                 ProbeRole::Standby
-            } else if primary.is_some_and(|primary| primary < (link.rtt.min(), id)) {
+            } else if primary
+                .is_some_and(|primary| primary.1 != id && primary < (link.rtt.min(), id))
+            {
                 ProbeRole::Secondary
             } else if regular_rtt.is_none() {
                 ProbeRole::Stalled

@@ -159,7 +159,9 @@ impl ConnectionTable {
         shared: &mut Shared,
         handle: ConnectionHandle,
     ) -> Option<PeerId> {
-        let registration = &mut self.get_mut(handle)?.registration;
+        let connection = self.get_mut(handle)?;
+        connection.set_stalled_count(shared, 0);
+        let registration = &mut connection.registration;
         let (peer, key) = registration.peer.take()?;
         shared.links.peers[peer].members.remove(key);
         shared.memory.record_usage(

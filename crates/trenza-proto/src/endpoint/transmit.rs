@@ -133,18 +133,10 @@ impl Core {
             shared.links.mark_ready(id);
             return connections.modify(prober?)?.write_probe(shared, id, buffer);
         }
-        if let Some(request) = link.rescues.pop(now) {
+        if may_send && let Some(request) = link.rescues.pop(now) {
             shared.links.mark_ready(id);
-            let transmit = connections.modify(request.connection)?.write_rescue(
-                shared,
-                id,
-                request.late_time <= now,
-                buffer,
-            )?;
-            let link = &mut shared.links[id];
-            link.rescues
-                .on_rescue_sent(now, transmit.length, link.congestion.rate());
-            return Some(transmit);
+            let connection = connections.modify(request.connection)?;
+            return connection.write_rescue(shared, id, request.deadline <= now, buffer);
         }
         // Realtime data may pass the pacer, and so may a lower class whose minimum share comes first.
         let is_waiting = |class: &Class| link.queue.waiter_count(*class) > 0;
@@ -152,10 +144,7 @@ impl Core {
             .into_iter()
             .find(is_waiting)
             .unwrap_or(Class::Bulk);
-        let send_time = link
-            .congestion
-            .next_send_time(now, first_class)
-            .max(link.rescues.next_data_time(now, first_class));
+        let send_time = link.next_send_time(now, first_class);
         let send_time = link.apply_bulk_limit(now, first_class, send_time);
         let rate = link.congestion.rate();
         let next_class = link.queue.next_class();

@@ -18,6 +18,9 @@ pub(crate) const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest interval between the probes of a link that does not answer.
 const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(120);
+/// For this long, a failure may be only a queue in the opposite direction.
+const MAX_RETURN_QUEUE: Duration = Duration::from_secs(3);
+const VERIFICATION_PERIOD: Duration = Duration::from_millis(1200);
 /// After this silence a server leaves the probing to the client, whose address has probably changed.
 const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(2);
 const SERVER_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -79,10 +82,8 @@ pub(crate) struct Health {
     /// Packets received since the last probe or round trip.
     received_count: u32,
     probe_requested: bool,
-    /// When a healthy link is probed at the latest.
-    follow_up_time: Instant,
-    /// The link is probed often until a packet sent after this time has made a round trip.
-    verification_start: Instant,
+    /// Until this time, a healthy link is probed as often as one that does not answer.
+    verification_end: Instant,
     failure_count: u64,
 }
 
@@ -102,8 +103,7 @@ impl Health {
             return_time: Instant::NEVER,
             received_count: 0,
             probe_requested: false,
-            follow_up_time: Instant::NEVER,
-            verification_start: Instant::ZERO,
+            verification_end: Instant::ZERO,
             failure_count: 0,
         }
     }
@@ -132,6 +132,10 @@ impl Health {
 
     pub(crate) fn latest_round_trip(&self) -> Instant {
         self.latest_round_trip
+    }
+
+    pub(super) fn latest_delivered(&self) -> Instant {
+        self.latest_delivered
     }
 
     pub(crate) fn last_received(&self) -> Instant {
@@ -196,6 +200,7 @@ impl Health {
         if !self.is_working() {
             // Later packets may still be on their way.
             self.outage_end = sent_time.min(now);
+            self.start_verification(now);
             // The packet preceded the failure, and nothing else may be in flight to reveal it again.
             self.probe_requested |=
                 self.state == LinkHealth::Failed && sent_time < self.unhealthy_since;
@@ -221,11 +226,11 @@ impl Health {
         self.state = LinkHealth::Failed;
     }
 
-    /// Whether a failed link has just been heard again, so that it probably delivers too.
-    pub(crate) fn is_returning(&self, now: Instant) -> bool {
-        self.state == LinkHealth::Failed
-            && self.return_time <= now
-            && now - self.return_time < SERVER_PROBE_PERIOD
+    /// Whether a failed link is still heard, or has just been heard again.
+    pub(crate) fn may_deliver(&self, now: Instant) -> bool {
+        let has_returned = self.return_time <= now && now - self.return_time < SERVER_PROBE_PERIOD;
+        let may_be_queued = now - self.unhealthy_since < MAX_RETURN_QUEUE && self.is_receiving(now);
+        self.state == LinkHealth::Failed && (has_returned || may_be_queued)
     }
 
     /// Returns true if a packet that arrives now is the first after the silence of a failure.
@@ -259,18 +264,12 @@ impl Health {
         self.probe_requested |= self.last_probe < time && !self.has_delivered_since(time);
     }
 
-    /// Client: a backup that leaves standby may have been rebound since its last probe.
+    /// Client: probes often for a while, because streams may have used part of the recovery bound already.
     pub(crate) fn start_verification(&mut self, now: Instant) {
-        self.verification_start = now;
-    }
-
-    /// Client: if a response is lost, the server may have no credit left for another challenge.
-    pub(crate) fn on_response_sent(&mut self, now: Instant, probe_timeout: Duration) {
-        self.follow_up_time = now + probe_timeout.min(RECOVERY_PROBE_INTERVAL);
+        self.verification_end = now + VERIFICATION_PERIOD;
     }
 
     pub(crate) fn on_probe_sent(&mut self, now: Instant) {
-        self.follow_up_time = Instant::NEVER;
         self.last_probe = now;
         self.received_count = 0;
         self.probe_requested = false;
@@ -315,12 +314,14 @@ impl Health {
         let silence = self.last_probe - self.unhealthy_since;
         let idle_time = last_evidence
             + match role {
-                _ if self.latest_round_trip < self.verification_start => RECOVERY_PROBE_INTERVAL,
+                _ if last_evidence < self.verification_end => {
+                    (probe_timeout / 2).clamp(STALLED_PROBE_INTERVAL, RECOVERY_PROBE_INTERVAL)
+                }
                 Secondary => SECONDARY_PROBE_INTERVAL,
                 _ if member_count > CROWDED_MEMBER_COUNT => SHARED_PROBE_INTERVAL,
                 _ => IDLE_PROBE_INTERVAL,
             };
-        let idle_time = idle_time.min(self.follow_up_time);
+
         match (self.state, role) {
             (Healthy, Server | ServerAlone) => Instant::NEVER,
             (Healthy | Failed | Unproven, Standby) => last_evidence + STANDBY_PROBE_INTERVAL,
@@ -359,7 +360,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn link_that_leaves_standby_is_probed_often_until_it_answers() {
+    fn link_that_leaves_standby_is_probed_often_for_a_limited_period() {
         let (rtt, start) = (
             Duration::from_millis(650),
             Instant::ZERO + Duration::from_secs(20),
@@ -371,7 +372,11 @@ mod tests {
         let get_interval =
             |health: &Health| health.next_probe_time(ProbeRole::Stalled, 1, rtt) - start;
         assert_eq!(get_interval(&health), RECOVERY_PROBE_INTERVAL);
-        health.on_round_trip(start + rtt, start);
-        assert_eq!(get_interval(&health), IDLE_PROBE_INTERVAL);
+        let end = start + VERIFICATION_PERIOD;
+        health.on_round_trip(end + rtt, end);
+        assert_eq!(
+            get_interval(&health),
+            VERIFICATION_PERIOD + IDLE_PROBE_INTERVAL
+        );
     }
 }

@@ -13,7 +13,9 @@ mod queue;
 mod reachability;
 mod reordering;
 mod rescue;
+mod rescue_rates;
 mod table;
+mod throttle;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -28,13 +30,16 @@ pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
 pub(crate) use reachability::{ProbeNonce, REACHABILITY_PROBE_INTERVAL, Reachability};
 pub(crate) use reordering::Reordering;
-pub(crate) use rescue::{RescueQueue, RescueRequest, TOLERATED_QUEUE};
+
+pub(crate) use rescue::{RescueQueue, RescueRequest};
+pub(crate) use rescue_rates::FEW_STALLED_COUNT;
 pub(crate) use table::{LinkId, Links, Membership};
+use throttle::Throttle;
 
 use crate::congestion::{Congestion, RttEstimator, SentInfo};
 use crate::rate_limit::RateLimit;
 use crate::timer::Armed;
-use crate::{CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
+use crate::{Class, CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
 
 /// Assumed before the first sample. RFC 9002 section 6.2.2 suggests 333 ms, which would make one
 /// lost Initial packet cost a second; this costs a satellite link one repeated packet instead.
@@ -46,6 +51,8 @@ const MAX_RTT_MARGIN: Duration = Duration::from_millis(150);
 /// On a slower link the failure verdict takes too long to wait for it before turning to a backup.
 pub(crate) const SLOW_VERDICT_RTT: Duration = Duration::from_millis(120);
 const SLOW_VERDICT_PERIOD: Duration = Duration::from_secs(2);
+/// With a longer RTT, the stall timeouts would pass the recovery bound of a short one.
+const MAX_UNCONFIRMED_RTT: Duration = Duration::from_millis(300);
 /// Padded packets of address validation. A faster link may spend a sixth of its rate.
 const VALIDATION_PACKETS_PER_SECOND: u64 = 7;
 
@@ -98,6 +105,9 @@ pub(crate) struct Link {
     pub(crate) reordering: Reordering,
     pub(crate) queue: SendQueue,
     pub(crate) rescues: RescueQueue,
+    throttle: Option<Box<Throttle>>,
+    /// Until this time, only rescues and realtime data are sent.
+    data_pause_end: Instant,
     /// The connections that have a path on this link.
     pub(crate) members: Slab<ConnectionHandle>,
     /// Probes rotate through the members, so that one broken connection cannot fail the link.
@@ -163,6 +173,8 @@ impl Link {
             reordering: Reordering::default(),
             queue: SendQueue::default(),
             rescues: RescueQueue::default(),
+            throttle: None,
+            data_pause_end: Instant::ZERO,
             members: Slab::new(),
             probe_cursor: 0,
             probe_role,
@@ -252,21 +264,56 @@ impl Link {
             .spend(now, 1, share.max(VALIDATION_PACKETS_PER_SECOND));
     }
 
-    pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize) {
+    pub(crate) fn is_throttled(&self) -> bool {
+        self.throttle
+            .as_ref()
+            .is_some_and(|throttle| throttle.is_active())
+    }
+
+    /// When the link may next send data other than rescues, of which `class` is the highest.
+    pub(crate) fn next_send_time(&self, now: Instant, class: Class) -> Instant {
+        let mut time = self.congestion.next_send_time(now, class);
+        if class != Class::Realtime {
+            time = time.max(self.data_pause_end);
+        }
+        self.throttle
+            .as_ref()
+            .map_or(time, |throttle| time.max(throttle.next_send_time(class)))
+    }
+
+    /// A packet that `is_tracked` counts against the congestion window.
+    pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize, is_tracked: bool) {
         self.sent_bytes += length as u64;
-        self.rescues.on_packet_sent(now, length);
+        if !is_tracked {
+            self.rescues.on_uncontrolled_packet_sent(now, length);
+        }
+        self.throttle.take_if(|throttle| throttle.has_ended(now));
+        if let Some(throttle) = &mut self.throttle {
+            throttle.on_packet_sent(now, length);
+        }
     }
 
     pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, packet: SentInfo) {
         let queue = (now - packet.time).saturating_sub(self.rtt.min());
-        self.rescues.on_packet_acknowledged(now, packet.size, queue);
+        self.rescues.on_packet_acknowledged(now, queue);
+        if let Some(throttle) = &mut self.throttle {
+            throttle.on_packet_acknowledged(now, packet.size, queue, self.rtt.min());
+        }
+    }
+
+    /// The latest RTT, with a cap in case it shows a queue and not a longer route.
+    pub(crate) fn get_current_rtt(&self) -> Duration {
+        self.rtt
+            .latest()
+            .min(MAX_UNCONFIRMED_RTT)
+            .max(self.rtt.min())
     }
 
     /// The RTT against which stalls are timed. After a change to a longer route, the minimum takes
     /// up to 20 s to follow, and every message would count as stalled.
     pub(crate) fn get_stall_rtt(&self) -> Duration {
         if self.rescues.has_lasting_delay() {
-            self.rtt.latest()
+            self.get_current_rtt()
         } else {
             self.rtt.min()
         }

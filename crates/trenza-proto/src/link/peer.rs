@@ -36,6 +36,8 @@ pub(crate) struct Peer {
     pub(crate) members: Slab<ConnectionHandle>,
     /// What the members have been charged in the memory budget.
     pub(crate) buffered_bytes: u64,
+    /// The members' streams that need a rescue.
+    pub(crate) stalled_count: usize,
     /// Client: one link for each interface that is up, while the gateway has members.
     pub(crate) links: SmallVec<[LinkId; 4]>,
     /// The peer's instances, each with its number of connections.
@@ -53,7 +55,7 @@ impl Peer {
     }
 
     /// Whether a packet for each connection is a noticeable load on a slow link.
-    pub(crate) fn is_crowded(&self) -> bool {
+    pub(crate) fn has_many_connections(&self) -> bool {
         self.members.len() > CROWDED_MEMBER_COUNT
     }
 

@@ -1,241 +1,173 @@
-//! The connections with a stalled stream that wait for a link. They pass its queue and its window.
+//! The connections with a stalled stream that wait for a link, earliest deadline first.
 //!
-//! After an outage all of a vehicle's flows are stalled at once. Their backlog would overflow a slow
-//! link's queue before the congestion controller knows its rate, and the rescues would be dropped with
-//! it. A series of late rescues therefore throttles everything on the link, to a rate that starts at
-//! what any usable link carries and grows while no queue shows.
+//! They bypass its send queue and its congestion window, whose estimates an outage or a change of rate
+//! may have made wrong. Their budget is instead a fixed rate that any usable link carries.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use crate::rate_limit::RateLimit;
-use crate::{Class, ConnectionHandle, Instant};
+use crate::{ConnectionHandle, Instant};
 
-/// Rates are in bytes per second with IP headers. Rescues always get at least this one.
-const MIN_RATE: u64 = 16_000;
-const MAX_RATE: u64 = 32_000;
-const SHORT_RESCUE_DURATION: Duration = Duration::from_millis(4);
-const IP_OVERHEAD: u64 = 28;
-/// Up to this many stalled streams are separate accidents. More are the aftermath of an outage.
-const FEW_STALLED_COUNT: usize = 4;
-/// Late rescues that follow one another this closely form a series.
-const SERIES_GAP: Duration = Duration::from_millis(30);
-/// Fewer rescues fit into any queue before the backlog does.
-const THROTTLE_SERIES_LENGTH: usize = 12;
-const MIN_THROTTLE_RATE: u64 = 28_000;
-/// A link that is this fast takes any vehicle's backlog of messages within the bound. The rate is
-/// still kept, or the next late rescues would start again from the minimum.
-const MAX_THROTTLE_RATE: u64 = 90_000;
-/// After the latest series. The congestion controller has measured the link by then.
-const THROTTLE_DURATION: Duration = Duration::from_secs(3);
-/// Later, realtime data waits only for late rescues, or it would starve until the other flows catch up.
-const REALTIME_THROTTLE_DURATION: Duration = Duration::from_secs(1);
-const THROTTLE_STEP: Duration = Duration::from_millis(100);
-const THROTTLE_QUEUE_TARGET: Duration = Duration::from_millis(40);
-/// Rescues allow for any longer queueing delay, or their repetitions would sustain it.
-pub(crate) const TOLERATED_QUEUE: Duration = Duration::from_millis(300);
-const LASTING_DELAY_PERIOD: Duration = Duration::from_millis(1500);
-const EMPTY_QUEUE: Duration = Duration::from_millis(8);
+/// Bytes per second with IP headers: seven eighths of 256 kbit/s.
+pub(crate) const BASE_RATE: u64 = 28_000;
+/// Each stalled stream needs about four small packets a second, so `BASE_RATE` serves 75.
+const RATE_PER_STREAM: u64 = 370;
+const LONG_BUDGET_DIVISOR: u64 = 4;
+const PROMPT_ACK_INTERVAL: Duration = Duration::from_millis(30);
+/// What the smallest rescue takes of `BASE_RATE`.
+const TURN_DURATION: Duration = Duration::from_millis(4);
+/// This many requests are served within one burst of the budget.
+const MAX_PROMPT_COUNT: usize = 4;
+pub(super) const IP_OVERHEAD: u64 = 28;
+/// Packets that cannot wait postpone rescues by at most this long.
+const MAX_DEBT: Duration = Duration::from_millis(100);
+/// A queueing delay above this that lasts for `ROUTE_CHANGE_PERIOD` is taken for a longer route.
+const MAX_QUEUE: Duration = Duration::from_millis(300);
+const ROUTE_CHANGE_PERIOD: Duration = Duration::from_millis(1500);
+/// After this long without a rescue, unanswered ones say nothing about the link's queue.
+const SILENCE_MEMORY: Duration = Duration::from_millis(1000);
+/// A rescue that is not late is charged this many times its length, which leaves capacity to other data.
+const EARLY_COST_FACTOR: u64 = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RescueRequest {
     pub(crate) connection: ConnectionHandle,
-    /// Requests are served in the order of this time.
-    pub(crate) stall_start: Instant,
-    /// When half of the recovery bound has passed.
-    pub(crate) late_time: Instant,
-}
-
-#[derive(Debug)]
-struct Throttle {
-    limit: RateLimit<30>,
-    rate: u64,
-    realtime_release: Instant,
-    last_step: Instant,
-    /// Acknowledged since `last_step`.
-    delivered_bytes: u64,
-    /// The least queueing delay among those packets.
-    least_queue: Duration,
-    end: Instant,
+    /// Requests are served in the order of this time, and are late once it has passed.
+    pub(crate) deadline: Instant,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct RescueQueue {
     requests: VecDeque<RescueRequest>,
-    limit: RateLimit<50>,
+    budget: RateLimit<50>,
+    /// The part of `budget` for rescues above the minimum length, which bypass higher classes too.
+    long_budget: RateLimit<1000>,
+    /// What `budget` earns beyond `BASE_RATE`.
+    extra_rate: u64,
+    last_rescue_time: Instant,
     last_ack_time: Instant,
-    /// All packets that were acknowledged in this time had met more than `TOLERATED_QUEUE`.
+
+    /// Send time of the first rescue that no acknowledged packet has followed.
+    first_unanswered_time: Instant,
+    /// All packets that were acknowledged in this time had met more than `MAX_QUEUE`.
     delayed_period: Range<Instant>,
-    series_length: usize,
-    series_end: Instant,
-    last_connection: Option<ConnectionHandle>,
-    /// Whether the last two rescues were of one connection.
-    is_same_connection: bool,
-    throttle: Option<Throttle>,
 }
 
 impl RescueQueue {
-    /// Whether a connection with `stalled_count` streams has the link's rescue rate nearly to itself.
-    pub(crate) fn has_few_stalled(&self, stalled_count: usize) -> bool {
-        !self.is_throttled() && stalled_count + self.requests.len() <= FEW_STALLED_COUNT
+    pub(crate) fn len(&self) -> usize {
+        self.requests.len()
     }
 
-    pub(crate) fn is_throttled(&self) -> bool {
-        self.throttle
-            .as_ref()
-            .is_some_and(|throttle| throttle.rate < MAX_THROTTLE_RATE)
-    }
-
-    pub(crate) fn has_lasting_delay(&self) -> bool {
-        self.delayed_period.end - self.delayed_period.start > LASTING_DELAY_PERIOD
-    }
-
-    pub(crate) fn push(&mut self, request: RescueRequest) {
-        let index = self
-            .requests
-            .partition_point(|other| other.stall_start <= request.stall_start);
-        self.requests.insert(index, request);
-    }
-
-    pub(crate) fn pop(&mut self, now: Instant) -> Option<RescueRequest> {
-        let request = (self.next_rescue_time() <= now).then(|| self.requests.pop_front())??;
-        self.is_same_connection =
-            self.last_connection.replace(request.connection) == Some(request.connection);
-        Some(request)
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.requests.len() > MAX_PROMPT_COUNT
     }
 
     /// About how long a new request waits for its turn.
     pub(crate) fn predict_wait(&self) -> Duration {
-        SHORT_RESCUE_DURATION * self.requests.len() as u32
+        TURN_DURATION * self.requests.len() as u32
     }
 
-    pub(crate) fn has_late_crowd(&self, now: Instant) -> bool {
-        self.requests
-            .get(FEW_STALLED_COUNT)
-            .is_some_and(|request| request.late_time <= now)
+    /// The budget, in bytes per second with IP headers.
+    pub(crate) fn rate(&self) -> u64 {
+        BASE_RATE + self.extra_rate
     }
 
-    /// Whether a packet with only an acknowledgment may go now. Some always do, to measure the link.
-    pub(crate) fn permit_ack(&mut self, now: Instant) -> bool {
-        if self.has_late_crowd(now) && now - self.last_ack_time < SERIES_GAP {
-            return false;
+    pub(super) fn has_lasting_delay(&self) -> bool {
+        self.delayed_period.end - self.delayed_period.start > ROUTE_CHANGE_PERIOD
+    }
+
+    /// A connection has one request, with the earliest of its deadlines.
+    pub(crate) fn push(&mut self, request: RescueRequest) {
+        if self.requests.iter().any(|other| {
+            other.connection == request.connection && other.deadline <= request.deadline
+        }) {
+            return;
         }
-        self.last_ack_time = now;
-        true
+        self.remove(request.connection);
+        let index = self
+            .requests
+            .partition_point(|other| other.deadline <= request.deadline);
+        self.requests.insert(index, request);
+    }
+
+    pub(crate) fn remove(&mut self, connection: ConnectionHandle) -> Option<RescueRequest> {
+        let mut requests = self.requests.iter();
+        let index = requests.position(|request| request.connection == connection)?;
+        self.requests.remove(index)
+    }
+
+    pub(crate) fn pop(&mut self, now: Instant) -> Option<RescueRequest> {
+        (self.next_rescue_time() <= now).then(|| self.requests.pop_front())?
+    }
+
+    /// Whether an acknowledgment bypasses the queue. Some do, so that the peer can measure the link.
+    pub(crate) fn permit_prompt_ack(&mut self, now: Instant) -> bool {
+        let is_permitted = now - self.last_ack_time >= PROMPT_ACK_INTERVAL;
+        if is_permitted {
+            self.last_ack_time = now;
+        }
+        is_permitted
     }
 
     /// When `pop` next has a request.
     pub(crate) fn next_rescue_time(&self) -> Instant {
-        let Some(first) = self.requests.front() else {
-            return Instant::NEVER;
-        };
-        let own_time = self.limit.available_time();
-        match &self.throttle {
-            Some(throttle) if self.is_throttled() => {
-                own_time.min(throttle.limit.available_time().max(first.late_time))
-            }
-            _ => own_time,
-        }
+        self.requests
+            .front()
+            .map_or(Instant::NEVER, |_| self.budget.available_time())
     }
 
-    /// When the link may next send data other than rescues, of which `class` is the highest.
-    pub(crate) fn next_data_time(&self, now: Instant, class: Class) -> Instant {
-        let has_late_request = || {
-            self.requests
-                .front()
-                .is_some_and(|request| request.late_time <= now)
-        };
-        match &self.throttle {
-            Some(throttle)
-                if class == Class::Realtime
-                    && now >= throttle.realtime_release
-                    && !has_late_request() =>
-            {
-                Instant::ZERO
-            }
-            Some(throttle) if self.is_throttled() => {
-                throttle.limit.available_time().min(throttle.end)
-            }
-            _ => Instant::ZERO,
-        }
+    /// Takes half of `link_rate` up to twice `BASE_RATE`, or more if `stalled_count` streams need it.
+    pub(super) fn set_budget(&mut self, stalled_count: usize, link_rate: u64) {
+        let needed_rate = (stalled_count as u64 * RATE_PER_STREAM).min(link_rate);
+        let rate = (link_rate / 2).min(2 * BASE_RATE).max(needed_rate);
+        self.extra_rate = rate.saturating_sub(BASE_RATE);
     }
 
-    /// Accounts for a rescue of `length` bytes. The `link_rate` of a new link may be far too high, and
-    /// that of a congested one far too low.
-    pub(crate) fn on_rescue_sent(&mut self, now: Instant, length: usize, link_rate: u64) {
-        let rate = if self.is_throttled() {
-            MIN_RATE
-        } else {
-            (link_rate / 2).clamp(MIN_RATE, MAX_RATE)
-        };
-        if self.limit.is_available(now) {
-            self.limit.spend(now, length as u64 + IP_OVERHEAD, rate);
-        }
-    }
-
-    /// A connection with `stalled_count` streams is rescued after half of the recovery bound.
-    pub(crate) fn on_late_rescue(&mut self, now: Instant, stalled_count: usize) {
-        let previous_length = self.series_length * usize::from(now < self.series_end);
-        // Streams that take several packets count once.
-        self.series_length = if self.is_same_connection {
-            previous_length.max(stalled_count)
-        } else {
-            previous_length + stalled_count
-        };
-        self.series_end = now + SERIES_GAP;
-        if self.series_length > THROTTLE_SERIES_LENGTH {
-            let throttle = self.throttle.get_or_insert(Throttle {
-                limit: RateLimit::default(),
-                rate: MIN_THROTTLE_RATE,
-                realtime_release: now + REALTIME_THROTTLE_DURATION,
-                last_step: now,
-                delivered_bytes: 0,
-                least_queue: Duration::MAX,
-                end: now,
-            });
-            throttle.end = now + THROTTLE_DURATION;
-        }
-    }
-
-    /// Accounts for any packet on the link.
-    pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize) {
-        self.throttle.take_if(|throttle| throttle.end <= now);
-        // Packets that cannot wait must not leave a long debt.
-        if let Some(throttle) = &mut self.throttle
-            && throttle.limit.is_available(now + THROTTLE_STEP)
+    /// Returns for how long the link has delivered none of its rescues.
+    pub(super) fn measure_silence(&mut self, now: Instant, latest_delivered: Instant) -> Duration {
+        if latest_delivered >= self.first_unanswered_time
+            || now - self.last_rescue_time > SILENCE_MEMORY
         {
-            throttle
-                .limit
-                .spend(now, length as u64 + IP_OVERHEAD, throttle.rate);
+            self.first_unanswered_time = now;
+        }
+        now - self.first_unanswered_time
+    }
+
+    pub(crate) fn on_rescue_sent(&mut self, now: Instant, length: usize, is_late: bool) {
+        self.last_rescue_time = now;
+        let factor = if is_late { 1 } else { EARLY_COST_FACTOR };
+        self.charge_budget(now, factor * (length as u64 + IP_OVERHEAD));
+    }
+
+    pub(super) fn has_long_budget(&self, now: Instant) -> bool {
+        self.long_budget.is_available(now)
+    }
+
+    pub(crate) fn on_long_rescue_sent(&mut self, now: Instant, length: usize) {
+        self.long_budget
+            .spend(now, length as u64, self.rate() / LONG_BUDGET_DIVISOR);
+    }
+
+    /// Acknowledgments and validation packets bypass the congestion window too, and cannot wait.
+    pub(super) fn on_uncontrolled_packet_sent(&mut self, now: Instant, length: usize) {
+        if now < self.last_rescue_time + MAX_DEBT {
+            self.charge_budget(now, length as u64 + IP_OVERHEAD);
         }
     }
 
-    /// Derives the throttle's rate from what the link has delivered, so that it never runs far ahead.
-    pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, length: u16, queue: Duration) {
-        if queue < TOLERATED_QUEUE {
-            self.delayed_period = Instant::NEVER..now;
-        } else {
-            self.delayed_period = self.delayed_period.start.min(now)..now;
+    fn charge_budget(&mut self, now: Instant, cost: u64) {
+        if self.budget.is_available(self.last_rescue_time + MAX_DEBT) {
+            self.budget.spend(now, cost, self.rate());
         }
-        let Some(throttle) = &mut self.throttle else {
-            return;
+    }
+
+    pub(super) fn on_packet_acknowledged(&mut self, now: Instant, queue: Duration) {
+        self.delayed_period = match queue < MAX_QUEUE {
+            true => Instant::NEVER..now,
+            false => self.delayed_period.start.min(now)..now,
         };
-        throttle.delivered_bytes += u64::from(length) + IP_OVERHEAD;
-        throttle.least_queue = throttle.least_queue.min(queue);
-        let elapsed = now - throttle.last_step;
-        if elapsed < THROTTLE_STEP {
-            return;
-        }
-        throttle.last_step = now;
-        let delivery_rate =
-            std::mem::take(&mut throttle.delivered_bytes) * 1000 / elapsed.as_millis() as u64;
-        throttle.rate = match std::mem::replace(&mut throttle.least_queue, Duration::MAX) {
-            queue if queue < EMPTY_QUEUE => throttle.rate.max(2 * delivery_rate),
-            queue if queue < THROTTLE_QUEUE_TARGET => throttle.rate.max(delivery_rate * 4 / 3),
-            _ => (throttle.rate * 3 / 4).max(MIN_THROTTLE_RATE),
-        }
-        .min(2 * MAX_THROTTLE_RATE);
     }
 }
 
@@ -247,15 +179,18 @@ mod tests {
         Instant::ZERO + Duration::from_millis(1000 + milliseconds)
     }
 
+    fn build_request(slot: u32, deadline_ms: u64) -> RescueRequest {
+        RescueRequest {
+            connection: ConnectionHandle { slot, serial: 0 },
+            deadline: at_ms(deadline_ms),
+        }
+    }
+
     #[test]
-    fn longest_stall_is_served_first() {
+    fn each_connection_is_served_once_by_its_earliest_deadline() {
         let mut queue = RescueQueue::default();
-        for (slot, stall_start) in [(0, 30), (1, 10), (2, 30), (3, 20)] {
-            queue.push(RescueRequest {
-                connection: ConnectionHandle { slot, serial: 0 },
-                stall_start: at_ms(stall_start),
-                late_time: Instant::NEVER,
-            });
+        for (slot, deadline_ms) in [(0, 30), (1, 10), (2, 30), (3, 40), (1, 50), (3, 20)] {
+            queue.push(build_request(slot, deadline_ms));
         }
         let order =
             std::iter::from_fn(|| queue.pop(at_ms(100))).map(|request| request.connection.slot);
@@ -263,27 +198,23 @@ mod tests {
     }
 
     #[test]
-    fn only_a_close_series_of_late_rescues_throttles_the_link() {
-        for (gap_ms, is_throttled) in [(5, true), (50, false)] {
-            let mut queue = RescueQueue::default();
-            (0..20).for_each(|index| queue.on_late_rescue(at_ms(index * gap_ms), 1));
-            assert_eq!(queue.is_throttled(), is_throttled);
-        }
-    }
-
-    #[test]
-    fn throttle_ends_early_only_on_a_fast_link_without_a_queue() {
-        for (queue_ms, length, is_throttled) in
-            [(0, 1000, false), (170, 1000, true), (0, 300, true)]
+    fn budget_is_shared_with_acknowledgments_and_halved_for_early_rescues() {
+        for (is_late, ack_count, expected_count) in
+            [(true, 0, 280), (true, 1, 140), (false, 0, 140)]
         {
-            let mut queue = RescueQueue::default();
-            queue.on_late_rescue(at_ms(0), 75);
-            for now in (0..1000).step_by(10).map(at_ms) {
-                queue.on_packet_acknowledged(now, length, Duration::from_millis(queue_ms));
+            let (mut queue, mut rescue_count) = (RescueQueue::default(), 0_u32);
+            for now in (0..10_000).map(at_ms) {
+                queue.push(build_request(0, 0));
+                if queue.pop(now).is_some() {
+                    rescue_count += 1;
+                    queue.on_rescue_sent(now, 72, is_late);
+                    (0..ack_count).for_each(|_| queue.on_uncontrolled_packet_sent(now, 72));
+                }
             }
-            assert_eq!(queue.is_throttled(), is_throttled);
-            queue.on_packet_sent(at_ms(0) + THROTTLE_DURATION, 100);
-            assert!(!queue.is_throttled());
+            assert!(
+                (rescue_count / 10).abs_diff(expected_count) <= 2,
+                "{rescue_count}"
+            );
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::wire::{Ack, packet_number_length};
 use crate::{ErrorCode, Instant, StreamId, TransportError};
 
 /// Bounds the memory of a path that is never acknowledged again.
-const MAX_STRANDED_CHUNKS: usize = 1024;
+const MAX_RETAINED_CHUNKS: usize = 1024;
 
 /// Distance between skipped packet numbers.
 const SKIP_DISTANCE: Range<u64> = 64..2048;
@@ -77,7 +77,7 @@ pub(crate) struct SentPackets {
     loss_sample: Option<(u64, Instant)>,
     /// Chunks that left the flight without a verdict from the peer, with their packet numbers. Their
     /// acknowledgment may still come on another path, and saves sending them again.
-    stranded: Vec<(u64, Chunk)>,
+    retained: Vec<(u64, Chunk)>,
 }
 
 impl SentPackets {
@@ -179,22 +179,22 @@ impl SentPackets {
 
     /// Remembers the chunks of a packet that leaves the flight before any ACK frame has reached its
     /// number. It may well have arrived, and a late ACK frame then saves sending them again.
-    pub(crate) fn strand_chunks(&mut self, packet: &SentPacket) {
+    pub(crate) fn retain_lost_chunks(&mut self, packet: &SentPacket) {
         if self.largest_acknowledged() >= Some(packet.number)
-            || self.stranded.len() >= MAX_STRANDED_CHUNKS
+            || self.retained.len() >= MAX_RETAINED_CHUNKS
         {
             return;
         }
-        self.stranded
+        self.retained
             .extend(packet.list_chunks().map(|chunk| (packet.number, chunk)));
     }
 
-    /// The stranded chunks that `ack` covers. Those that it passes over are forgotten.
-    pub(crate) fn take_stranded(&mut self, ack: &Ack<'_>) -> impl Iterator<Item = Chunk> {
-        let (later, settled): (Vec<_>, Vec<_>) = std::mem::take(&mut self.stranded)
+    /// The retained chunks that `ack` covers. Those that it passes over are forgotten.
+    pub(crate) fn take_retained_chunks(&mut self, ack: &Ack<'_>) -> impl Iterator<Item = Chunk> {
+        let (later, settled): (Vec<_>, Vec<_>) = std::mem::take(&mut self.retained)
             .into_iter()
             .partition(|(number, _)| *number > ack.largest);
-        self.stranded = later;
+        self.retained = later;
         settled
             .into_iter()
             .filter(|(number, _)| ack.ranges().any(|range| range.contains(number)))
@@ -240,7 +240,7 @@ impl SentPackets {
     }
 
     /// Takes back the overdue mark of the packets after `number`, and returns their chunks.
-    pub(crate) fn revive_overdue(&mut self, number: u64) -> impl Iterator<Item = Chunk> {
+    pub(crate) fn clear_overdue(&mut self, number: u64) -> impl Iterator<Item = Chunk> {
         let end = self.find_index(self.overdue_below);
         self.overdue_below = self.overdue_below.min(number + 1);
         self.packets

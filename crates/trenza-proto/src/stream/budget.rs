@@ -20,6 +20,8 @@ const SHARED_SEND_WINDOW: u64 = 16 << 10;
 pub(super) struct SendBudget {
     pub credit: SendCredit,
     pub buffered_bytes: u64,
+    /// Streams that are finished and not fully acknowledged.
+    pub fin_count: u32,
     pub has_memory_pressure: bool,
     /// Most unsent bytes of one stream.
     send_window: u64,
@@ -37,6 +39,7 @@ impl SendBudget {
         Self {
             credit: SendCredit::default(),
             buffered_bytes: 0,
+            fin_count: 0,
             has_memory_pressure: false,
             send_window: MIN_SEND_WINDOW,
             full_classes: 0,

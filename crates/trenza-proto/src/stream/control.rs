@@ -6,8 +6,6 @@ use super::{SentStreamFrame, Streams};
 use crate::wire::{Frame, StreamFrame, Writer};
 use crate::{Direction, StreamId};
 
-const FIRST_CONTROL_COUNT: usize = 8;
-
 /// A control frame without its values, which are read when it is sent. Earlier variants go first.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Control {
@@ -60,48 +58,56 @@ impl Streams {
         controls.any(|control| self.build_frame(*control).is_some())
     }
 
-    /// Writes as many control frames as fit, and passes each to `record`.
+    /// Writes up to `max_count` control frames as far as they fit, and passes each to `record`.
     pub fn write_control_frames(
         &mut self,
         writer: &mut Writer<'_>,
+        max_count: usize,
         mut record: impl FnMut(SentStreamFrame),
     ) {
-        while let Some(&control) = self.controls.first() {
-            if let Some((frame, value)) = self.build_frame(control) {
-                if !writer.put_frame(&Frame::Stream(frame)) {
-                    return;
-                }
-                record(SentStreamFrame::Control(control, value));
+        for _ in 0..max_count {
+            let Some(&control) = self.controls.first() else {
+                return;
+            };
+            if !self.write_control(control, writer, &mut record) {
+                return;
             }
-            self.controls.pop_first();
         }
-        // An emptied tree keeps its root node, which each query would load.
-        self.controls.clear();
     }
 
-    /// Writes the first few control frames and all reports. After an outage, hundreds of video frames
-    /// may wait to be reset.
-    pub fn write_first_controls(
+    /// Like [`Streams::write_control_frames`], for the frames of [`Streams::report_received_offset`].
+    pub fn write_reports(&mut self, writer: &mut Writer<'_>) {
+        while let Some(&report @ Control::Received(_)) = self.controls.last()
+            && self.write_control(report, writer, &mut drop)
+        {}
+    }
+
+    /// Takes `control` off the queue. Returns false if its frame is still needed and does not fit.
+    fn write_control(
         &mut self,
+        control: Control,
         writer: &mut Writer<'_>,
-        record: impl FnMut(SentStreamFrame),
-    ) {
-        let others = self.controls.iter().copied().skip(FIRST_CONTROL_COUNT);
-        let others: Vec<_> = others.filter(|control| control.is_awaited()).collect();
-        self.controls
-            .retain(|control| others.binary_search(control).is_err());
-        self.write_control_frames(writer, record);
-        self.controls.extend(others);
+        record: &mut impl FnMut(SentStreamFrame),
+    ) -> bool {
+        if let Some((frame, value)) = self.build_frame(control) {
+            if !writer.put_frame(&Frame::Stream(frame)) {
+                return false;
+            }
+            if control.is_awaited() {
+                record(SentStreamFrame::Control(control, value));
+            }
+        }
+        self.controls.remove(&control);
+        if self.controls.is_empty() {
+            // An emptied tree keeps its root node, which each query would load.
+            self.controls.clear();
+        }
+        true
     }
 
     /// Tells a peer that resends old data how much of the stream has arrived.
     pub fn report_received_offset(&mut self, id: StreamId) {
         self.controls.insert(Control::Received(id));
-    }
-
-    /// Whether a frame of [`Streams::report_received_offset`] waits to be sent.
-    pub fn has_pending_report(&self) -> bool {
-        matches!(self.controls.last(), Some(Control::Received(_)))
     }
 
     /// Writes those frames as far as they fit, and leaves them pending.

@@ -104,7 +104,7 @@ impl Streams {
         let new_bytes = half.check_end(id, end, fin)?;
         let accepted = match half.buffer.contiguous_end().checked_sub(end) {
             Some(STALE_DISTANCE..) => Accepted::Stale,
-            Some(1..) => Accepted::Duplicate,
+            Some(_) if !data.is_empty() => Accepted::Duplicate,
             _ => Accepted::Yes,
         };
         check_connection_limit(&self.receive_credit, new_bytes)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::credit::SendCredit;
 use super::queue::QueueEntry;
-use super::{Chunk, ChunkRequest, RescuePart, SendBuffer, WriteError, WrittenChunk};
+use super::{Chunk, ChunkRequest, SendBuffer, WriteError, WrittenChunk};
 use crate::wire::Writer;
 use crate::{Class, Instant, StreamId};
 
@@ -55,8 +55,8 @@ pub(super) struct SendHalf {
     pub queue_entry: QueueEntry,
     /// When the acknowledged offset last advanced, or the byte at it was written.
     pub progress_time: Instant,
-    /// An advance up to here is the work of a rescue, and the stream is still stalled.
-    pub rescued_end: u64,
+    /// When a rescue may be repeated; `ZERO` if none was sent since the acknowledged offset advanced.
+    pub repeat_time: Instant,
     /// New bytes of the latest frames that extended the stream, latest first.
     recent_lengths: [u16; 4],
 }
@@ -74,6 +74,11 @@ impl SendHalf {
 
     pub fn is_open(&self) -> bool {
         self.state == SendState::Open
+    }
+
+    /// Whether any byte, or the FIN, is unacknowledged.
+    pub fn is_waiting(&self) -> bool {
+        self.is_open() && !self.buffer.is_fully_acknowledged()
     }
 
     pub fn check_writable(&self) -> Result<(), WriteError> {
@@ -130,29 +135,15 @@ impl SendHalf {
         })
     }
 
-    pub fn write_rescue(
+    /// Writes the unacknowledged part of `range` as far as it fits, whether it is pending or not.
+    pub fn write_out_of_turn(
         &mut self,
         id: StreamId,
-        part: RescuePart,
+        range: Range<u64>,
         writer: &mut Writer<'_>,
     ) -> Option<WrittenChunk> {
-        let head = self.buffer.acknowledged_offset();
-        let (start, end) = match part {
-            RescuePart::Head { length } => (head, head + length),
-            RescuePart::Tail { head_length, step } => {
-                let unsent = self.buffer.first_unsent()?;
-                // The previous rescues may have been lost.
-                (
-                    unsent.saturating_sub(3 * step).max(head + head_length),
-                    unsent + step,
-                )
-            }
-        };
-        let range = self
-            .buffer
-            .trim_acknowledged(start..end.min(self.buffer.length()))?;
-        let chunk = self.write_range(id, range, writer)?;
-        let new_bytes = self.buffer.mark_sent(chunk.range()) as u16;
+        let chunk = self.write_range(id, self.buffer.trim_acknowledged(range)?, writer)?;
+        let new_bytes = (self.buffer.mark_sent(chunk.range()) as u16).min(chunk.length);
         Some(WrittenChunk {
             chunk,
             new_bytes,

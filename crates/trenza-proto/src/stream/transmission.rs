@@ -4,12 +4,16 @@ use std::ops::Range;
 
 use super::control::Control;
 use super::send_half::{SendHalf, SendState};
-use super::{Chunk, ChunkRequest, RescuePart, SentStreamFrame, StreamEvent, Streams, WrittenChunk};
+use super::{
+    Chunk, ChunkRequest, RescueRange, SentStreamFrame, StreamEvent, Streams, WrittenChunk,
+};
 use crate::wire::Writer;
 use crate::{Class, ClassSet, Instant, StreamId};
 
 /// Most streams examined to skip bytes, which keeps the work for each packet constant.
 const MAX_SKIPPED_STREAMS: usize = 8;
+/// A rescue's new byte follows those of this many earlier rescues, which may have been lost.
+const REPEATED_TAIL_LENGTH: u64 = 5;
 
 impl Streams {
     /// The classes that have data to send.
@@ -47,50 +51,53 @@ impl Streams {
     }
 
     pub fn has_unacknowledged_data(&self) -> bool {
-        self.unacknowledged_bytes() > 0
+        self.unacknowledged_bytes() > 0 || self.budget.fin_count > 0
     }
 
     pub fn unacknowledged_bytes(&self) -> u64 {
         self.budget.buffered_bytes
     }
 
-    /// The streams whose acknowledged offset has stood still since `time` or earlier, longest first.
-    /// Those with a deadline are frames of one flow, so only the oldest stands for them.
-    pub fn list_stalled(&self, time: Instant) -> Vec<(Instant, StreamId, Class)> {
-        let list_waiting = || {
+    /// The streams with unacknowledged bytes, and since when their acknowledged offset has stood still.
+    /// Those with a deadline are frames of one flow. The oldest stands for them, and moves when any does.
+    pub fn list_waiting(&self) -> impl Iterator<Item = (Instant, StreamId, Class)> {
+        let waiting = || {
             self.table
                 .streams
                 .iter()
                 .map(|(id, stream)| (*id, &stream.send))
-                .filter(|(_, half)| half.is_open() && half.buffered_bytes() > 0)
+                .filter(|(_, half)| half.is_waiting())
         };
-        let has_moving_frame = list_waiting().any(|(_, half)| {
-            half.deadline.is_some()
-                && half.progress_time > time
-                && half.buffer.acknowledged_offset() > 0
-        });
-        let stalled = list_waiting().filter(|(_, half)| half.progress_time <= time);
         let describe = |(id, half): (StreamId, &SendHalf)| (half.progress_time, id, half.class);
-        let (frames, others): (Vec<_>, Vec<_>) =
-            stalled.partition(|(_, half)| half.deadline.is_some());
-        let oldest_frame = frames.into_iter().map(describe).min();
-        let mut list: Vec<_> = others
-            .into_iter()
+        let frames = || waiting().filter(|(_, half)| half.deadline.is_some());
+        let started = frames().filter(|(_, half)| half.buffer.acknowledged_offset() > 0);
+        let progress_time = started.map(|(_, half)| half.progress_time).max();
+        let oldest_frame = frames().map(describe).min();
+        waiting()
+            .filter(|(_, half)| half.deadline.is_none())
             .map(describe)
-            .chain(oldest_frame.filter(|_| !has_moving_frame))
-            .collect();
-        list.sort_unstable();
-        list
+            .chain(
+                oldest_frame.map(|(since, id, class)| (progress_time.unwrap_or(since), id, class)),
+            )
     }
 
-    /// Keeps the stream stalled if `chunk` is all that arrives, so that it is rescued again at once.
-    pub fn continue_rescue(&mut self, chunk: Chunk) {
-        if let Some(half) = self
-            .table
-            .get_open_sender(chunk.id)
-            .filter(|half| half.buffer.acknowledged_offset() == chunk.offset)
-        {
-            half.rescued_end = chunk.range().end;
+    /// Since when the stream's acknowledged offset has stood still, if it has unacknowledged bytes.
+    pub fn get_progress_time(&self, id: StreamId) -> Option<Instant> {
+        let half = &self.table.streams.get(&id)?.send;
+        half.is_waiting().then_some(half.progress_time)
+    }
+
+    /// When the stream's rescue may be repeated; `ZERO` if it has had none since its last progress.
+    pub fn get_repeat_time(&self, id: StreamId) -> Instant {
+        self.table
+            .streams
+            .get(&id)
+            .map_or(Instant::ZERO, |stream| stream.send.repeat_time)
+    }
+
+    pub fn set_repeat_time(&mut self, id: StreamId, time: Instant) {
+        if let Some(half) = self.table.get_open_sender(id) {
+            half.repeat_time = time;
         }
     }
 
@@ -104,27 +111,41 @@ impl Streams {
         })
     }
 
-    /// Whether the reader may be ahead of the stream's acknowledged offset.
-    pub fn has_sent_unacknowledged(&self, id: StreamId) -> bool {
-        self.table.streams.get(&id).is_some_and(|stream| {
-            stream.send.buffer.sent_offset() > stream.send.buffer.acknowledged_offset()
-        })
-    }
-
-    /// Writes the bytes of a stalled stream at which its reader may be waiting.
+    /// Writes the bytes of a stalled stream at which its reader may be waiting, and passes each frame to
+    /// `record`. Returns false if part of `range` did not fit.
     pub fn write_rescue(
         &mut self,
         id: StreamId,
-        part: RescuePart,
+        range: RescueRange,
         writer: &mut Writer<'_>,
-    ) -> Option<WrittenChunk> {
-        let half = self.table.get_open_sender(id)?;
-        let written = half.write_rescue(id, part, writer)?;
+        mut record: impl FnMut(WrittenChunk),
+    ) -> bool {
+        let Some(half) = self.table.get_open_sender(id) else {
+            return true;
+        };
+        let (start, unsent) = (
+            half.buffer.acknowledged_offset(),
+            half.buffer.first_unsent(),
+        );
+        let end = start + range.length;
+        half.buffer.resend_first(range.resent_length);
+        let find_next =
+            |half: &SendHalf| half.buffer.first_pending().filter(|next| next.start < end);
+        while let Some(written) = find_next(half)
+            .and_then(|next| half.write_out_of_turn(id, next.start..next.end.min(end), writer))
+        {
+            record(written);
+        }
+        // If only the acknowledgments are held up, the reader waits for the first unsent byte.
+        if let Some(unsent) = unsent.filter(|unsent| *unsent >= end && range.resent_length > 0) {
+            let tail = unsent.saturating_sub(REPEATED_TAIL_LENGTH)..unsent + 1;
+            half.write_out_of_turn(id, tail, writer).map(record);
+        }
         self.queue.update(id, half);
         if self.budget.resume_stream_writer(half) {
             self.events.push_back(StreamEvent::Writable(id));
         }
-        Some(written)
+        find_next(half).is_none()
     }
 
     /// Writes the unacknowledged part of `chunk` again, as far as it fits. That replaces a pending
@@ -227,9 +248,8 @@ impl Streams {
         self.queue.update(id, half);
         let freed_bytes = previously_buffered - half.buffered_bytes();
         if freed_bytes > 0 {
-            if half.buffer.acknowledged_offset() > half.rescued_end {
-                half.progress_time = half.progress_time.max(progress_time);
-            }
+            half.progress_time = half.progress_time.max(progress_time);
+            half.repeat_time = Instant::ZERO;
             self.budget.buffered_bytes -= freed_bytes;
             if self.budget.resume_stream_writer(half) {
                 self.events.push_back(StreamEvent::Writable(id));
@@ -239,6 +259,7 @@ impl Streams {
             }
         }
         if half.buffer.has_fin() && half.buffer.is_fully_acknowledged() {
+            self.budget.fin_count -= 1;
             self.events.push_back(StreamEvent::Finished(id));
             self.close_sender(id);
         }

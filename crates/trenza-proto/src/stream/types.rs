@@ -74,20 +74,19 @@ pub enum Accepted {
     Yes,
     /// The frame repeats bytes that arrived long before, so the peer lacks their acknowledgment.
     Stale,
-    /// The data and some after it had arrived before.
+    /// The data had arrived before.
     Duplicate,
     /// The stream is too fragmented, or memory is short. The packet must not be acknowledged.
     No,
 }
 
-/// Where the reader of a stalled stream may be waiting.
+/// The part of a stalled stream to send, from its acknowledged offset.
 #[derive(Clone, Copy, Debug)]
-pub enum RescuePart {
-    /// At the acknowledged offset.
-    Head { length: u64 },
-    /// At the first unsent byte, if only the acknowledgments are held up. This sends `step` new bytes
-    /// after those of the last three steps, and leaves out the first `head_length`.
-    Tail { head_length: u64, step: u64 },
+pub struct RescueRange {
+    /// This many bytes are sent even if they are in flight.
+    pub resent_length: u64,
+    /// Of this many, the pending ones are sent.
+    pub length: u64,
 }
 
 /// What is recorded of a frame until its packet is acknowledged or lost.

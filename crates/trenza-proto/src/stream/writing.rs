@@ -54,10 +54,14 @@ impl Streams {
     }
 
     /// Ends the stream after the data written so far.
-    pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
+    pub fn finish(&mut self, now: Instant, id: StreamId) -> Result<(), WriteError> {
         let half = &mut self.table.get_mut(id).ok_or(WriteError::ClosedStream)?.send;
         half.check_writable()?;
+        if half.buffered_bytes() == 0 {
+            half.progress_time = now;
+        }
         half.buffer.append_fin();
+        self.budget.fin_count += 1;
         self.budget.remove_waiter(id, half);
         self.queue.update(id, half);
         Ok(())
@@ -116,6 +120,7 @@ impl Streams {
         self.budget.credit.used -= half.credit.used - final_size;
         half.credit.used = final_size;
         self.budget.buffered_bytes -= half.buffered_bytes();
+        self.budget.fin_count -= u32::from(half.buffer.has_fin());
         self.budget.remove_waiter(id, half);
         half.buffer = SendBuffer::default();
         half.state = SendState::Resetting { code };

@@ -139,6 +139,7 @@ impl Frame<'_> {
             Self::Padding
                 | Self::Ack(_)
                 | Self::ReceiveTime(_)
+                | Self::Stream(StreamFrame::Received { .. })
                 | Self::Overload { .. }
                 | Self::Close { .. }
         )

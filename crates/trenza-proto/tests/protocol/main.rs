@@ -12,6 +12,7 @@ mod network;
 mod paths;
 mod queues;
 mod recovery;
+mod rescues;
 mod scheduling;
 mod scripted;
 mod spoofing;

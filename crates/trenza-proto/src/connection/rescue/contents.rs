@@ -1,84 +1,123 @@
-//! What a rescue packet carries, and how soon the next may follow.
+//! The frames of a rescue.
 
-use std::time::Duration;
-
-use super::{PACKET_SIZE, Rescue, SCAN_INTERVAL, STALL_TIMEOUT, Subject, is_awaited_control};
+use super::requests::{Attempt, PendingRescue};
+use super::{MIN_LENGTH, STALL_TIMEOUT, Subject, is_awaited_control};
 use crate::connection::packet::Packet;
 use crate::connection::{Connection, Shared};
-use crate::link::{Link, LinkId, TOLERATED_QUEUE};
 use crate::recovery::SentFrame;
-use crate::stream::{RescuePart, SentStreamFrame};
-use crate::{Instant, Transmit};
+use crate::stream::{RescueRange, SentStreamFrame};
+use crate::{Instant, PathId, StreamId};
 
-/// Many connections that each repeat sooner would fill a slow link.
-const CROWDED_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(600);
-/// Bytes of each stream: a whole record while few are stalled, and less while many share the link.
-const RECORD_LENGTH: u64 = 256;
-const SHORT_LENGTH: u64 = 24;
-/// A stream often starts with a header, and its reader delivers nothing before that is complete.
+/// A reader may deliver nothing until a record, such as a forwarded datagram, is complete.
+const MAX_LENGTH: u64 = 1500;
+/// A stream often starts with a header, which is a record too.
 const HEADER_LENGTH: u64 = 128;
+/// After an outage, hundreds of video frames may wait to be reset.
+const MAX_CONTROL_COUNT: usize = 8;
 
 impl Connection {
-    /// Writes one packet with everything that waits for the link.
-    pub(crate) fn write_rescue(
+    /// Writes the pending subjects of `path` as far as they fit, with about `share` bytes of each stream.
+    pub(super) fn write_subjects(
         &mut self,
         shared: &mut Shared,
-        link_id: LinkId,
-        is_late: bool,
-        buffer: &mut [u8],
-    ) -> Option<Transmit> {
-        let index = self
-            .paths
-            .iter()
-            .position(|path| path.link_id() == Some(link_id) && path.is_rescue_queued)?;
-        let path = &mut self.paths[index];
-        path.is_rescue_queued = false;
-        let (id, route) = (path.id, path.route);
-        let has_pending = |rescue: &Rescue| rescue.pending.iter().any(|(path, _)| *path == id);
-        let is_needed = path.announcement.unsent_count > 0 || has_pending(&self.rescue);
-        let link = Some(&shared.links[link_id]).filter(|link| {
-            is_needed && (link.is_working() || link.health.is_returning(shared.now))
-        })?;
-        let is_one_of_few = link.rescues.has_few_stalled(self.rescue.pending.len());
-        // Late rescues go twice as often, and every second one is short enough for a nearly full queue.
-        let is_short = !is_one_of_few || (is_late && !self.rescue.was_short);
-        self.rescue.was_short = is_short;
-        let interval = compute_repeat_interval(shared, link, is_one_of_few, is_late);
-        if self.rescue.earliest_scan <= shared.now
-            || shared.now + interval < self.rescue.earliest_scan
-        {
-            self.rescue.earliest_scan = shared.now + interval;
-        }
-        self.rescue.next_scan = self.rescue.earliest_scan;
-        if is_late {
-            shared.links[link_id]
-                .rescues
-                .on_late_rescue(shared.now, self.rescue.pending.len().max(1));
-        }
-        let packet_length = self.write_tracked_packet(
-            shared,
-            index,
-            &mut buffer[..PACKET_SIZE],
-            |connection, shared, packet| {
-                connection.write_announcement(shared, index, packet);
-                connection.write_pending_instance(shared, packet);
-                let mut pending = std::mem::take(&mut connection.rescue.pending);
-                pending.retain(|(path, subject)| {
-                    *path != id || !connection.write_subject(shared, *subject, !is_short, packet)
-                });
-                pending.shrink_to_fit();
-                connection.rescue.pending = pending;
-                if !packet.frames.is_empty() {
-                    connection.write_ack_request(packet);
-                    connection.write_pending_acks(shared, index, packet);
+        path: PathId,
+        share: u64,
+        packet: &mut Packet<'_>,
+    ) {
+        // Once in a packet, since all streams of a new connection are at their start.
+        let mut header_length = HEADER_LENGTH;
+        while let Some(position) = self.rescue.find_pending(path) {
+            let entry = self.rescue.pending.remove(position);
+            match entry.subject {
+                Subject::Stream(id) => {
+                    let range = self.select_range(id, entry.attempt, share, &mut header_length);
+                    if !self.write_stalled_stream(shared, id, range, packet) {
+                        self.rescue.insert_pending(PendingRescue {
+                            deadline: entry.deadline.max(shared.now + STALL_TIMEOUT),
+                            attempt: Attempt::Remainder,
+                            ..entry
+                        });
+                    }
                 }
-            },
-        );
-        if has_pending(&self.rescue) {
-            self.queue_rescue(shared, index, Duration::MAX);
+                Subject::Control if self.streams.has_awaited_control() => {
+                    self.write_stream_controls(MAX_CONTROL_COUNT, packet)
+                }
+                Subject::Control => self.write_control_frames(shared, packet),
+            }
+            if packet.writer.remaining() < HEADER_LENGTH as usize {
+                break;
+            }
         }
-        Some(Transmit::from_datagram(route, packet_length?))
+        self.rescue.pending.shrink_to_fit();
+    }
+
+    /// A stream that is at its start takes `header_length`.
+    fn select_range(
+        &self,
+        id: StreamId,
+        attempt: Attempt,
+        share: u64,
+        header_length: &mut u64,
+    ) -> RescueRange {
+        let min_length = match self.streams.acknowledged_offset(id) {
+            Some(0) => std::mem::replace(header_length, MIN_LENGTH),
+            _ => MIN_LENGTH,
+        };
+        // A stalled video frame will probably expire, and more of it would only delay the next.
+        let max_length = if self.streams.is_short_lived(id) {
+            HEADER_LENGTH
+        } else {
+            MAX_LENGTH
+        };
+        let length = share.clamp(min_length, max_length);
+        let resent_length = match attempt {
+            Attempt::First => length,
+            Attempt::Repetition => min_length,
+            Attempt::Remainder => 0,
+        };
+        RescueRange {
+            resent_length,
+            length,
+        }
+    }
+
+    /// Returns false if part of `range` did not fit.
+    fn write_stalled_stream(
+        &mut self,
+        shared: &mut Shared,
+        id: StreamId,
+        range: RescueRange,
+        packet: &mut Packet<'_>,
+    ) -> bool {
+        self.streams.set_repeat_time(id, self.rescue.repeat_time);
+        self.streams
+            .write_rescue(id, range, &mut packet.writer, |written| {
+                let chunk = written.chunk;
+                tracing::trace!(stream = ?id, offset = chunk.offset, "stream rescued");
+                packet
+                    .frames
+                    .push(SentFrame::Stream(SentStreamFrame::Data(chunk)));
+                self.stats.add(written.count_bytes());
+                shared.stats.payload.add(written.count_bytes());
+            })
+    }
+
+    /// Makes the control frames of a pending rescue unsent again, or cancels it. Frames that
+    /// concern no stream are rescued only if the link `has_capacity`.
+    pub(super) fn requeue_stalled_controls(&mut self, has_capacity: bool) {
+        let is_control = |entry: &PendingRescue| entry.subject == Subject::Control;
+        if !self.rescue.pending.iter().any(is_control) {
+            return;
+        }
+        for index in 0..self.paths.len() {
+            let frames = self.paths[index].sent.list_frames().copied();
+            let frames: Vec<_> = frames.filter(is_awaited_control).collect();
+            self.requeue_frames(index, &frames);
+        }
+        if !(self.streams.has_awaited_control() || has_capacity && self.has_control_frames()) {
+            self.rescue.control_wait_start = Instant::NEVER;
+            self.rescue.pending.retain(|entry| !is_control(entry));
+        }
     }
 
     /// Server: replaces a challenge's padding with the next bytes of stalled streams, which then need
@@ -96,115 +135,33 @@ impl Connection {
             return;
         };
         let classes = slot.peer_classes;
-        let stalled = self.streams.list_stalled(shared.now - STALL_TIMEOUT);
-        let head = RescuePart::Head {
-            length: (packet.writer.remaining() as u64 / (2 * stalled.len() as u64 + 1))
-                .clamp(1, SHORT_LENGTH),
+        let waiting = self.streams.list_waiting();
+        let stalled: Vec<_> = waiting
+            .filter(|(since, ..)| shared.now - *since >= STALL_TIMEOUT)
+            .collect();
+        let length = (packet.writer.remaining() as u64 / (2 * stalled.len() as u64 + 1))
+            .clamp(1, MIN_LENGTH);
+        let range = RescueRange {
+            resent_length: length,
+            length,
         };
-        let start = packet.writer.position();
-        for (_, id, class) in stalled {
-            if classes.contains(class)
-                && let Some(written) = self.streams.write_rescue(id, head, &mut packet.writer)
-            {
-                self.streams.on_lost(SentStreamFrame::Data(written.chunk));
-                self.stats.add(written.count_bytes());
-                shared.stats.payload.add(written.count_bytes());
-            }
+        let (start, mut chunks) = (packet.writer.position(), Vec::new());
+        for (_, id, _) in stalled
+            .into_iter()
+            .filter(|(.., class)| classes.contains(*class))
+        {
+            self.streams
+                .write_rescue(id, range, &mut packet.writer, |written| {
+                    chunks.push(written)
+                });
+        }
+        for written in chunks {
+            self.streams.on_lost(SentStreamFrame::Data(written.chunk));
+            self.stats.add(written.count_bytes());
+            shared.stats.payload.add(written.count_bytes());
         }
         if packet.writer.position() > start {
             self.write_ack_request(packet);
         }
     }
-
-    /// Returns false if `packet` has no room for `subject`.
-    fn write_subject(
-        &mut self,
-        shared: &mut Shared,
-        subject: Subject,
-        is_long: bool,
-        packet: &mut Packet<'_>,
-    ) -> bool {
-        let length = match subject {
-            _ if is_long => RECORD_LENGTH,
-            // All streams of a new connection are at their start.
-            _ if self.rescue.get_unsent_timeout(shared.now) < STALL_TIMEOUT => SHORT_LENGTH,
-            Subject::Stream(id) if self.streams.acknowledged_offset(id) == Some(0) => HEADER_LENGTH,
-            _ => SHORT_LENGTH,
-        };
-        if packet.writer.remaining() < length as usize {
-            return false;
-        }
-        let Subject::Stream(stream) = subject else {
-            self.write_controls_again(shared, is_long, packet);
-            return true;
-        };
-        let head = RescuePart::Head { length };
-        let tail = RescuePart::Tail {
-            head_length: length,
-            step: if is_long { length / 4 } else { 1 },
-        };
-        let has_tail = is_long || self.streams.has_sent_unacknowledged(stream);
-        for part in [head].into_iter().chain(has_tail.then_some(tail)) {
-            let Some(written) = self.streams.write_rescue(stream, part, &mut packet.writer) else {
-                continue;
-            };
-            let chunk = written.chunk;
-            tracing::trace!(?stream, offset = chunk.offset, "stream rescued");
-            if is_long {
-                self.streams.continue_rescue(chunk);
-            }
-            packet
-                .frames
-                .push(SentFrame::Stream(SentStreamFrame::Data(chunk)));
-            self.stats.add(written.count_bytes());
-            shared.stats.payload.add(written.count_bytes());
-        }
-        true
-    }
-
-    /// Writes the control frames that are pending or in flight.
-    fn write_controls_again(
-        &mut self,
-        shared: &mut Shared,
-        is_long: bool,
-        packet: &mut Packet<'_>,
-    ) {
-        for index in 0..self.paths.len() {
-            let frames = self.paths[index].sent.list_frames().copied();
-            let frames: Vec<_> = frames.filter(is_awaited_control).collect();
-            self.requeue_frames(index, &frames);
-        }
-        if !is_long || self.streams.has_awaited_control() {
-            self.write_first_stream_controls(packet);
-        } else {
-            self.write_control_frames(shared, packet);
-        }
-        if !packet.frames.iter().any(is_awaited_control) {
-            self.rescue.control_wait_start = Instant::NEVER;
-        }
-    }
-}
-
-/// Repetitions guard against loss, and must not fill a slow link that many connections share.
-fn compute_repeat_interval(
-    shared: &Shared,
-    link: &Link,
-    is_one_of_few: bool,
-    is_late: bool,
-) -> Duration {
-    let divisor = 1 + u32::from(is_late && !link.rescues.has_late_crowd(shared.now));
-    if is_one_of_few {
-        return SCAN_INTERVAL / divisor;
-    }
-    let limit = if shared.links.peers[link.peer].is_crowded() {
-        CROWDED_REPEAT_INTERVAL + link.rtt.min() / 4
-    } else {
-        SCAN_INTERVAL
-    };
-    let interval = (link.probe_timeout().max(SCAN_INTERVAL) / divisor).min(limit);
-    let excess_queue = link
-        .health
-        .latest_delivery_delay()
-        .saturating_sub(link.rtt.min() + TOLERATED_QUEUE);
-    (interval + excess_queue).min(MAX_REPEAT_INTERVAL)
 }

@@ -1,4 +1,4 @@
-//! The last line of defence for promise 3: no stream stands still while a link works.
+//! Rescues: probe retransmissions that keep every stream moving while a link works (promise 3).
 //!
 //! A stream can be held up by many things: higher classes on a slow link, a window full of lost
 //! packets, repeated loss on a slow path, an MTU that has dropped. Whatever the cause, once its
@@ -7,41 +7,41 @@
 //!
 //! The peer's streams may be waiting for us too: for a control frame such as credit or a reset, or
 //! for the announcement of a path. Those are rescued in the same way.
+//!
+//! This module finds what is stalled. `journal/stall-rescue.md` derives the constants.
 
+mod announcement;
 mod contents;
+mod paths;
+mod requests;
+mod transmit;
 
 use std::time::Duration;
 
-use smallvec::SmallVec;
-
 use super::{Connection, Shared};
-use crate::link::{BACKUP_PROBE_INTERVAL, ProbeRole, RescueRequest};
-use crate::path::{Path, PathState};
+use crate::link::Link;
+use crate::path::Path;
 use crate::recovery::SentFrame;
-use crate::scheduler::Ranking;
-use crate::{Class, Instant, PathId, StreamId};
+use crate::{Class, Instant, StreamId};
+use requests::PendingRescue;
 
-/// How long a stream may stand still, plus one RTT if its next bytes are in flight.
-/// It leaves the bound time for several attempts.
+/// How long a stream may stand still while its next bytes wait to be sent.
 const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 const INITIAL_STALL_TIMEOUT: Duration = Duration::from_millis(20);
-/// An upload's next bytes were sent a round trip before its last progress, and the RTT may have fallen since.
-const MAX_BULK_ROUND_TRIP: Duration = Duration::from_millis(300);
-/// Less the time that news of the stall takes on the regular links.
-const BACKUP_STALL_TIMEOUT: Duration = Duration::from_millis(500);
-/// A stall this long, plus one RTT, has used half of the bound. Longer ones count as equally urgent,
-/// so that a stream whose peer never answers does not keep the others waiting.
-const LATE_STALL: Duration = Duration::from_millis(500);
+/// After a stall this long, plus one RTT, a rescue is late: it also resends bytes that are in flight.
+const LATE_STALL: Duration = Duration::from_millis(400);
 /// Frames that concern no stream, such as connection IDs, leave the link to the streams' rescues first.
 const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
-const SCAN_INTERVAL: Duration = Duration::from_millis(150);
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// With more streams or connections waiting, the link is overloaded, and small packets only waste it.
 const MAX_FLOW_COUNT: usize = 256;
 const OVERLOAD_RESCUE_COUNT: usize = 2;
+/// Bytes of a stream in the smallest rescue. More would lengthen a round of 75 streams noticeably.
+const MIN_LENGTH: u64 = 24;
 const PACKET_SIZE: usize = 600;
 
 /// What a rescue sends.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 enum Subject {
     Stream(StreamId),
     /// The control frames that are pending or in flight.
@@ -51,28 +51,27 @@ enum Subject {
 pub(super) struct Rescue {
     /// `NEVER` while nothing waits for an acknowledgment.
     pub(super) next_scan: Instant,
-    /// No scan comes earlier, so that the latest rescue has time to work.
-    earliest_scan: Instant,
+    /// Nothing is rescued again before this time, so that the latest rescue has time to work.
+    repeat_time: Instant,
     /// Since when control frames have been pending or in flight, with none acknowledged.
     pub(super) control_wait_start: Instant,
-    pending: Vec<(PathId, Subject)>,
+    /// Earliest deadline first.
+    pending: Vec<PendingRescue>,
     /// When the connection first had a backlog.
     start_time: Instant,
-    was_short: bool,
-    /// The latest rescue sent bytes that the reader already had.
-    has_missed: bool,
+    /// This connection's part of `Peer::stalled_count`.
+    stalled_count: u16,
 }
 
 impl Default for Rescue {
     fn default() -> Self {
         Self {
             next_scan: Instant::NEVER,
-            earliest_scan: Instant::ZERO,
+            repeat_time: Instant::ZERO,
             control_wait_start: Instant::NEVER,
             pending: Vec::new(),
             start_time: Instant::NEVER,
-            was_short: true,
-            has_missed: false,
+            stalled_count: 0,
         }
     }
 }
@@ -87,15 +86,21 @@ impl Rescue {
         ((now - self.start_time) / 2).clamp(INITIAL_STALL_TIMEOUT, STALL_TIMEOUT)
     }
 
-    pub(super) fn on_miss(&mut self, now: Instant) {
-        self.has_missed = true;
-        self.next_scan = self.next_scan.min(now);
+    fn schedule_scan(&mut self, time: Instant) {
+        self.next_scan = self.next_scan.min(time.max(self.repeat_time));
     }
 
-    /// A link may have started to work.
-    pub(super) fn scan_early(&mut self, now: Instant) {
-        self.next_scan = self.next_scan.min(now.max(self.earliest_scan));
+    /// The rescues so far could not have worked, so the next one need not wait.
+    pub(super) fn restart_attempts(&mut self, now: Instant) {
+        self.repeat_time = Instant::ZERO;
+        self.schedule_scan(now);
     }
+}
+
+/// On a long path the bound leaves time for a second round trip, and fewer rescues are then needless.
+fn get_late_stall(link: &Link) -> Duration {
+    let rtt = link.get_stall_rtt();
+    rtt + LATE_STALL.max(rtt)
 }
 
 impl Connection {
@@ -114,248 +119,118 @@ impl Connection {
             && !self.is_announcing(shared)
         {
             self.rescue.next_scan = Instant::NEVER;
-        } else if self.rescue.next_scan <= now {
-            self.rescue.next_scan = now + SCAN_INTERVAL;
+            self.set_stalled_count(shared, 0);
+            return;
+        }
+        if self.rescue.start_time == Instant::NEVER
+            && self.streams.backlog(Class::Standard) > PACKET_SIZE as u64
+        {
+            self.rescue.start_time = now;
+            // The throttle has to start before the initial window is sent.
+            let count = self.list_subjects().count();
+            for link in self.paths.iter().filter_map(Path::link_id) {
+                shared.links[link].prepare_rescue(now, count, false);
+            }
+        }
+        self.rescue
+            .schedule_scan(now + self.rescue.get_unsent_timeout(now));
+        if self.rescue.next_scan <= now {
             self.scan_streams(shared);
             self.repeat_announcement(shared);
-        } else {
-            let mut timeout = STALL_TIMEOUT;
-            if self.streams.backlog(Class::Standard) > PACKET_SIZE as u64 {
-                self.rescue.start_time = self.rescue.start_time.min(now);
-                timeout = self.rescue.get_unsent_timeout(now);
-            }
-            self.rescue.next_scan = self
-                .rescue
-                .next_scan
-                .min((now + timeout).max(self.rescue.earliest_scan));
         }
     }
 
-    /// Whether the server may have no path, until the announcement of our only working one arrives.
-    fn is_announcing(&self, shared: &Shared) -> bool {
-        self.has_single_link
-            && self.paths.iter().any(|path| {
-                path.announcement.is_unacknowledged
-                    && !path.is_unresponsive()
-                    && path
-                        .get_working_link(&shared.links)
-                        .is_some_and(|link| link.probe_role != ProbeRole::Standby)
-            })
+    /// After a change of the paths or their links.
+    pub(super) fn review_rescues(&mut self, shared: &Shared) {
+        let mut links = self
+            .paths
+            .iter()
+            .filter_map(|path| path.get_working_link(&shared.links));
+        if links.any(|link| link.working_since == shared.now) {
+            self.rescue.repeat_time = Instant::ZERO;
+        }
+        self.rescue.schedule_scan(shared.now);
     }
 
-    fn repeat_announcement(&mut self, shared: &mut Shared) {
-        if self.is_announcing(shared) {
-            let paths = self.paths.iter_mut();
-            for path in paths.filter(|path| {
-                path.link_id()
-                    .is_some_and(|link| shared.links[link].probe_role != ProbeRole::Standby)
-            }) {
-                path.announcement.on_lost();
-            }
+    pub(crate) fn set_stalled_count(&mut self, shared: &mut Shared, count: u16) {
+        let previous = std::mem::replace(&mut self.rescue.stalled_count, count);
+        if let Some((peer, _)) = self.registration.peer.filter(|_| previous != count) {
+            let total = &mut shared.links.peers[peer].stalled_count;
+            *total = *total + usize::from(count) - usize::from(previous);
         }
     }
 
-    /// The peer cannot send on a path before it is announced, so a backlog must not hold that up.
-    pub(super) fn rescue_announcement(&mut self, shared: &mut Shared, index: usize) {
-        let stall = if self.has_single_link {
-            // The peer's first rescue then starts where our reader waits.
-            for path in &mut self.paths {
-                let is_lost = |link| {
-                    !shared.links[link].is_working()
-                        && !shared.links[link]
-                            .health
-                            .has_delivered_since(path.received.last_ack_time())
-                };
-                if self.streams.default_class() != Class::Standard
-                    && path.link_id().is_some_and(is_lost)
-                {
-                    path.received.rearm_repeats();
-                }
-            }
-            Duration::MAX
-        } else {
-            Duration::ZERO
-        };
-        self.queue_rescue(shared, index, stall);
+    /// What waits for an acknowledgment, and since when.
+    fn list_subjects(&self) -> impl Iterator<Item = (Instant, Subject, Class)> {
+        let control = (
+            self.rescue.control_wait_start,
+            Subject::Control,
+            self.get_control_class(),
+        );
+        let streams = self.streams.list_waiting();
+        streams
+            .map(|(since, id, class)| (since, Subject::Stream(id), class))
+            .chain((control.0 != Instant::NEVER).then_some(control))
     }
 
     fn scan_streams(&mut self, shared: &mut Shared) {
         let now = shared.now;
-        let mut streams = self
-            .streams
-            .list_stalled(now - self.rescue.get_unsent_timeout(now));
-        streams.truncate(if streams.len() > MAX_FLOW_COUNT {
-            OVERLOAD_RESCUE_COUNT
-        } else {
-            MAX_FLOW_COUNT
-        });
-        let control_wait_start = self.rescue.control_wait_start;
-        let control = (control_wait_start <= now - STALL_TIMEOUT).then(|| {
-            (
-                control_wait_start,
-                Subject::Control,
-                self.get_control_class(),
-            )
-        });
-        let stalled: Vec<_> = streams
-            .into_iter()
-            .map(|(since, id, class)| (since, Subject::Stream(id), class))
-            .chain(control)
-            .collect();
+        let timeout = self.rescue.get_unsent_timeout(now);
+        let (mut stalled, mut earliest) = (Vec::new(), now);
+        for entry @ (since, ..) in self.list_subjects() {
+            earliest = earliest.min(since);
+            stalled.extend((now - since >= timeout).then_some(entry));
+        }
+        self.rescue.next_scan = (earliest + timeout).max(now + MIN_SCAN_INTERVAL);
         if !stalled.is_empty() {
             self.search_peer(shared);
         }
-        // Those that still wait from the last scan keep their turn.
-        let is_waiting = |path: PathId| {
-            self.paths
-                .iter()
-                .any(|other| other.id == path && other.is_rescue_queued)
-        };
-        self.rescue.pending.retain(|(path, subject)| {
-            is_waiting(*path) && stalled.iter().any(|(_, other, _)| other == subject)
-        });
-        for (since, subject, class) in stalled {
-            let stall = now - since;
-            if stall >= STALL_TIMEOUT + SCAN_INTERVAL {
-                self.probe_failed_backups(shared, class);
-            }
-            for index in self.select_rescue_paths(shared, subject, class, stall) {
-                let entry = (self.paths[index].id, subject);
-                if !self.rescue.pending.contains(&entry) {
-                    self.rescue.pending.push(entry);
-                }
-                self.queue_rescue(shared, index, stall);
-            }
+        stalled.sort_unstable();
+        if stalled.len() > MAX_FLOW_COUNT {
+            stalled.truncate(OVERLOAD_RESCUE_COUNT);
         }
-    }
-
-    /// A backup on standby is probed so rarely that it may have returned long ago.
-    fn probe_failed_backups(&self, shared: &mut Shared, class: Class) {
-        let paths = self
+        let links = self
             .paths
             .iter()
-            .filter(|path| path.policy.classes.contains(class));
-        for id in paths.filter_map(Path::sending_link_id) {
-            let link = &mut shared.links[id];
-            if link.probe_role == ProbeRole::Standby && !link.is_working() {
-                link.health
-                    .request_probe(shared.now - BACKUP_PROBE_INTERVAL);
-                shared.links.mark_ready(id);
+            .filter_map(|path| path.get_working_link(&shared.links));
+        let late_stall = links.map(get_late_stall).min().unwrap_or_default();
+        let due = stalled.iter().filter(|(since, subject, _)| {
+            now - *since >= late_stall || !self.is_in_flight(*subject)
+        });
+        self.set_stalled_count(shared, due.count() as u16);
+        let paths = &self.paths;
+        self.rescue.pending.retain(|entry| {
+            paths
+                .iter()
+                .any(|path| path.id == entry.path && path.is_rescue_queued)
+        });
+        self.drop_obsolete_subjects();
+        for (since, subject, class) in stalled {
+            if now - since >= LATE_STALL {
+                self.probe_failed_backups(shared, class);
+            }
+            if self.is_in_flight(subject) && self.get_repeat_time(subject) > now {
+                continue;
+            }
+            for index in self.select_rescue_paths(shared, subject, class, now - since) {
+                self.add_subject(shared, index, subject, since);
             }
         }
     }
 
-    /// The bound follows the fastest working link, even if that is a backup. A late rescue also takes
-    /// the next link, since the first may have failed unnoticed.
-    fn select_rescue_paths(
-        &self,
-        shared: &Shared,
-        subject: Subject,
-        class: Class,
-        stall: Duration,
-    ) -> SmallVec<[usize; 2]> {
-        let ranking = Ranking::for_rescue(shared.now, &self.paths, &shared.links, class);
-        let is_sole = ranking
-            .choices()
-            .iter()
-            .all(|choice| self.paths[choice.path_index].policy.backup);
-        let is_in_flight = match subject {
-            Subject::Stream(id) => !self.streams.is_head_pending(id),
-            Subject::Control => !self.has_control_frames(),
-        };
-        // Many rescues spread over the regular links.
-        let mut choices = SmallVec::<[_; 4]>::from_slice(ranking.choices());
-        choices.sort_by_key(|choice| {
-            let is_spare = self.paths[choice.path_index].policy.backup
-                && choice.path_index != ranking.choices()[0].path_index;
-            (
-                is_spare,
-                choice.arrival + shared.links[choice.link].rescues.predict_wait(),
-            )
-        });
-        let mut due = choices.iter().filter(|choice| {
-            let link = &shared.links[choice.link];
-            let timeout = if self.paths[choice.path_index].policy.backup && !is_sole {
-                BACKUP_STALL_TIMEOUT
-                    .saturating_sub(self.window_rtt / 2)
-                    .max(STALL_TIMEOUT)
-            } else if is_in_flight {
-                STALL_TIMEOUT
-            } else {
-                self.rescue.get_unsent_timeout(shared.now)
-            };
-            let round_trip = match class {
-                _ if !is_in_flight => Duration::ZERO,
-                Class::Bulk => link.get_stall_rtt().min(MAX_BULK_ROUND_TRIP),
-                _ => link.get_stall_rtt(),
-            };
-            // Ordinary packets clear the backlog of many flows sooner, while the bound leaves them time.
-            let allowance = if class != Class::Video
-                && link.rescues.is_throttled()
-                && shared.links.peers[link.peer].is_crowded()
-            {
-                link.get_stall_rtt()
-            } else {
-                Duration::ZERO
-            };
-            stall >= timeout + round_trip + allowance
-                && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
-                && match subject {
-                    Subject::Stream(id) => !self.is_rescue_redundant(shared, choice, id),
-                    Subject::Control => true,
-                }
-        });
-        let first = due.next();
-        let second = due.find(|choice| {
-            let link = &shared.links[choice.link];
-            stall >= LATE_STALL + link.get_stall_rtt() && !link.rescues.has_late_crowd(shared.now)
-        });
-        // Waiting for the proof that a link has returned would cost a round trip, through full queues.
-        let returning = self.paths.iter().position(|path| {
-            path.state == PathState::Open
-                && path.policy.classes.contains(class)
-                && path
-                    .sending_link_id()
-                    .is_some_and(|link| shared.links[link].health.is_returning(shared.now))
-        });
-        first
-            .into_iter()
-            .chain(second)
-            .map(|choice| choice.path_index)
-            .chain(returning.filter(|_| stall >= LATE_STALL))
-            .collect()
+    /// `ZERO` if the subject has not been rescued since its last progress.
+    fn get_repeat_time(&self, subject: Subject) -> Instant {
+        match subject {
+            Subject::Stream(id) => self.streams.get_repeat_time(id),
+            Subject::Control => self.rescue.repeat_time,
+        }
     }
 
-    fn queue_rescue(&mut self, shared: &mut Shared, index: usize, stall: Duration) {
-        let (now, path) = (shared.now, &mut self.paths[index]);
-        let Some(link_id) = path
-            .link_id()
-            .filter(|_| !path.is_rescue_queued || self.rescue.has_missed)
-        else {
-            return;
-        };
-        if !shared.links[link_id].overload.permit_rescue(now, stall) {
-            return;
+    fn is_in_flight(&self, subject: Subject) -> bool {
+        match subject {
+            Subject::Stream(id) => !self.streams.is_head_pending(id),
+            Subject::Control => !self.has_control_frames(),
         }
-        path.is_rescue_queued = true;
-        let link = &mut shared.links[link_id];
-        let late_stall = LATE_STALL + link.get_stall_rtt();
-        let is_first = std::mem::take(&mut self.rescue.has_missed) && stall >= late_stall
-            || self.streams.default_class() == Class::Realtime && self.rescue.earliest_scan <= now;
-        link.rescues.push(RescueRequest {
-            connection: self.handle,
-            stall_start: if is_first {
-                Instant::ZERO
-            } else {
-                now - stall.min(late_stall)
-            },
-            late_time: if path.is_unresponsive() {
-                Instant::NEVER
-            } else {
-                now + late_stall.saturating_sub(stall)
-            },
-        });
-        shared.links.mark_ready(link_id);
     }
 }
 

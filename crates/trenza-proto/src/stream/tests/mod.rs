@@ -58,7 +58,7 @@ impl Peer {
     fn send_packet(&mut self, size: usize, skip: u64, repeat: u8) -> Option<Packet> {
         Packet::build(size, |writer, frames| {
             self.streams
-                .write_control_frames(writer, |frame| frames.push(frame));
+                .write_control_frames(writer, usize::MAX, |frame| frames.push(frame));
             for class in Class::ALL {
                 let request = ChunkRequest {
                     class,

@@ -102,7 +102,7 @@ impl Application {
             &generate_bytes(id.0 + task.offset, length as usize),
         ) {
             Ok(0) => {
-                self.peer.streams.finish(id).unwrap();
+                self.peer.streams.finish(crate::Instant::ZERO, id).unwrap();
                 self.writers.remove(&id);
             }
             Ok(length) => task.offset += length as u64,

@@ -193,11 +193,14 @@ fn stream_is_stalled_until_its_first_bytes_are_acknowledged() {
         .streams
         .on_acknowledged(later, SentStreamFrame::Data(second));
     assert_eq!(
-        client.streams.list_stalled(Instant::ZERO),
+        client.streams.list_waiting().collect::<Vec<_>>(),
         [(Instant::ZERO, first.id, first.class)]
     );
     client
         .streams
         .on_acknowledged(later, SentStreamFrame::Data(first));
-    assert_eq!(client.streams.list_stalled(Instant::ZERO), []);
+    assert_eq!(
+        client.streams.list_waiting().collect::<Vec<_>>(),
+        [(later, first.id, first.class)]
+    );
 }

@@ -178,7 +178,7 @@ fn deadline_resets_only_an_unacknowledged_stream() {
             .streams
             .write(crate::Instant::ZERO, id, b"frame")
             .unwrap();
-        client.streams.finish(id).unwrap();
+        client.streams.finish(crate::Instant::ZERO, id).unwrap();
     }
     assert_eq!(client.streams.next_deadline(), deadline);
     client.streams.expire_deadlines(deadline);
