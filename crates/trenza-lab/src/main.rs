@@ -145,11 +145,15 @@ fn run_scenario(arguments: &RunArguments) -> Result<bool> {
     let (recording, generator) = if arguments.simulate {
         (simulate(&plan)?, None)
     } else {
+        let core_count = std::thread::available_parallelism()?.get();
         let options = real::Options {
             program: std::env::current_exe()?,
             trace_directory: arguments.trace_directory.clone(),
-            worker_count: arguments.workers,
-            thread_count: arguments.threads,
+            worker_count: arguments
+                .workers
+                .unwrap_or(core_count / 2 / plan.nodes.len())
+                .max(1),
+            thread_count: arguments.threads.unwrap_or(core_count * 3 / 4).max(1),
             uses_tun: arguments.tun,
         };
         let (recording, generator) = real::run_processes(&plan, &options)?;

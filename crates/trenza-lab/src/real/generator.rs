@@ -1,7 +1,6 @@
-//! One thread of the load generator: a part of the fleet on real sockets.
+//! One shard of the load generator: a part of the fleet on real sockets.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use hdrhistogram::Histogram;
@@ -12,16 +11,13 @@ use crate::fleet::{Datagram, Fleet};
 use crate::report::{GeneratorStats, Report};
 use crate::time::{MILLISECOND, SECOND, Time, to_milliseconds};
 
-/// The interval at which a thread serves its sockets. It never waits on them, because the backend
-/// would pay for waking it.
-const TICK: Time = MILLISECOND;
 /// Bounds the work of one visit to a vehicle whose links are all slow.
 pub const MAX_LOOKAHEAD: Time = 20 * MILLISECOND;
 
 /// What carries datagrams between the emulated NATs and the backend.
 pub trait Sockets {
-    /// The datagrams from the backend that the kernel dropped before these `threads` read them.
-    fn count_drops(threads: &[&Self]) -> Result<u64>;
+    /// The datagrams from the backend that the kernel dropped before these `shards` read them.
+    fn count_drops(shards: &[&Self]) -> Result<u64>;
 
     /// Sends `datagrams`, and may reorder those of different sources.
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()>;
@@ -37,6 +33,8 @@ pub struct Generator<'a, S> {
     pub lag: Histogram<u64>,
     /// The packets that passed the limit on lag, by the second in which they were due.
     late_packets: BTreeMap<u64, u64>,
+    /// The due times and datagrams of a turn; empty between turns.
+    output: (Vec<Time>, Vec<Datagram>),
 }
 
 impl<'a, S: Sockets> Generator<'a, S> {
@@ -46,6 +44,7 @@ impl<'a, S: Sockets> Generator<'a, S> {
             sockets,
             lag: Histogram::new(3)?,
             late_packets: BTreeMap::new(),
+            output: Default::default(),
         })
     }
 
@@ -56,34 +55,33 @@ impl<'a, S: Sockets> Generator<'a, S> {
         Ok(self.lag.record(lag / 1000)?)
     }
 
-    /// Runs until `end`, or until another thread sets `is_aborted`.
-    pub fn run(&mut self, clock: Clock, end: Time, is_aborted: &AtomicBool) -> Result<()> {
-        let mut output: (Vec<Time>, Vec<Datagram>) = Default::default();
-        clock.sleep_until(0);
-        while clock.now() < end && !is_aborted.load(Ordering::Relaxed) {
-            let tick = clock.now();
-            self.fleet
-                .deliver_arrivals(tick, |time, datagram| output.extend([(time, datagram)]));
-            let (due_times, datagrams) = &mut output;
-            self.sockets.send_datagrams(datagrams)?;
-            let sent_time = clock.now();
-            for (due_time, datagram) in due_times.drain(..).zip(datagrams.drain(..)) {
-                self.record_lag(due_time, sent_time - due_time)?;
-                self.fleet.recycle_buffer(datagram.payload);
-            }
-            self.sockets
-                .receive_datagrams(|datagram| self.fleet.receive(clock.now(), datagram))?;
-            // Vehicles get a share of the time even when the sockets have used up the tick.
-            let limit = (tick + TICK).max(clock.now() + TICK / 2);
-            self.fleet
-                .visit_vehicles(clock.now().min(end - 1), || clock.now() >= limit);
-            clock.sleep_until(tick + TICK);
+    /// Exchanges the datagrams that are due, and runs vehicles for `visit_duration` at most.
+    pub fn run_turn(&mut self, clock: Clock, end: Time, visit_duration: Time) -> Result<()> {
+        let mut output = std::mem::take(&mut self.output);
+        self.fleet.deliver_arrivals(clock.now(), |time, datagram| {
+            output.extend([(time, datagram)])
+        });
+        let (due_times, datagrams) = &mut output;
+        self.sockets.send_datagrams(datagrams)?;
+        let sent_time = clock.now();
+        for (due_time, datagram) in due_times.drain(..).zip(datagrams.drain(..)) {
+            self.record_lag(due_time, sent_time - due_time)?;
+            self.fleet.recycle_buffer(datagram.payload);
         }
+        self.output = output;
+        self.sockets
+            .receive_datagrams(|datagram| self.fleet.receive(clock.now(), datagram))?;
+        let now = clock.now();
+        self.fleet
+            .visit_vehicles(now.min(end - 1), || clock.now() >= now + visit_duration);
         Ok(())
     }
 }
 
-pub fn summarize_generators<S: Sockets>(generators: &[Generator<S>]) -> Result<GeneratorStats> {
+pub fn summarize_generators<S: Sockets>(
+    generators: &[Generator<S>],
+    thread_count: usize,
+) -> Result<GeneratorStats> {
     let mut lag = Histogram::<u64>::new(3)?;
     generators
         .iter()
@@ -96,7 +94,7 @@ pub fn summarize_generators<S: Sockets>(generators: &[Generator<S>]) -> Result<G
         .iter()
         .flat_map(|generator| generator.late_packets.clone());
     Ok(GeneratorStats {
-        thread_count: generators.len(),
+        thread_count: thread_count.min(generators.len()),
         lag_p999_ms: lag.value_at_quantile(0.999) as f64 / 1e3,
         lag_max_ms: lag.max() as f64 / 1e3,
         late_packets: late_packets.into_grouping_map().sum().into_iter().collect(),

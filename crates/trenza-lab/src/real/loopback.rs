@@ -1,7 +1,7 @@
-//! The sockets of a load generator thread whose backend is on the same machine.
+//! The sockets of a load generator shard whose backend is on the same machine.
 //!
 //! A NAT's external addresses are loopback addresses, which `IP_PKTINFO` selects for each datagram,
-//! so the thread needs one socket for each external port and none for each vehicle. Every datagram
+//! so the shard needs one socket for each external port and none for each vehicle. Every datagram
 //! is a message of its own: the backend gets no GRO batch, as it would get none from a paced link.
 
 use std::io::ErrorKind;
@@ -60,8 +60,8 @@ impl LoopbackSockets {
 }
 
 impl Sockets for LoopbackSockets {
-    fn count_drops(threads: &[&Self]) -> Result<u64> {
-        let sockets = threads.iter().flat_map(|thread| &thread.sockets);
+    fn count_drops(shards: &[&Self]) -> Result<u64> {
+        let sockets = shards.iter().flat_map(|shard| &shard.sockets);
         count_socket_drops(&Vec::from_iter(
             sockets.map(|socket| socket.local_address().port()),
         ))

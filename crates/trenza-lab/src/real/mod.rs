@@ -7,6 +7,7 @@ pub mod hosts;
 mod library;
 mod loopback;
 mod node;
+mod pool;
 mod prefault;
 mod supervisor;
 pub(crate) mod system;
@@ -30,6 +31,7 @@ use self::event_log::read_events;
 use self::generator::{Generator, MAX_LOOKAHEAD, Sockets, summarize_generators};
 use self::loopback::LoopbackSockets;
 use self::node::NodeSettings;
+use self::pool::{count_shards, run_generators};
 use self::prefault::prefault_heap;
 use self::supervisor::{NodeRecord, Supervisor};
 use self::system::{
@@ -53,10 +55,10 @@ pub struct Options {
     pub program: PathBuf,
     /// The directory from which the plan's traces were read.
     pub trace_directory: Option<PathBuf>,
-    /// The workers of each node. By default the nodes together have one for every second core.
-    pub worker_count: Option<usize>,
-    /// The threads of the load generator. By default three for every four cores.
-    pub thread_count: Option<usize>,
+    /// The workers of each node.
+    pub worker_count: usize,
+    /// The threads of the load generator.
+    pub thread_count: usize,
     /// Whether to use TUN devices in place of loopback sockets; only for the main thread. It saves the
     /// generator a sixth of its CPU time, but needs root. Set it when the generator cannot keep its
     /// schedule (journal/load-generator.md).
@@ -67,41 +69,27 @@ pub struct Options {
 pub fn run_processes(plan: &Plan, options: &Options) -> Result<(Recording, GeneratorStats)> {
     check_real_time_support(plan)?;
     raise_file_limit()?;
-    let core_count = std::thread::available_parallelism()?.get();
-    let shards = plan.partition_vehicles(options.thread_count.unwrap_or(core_count * 3 / 4).max(1));
-    let worker_count = options
-        .worker_count
-        .unwrap_or(core_count / 2 / plan.nodes.len())
-        .max(1);
+    let shards = plan.partition_vehicles(count_shards(options.thread_count));
     if options.uses_tun {
         let sockets = TunSockets::enter_namespace(shards.len())?;
-        run_on_network(
-            plan,
-            options,
-            (tun::BACKEND_IP, worker_count),
-            &shards,
-            sockets,
-        )
+        run_on_network(plan, options, tun::BACKEND_IP, &shards, sockets)
     } else {
-        let sockets = shards
-            .iter()
-            .map(|_| LoopbackSockets::bind())
-            .collect::<Result<_>>()?;
+        let sockets = shards.iter().map(|_| LoopbackSockets::bind());
         run_on_network(
             plan,
             options,
-            (Ipv4Addr::LOCALHOST, worker_count),
+            Ipv4Addr::LOCALHOST,
             &shards,
-            sockets,
+            sockets.collect::<Result<_>>()?,
         )
     }
 }
 
-/// Runs the nodes, and one generator thread for each of `shards` with its `sockets`.
+/// Runs the nodes, and a generator for each of `shards` with its `sockets`.
 fn run_on_network(
     plan: &Plan,
     options: &Options,
-    (backend_ip, worker_count): (Ipv4Addr, usize),
+    backend_ip: Ipv4Addr,
     shards: &[Vec<usize>],
     sockets: Vec<impl Sockets + Send>,
 ) -> Result<(Recording, GeneratorStats)> {
@@ -114,7 +102,7 @@ fn run_on_network(
         directory: directory.path().to_owned(),
         index: 0,
         listen: (backend_ip, 0).into(),
-        worker_count,
+        worker_count: options.worker_count,
         ticket_secret: rand::random(),
     };
     let start_node = |index| {
@@ -154,8 +142,8 @@ fn run_on_network(
 
     prefault_heap(plan, shards);
     let backlog_drops = count_backlog_drops()?;
-    let (nodes, resources) = run_threads(plan, supervisors, &mut generators)?;
-    let mut stats = summarize_generators(&generators)?;
+    let (nodes, resources) = run_threads(plan, supervisors, &mut generators, options.thread_count)?;
+    let mut stats = summarize_generators(&generators, options.thread_count)?;
     stats.dropped_packets += count_backlog_drops()? - backlog_drops;
     stats.backend_dropped_packets = nodes.iter().map(|node| node.dropped_packets).sum();
 
@@ -220,6 +208,7 @@ fn run_threads(
     plan: &Plan,
     supervisors: Vec<Supervisor>,
     generators: &mut [Generator<impl Sockets + Send>],
+    thread_count: usize,
 ) -> Result<(Vec<NodeRecord>, Vec<ResourceSample>)> {
     let start = SystemTime::now() + START_DELAY;
     let (clock, is_aborted) = (Clock::new(start), &AtomicBool::new(false));
@@ -234,16 +223,11 @@ fn run_threads(
                 })
             });
         let nodes = nodes.collect();
-        let generators = generators.iter_mut().map(|generator| {
-            scope.spawn(move || {
-                abort_on_failure(is_aborted, || {
-                    generator.run(clock, plan.duration, is_aborted)
-                })
-            })
+        let pool = scope.spawn(move || {
+            run_generators(generators, thread_count, (clock, plan.duration), is_aborted)
         });
-        let generators = generators.collect();
         let resources = abort_on_failure(is_aborted, || sample_machine(plan, clock, is_aborted));
-        join_threads(generators)?;
+        join_threads(vec![pool])?;
         let (nodes, mut resources) = (join_threads(nodes)?, resources?);
         for (index, sample) in resources.iter_mut().enumerate() {
             let usage = nodes.iter().fold(ProcessUsage::default(), |sum, node| {

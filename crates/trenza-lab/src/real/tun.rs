@@ -1,4 +1,4 @@
-//! A TUN device through which one load generator thread exchanges IP packets with the backend.
+//! A TUN device through which one load generator shard exchanges IP packets with the backend.
 //!
 //! The generator then pays for the backend's receive path only, and not for a send path of its own.
 //! The backend's sockets are the same as on loopback, and every packet arrives by itself.
@@ -6,28 +6,28 @@
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use etherparse::{IpNumber, Ipv4Header, Ipv4Slice, UdpHeader, UdpSlice};
 use nix::sched::{CloneFlags, unshare};
 use trenza_proto::prefetch::prefetch_value;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::generator::Sockets;
+use super::pool::MAX_SHARD_COUNT;
 use super::system::count_device_drops;
 use crate::fleet::Datagram;
 use crate::plan::Plan;
 
 /// The address of the first device. Each later one has the next subnet of 10.0.0.0/8.
 pub const BACKEND_IP: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
-const PREFIX_LENGTH: u8 = 15;
-const MAX_DEVICE_COUNT: usize = 1 << (PREFIX_LENGTH - 8);
+const PREFIX_LENGTH: u8 = 8 + MAX_SHARD_COUNT.ilog2() as u8;
 const MTU: u16 = 1500;
-/// Packets from the backend that may wait for the thread.
+/// Packets from the backend that may wait for the shard.
 const QUEUE_LENGTH: u32 = 1 << 14;
 
 pub struct TunSockets {
     device: SyncDevice,
-    /// The first of the 65,536 addresses that the thread's NATs use.
+    /// The first of the 65,536 addresses that the shard's NATs use.
     first_nat_ip: u32,
     buffer: Vec<u8>,
 }
@@ -36,10 +36,6 @@ impl TunSockets {
     /// Moves the calling thread, with all that it starts later, to a new network namespace that has
     /// `device_count` devices.
     pub fn enter_namespace(device_count: usize) -> Result<Vec<Self>> {
-        ensure!(
-            device_count <= MAX_DEVICE_COUNT,
-            "--tun allows at most {MAX_DEVICE_COUNT} threads, not {device_count}"
-        );
         unshare(CloneFlags::CLONE_NEWNET)
             .context("--tun needs root, to create a network namespace")?;
         (0..device_count as u32).map(Self::create_device).collect()
@@ -127,8 +123,8 @@ impl TunSockets {
 }
 
 impl Sockets for TunSockets {
-    fn count_drops(threads: &[&Self]) -> Result<u64> {
-        let names = threads.iter().map(|sockets| sockets.device.name());
+    fn count_drops(shards: &[&Self]) -> Result<u64> {
+        let names = shards.iter().map(|sockets| sockets.device.name());
         names.map(|name| count_device_drops(&name?)).sum()
     }
 

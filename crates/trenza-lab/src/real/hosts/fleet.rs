@@ -18,6 +18,7 @@ use crate::fleet::{Backend, Fleet};
 use crate::real::clock::Clock;
 use crate::real::generator::{Generator, MAX_LOOKAHEAD, summarize_generators};
 use crate::real::join_threads;
+use crate::real::pool::{count_shards, run_generators};
 use crate::real::prefault::prefault_heap;
 use crate::real::system::{ProcessUsage, raise_file_limit};
 use crate::recording::{Event, Recording, WireRecord};
@@ -74,21 +75,22 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
     };
     let thread_count = arguments
         .threads
-        .map_or_else(std::thread::available_parallelism, Ok)?;
+        .map_or_else(std::thread::available_parallelism, Ok)?
+        .get();
     // Shards are filled round-robin, so a share has the same vehicles with any `thread_count`.
-    let shards = plan.partition_vehicles(share_count.saturating_mul(thread_count.get()));
+    let shards = plan.partition_vehicles(share_count.saturating_mul(count_shards(thread_count)));
     let shards: Vec<_> = shards
         .into_iter()
         .skip(index)
         .step_by(share_count)
         .collect();
-    let create_thread = |vehicles: &Vec<usize>| {
+    let create_generator = |vehicles: &Vec<usize>| {
         Generator::new(
             Fleet::new(&plan, &backend, vehicles, MAX_LOOKAHEAD)?,
             Ports::new(arguments.source_ip)?,
         )
     };
-    let mut threads: Vec<_> = shards.iter().map(create_thread).collect::<Result<_>>()?;
+    let mut generators: Vec<_> = shards.iter().map(create_generator).collect::<Result<_>>()?;
     prefault_heap(&plan, &shards);
     let clock = Clock::new(settings.start);
     ensure!(
@@ -100,24 +102,28 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
         File::create_new(&path).with_context(|| format!("cannot create {}", path.display()))?;
 
     let cpu_times_s = std::thread::scope(|scope| {
-        let spawn_thread = |thread| {
-            scope.spawn(|| Generator::run(thread, clock, plan.duration, &AtomicBool::new(false)))
-        };
-        let handles = threads.iter_mut().map(spawn_thread).collect();
+        let pool = scope.spawn(|| {
+            run_generators(
+                &mut generators,
+                thread_count,
+                (clock, plan.duration),
+                &AtomicBool::new(false),
+            )
+        });
         let cpu_times_s = sample_cpu_times(clock, plan.duration);
-        join_threads(handles).and(cpu_times_s)
+        join_threads(vec![pool]).and(cpu_times_s)
     })?;
 
-    let mut stats = summarize_generators(&threads)?;
+    let mut stats = summarize_generators(&generators, thread_count)?;
     println!("Share {index}: lag p99.9 {:.1} ms", stats.lag_p999_ms);
     let recording = Mutex::new(Recording::new(&plan));
     let mut lag_counts = Vec::new();
-    for thread in threads {
-        let buckets = thread.lag.iter_recorded();
+    for generator in generators {
+        let buckets = generator.lag.iter_recorded();
         lag_counts
             .extend(buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())));
-        stats.dropped_packets += thread.sockets.failed_send_count;
-        thread.fleet.finish(&recording);
+        stats.dropped_packets += generator.sockets.failed_send_count;
+        generator.fleet.finish(&recording);
     }
     let recording = recording.into_inner()?;
     let vehicles = shards.into_iter().flatten();

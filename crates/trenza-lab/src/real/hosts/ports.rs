@@ -75,8 +75,8 @@ impl Ports {
 }
 
 impl Sockets for Ports {
-    fn count_drops(threads: &[&Self]) -> Result<u64> {
-        let sockets = threads.iter().flat_map(|thread| &thread.sockets);
+    fn count_drops(shards: &[&Self]) -> Result<u64> {
+        let sockets = shards.iter().flat_map(|shard| &shard.sockets);
         let ports = sockets.filter_map(|(socket, _)| Some(socket.local_addr().ok()?.port()));
         count_socket_drops(&Vec::from_iter(ports))
     }
