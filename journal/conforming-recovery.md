@@ -36,9 +36,9 @@ The first challenge of a raced link is now answered to the copier, which delays 
 
 Every restart of an interface during an outage took an ID, so no pool is large enough. The client has to know that a link works before
 it spends one. A handshake would show that, but needs TLS and state at the gateway. A datagram of a reserved version needs neither, and
-any server should answer it. It adds a round trip to a migration, so spares above three are still spent unproven.
+any server should answer it. It adds a round trip to a migration, so a connection with many spares spends half of them unproven.
 
-The server must not run out first. Four IDs for each of eight path IDs would take 0.9 KiB more for each connection. Instead, the client issues ten for a
+The server must not run out first. Four IDs for each of eight path IDs would take 0.9 KiB more for each connection. Instead, the client issues 16 for a
 path once that migrates, and repeats them in each probe's padding. The server pairs one with each of the client's IDs, which 9.5 allows for any
 number of source addresses, so rebindings and copies use none. S1 is 9.49 KiB, against 9.53 before on the same machine.
 
@@ -47,7 +47,18 @@ An assertion in the test network found a reuse that no review had: a closing con
 
 A link that answers a probe and restarts before its challenge is answered still takes an ID. No random schedule used up the pool that way, but a test
 that restarts the only interface every one to two round trips did, and the connection failed. Keeping the last spare until the link is 3 s old saved
-the connection, but took 3.2 s against a bound of 1.6. It now waits 800 ms from the first answer, which is more than a round trip and within the bound.
+the connection, but took 3.2 s against a bound of 1.6. Waiting 800 ms from the first answer is within the bound. With 60 restarts at random intervals of
+a few round trips, at 5% loss and RTTs of 30, 200 and 650 ms:
+
+| Variant | Connections lost, of 600 | Others past the bound |
+| --- | --- | --- |
+| The last spare waits 800 ms | 89 | 67 |
+| It waits 1.5 times the longest recent uptime | 113 | 77 |
+| Also retirements in each probe, and new IDs in its answer. The server's pool then ran out | 107 | 33 |
+| The last but one waits 800 ms, and the last 5 s | 1 | 199 |
+| **Also 13 IDs instead of 8 without multipath** | 0 | 159 |
+
+The wait also makes one of the 2,400 seeds of random faults late (2216), by 0.2 s. Reusing an ID would avoid those stalls. No finite pool can.
 
 ## The challenge timer (9.4)
 

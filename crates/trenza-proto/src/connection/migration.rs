@@ -12,13 +12,14 @@ use super::challenges::get_challenge_spacing;
 use super::{Connection, Notice, Shared};
 use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{Candidate, Path, Validation};
-use crate::{ErrorCode, Instant, Route, Side};
+use crate::{ErrorCode, Route, Side};
 
-/// The spares of each path ID that are not spent on a link that may be dead.
-const RESERVED_ID_COUNT: usize = 3;
-/// A link that keeps restarting may answer each probe, but no challenge. So it has to last more than a
-/// further round trip before it gets the last spare.
-const LAST_ID_DELAY: Duration = Duration::from_millis(800);
+/// The spares of each path ID that are not spent on a link that may be dead: half of its IDs, and at least this.
+const MIN_RESERVED_IDS: usize = 3;
+/// How long a link must have answered before it gets the last spare, and the one before that. One
+/// that keeps restarting may answer each probe, but bring no new IDs. The shorter time is within the
+/// recovery bound; the longer one prefers a stall to the loss of the connection.
+const LAST_ID_DELAYS: [Duration; 2] = [Duration::from_secs(5), Duration::from_millis(800)];
 /// How long an answer shows that a link works.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(700);
 
@@ -84,14 +85,19 @@ impl Connection {
         else {
             return;
         };
-        if answer_time.is_none() && self.count_spare_ids(path) <= RESERVED_ID_COUNT {
+        let id_count = self
+            .ids
+            .get(path.id)
+            .map_or(0, |slot| slot.max_remote_count);
+        let reserved_count = MIN_RESERVED_IDS.max(usize::from(id_count) / 2);
+        if answer_time.is_none() && self.count_spare_ids(path) <= reserved_count {
             return self.probe_reachability(shared, index, link);
         }
-        let stable_time = shared.links[link]
-            .reachability
-            .first_answer
-            .map_or(Instant::NEVER, |time| time + LAST_ID_DELAY);
-        if now < stable_time && self.is_last_attempt(path) {
+        let first_answer = shared.links[link].reachability.first_answer;
+        if let Some(delay) = self.find_scarcity_delay()
+            && let stable_time = first_answer.unwrap_or(now) + delay
+            && now < stable_time
+        {
             self.probe_reachability(shared, index, link);
             let checks = self.paths[index].get_checks_mut();
             checks.next_review = checks.next_review.min(stable_time);
@@ -114,18 +120,22 @@ impl Connection {
         self.add_candidate(index, candidate);
     }
 
-    /// Whether failed attempts have left the connection only one spare, that of `path`.
-    fn is_last_attempt(&self, path: &Path) -> bool {
+    /// The entry of `LAST_ID_DELAYS`, if failed attempts have left so few spares.
+    fn find_scarcity_delay(&self) -> Option<Duration> {
         let spare_count: usize = self
             .paths
             .iter()
             .map(|path| self.count_spare_ids(path))
             .sum();
-        spare_count == 1
-            && self
-                .ids
-                .get(path.id)
-                .is_some_and(|slot| slot.max_remote_count > 3)
+        let slots = self.paths.iter().filter_map(|path| self.ids.get(path.id));
+        let max_spare_count: usize = slots
+            .map(|slot| usize::from(slot.max_remote_count.saturating_sub(1)))
+            .sum();
+        // The previous migration may have taken one.
+        LAST_ID_DELAYS
+            .get(spare_count.checked_sub(1)?)
+            .copied()
+            .filter(|_| spare_count + 1 < max_spare_count)
     }
 
     fn count_spare_ids(&self, path: &Path) -> usize {

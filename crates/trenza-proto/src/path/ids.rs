@@ -13,7 +13,7 @@ use crate::{ClassSet, ErrorCode, Instant, PathId, Side, TransportError};
 /// Path IDs that exist at once: four links, and a spare for each.
 pub(crate) const PATH_ID_COUNT: u32 = 8;
 /// Our `active_connection_id_limit`.
-pub(crate) const REMOTE_ID_LIMIT: u64 = 10;
+pub(crate) const REMOTE_ID_LIMIT: u64 = 16;
 /// Retirements of one path ID that the peer may leave unacknowledged (RFC 9000 section 5.1.2).
 const MAX_UNACKNOWLEDGED_RETIREMENTS: usize = 32;
 
@@ -475,7 +475,7 @@ fn get_issue_count(side: Side, is_migratory: bool) -> usize {
     match (side, is_migratory) {
         (Side::Client, false) => 2,
         (Side::Server, false) => 4,
-        (Side::Server, true) => 8,
+        (Side::Server, true) => 13,
         (Side::Client, true) => REMOTE_ID_LIMIT as usize,
     }
 }

@@ -75,7 +75,7 @@ fn retire_prior_to_works_in_any_order_and_with_duplicates() {
 
 #[test]
 fn limit_counts_each_path_after_retirements() {
-    let limit = 10;
+    let limit = 16;
     for side in SIDES {
         let mut session = Session::start(side);
         for sequence in 0..100u64 {

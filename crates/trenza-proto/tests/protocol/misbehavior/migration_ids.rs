@@ -163,7 +163,7 @@ fn client_keeps_its_last_ids_for_a_link_that_answers() {
         session.run_for(Duration::from_secs(1));
     }
     let route = session.get_route(1);
-    assert_eq!(list_used_ids(&session, route), [1, 2, 3, 4]);
+    assert_eq!(list_used_ids(&session, route), [1, 2, 3]);
     session.reachable.insert(route);
     let id = start_download(&mut session, 1000);
     session.run_for(Duration::from_secs(1));
