@@ -84,6 +84,8 @@ A slower growth of the handshake rate gave 9.0 s.
 
 ## Left
 
+`load-shedding.md` continues from here.
+
 - The one stall in the manual is not traced, nor why up to five connections outlast most drains despite their pings.
 - A queue too short to raise the RTT, such as a policer's, is not detected.
 - A full node keeps its connections. It can fill up to where a NAT rebinding causes stalls: 1 to 3 of 12 seeds, by build, of `node_added_beside_a_full_one` do.

@@ -72,11 +72,14 @@ Run 3 had a second cause, on the vehicles' side. In simulation, with 73 status f
 The controller ignores random loss, and these flows never fill a window, so nothing slows their probes and rescues. A bottleneck that counts packets, with less
 than twice the normal rate to spare, has a stable congested state. The manual gives that as a sizing rule.
 
-## Not built: returning to the first-ranked node
+## Returning to the first-ranked node
 
 After the rolling restart of run 5, the first node held 31,725 connections and the last two none. A vehicle could return to its first choice. But the agent
 keeps open TCP connections where they are, so its monitor feed would stay on one node while uploads go to another, and the two would no longer
 share a link's queue. That costs more than the spare capacity does.
+
+So the application decides. A vehicle returns only if it has marked all its connections as movable, and then replaces each as in a drain. The lab's vehicles do. The agent
+does not: a TCP connection cannot move, and a UDP flow that moves may lose a reply, which a deliberate move should not risk.
 
 ## Reviewing only waiting connections
 

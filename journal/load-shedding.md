@@ -1,0 +1,77 @@
+# Losing a node at the peak
+
+## Problem
+
+After the crash in the full `peak`, the survivors are 80 to 90% busy. They had 47 to 160 stalls past the bound, and needed 21 to 26 s for
+all flows. `overload.md` had dealt with fleets that upload almost nothing.
+
+A log of each worker's verdicts showed an inverted priority. Uploads that had reconnected sent their backlog at the rate of their
+links, and kept the worker's queue full for 40 s. The only thing that a queue limited was handshakes, which fell to 3 a second. Withheld credit
+started late, since each stream has 512 KiB, and then held every upload to 2 Mbit/s for a second. The vehicles' controllers did not help: each took
+the queue that the others kept for its baseline. After 20 s the gateway's own minimum RTTs had expired, and it no longer saw the queue either.
+
+## Options for limiting uploads
+
+| Option | Judgement |
+| --- | --- |
+| Withheld credit, on or off | The earlier design. Kept where the frame cannot work: other clients, and fewer than 12 vehicles |
+| A receive window that follows the queue | Not built. Granted credit lasts 2.5 s at 1.6 Mbit/s, which is too slow for a control loop |
+| A rate for each vehicle | Not built. Its links would race for the tokens, and a slow one could starve the one that carries the stream's next bytes |
+| A rate for `video` and `bulk` together | Not built. It would cut one vehicle's video before another's upload |
+| **A `bulk` rate for each link, in the OVERLOAD frame** | Takes effect in half a round trip |
+
+The peak shortened to 72 s, with the crash at 24 s. The simulation has 80 vehicles and a `node_limit` of 28,000 packets a second, which the fuller
+survivor needs almost entirely. The real runs have one worker for each node, on two 8-vCPU virtual machines that also ran the generator, in builds
+without link-time optimization. The slower machine's worker carried between 65,000 and 120,000 packets a second at different times, and needed about 100,000. Most
+runs were invalid through generator lag.
+
+| | Stalls | Monitors back, s | All flows, s | Monitor age p99.9 afterwards, ms | Goodput, % |
+| --- | --- | --- | --- | --- | --- |
+| Simulation, before | 0, 0 | 2.5, 2.5 | 6.5, 7.5 | 89, 127 | 100, 99.8 |
+| With the limit | 0, 0 | 2.5, 2.5 | 5.0, 5.2 | 61, 59 | 99.5, 99.5 |
+| 384 vehicles, before | 6, 0 | 2.9, 2.6 | 10.9, 9.7 | 143, 71 | 99.4, 100 |
+| With the limit, the reported delay and the reused witness | 0, 0 | 2.5, 2.5 | 9.8, 10.5 | 51, 73 | 100, 100 |
+| 301 vehicles on the slower machine, before | 2, 34, 12, 30 | 2.8 to 3.1 | 19 to 22 | 133 to 214 | 79 to 96 |
+| With the limit alone | 0 | 3.0 | 12.6 | 80 | 96 |
+| With all three | 0, 0 | 2.5, 2.8 | 12.0, 15.8 | 67, 90 | 96, 83 |
+
+What remains of the reconnect time is CPU: about 450 µs for each resumed connection with its paths. Its profile is flat.
+
+## Reporting the queue's length
+
+OVERLOAD had been a flag that stopped all rescues, so a lost packet could stall its flow. Counting the node's input by frame type showed what keeps a
+queue full. Links with a stale RTT turn suspect, and then both ends probe every 25 ms. After a pause they turn failed, which discards their RTT samples, so the
+gateway did not see a 1 s queue for 3 s.
+
+Failing seeds of the three `node_limit` scenarios:
+
+| Change, added to those above it | `node_added` | `pause` | `storm` |
+| --- | --- | --- | --- |
+| None | 2 of 24 | 3 of 24 | 0 of 24 |
+| The `bulk` limit, and the flag only above 60 ms | 5 of 24 | 5 of 24 | 1 of 24 |
+| The frame carries the delay, which is presumed after a pause; rescues are limited and not stopped | 11 of 100 | 0 of 100 | 0 of 100 |
+| Probes allow for it too, and a growing queue is extrapolated | 2 of 100 | | |
+| Not kept: full means the lowest `bulk` rate, with or without a queue | 8 of 300 | 0 of 200 | |
+| Not kept: a full gateway is dialled after one that did not answer | at least 5 of 200 | | |
+| **Five delayed quiet links in a row are reported at once** | 1 of 400 | 0 of 100 | 0 of 100 |
+
+The last row's build also had changes to address validation. My guess for `node_added` was that the node admits too many connections, and both attempts to
+send vehicles away sooner gained nothing. The failures were NAT rebindings: one vehicle's 150 announcements make a 150 ms queue in a node of 1,000 packets a second,
+and the others' probes made it 500 ms before the round ended.
+
+The first version of the early report fired all the time with 768 vehicles on recorded cellular traces, where delays are common, and reported up to 11 s. It now needs a run
+that is improbable at the usual share of delayed links, and reports at most 200 ms. With 24 vehicles on those traces, 1 to 2% of the rounds
+still report a queue by chance, and up to 6% limit `bulk`.
+
+## Failover
+
+- The slowest monitor needed 0.5 s after the verdict, for a handshake that lost a packet. The witness is already a connection to the right gateway, so it
+  now becomes the first `realtime` one.
+- With 8 of 24 gateways lost, a vehicle tried one every 800 ms and paused after four. If the first is silent, it now dials six more at once, on one fast link.
+
+## Left
+
+- A queue too short to raise the RTT, such as a policer's, is not detected.
+- `video` is not limited. Beyond a worker's capacity only its deadlines shed it.
+- If the RTT of most vehicles rises at once, uploads lose up to two thirds of their rate for 10 to 20 s. The limit falls no further once the input is a quarter below its average,
+  since a bottleneck with a queue would deliver its capacity.
