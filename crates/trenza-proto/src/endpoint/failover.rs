@@ -57,8 +57,12 @@ impl Client {
         let mut deadline = Instant::NEVER;
         for gateway in 0..self.gateways.len() {
             self.advance_watch(core, gateway);
-            if self.gateways[gateway].watch.is_some() {
-                deadline = core.shared.now + POLL_INTERVAL;
+            if let Some(watch) = &self.gateways[gateway].watch {
+                let (now, verdict_time) = (core.shared.now, watch.witness_since + VERDICT_DELAY);
+                deadline = deadline.min(now + POLL_INTERVAL);
+                if watch.witness.is_some() && verdict_time > now {
+                    deadline = deadline.min(verdict_time);
+                }
             }
         }
         deadline
@@ -148,13 +152,13 @@ impl Client {
 
     pub(super) fn on_witness_connected(
         &mut self,
-        now: Instant,
+        answer_time: Instant,
         silent: PeerId,
         handle: ConnectionHandle,
     ) {
         if let Some(watch) = &mut self.gateways[silent].watch {
             watch.witness = Some(handle);
-            watch.witness_since = now;
+            watch.witness_since = answer_time;
         }
     }
 
