@@ -47,7 +47,7 @@ const MAX_BULK_GROWTH: f32 = 0.25;
 pub(crate) struct Headroom {
     meter: Meter,
     has_enough_clients: bool,
-    previous_delay: Duration,
+    previous_round: Measurement,
     handshake_rate: u64,
     handshake_limit: RateLimit<10>,
     bulk_rate: u64,
@@ -64,7 +64,7 @@ impl Default for Headroom {
         Self {
             meter: Meter::default(),
             has_enough_clients: false,
-            previous_delay: Duration::ZERO,
+            previous_round: Measurement::default(),
             handshake_rate: MAX_HANDSHAKE_RATE,
             handshake_limit: RateLimit::default(),
             bulk_rate: MAX_BULK_RATE,
@@ -123,7 +123,7 @@ impl Headroom {
         // Every link that takes the queue for a failure adds its probes to it, so each millisecond counts.
         if let Some(delay) = self.meter.record_sample(now, link)
             && self.has_enough_clients
-            && self.previous_delay <= MAX_QUEUE_DELAY
+            && self.previous_round.queue_delay <= MAX_QUEUE_DELAY
         {
             self.queue_delay = self.queue_delay.max(MAX_EXTRAPOLATION.min(2 * delay));
             self.report_end = self.report_end.max(now + REPORT_LIFETIME);
@@ -150,7 +150,12 @@ impl Headroom {
         client_count: usize,
         is_saturated: bool,
     ) {
-        let previous_delay = std::mem::replace(&mut self.previous_delay, round.queue_delay);
+        let previous = std::mem::replace(&mut self.previous_round, round);
+        let previous_delay = previous.queue_delay;
+        // The queue of a thread that was descheduled shrinks by itself, as does one after enough cuts.
+        let is_persistent = |delay: Duration, previous_delay: Duration| {
+            previous_delay > MAX_QUEUE_DELAY && delay + round.duration / 16 >= previous_delay
+        };
         self.has_enough_clients = client_count >= MIN_CLIENT_COUNT;
         if !self.has_enough_clients {
             (self.handshake_rate, self.bulk_rate) = (MAX_HANDSHAKE_RATE, MAX_BULK_RATE);
@@ -178,8 +183,7 @@ impl Headroom {
                         .mul_f32(2.0 * growth_rate)
                         .min(MAX_EXTRAPOLATION);
             }
-            // A queue that falls this fast shows that the earlier cuts suffice.
-            if round.queue_delay + round.duration / 8 < previous_delay {
+            if !is_persistent(round.queue_delay, previous_delay) {
                 return;
             }
             let mut is_bulk_cut = false;
@@ -203,7 +207,9 @@ impl Headroom {
         {
             self.queue_delay = delay;
             // That is weaker evidence, so the rate stays higher.
-            if !self.reduce_bulk_rate(round, 2.0) {
+            if is_persistent(delay, previous.unusual_delay.unwrap_or_default())
+                && !self.reduce_bulk_rate(round, 2.0)
+            {
                 self.handshake_rate = (used_rate * 2 / 3).max(client_count);
             }
         } else {

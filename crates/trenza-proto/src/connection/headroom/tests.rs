@@ -81,7 +81,7 @@ fn uploads_yield_before_handshakes_and_resume_after_them() {
     let initial_rate = worker.headroom.handshake_rate;
     worker.has_storm = true;
     worker.is_saturated = true;
-    worker.run_rounds(3, |_| true);
+    worker.run_rounds(4, |_| true);
     assert_eq!(worker.headroom.bulk_rate, UPLOAD_RATE / 8);
     assert!(worker.headroom.handshake_rate > initial_rate * 3 / 4);
     worker.run_rounds(ROUNDS_PER_SECOND, |_| false);
@@ -153,4 +153,15 @@ fn run_of_delayed_links_is_reported_at_once_unless_delays_are_common() {
     assert!(worker.headroom.get_report(worker.now).is_some());
     worker.run_rounds(2 * ROUNDS_PER_SECOND, is_delayed);
     assert_eq!(worker.headroom.get_report(worker.now), None);
+}
+
+#[test]
+fn frequent_short_pauses_do_not_limit_uploads() {
+    let mut worker = Worker::start(true);
+    worker.is_saturated = true;
+    for _ in 0..10 {
+        worker.run_rounds(1, |_| true);
+        worker.run_rounds(3, |_| false);
+    }
+    assert_eq!(worker.headroom.bulk_rate, MAX_BULK_RATE);
 }
