@@ -89,6 +89,10 @@ impl Streams {
         }
     }
 
+    pub fn get_class(&self, id: StreamId) -> Option<Class> {
+        Some(self.table.streams.get(&id)?.send.class)
+    }
+
     /// Changes the class of the stream's data that is sent from now on.
     pub fn set_stream_class(&mut self, id: StreamId, class: Class) {
         let Some(half) = self.table.get_open_sender(id) else {

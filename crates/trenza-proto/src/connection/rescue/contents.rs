@@ -6,7 +6,7 @@ use crate::connection::packet::Packet;
 use crate::connection::{Connection, Shared};
 use crate::recovery::SentFrame;
 use crate::stream::{RescueRange, SentStreamFrame};
-use crate::{Instant, PathId, StreamId};
+use crate::{Class, Instant, PathId, StreamId};
 
 /// A reader may deliver nothing until a record, such as a forwarded datagram, is complete.
 const MAX_LENGTH: u64 = 1500;
@@ -72,6 +72,8 @@ impl Connection {
         let length = share.clamp(min_length, max_length);
         let resent_length = match attempt {
             Attempt::First => length,
+            // Any packet of a forwarded datagram may have been the lost one.
+            Attempt::Repetition if self.streams.get_class(id) == Some(Class::Video) => length,
             Attempt::Repetition => min_length,
             Attempt::Remainder => 0,
         };
