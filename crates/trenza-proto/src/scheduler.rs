@@ -133,6 +133,20 @@ impl Ranking {
             .copied()
     }
 
+    /// The traffic of a link whose acknowledgments are late is about to move to the others, whose rate
+    /// may have fallen at the same time. At their old rate, it would leave no link with a short queue.
+    pub(crate) fn prepare_failover(&self, now: Instant, links: &mut Links) {
+        let is_late = |choice: &Choice| links[choice.link].congestion.is_ack_late(now);
+        if self.choices.len() > 1 && self.choices.iter().any(is_late) {
+            for choice in &self.choices {
+                let link = &mut links[choice.link];
+                if link.has_spare_capacity(now) {
+                    link.congestion.forget_unused_window();
+                }
+            }
+        }
+    }
+
     /// Predicted time until the next `byte_count` bytes have arrived over all paths; zero without one.
     pub(crate) fn predict_completion(
         &self,

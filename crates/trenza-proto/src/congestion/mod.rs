@@ -73,6 +73,13 @@ struct Feedback {
     bytes_in_flight: f32,
 }
 
+impl Feedback {
+    /// The bytes in flight before the acknowledgments, without the lost ones.
+    fn count_prior_flight(&self) -> f32 {
+        self.bytes_in_flight + self.batch.acknowledged_bytes as f32
+    }
+}
+
 trait Controller {
     /// The limit of the bytes in flight.
     fn window(&self) -> f32;
@@ -249,6 +256,14 @@ impl Congestion {
                 .on_sent(now, size, self.flight.bytes == 0),
             is_app_limited: self.flight.on_sent(now, size),
         }
+    }
+
+    /// Whether the first packet after the newest acknowledged one has timed out.
+    pub fn is_ack_late(&self, now: Instant) -> bool {
+        self.flight.bytes > 0
+            && self
+                .silence
+                .has_timed_out(now, self.controller.get().compute_ack_timeout())
     }
 
     /// Lets the window grow anew from the part that is in use (RFC 9002 section 7.8).

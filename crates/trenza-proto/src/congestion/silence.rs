@@ -68,7 +68,7 @@ impl Silence {
             .map_or(now, |pacer| pacer.next_send_time(now, overdraft))
     }
 
-    fn has_timed_out(&self, now: Instant, timeout: f32) -> bool {
+    pub fn has_timed_out(&self, now: Instant, timeout: f32) -> bool {
         let is_late = |time: Instant| count_seconds(time.min(now), now) > timeout;
         let mut oldest = self
             .send_times

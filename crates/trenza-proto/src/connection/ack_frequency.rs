@@ -8,16 +8,20 @@
 use std::time::Duration;
 
 use super::establish::MIN_ACK_DELAY;
-use super::{Connection, Control};
+use super::{Connection, Control, Shared};
 use crate::link::{Link, LinkHealth};
 use crate::recovery::{AckPolicy, MAX_ACK_DELAY};
 use crate::wire::Frame;
-use crate::{ErrorCode, Instant, TransportError};
+use crate::{ErrorCode, Side, TransportError};
 
 /// Values of `max_ack_delay` from here on are invalid (RFC 9000 section 18.2).
 const ACK_DELAY_LIMIT: Duration = Duration::from_millis(1 << 14);
 /// With a smaller window, waiting for the peer's acknowledgment threshold would leave the link idle.
 const SMALL_WINDOW_PACKETS: u64 = 40;
+/// Unless the server is busy, a saturated uplink gets this many acknowledgments a second, each for at
+/// least this many packets. Its window is then smaller, and so is its queue after a fall of the rate.
+const SATURATED_ACK_RATE: u64 = 100;
+const MIN_SATURATED_ACK_PACKETS: u64 = 5;
 /// What a busy server and its clients ask of each other.
 const LONG_ACK_DELAY: Duration = Duration::from_millis(75);
 
@@ -95,15 +99,25 @@ impl Connection {
     }
 
     /// Whether the next packet with data on `link` should be acknowledged without delay.
-    pub(super) fn needs_prompt_ack(&self, now: Instant, link: &Link) -> bool {
+    pub(super) fn needs_prompt_ack(&self, shared: &Shared, link: &Link) -> bool {
+        let now = shared.now;
         let (window, mtu) = (link.congestion.window(), u64::from(link.mtu.current()));
         let fills_window = link.congestion.bytes_in_flight() + 2 * mtu > window;
         let is_starved = fills_window
             && window < SMALL_WINDOW_PACKETS * mtu
             && link.bytes_since_immediate_ack >= window / 4;
-        let needs_feedback = self.peer.max_ack_delay > MAX_ACK_DELAY
-            && (self.has_single_link || fills_window || now - link.busy_since >= MAX_ACK_DELAY)
-            && now - link.last_prompt_packet >= MAX_ACK_DELAY;
+        let is_saturated = now - link.busy_since >= MAX_ACK_DELAY;
+        let needs_feedback = if self.peer.max_ack_delay > MAX_ACK_DELAY {
+            (self.has_single_link || fills_window || is_saturated)
+                && now - link.last_prompt_packet >= MAX_ACK_DELAY
+        } else {
+            let interval_bytes =
+                (link.congestion.rate() / SATURATED_ACK_RATE).max(MIN_SATURATED_ACK_PACKETS * mtu);
+            // A download's acknowledgments would take much of a slow uplink.
+            shared.side == Side::Client
+                && is_saturated
+                && link.bytes_since_immediate_ack + mtu >= interval_bytes
+        };
         is_starved || needs_feedback || link.health.state() == LinkHealth::Suspect
     }
 }

@@ -423,9 +423,6 @@ impl Connection {
         shared
             .links
             .update_health(now, link_id, |health| health.on_overdue(now, sent_time));
-        if shared.links[link_id].health.state() != previous {
-            self.prepare_other_links(shared, link_id);
-        }
         if shared.side == Side::Server && shared.links[link_id].health.state() != previous {
             self.probe_idle_links(shared, sent_time);
         }

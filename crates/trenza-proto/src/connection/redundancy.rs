@@ -9,7 +9,7 @@ use super::packet::Packet;
 use super::{Connection, Shared};
 use crate::link::{Link, LinkHealth, LinkId};
 use crate::rate_limit::RateLimit;
-use crate::recovery::SentFrame;
+use crate::recovery::{MAX_ACK_DELAY, SentFrame};
 use crate::scheduler::{Choice, Ranking};
 use crate::stream::{Chunk, SentStreamFrame, WrittenChunk};
 use crate::{Class, ConnectionStats, Instant, PathId, StreamId};
@@ -214,7 +214,12 @@ impl Connection {
                 .streams
                 .acknowledged_offset(id)
                 .and_then(|offset| sent.find_latest_with(id, offset));
-            packet.is_some_and(|packet| !link.health.has_delivered_since(packet.info.time))
+            // Another connection's acknowledgment of a later packet may come first.
+            let may_be_delayed = shared.now - link.health.last_progress() < MAX_ACK_DELAY;
+            packet.is_some_and(|packet| {
+                !link.health.has_delivered_since(packet.info.time)
+                    || (may_be_delayed && !sent.is_overdue(packet))
+            })
         };
         link.sent_bytes > LOSS_EVIDENCE_BYTES
             && !link.is_throttled()

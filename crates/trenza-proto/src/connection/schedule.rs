@@ -1,7 +1,6 @@
 //! Entering the connection in the queues of the links that should carry its pending frames.
 
 use super::{Connection, Shared};
-use crate::link::LinkId;
 use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::{Class, ClassSet};
@@ -56,6 +55,7 @@ impl Connection {
         );
         for class in pending.iter() {
             let ranking = Ranking::for_data(shared.now, &self.paths, &shared.links, class);
+            ranking.prepare_failover(shared.now, &mut shared.links);
             self.streams.defer_late_streams(class, |byte_count| {
                 shared.now + ranking.predict_completion(shared.now, &shared.links, byte_count)
             });
@@ -91,15 +91,6 @@ impl Connection {
             if control_path == Some(index) || must_announce {
                 self.enqueue(shared, index, self.get_control_class(), 0);
             }
-        }
-    }
-
-    /// The traffic of the `suspect` link is about to move to the others, whose rate may have fallen at
-    /// the same time. At their old rate, it would leave no link with a short queue.
-    pub(super) fn prepare_other_links(&self, shared: &mut Shared, suspect: LinkId) {
-        let links = self.paths.iter().filter_map(Path::link_id);
-        for link in links.filter(|link| *link != suspect) {
-            shared.links[link].congestion.forget_unused_window();
         }
     }
 

@@ -213,7 +213,7 @@ impl Connection {
         let empty_room = packet.writer.remaining();
         self.write_announcement(shared, index, packet);
         self.write_pending_acks(shared, index, packet);
-        if skip.is_some() && self.needs_prompt_ack(shared.now, &shared.links[turn.link]) {
+        if skip.is_some() && self.needs_prompt_ack(shared, &shared.links[turn.link]) {
             self.write_ack_request(packet);
         }
         if has_copies || (skip.is_some() && self.streams.backlog(class) > 0) {

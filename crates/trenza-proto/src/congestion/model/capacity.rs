@@ -21,9 +21,11 @@ const CARRY_OVER: Margin = Margin(0.0, 3.0);
 const ROUTE_CHANGE: Margin = Margin(0.01, 6.0);
 const MAX_JITTER: f32 = 0.04;
 /// Packets that arrive this many times faster than the estimate were not spaced by the bottleneck.
-const MAX_COMPRESSION: f32 = 32.0;
+const MAX_COMPRESSION: f32 = 200.0;
 /// A queue is long if it exceeds this multiple of the target by a packet.
 const LONG_QUEUE_FACTOR: f32 = 2.0;
+/// Bytes that are lost beyond this share never raise the estimate: the baseline may hide a full queue.
+const MAX_INTERVAL_LOSS: f32 = 0.2;
 /// An interval normally lasts this long, and at least one RTT.
 const INTERVAL: Margin = Margin(0.03, 22.0);
 /// The estimate averages up to this many intervals.
@@ -47,6 +49,8 @@ struct Interval {
     bytes: f32,
     duration: f32,
     queued_duration: f32,
+    /// The time in which the bytes were sent, less the queue that the first of them met.
+    min_duration: f32,
     acknowledged_bytes: f32,
     has_long_queue: bool,
 }
@@ -131,9 +135,19 @@ impl Capacity {
             return;
         };
         // So do the packets on both sides of that change, while the old route's delay passes for a queue.
-        if previous.queue > MAX_JITTER && duration * MAX_COMPRESSION < bytes / self.rate {
+        let arrival_interval = send_interval + current.delay.rtt - previous.delay.rtt;
+        if previous.queue > MAX_JITTER && arrival_interval * MAX_COMPRESSION < bytes / self.rate {
             return;
         }
+        if self.interval.bytes == 0.0 {
+            self.interval.min_duration =
+                -previous.queue.max(0.0) - CARRY_OVER.compute(baseline.noise());
+        }
+        self.interval.min_duration += if is_continuous {
+            send_interval
+        } else {
+            duration
+        };
         self.interval.bytes += bytes;
         self.interval.acknowledged_bytes += acknowledged_bytes;
         self.interval.has_long_queue |= previous.filtered_queue.max(current.filtered_queue)
@@ -142,7 +156,7 @@ impl Capacity {
         if current.filtered_queue > busy_queue {
             self.interval.queued_duration += duration;
         }
-        self.update_rate(baseline);
+        self.update_rate(baseline, ceiling);
         self.rate = self
             .rate
             .min(CEILING_FACTOR * ceiling)
@@ -150,16 +164,17 @@ impl Capacity {
     }
 
     /// Ends the interval when it is long enough, or as soon as it contradicts the estimate.
-    fn update_rate(&mut self, baseline: &Baseline) {
+    fn update_rate(&mut self, baseline: &Baseline, ceiling: f32) {
         let (interval, noise) = (self.interval, baseline.noise());
-        let Interval {
-            mut bytes,
-            duration,
-            ..
-        } = interval;
-        if interval.has_long_queue {
-            bytes = bytes.min(interval.acknowledged_bytes / (1.0 - MAX_RANDOM_LOSS));
-        }
+        // Packets that arrive any faster have taken a shorter route.
+        let duration = interval.duration.max(interval.min_duration);
+        let bytes = interval.bytes.min(if interval.has_long_queue {
+            interval.acknowledged_bytes / (1.0 - MAX_RANDOM_LOSS)
+        } else if ceiling.is_finite() {
+            f32::INFINITY
+        } else {
+            (interval.acknowledged_bytes / (1.0 - MAX_INTERVAL_LOSS)).max(duration * self.rate)
+        });
         let expected_duration = bytes / self.rate;
         let is_jump = (duration - expected_duration).abs() > JUMP_ERROR.compute(noise)
             && duration.max(expected_duration) > MIN_JUMP_INTERVAL.compute(noise);

@@ -11,12 +11,13 @@ mod drain;
 mod loss;
 mod queue;
 mod target;
+mod window;
 
 use tracing::trace;
 
 use super::{
-    ACK_INTERVAL, Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, MIN_RTT,
-    PACKET_SIZE, SentInfo, count_seconds, offset_instant,
+    Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, MIN_RTT, PACKET_SIZE,
+    SentInfo, count_seconds, offset_instant,
 };
 use crate::Instant;
 use baseline::{Baseline, Delay, Finding};
@@ -26,17 +27,13 @@ use drain::Drain;
 use loss::LossLimit;
 use queue::QueueModel;
 use target::Target;
+use window::Window;
 
 /// Bounds the rate at which the queue is filled up to its target.
 const PACING_GAIN: f32 = 1.5;
 const PROBE_PACING_GAIN: f32 = 2.5;
 /// Spreads the initial window of a new address, less its first burst, over the whole round trip.
 const RESUME_PACING_GAIN: f32 = 0.7;
-/// The window only bounds the queue while ACKs are missing. Beyond one RTT and the target it holds
-/// this many seconds, multiples of the noise, and packets.
-const WINDOW_MARGIN: f32 = 1.3 * ACK_INTERVAL;
-const WINDOW_NOISE_FACTOR: f32 = 2.0;
-const WINDOW_SPARE_PACKETS: f32 = 2.0;
 /// On a slow, noisy link the estimate takes a second to follow a rising rate. Classes above bulk may
 /// therefore lead the simulated queue by this many packets, less seconds that leave none to a fast link,
 /// up to a multiple of the noise and a maximum (journal/video-on-traces.md).
@@ -46,19 +43,8 @@ const LEAD_NOISE_FACTOR: f32 = 12.0;
 const MAX_LEAD: f32 = 0.06;
 /// The queue of a slower link may hold only four packets.
 const MIN_LEAD_RATE: f32 = 40_000.0;
-/// The window may grow to this multiple of what was recently in use.
-const PROVEN_FACTOR: f32 = 2.0;
 /// A raised baseline raises the rate by at most this factor.
 const MAX_RESTORE_FACTOR: f32 = 1.3;
-/// The share of the peak return delay that remains after one more sample.
-const RETURN_EXCESS_DECAY: f32 = 0.9;
-/// The window covers this much return delay at once, and more only at this many seconds per second. A
-/// sudden queue on the way back often means that the rate has fallen in both directions.
-const MAX_RETURN_JITTER: f32 = 0.02;
-const RETURN_EXCESS_GROWTH: f32 = 0.05;
-/// After an outage of this many seconds plus RTTs, the link's rate is unknown (RFC 9002 section 7.6).
-const LONG_OUTAGE: f32 = 2.0;
-const LONG_OUTAGE_RTTS: f32 = 3.0;
 /// With a shorter RTT, the initial window says nothing about the rate.
 const MIN_INITIAL_RTT: f32 = 0.001;
 /// An RTT within this many seconds, plus half the old RTT, confirms that a path is the same.
@@ -110,22 +96,13 @@ pub(super) struct Model {
     sent_bytes: u64,
     /// The bytes sent before the newest packet that gave an RTT sample.
     sampled_bytes: u64,
-    /// Grows by the acknowledged bytes, so that the window at most doubles in a round trip, however
-    /// far the estimate of the rate jumps.
-    proven_window: f32,
+    window: Window,
     /// Present until the first acknowledgment at a new address.
     saved_path: Option<SavedPath>,
     /// When `saved_path` was applied. The predictions for earlier packets assume the initial rate.
     resume_time: Instant,
     /// The rate when the queue was last near its target.
     settled_rate: f32,
-    /// The recent peak of the ACKs' extra delay, which the window has to cover.
-    return_excess: f32,
-    /// The latest RTT sample without that delay.
-    latest_rtt: f32,
-    last_sample_time: Instant,
-    /// Packets sent before this time do not raise `proven_window`.
-    restart_time: Instant,
     burst_start: Instant,
     burst_bytes: f32,
     is_app_limited: bool,
@@ -143,14 +120,10 @@ impl Model {
             competition: Competition::default(),
             sent_bytes: 0,
             sampled_bytes: 0,
-            proven_window: INITIAL_WINDOW,
+            window: Window::new(now),
             saved_path: None,
             resume_time: Instant::ZERO,
             settled_rate: 0.0,
-            return_excess: 0.0,
-            latest_rtt: f32::INFINITY,
-            last_sample_time: now,
-            restart_time: Instant::ZERO,
             burst_start: now,
             burst_bytes: 0.0,
             is_app_limited: true,
@@ -161,7 +134,7 @@ impl Model {
     /// RTT, it jumps to this one's rate, much as in Careful Resume. Delay and loss make it retreat.
     pub fn create_successor(&self, now: Instant) -> Self {
         let current = self.baseline.has_sample().then(|| SavedPath {
-            window: if self.is_outdated(now) {
+            window: if self.window.is_outdated(now, &self.baseline) {
                 INITIAL_WINDOW
             } else {
                 self.window()
@@ -176,27 +149,11 @@ impl Model {
         }
     }
 
-    fn is_outdated(&self, now: Instant) -> bool {
-        count_seconds(self.last_sample_time, now)
-            > LONG_OUTAGE + LONG_OUTAGE_RTTS * self.baseline.rtt()
-    }
-
-    /// The seconds by which an acknowledgment may follow the RTT.
-    fn compute_ack_margin(&self) -> f32 {
-        self.target.compute(&self.baseline)
-            + self.return_excess
-            + WINDOW_MARGIN
-            + WINDOW_NOISE_FACTOR * self.baseline.noise()
-    }
-
     fn compute_desired_window(&self) -> f32 {
-        let margin = self.compute_ack_margin();
-        // A bursty link often stalls, and the feed then waits behind all that is in flight.
-        let reduction = self.baseline.compute_burst_allowance();
-        let duration = self.baseline.rtt() + (margin - reduction).max(0.0);
-        let spare_packets = WINDOW_SPARE_PACKETS - f32::from(reduction > 0.0);
-        let window = (self.rate() * duration + spare_packets * PACKET_SIZE)
-            .max(WINDOW_SPARE_PACKETS * PACKET_SIZE);
+        let target = self.target.compute(&self.baseline);
+        let window = self
+            .window
+            .compute_size(&self.baseline, target, self.rate());
         let cubic = self.competition.get_active_cubic();
         cubic.map_or(window, Controller::window)
     }
@@ -218,7 +175,7 @@ impl Model {
             self.resume_time = now;
             let flight = self.rate() * (rtt + self.target.compute(&self.baseline));
             let window = flight.clamp(saved.window / 2.0, saved.window);
-            self.proven_window = self.proven_window.max(window);
+            self.window.validated_bytes = self.window.validated_bytes.max(window);
         }
     }
 
@@ -237,6 +194,8 @@ impl Model {
             return;
         }
         self.sampled_bytes = self.sampled_bytes.max(sent_bytes);
+        self.window
+            .add_unreported_bytes(feedback.count_prior_flight() - later_bytes as f32);
         let delay = Delay {
             rtt,
             size: packet.size.into(),
@@ -332,7 +291,8 @@ impl Model {
 
 impl Controller for Model {
     fn window(&self) -> f32 {
-        self.compute_desired_window().min(self.proven_window)
+        self.compute_desired_window()
+            .min(self.window.validated_bytes)
     }
 
     fn rate(&self) -> f32 {
@@ -355,15 +315,8 @@ impl Controller for Model {
 
     fn on_feedback(&mut self, feedback: &Feedback) {
         let acknowledged_bytes = feedback.batch.acknowledged_bytes as f32;
-        // A window that the sender does not use proves nothing (RFC 9002 section 7.8).
-        let newest = feedback.batch.newest_acknowledged;
-        if newest.is_some_and(|packet| packet.time >= self.restart_time)
-            && PROVEN_FACTOR * (feedback.bytes_in_flight + acknowledged_bytes) >= self.proven_window
-        {
-            self.proven_window += acknowledged_bytes;
-        }
-        let limit = PROVEN_FACTOR * self.compute_desired_window();
-        self.proven_window = self.proven_window.min(limit.max(INITIAL_WINDOW));
+        self.window
+            .on_feedback(feedback, self.compute_desired_window());
         self.capacity.on_acknowledged(acknowledged_bytes);
         if self.competition.get_active_cubic().is_none() {
             self.loss.on_feedback(feedback, self.rate());
@@ -374,19 +327,15 @@ impl Controller for Model {
         let Some(rtt) = feedback.latest_rtt else {
             return;
         };
-        let elapsed = count_seconds(
-            std::mem::replace(&mut self.last_sample_time, feedback.now),
-            feedback.now,
-        );
-        let max_excess =
-            (self.return_excess + RETURN_EXCESS_GROWTH * elapsed).max(MAX_RETURN_JITTER);
-        self.return_excess = feedback
-            .return_excess
-            .min(max_excess)
-            .max(RETURN_EXCESS_DECAY * self.return_excess);
+        let max_rise = if self.competition.is_suspected() {
+            f32::INFINITY
+        } else {
+            let target = self.target.compute(&self.baseline);
+            self.window.compute_delay_margin(&self.baseline, target)
+        };
+        self.window.add_rtt_sample(feedback, rtt, max_rise);
         let rtt = (rtt - feedback.return_excess).max(MIN_RTT);
         self.confirm_path(feedback.now, rtt, acknowledged_bytes > 0.0);
-        self.latest_rtt = rtt;
         if let Some(packet) = feedback.batch.newest_acknowledged
             && packet.time >= self.resume_time
             && let ControllerState::Model(state) = packet.state.controller
@@ -395,11 +344,10 @@ impl Controller for Model {
         }
     }
 
-    /// Once a sample has shown a queue, the simulation holds the sender back.
     fn compute_ack_timeout(&self) -> f32 {
-        self.baseline.rtt().max(self.latest_rtt)
-            + self.compute_ack_margin()
-            + WINDOW_SPARE_PACKETS * PACKET_SIZE / self.rate()
+        let target = self.target.compute(&self.baseline);
+        self.window
+            .compute_ack_timeout(&self.baseline, target, self.rate())
     }
 
     fn compute_burst_allowance(&self) -> f32 {
@@ -459,7 +407,7 @@ impl Controller for Model {
     }
 
     fn forget_unused_window(&mut self, bytes_in_flight: f32) {
-        self.proven_window = self.proven_window.min(bytes_in_flight + INITIAL_WINDOW);
+        self.window.forget_unused_bytes(bytes_in_flight);
     }
 
     fn on_app_limited(&mut self) {
@@ -467,9 +415,8 @@ impl Controller for Model {
     }
 
     fn on_outage_end(&mut self, now: Instant) {
-        if self.is_outdated(now) {
-            self.forget_unused_window(0.0);
-            self.restart_time = now;
+        if self.window.is_outdated(now, &self.baseline) {
+            self.window.restart(now);
         }
         self.queue = QueueModel::new(now, self.sent_bytes);
         self.capacity.restart_interval();
