@@ -28,12 +28,12 @@ impl Addressees {
     }
 
     /// Whether `datagram`, which reaches `vehicle`, is meant for it. One that names no vehicle, such as
-    /// a stateless reset, is if the vehicle `has_sent` to the node from that address.
+    /// a stateless reset, is if this vehicle alone `has_sent` to the node from that address and port.
     pub fn is_addressee(
         &self,
         vehicle: usize,
         datagram: &[u8],
-        has_sent: impl FnOnce() -> bool,
+        has_sent: impl Fn(usize) -> bool,
     ) -> bool {
         let Some((_, holders)) = self.vehicles.get(&vehicle) else {
             return true;
@@ -49,7 +49,12 @@ impl Addressees {
                 .min()
                 .map(|(_, holder)| holder)
         });
-        issuer.map_or_else(has_sent, |issuer| issuer == vehicle)
+        match issuer {
+            Some(issuer) => issuer == vehicle,
+            None => holders
+                .iter()
+                .all(|holder| has_sent(*holder) == (*holder == vehicle)),
+        }
     }
 }
 
@@ -89,8 +94,8 @@ mod tests {
         let mut ids = (0..).map(|sequence| issuer.encode(LocalId { sequence, ..local }));
         let id = ids.find(|id| other.decode(id).is_some()).unwrap();
         let packet = [&[0x40], &*id].concat();
-        assert!(addressees.is_addressee(1, &packet, || false));
-        assert!(!addressees.is_addressee(0, &packet, || true));
+        assert!(addressees.is_addressee(1, &packet, |_| false));
+        assert!(!addressees.is_addressee(0, &packet, |_| true));
     }
 
     #[test]
@@ -115,10 +120,13 @@ mod tests {
                 .unwrap()
         };
         for has_sent in [false, true] {
-            let is_addressee = |packet: Vec<u8>| addressees.is_addressee(2, &packet, || has_sent);
+            let is_addressee = |packet: Vec<u8>| {
+                addressees.is_addressee(2, &packet, |holder| has_sent && holder == 2)
+            };
             assert!(is_addressee(build_packet(2)));
             assert!(!is_addressee(build_packet(1)) && !is_addressee(build_packet(0)));
             assert_eq!(is_addressee(vec![0x40; 40]), has_sent);
         }
+        assert!(!addressees.is_addressee(2, &[0x40; 40], |holder| holder > 0));
     }
 }

@@ -244,10 +244,15 @@ impl<'a> Fleet<'a> {
         else {
             return;
         };
+        let has_sent = |holder| {
+            self.edges[self.positions[&holder]]
+                .wire
+                .has_received(endpoints)
+        };
+        let is_addressee = self
+            .addressees
+            .is_addressee(index, &datagram.payload, has_sent);
         let edge = &mut self.edges[position];
-        let is_addressee = self.addressees.is_addressee(index, &datagram.payload, || {
-            edge.wire.has_received(endpoints)
-        });
         edge.pass_downlink(self.plan, now, link, datagram, is_addressee);
         let earliest_arrival = now + edge.min_delay;
         self.timers
