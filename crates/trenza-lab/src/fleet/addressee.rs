@@ -27,13 +27,13 @@ impl Addressees {
         }
     }
 
-    /// Whether `datagram`, which reaches `vehicle`, is meant for it. One that names no vehicle, such as
-    /// a stateless reset, is if this vehicle alone `has_sent` to the node from that address and port.
+    /// Whether `datagram`, which reaches `vehicle`, is meant for it. For one that names no vehicle, such as
+    /// a stateless reset, `is_answer` decides, given all that may have held the address.
     pub fn is_addressee(
         &self,
         vehicle: usize,
         datagram: &[u8],
-        has_sent: impl Fn(usize) -> bool,
+        is_answer: impl FnOnce(&[usize]) -> bool,
     ) -> bool {
         let Some((_, holders)) = self.vehicles.get(&vehicle) else {
             return true;
@@ -49,12 +49,7 @@ impl Addressees {
                 .min()
                 .map(|(_, holder)| holder)
         });
-        match issuer {
-            Some(issuer) => issuer == vehicle,
-            None => holders
-                .iter()
-                .all(|holder| has_sent(*holder) == (*holder == vehicle)),
-        }
+        issuer.map_or_else(|| is_answer(holders), |issuer| issuer == vehicle)
     }
 }
 
@@ -119,14 +114,11 @@ mod tests {
                 .find(|packet| codec.decode(&read_connection_id(packet).unwrap()).is_some())
                 .unwrap()
         };
-        for has_sent in [false, true] {
-            let is_addressee = |packet: Vec<u8>| {
-                addressees.is_addressee(2, &packet, |holder| has_sent && holder == 2)
-            };
+        for is_answer in [false, true] {
+            let is_addressee = |packet: Vec<u8>| addressees.is_addressee(2, &packet, |_| is_answer);
             assert!(is_addressee(build_packet(2)));
             assert!(!is_addressee(build_packet(1)) && !is_addressee(build_packet(0)));
-            assert_eq!(is_addressee(vec![0x40; 40]), has_sent);
+            assert_eq!(is_addressee(vec![0x40; 40]), is_answer);
         }
-        assert!(!addressees.is_addressee(2, &[0x40; 40], |holder| holder > 0));
     }
 }

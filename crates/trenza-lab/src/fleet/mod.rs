@@ -244,14 +244,18 @@ impl<'a> Fleet<'a> {
         else {
             return;
         };
-        let has_sent = |holder| {
-            self.edges[self.positions[&holder]]
-                .wire
-                .has_received(endpoints)
+        // A node answers in order, so the previous holders' packets come first.
+        let is_answer = |holders: &[usize]| {
+            let mut others = holders.iter().filter(|holder| **holder != index);
+            !others.any(|holder| {
+                self.edges[self.positions[holder]]
+                    .wire
+                    .take_pending_packet(endpoints)
+            }) && self.edges[position].wire.has_received(endpoints)
         };
         let is_addressee = self
             .addressees
-            .is_addressee(index, &datagram.payload, has_sent);
+            .is_addressee(index, &datagram.payload, is_answer);
         let edge = &mut self.edges[position];
         edge.pass_downlink(self.plan, now, link, datagram, is_addressee);
         let earliest_arrival = now + edge.min_delay;

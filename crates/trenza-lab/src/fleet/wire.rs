@@ -20,6 +20,8 @@ pub type Endpoints = (SocketAddr, SocketAddr);
 struct Exchange {
     received_bytes: u64,
     sent_bytes: u64,
+    /// The packets that the node has received since it last sent one.
+    pending_packet_count: u64,
     /// A packet from the node has reached the vehicle.
     is_reached: bool,
     has_round_trip: bool,
@@ -78,7 +80,9 @@ impl WireObserver {
 
     /// A packet that the vehicle sent at `sent_time` reaches a node, itself or as a copy.
     pub fn on_uplink_arrival(&mut self, endpoints: Endpoints, length: usize, sent_time: Time) {
-        self.exchanges.entry(endpoints).or_default().received_bytes += length as u64;
+        let exchange = self.exchanges.entry(endpoints).or_default();
+        exchange.received_bytes += length as u64;
+        exchange.pending_packet_count += 1;
         // The answer to a challenge counts on any link (RFC 9000 section 8.2.3).
         let is_answered = |((_, node), arrival): &mut (Endpoints, Time)| {
             *node == endpoints.1 && *arrival <= sent_time
@@ -107,6 +111,16 @@ impl WireObserver {
         self.exchanges.contains_key(&endpoints)
     }
 
+    /// Counts one of the vehicle's packets from an address that it has lost as answered, if one is not.
+    pub fn take_pending_packet(&mut self, endpoints: Endpoints) -> bool {
+        let exchange = self.exchanges.get_mut(&endpoints);
+        let Some(exchange) = exchange.filter(|exchange| exchange.pending_packet_count > 0) else {
+            return false;
+        };
+        exchange.pending_packet_count -= 1;
+        true
+    }
+
     /// A node sends a packet to one of the vehicle's addresses.
     pub fn on_downlink_departure(
         &mut self,
@@ -116,6 +130,7 @@ impl WireObserver {
         length: usize,
     ) {
         let exchange = self.exchanges.entry(endpoints).or_default();
+        exchange.pending_packet_count = 0;
         if exchange.has_round_trip {
             return;
         }
@@ -138,5 +153,23 @@ impl WireObserver {
         if now > self.last_copy + SINK_TIMEOUT {
             self.record.late_sink_packet.get_or_insert(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::explore::generate_scenario;
+
+    #[test]
+    fn each_packet_since_the_last_answer_is_pending_once() {
+        let plan = Plan::new(generate_scenario(0), 1.0, None).unwrap();
+        let endpoints = (([127, 64, 0, 0], 1024).into(), ([127, 0, 0, 1], 443).into());
+        let mut wire = WireObserver::new(&plan);
+        wire.on_uplink_arrival(endpoints, 100, 0);
+        wire.on_downlink_departure(&plan, 1, endpoints, 40);
+        wire.on_uplink_arrival(endpoints, 100, 2);
+        assert!(wire.take_pending_packet(endpoints));
+        assert!(!wire.take_pending_packet(endpoints));
     }
 }
