@@ -53,3 +53,10 @@ Every frame that was never read completely used to count as abandoned, so a vide
 an undelivered RESET_STREAM went unseen. Now the receiver must get data or a reset within the bound. Matching each reset to its frame
 was rejected: a reset that overtakes the stream's header names no frame. The stricter rule failed 1 of 4,000 schedules, through
 the workload: it skipped a flow's last frames after a reconnect without any signal. It now opens the last one's stream, which is reset.
+
+## Resets after a swap of addresses
+
+Schedule 2018731 reported an amplification ratio of up to 5.3 on 12 of 40 seeds. A restarted node was paused while two vehicles swapped addresses, and then
+answered each queued packet of the first holder with a stateless reset. A reset names no vehicle, so the checker charged them all to the new holder.
+A reset now counts for a previous holder while that has a packet from the address which the node has not answered, once for each such packet.
+Moving the address's byte count to its new holder was rejected: it would hide real amplification towards that vehicle.

@@ -84,6 +84,36 @@ writes it cost 2% of their CPU time with a fault for each page; each block is no
 With it, `peak.toml` is valid at 0.7 on 32 vCPUs. At 0.75, with 20 threads and other programs on two cores, the lag was 35 ms; the promises held and the last flow
 reconnected after 14.9 s. Two full-size runs and one of `nat_reboot.toml` that shared the machine with builds collapsed, with lags of 0.3 to 38 s and up to 410,000 stalls.
 
+## Fourth version
+
+The steady part of `peak.toml` at `--scale 0.18` (255,000 packets a second) on 8 vCPUs, with the warm-up cut to 26 s. The variants of
+each block ran alternately; the protocol code differs between blocks.
+
+| Variant | User cores | Kernel cores | Lag p99.9, ms | Kept |
+| --- | --- | --- | --- | --- |
+| Loopback sockets, 5 threads | 2.13, 2.16, 2.53 | 1.70, 1.69, 1.97 | 22, 66, 89 | The default |
+| TUN devices | 2.17, 2.21 | 1.29, 1.37 | 9.5, 51 | As `--tun` |
+| The same, with prefetched arrivals and `write` for `writev` | 2.14, 2.41 | 1.13, 1.27 | 14, 45 | Yes |
+| | | | | |
+| Thin LTO | 2.31, 2.27, 2.33 | 1.15, 1.15, 1.17 | 33, 22, 41 | Yes |
+| Fat LTO | 2.25, 2.22, 2.30 | 1.16, 1.12, 1.12 | 33, 43, 37 | No: 2% for two more minutes of linking |
+| | | | | |
+| One shard for each of 5 threads | 2.23, 2.10 | 1.05, 1.00 | 48, 49 | |
+| 8 threads | 2.40 | 1.06 | 20 | No |
+| 14 threads | 2.58 | 1.21 | 8.7 | No |
+| | | | | |
+| Work stealing, 5 threads | 2.28, 2.28, 2.34 | 1.03, 1.08, 1.11 | 22, 3.2, 9.3 | Yes |
+| 6 threads | 2.28, 2.29, 2.48 | 1.07, 1.02, 1.15 | 3.6, 4.4, 3.0 | |
+| 6 threads, loopback sockets | 2.45, 2.52, 2.40 | 1.74, 1.79, 1.73 | 5.1, 4.6, 5.1 | |
+
+- **Lag came from single threads, not from the total.** At a mean of 70% of a core, some thread was saturated for a second at a time. More threads than cores
+  let the kernel balance them, for 15% more CPU time. Three shards for each thread, which any idle thread serves once they are late, cost next to nothing.
+  Three earlier versions had looked for the cause in the cost of a packet.
+- **TUN** leaves out the sender's socket, route lookups and backlog queue. It needs root, so it is not the default. The backend pays about 5% more: the kernel
+  frees a packet on the core that allocated it, and without a softirq there it has to interrupt that core.
+- **Larger pacing batches** in the transport would spare a vehicle wake-ups. Three packets, up to 3 ms, saved 13% of its instructions in the steady state and left F2 and F4 as they were,
+  but a link with a 3 ms queue fell to 74% of its rate (87% with 2 ms). Giving the credit only to an idle sender saved 4%. Neither was kept.
+
 ## What the full-size runs found
 
 - `peak_uniform.toml` sent 2.8 million packets a second. The MTU search started only with a backlog above the
