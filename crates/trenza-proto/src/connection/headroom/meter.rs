@@ -46,6 +46,13 @@ pub(super) struct Measurement {
     pub(super) max_handshake_wait: Duration,
 }
 
+impl Measurement {
+    /// The round's duration in units of the shortest one.
+    pub(super) fn count_steps(self) -> f32 {
+        self.duration.div_duration_f32(MIN_ROUND_DURATION)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Meter {
     start_time: Instant,

@@ -5,23 +5,21 @@
 //! `journal/overload.md` has the measurements.
 
 mod meter;
+mod report;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
-use self::meter::{MAX_QUEUE_DELAY, MIN_ROUND_DURATION, Measurement, Meter};
+use self::meter::{MAX_QUEUE_DELAY, Measurement, Meter};
+use self::report::Report;
 use super::Shared;
 use crate::Instant;
-use crate::link::{Link, REPORT_LIFETIME};
+use crate::link::Link;
 use crate::rate_limit::RateLimit;
 
 /// Fewer clients cause no storm, and their queues cannot be told from the worker's.
 pub(super) const MIN_CLIENT_COUNT: usize = 12;
-/// The most by which a growing queue is reported longer than it was measured.
-const MAX_EXTRAPOLATION: Duration = Duration::from_millis(200);
-/// The longest queue that is presumed after a pause.
-const MAX_PRESUMED_DELAY: Duration = Duration::from_secs(1);
 
 /// In handshakes per second. No worker reaches this rate.
 const MAX_HANDSHAKE_RATE: u64 = 1_000_000;
@@ -52,11 +50,7 @@ pub(crate) struct Headroom {
     handshake_limit: RateLimit<10>,
     bulk_rate: u64,
     bulk_growth: f32,
-    /// The queue that is known to be shared.
-    queue_delay: Duration,
-    /// After a pause: until when `queue_delay` stands without a sample.
-    presumption_end: Instant,
-    report_end: Instant,
+    report: Report,
 }
 
 impl Default for Headroom {
@@ -69,9 +63,7 @@ impl Default for Headroom {
             handshake_limit: RateLimit::default(),
             bulk_rate: MAX_BULK_RATE,
             bulk_growth: 0.0,
-            queue_delay: Duration::ZERO,
-            presumption_end: Instant::ZERO,
-            report_end: Instant::ZERO,
+            report: Report::default(),
         }
     }
 }
@@ -90,8 +82,8 @@ impl Shared {
                 self.links.peers.len(),
                 self.load.is_saturated(now),
             );
-            if !headroom.queue_delay.is_zero() || headroom.bulk_rate < MAX_BULK_RATE {
-                headroom.report_end = headroom.report_end.max(now + REPORT_LIFETIME);
+            if !headroom.report.queue_delay.is_zero() || headroom.bulk_rate < MAX_BULK_RATE {
+                headroom.report.extend_lifetime(now);
             }
         }
     }
@@ -100,33 +92,25 @@ impl Shared {
 impl Headroom {
     /// The queue's delay and the `bulk` rate of each link, while the clients have to be told.
     pub(super) fn get_report(&self, now: Instant) -> Option<(Duration, u64)> {
-        (now < self.report_end).then_some((self.queue_delay, self.bulk_rate))
+        (now < self.report.end_time).then_some((self.report.queue_delay, self.bulk_rate))
     }
 
-    /// Input has piled up while the process was suspended for `duration`. The first sample comes
-    /// only through that queue, by which time the retransmissions would have filled it again.
+    /// The process was suspended for `duration`.
     pub(super) fn on_pause_ended(&mut self, now: Instant, duration: Duration) {
         if self.has_enough_clients {
-            self.queue_delay = duration.min(MAX_PRESUMED_DELAY).max(self.queue_delay);
-            self.presumption_end = now + 2 * MAX_PRESUMED_DELAY;
-            self.report_end = self.presumption_end;
+            self.report.presume_queue(now, duration);
         }
     }
 
     /// `link` has a new RTT sample.
     pub(super) fn record_sample(&mut self, now: Instant, link: &mut Link) {
-        if now < self.presumption_end {
-            self.queue_delay = self
-                .queue_delay
-                .min(link.rtt.latest().saturating_sub(link.rtt.min()));
-        }
-        // Every link that takes the queue for a failure adds its probes to it, so each millisecond counts.
+        let excess = link.rtt.latest().saturating_sub(link.rtt.min());
+        self.report.bound_presumption(now, excess);
         if let Some(delay) = self.meter.record_sample(now, link)
             && self.has_enough_clients
             && self.previous_round.queue_delay <= MAX_QUEUE_DELAY
         {
-            self.queue_delay = self.queue_delay.max(MAX_EXTRAPOLATION.min(2 * delay));
-            self.report_end = self.report_end.max(now + REPORT_LIFETIME);
+            self.report.on_queue_formed(now, delay);
         }
     }
 
@@ -151,79 +135,77 @@ impl Headroom {
         is_saturated: bool,
     ) {
         let previous = std::mem::replace(&mut self.previous_round, round);
-        let previous_delay = previous.queue_delay;
+        self.has_enough_clients = client_count >= MIN_CLIENT_COUNT;
+        if !self.has_enough_clients {
+            (self.handshake_rate, self.bulk_rate) = (MAX_HANDSHAKE_RATE, MAX_BULK_RATE);
+            self.report.queue_delay = Duration::ZERO;
+            return;
+        }
+        let client_count = client_count as u64;
+        self.report.decay_delay(now, round.duration);
+        self.bulk_growth =
+            (self.bulk_growth + round.count_steps() * BULK_GROWTH_STEP).min(MAX_BULK_GROWTH);
         // The queue of a thread that was descheduled shrinks by itself, as does one after enough cuts.
         let is_persistent = |delay: Duration, previous_delay: Duration| {
             previous_delay > MAX_QUEUE_DELAY && delay + round.duration / 16 >= previous_delay
         };
-        self.has_enough_clients = client_count >= MIN_CLIENT_COUNT;
-        if !self.has_enough_clients {
-            (self.handshake_rate, self.bulk_rate) = (MAX_HANDSHAKE_RATE, MAX_BULK_RATE);
-            self.queue_delay = Duration::ZERO;
-            return;
-        }
-        let client_count = client_count as u64;
-        if self.presumption_end <= now {
-            // One round may have too few samples to show the queue.
-            self.queue_delay = self.queue_delay.saturating_sub(round.duration) / 2;
-        }
-        let are_handshakes_waiting = round.max_handshake_wait > MAX_HANDSHAKE_WAIT;
-        let used_rate = self.handshake_rate.min(round.handshake_rate);
-        let step_count = round.duration.div_duration_f32(MIN_ROUND_DURATION);
-        self.bulk_growth = (self.bulk_growth + step_count * BULK_GROWTH_STEP).min(MAX_BULK_GROWTH);
         if round.queue_delay > MAX_QUEUE_DELAY {
-            let is_shared = is_saturated || round.are_quiet_links_delayed;
-            if is_shared {
-                // The samples entered the queue that long ago, and it has grown since.
-                let growth = round.queue_delay.saturating_sub(previous_delay);
-                let growth_rate = growth.div_duration_f32(round.duration).min(1.0);
-                self.queue_delay = round.queue_delay
-                    + round
-                        .queue_delay
-                        .mul_f32(2.0 * growth_rate)
-                        .min(MAX_EXTRAPOLATION);
+            if is_saturated || round.are_quiet_links_delayed {
+                self.report.extrapolate_queue(round, previous.queue_delay);
             }
-            if !is_persistent(round.queue_delay, previous_delay) {
-                return;
+            if is_persistent(round.queue_delay, previous.queue_delay) {
+                self.shed_load(round, client_count, is_saturated);
             }
-            let mut is_bulk_cut = false;
-            if is_saturated || (is_shared && !round.is_input_low) {
-                let divisor = match are_handshakes_waiting {
-                    true => 2.0,
-                    false => 1.0 + round.queue_delay.div_duration_f32(HALVING_DELAY).min(1.0),
-                };
-                self.bulk_growth = 0.0;
-                is_bulk_cut = self.reduce_bulk_rate(round, divisor);
-            } else {
-                self.raise_bulk_rate(round);
-            }
-            let rate = match is_bulk_cut {
-                true => self.handshake_rate * 15 / 16,
-                false => used_rate * 2 / 3,
-            };
-            self.handshake_rate = rate.max(client_count.div_ceil(CLIENTS_PER_MIN_HANDSHAKE));
         } else if let Some(delay) = round.unusual_delay
             && 2 * round.handshake_rate > client_count
         {
-            self.queue_delay = delay;
-            // That is weaker evidence, so the rate stays higher.
+            self.report.queue_delay = delay;
             if is_persistent(delay, previous.unusual_delay.unwrap_or_default())
                 && !self.reduce_bulk_rate(round, 2.0)
             {
-                self.handshake_rate = (used_rate * 2 / 3).max(client_count);
+                // That is weaker evidence, so the rate stays higher.
+                self.reduce_handshake_rate(round, client_count);
             }
         } else {
-            if !are_handshakes_waiting {
-                self.raise_bulk_rate(round);
-            } else if 4 * used_rate < 3 * self.handshake_rate {
-                // They wait for the worker's time, and not for their limit.
-                self.reduce_bulk_rate(round, 1.25);
-            }
-            // A rate that is not used has not been tested.
-            let max_rate = (2 * round.handshake_rate).max(INITIAL_CLIENT_RATE * client_count);
-            let growth = step_count as u64 * self.handshake_rate.max(client_count) / 8;
-            self.handshake_rate = max_rate.min(self.handshake_rate + growth);
+            self.distribute_headroom(round, client_count);
         }
+    }
+
+    fn shed_load(&mut self, round: Measurement, client_count: u64, is_saturated: bool) {
+        let min_rate = client_count.div_ceil(CLIENTS_PER_MIN_HANDSHAKE);
+        if is_saturated || (round.are_quiet_links_delayed && !round.is_input_low) {
+            let divisor = match round.max_handshake_wait > MAX_HANDSHAKE_WAIT {
+                true => 2.0,
+                false => 1.0 + round.queue_delay.div_duration_f32(HALVING_DELAY).min(1.0),
+            };
+            self.bulk_growth = 0.0;
+            if self.reduce_bulk_rate(round, divisor) {
+                self.handshake_rate = (self.handshake_rate * 15 / 16).max(min_rate);
+                return;
+            }
+        } else {
+            self.raise_bulk_rate(round);
+        }
+        self.reduce_handshake_rate(round, min_rate);
+    }
+
+    /// Handshakes get it first.
+    fn distribute_headroom(&mut self, round: Measurement, client_count: u64) {
+        if round.max_handshake_wait <= MAX_HANDSHAKE_WAIT {
+            self.raise_bulk_rate(round);
+        } else if 4 * round.handshake_rate < 3 * self.handshake_rate {
+            // They wait for the worker's time, and not for their limit.
+            self.reduce_bulk_rate(round, 1.25);
+        }
+        // A rate that is not used has not been tested.
+        let max_rate = (2 * round.handshake_rate).max(INITIAL_CLIENT_RATE * client_count);
+        let growth = round.count_steps() as u64 * self.handshake_rate.max(client_count) / 8;
+        self.handshake_rate = max_rate.min(self.handshake_rate + growth);
+    }
+
+    fn reduce_handshake_rate(&mut self, round: Measurement, min_rate: u64) {
+        let used_rate = self.handshake_rate.min(round.handshake_rate);
+        self.handshake_rate = (used_rate * 2 / 3).max(min_rate);
     }
 
     /// Returns false if no more `bulk` data is left to shed.
@@ -237,8 +219,7 @@ impl Headroom {
     }
 
     fn raise_bulk_rate(&mut self, round: Measurement) {
-        let step_count = round.duration.div_duration_f32(MIN_ROUND_DURATION);
-        let rate = self.bulk_rate as f32 * (1.0 + step_count * self.bulk_growth);
+        let rate = self.bulk_rate as f32 * (1.0 + round.count_steps() * self.bulk_growth);
         self.bulk_rate = (rate as u64).min(MAX_BULK_RATE);
     }
 }

@@ -1,3 +1,4 @@
+use super::meter::MIN_ROUND_DURATION;
 use super::*;
 use crate::link::ProbeRole;
 use crate::{CongestionAlgorithm, InterfaceId, Route};
@@ -97,7 +98,7 @@ fn queues_of_the_uploading_links_limit_nothing() {
     let mut worker = Worker::start(true);
     worker.run_rounds(ROUNDS_PER_SECOND, |index| index % 2 == 0 || index < 40);
     assert_eq!(worker.headroom.bulk_rate, MAX_BULK_RATE);
-    assert_eq!(worker.headroom.queue_delay, Duration::ZERO);
+    assert_eq!(worker.headroom.report.queue_delay, Duration::ZERO);
 }
 
 #[test]
@@ -117,7 +118,7 @@ fn minority_of_delayed_links_counts_until_it_is_usual() {
     worker.has_storm = true;
     worker.run_rounds(ROUNDS_PER_SECOND, |index| index < 30);
     assert_eq!(worker.headroom.handshake_rate, CLIENT_COUNT as u64);
-    assert!(worker.headroom.queue_delay > DELAY / 2);
+    assert!(worker.headroom.report.queue_delay > DELAY / 2);
     worker.run_rounds(15 * ROUNDS_PER_SECOND, |index| index < 30);
     assert!(worker.headroom.handshake_rate > 4 * CLIENT_COUNT as u64);
 }
@@ -142,7 +143,7 @@ fn first_sample_after_a_pause_replaces_the_presumed_queue() {
         Some((pause, MAX_BULK_RATE))
     );
     worker.run_rounds(1, |_| false);
-    assert!(worker.headroom.queue_delay < Duration::from_millis(1));
+    assert!(worker.headroom.report.queue_delay < Duration::from_millis(1));
 }
 
 #[test]
