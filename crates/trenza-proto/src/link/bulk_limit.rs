@@ -6,6 +6,8 @@ use crate::{Class, Instant};
 
 /// `bulk` keeps 5% of the link under any limit.
 const MIN_SHARE_DIVISOR: u64 = 20;
+/// The rate is for each connection with an upload, up to this many.
+const MAX_CONNECTION_COUNT: usize = 4;
 const BURST_MS: u64 = 10;
 
 #[derive(Default)]
@@ -24,6 +26,8 @@ impl BulkLimit {
 
 impl Link {
     pub(crate) fn set_bulk_limit(&mut self, now: Instant, rate: u64) {
+        let connection_count = self.queue.waiter_count(Class::Bulk);
+        let rate = rate * connection_count.clamp(1, MAX_CONNECTION_COUNT) as u64;
         self.bulk_limit.rate = rate.max(self.congestion.rate() / MIN_SHARE_DIVISOR + 1);
         self.bulk_limit.end_time = now + REPORT_LIFETIME;
     }
