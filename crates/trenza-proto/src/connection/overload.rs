@@ -15,7 +15,7 @@ use crate::wire::Frame;
 /// A reconnect storm overloads a gateway only for moments. After this long, it is full.
 const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 
-/// Passes a link's latest RTT sample to the worker's verdict.
+/// Passes a link's latest RTT sample to the worker's measurement.
 pub(super) fn measure_headroom(shared: &mut Shared, link: LinkId) {
     let (now, link) = (shared.now, &mut shared.links[link]);
     if shared.side == Side::Server && !link.policy.backup {

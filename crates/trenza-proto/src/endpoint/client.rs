@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::dial::Dials;
-use super::failover::Watch;
-use super::greeting::Greeting;
+use super::failover::FailoverMonitor;
 use super::rebalance::Rebalancing;
+use super::start_notice::StartNotice;
 use super::{ClientConfig, Core, Endpoint, Role};
 use crate::connection::{Connection, Control, Notice, Shared};
 use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, PeerId, ProbeRole};
@@ -35,9 +35,9 @@ pub(super) struct Gateway {
     /// Each is used once, so that it cannot link two connections (RFC 9000 section 8.1.3).
     pub(super) tokens: VecDeque<(InterfaceId, Vec<u8>)>,
     /// Present while no regular link to the gateway works.
-    pub(super) watch: Option<Watch>,
-    pub(super) last_watch_end: Instant,
-    pub(super) greeting: Option<Greeting>,
+    pub(super) monitor: Option<FailoverMonitor>,
+    pub(super) last_monitor_end: Instant,
+    pub(super) start_notice: Option<StartNotice>,
     reset_check_limit: RateLimit<0>,
 }
 
@@ -61,7 +61,7 @@ impl Client {
                 .gateways
                 .iter()
                 .map(|_| Gateway {
-                    greeting: Some(Greeting::default()),
+                    start_notice: Some(StartNotice::default()),
                     ..Gateway::default()
                 })
                 .collect(),
@@ -81,12 +81,12 @@ impl Client {
         self.deadline = Instant::ZERO;
     }
 
-    /// Moves the gateway watches and the dials on.
+    /// Moves the gateway monitors and the dials on.
     pub(super) fn advance(&mut self, core: &mut Core) {
         let deadline = self
-            .advance_watches(core)
+            .advance_monitors(core)
             .min(self.advance_rebalancing(core))
-            .min(self.advance_greetings(core))
+            .min(self.advance_start_notices(core))
             .min(self.advance_dials(core));
         self.deadline = deadline.max(core.shared.now + crate::timer::MIN_TIMER_DELAY);
     }
@@ -196,7 +196,7 @@ impl Client {
             } else {
                 ProbeRole::Client
             };
-            // A fast backup sets a bound that leaves no time to find a rebinding after the verdict.
+            // A fast backup sets a bound that leaves no time to find a rebinding after the decision.
             if role == ProbeRole::Standby && primary.is_none() && link.rtt.min() < FAST_BACKUP_RTT {
                 link.health
                     .request_probe(shared.now - BACKUP_PROBE_INTERVAL);
@@ -212,13 +212,13 @@ impl Client {
                 shared.links.mark_changed(id);
             }
         }
-        let has_greetings = self
+        let has_start_notices = self
             .gateways
             .iter()
-            .any(|gateway| gateway.greeting.is_some());
+            .any(|gateway| gateway.start_notice.is_some());
         if regular_rtt.is_none()
-            || has_greetings
-            || self.gateways[gateway].watch.is_some()
+            || has_start_notices
+            || self.gateways[gateway].monitor.is_some()
             || !self.dials.is_empty()
         {
             self.request_advance();
@@ -288,19 +288,19 @@ impl Client {
                     .register_instance(&mut core.shared, handle, instance)
             }
             Notice::InstanceAcknowledged => {
-                self.gateways[gateway].greeting = None;
+                self.gateways[gateway].start_notice = None;
                 self.return_to_gateway(core, gateway);
                 let is_witness = self
                     .gateways
                     .iter()
-                    .filter_map(|gateway| gateway.watch.as_ref())
-                    .any(|watch| watch.witness == Some(handle));
-                if let Some(greeting) = core
+                    .filter_map(|gateway| gateway.monitor.as_ref())
+                    .any(|monitor| monitor.witness == Some(handle));
+                if let Some(start_notice) = core
                     .connections
                     .modify(handle)
                     .filter(|connection| !connection.registration.is_held && !is_witness)
                 {
-                    greeting.close_by_application(&mut core.shared, 0, "");
+                    start_notice.close_by_application(&mut core.shared, 0, "");
                 }
             }
         }

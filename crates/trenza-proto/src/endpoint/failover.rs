@@ -17,10 +17,10 @@ use crate::link::{Link, LinkHealth, Links, PeerId};
 use crate::{Class, ConnectionError, ConnectionHandle, DialId, Instant};
 
 /// How long the witness must answer. It is longer than any pause that a live node may make.
-const VERDICT_DELAY: Duration = Duration::from_secs(2);
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The witness's latest round trip must have started this recently, apart from its RTT.
 const WITNESS_FRESHNESS: Duration = Duration::from_millis(700);
-/// After a verdict the witness stays, so that the new connections find its links measured,
+/// After a decision the witness stays, so that the new connections find its links measured,
 /// and the first `realtime` one needs no handshake.
 const WITNESS_RETENTION: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,14 +28,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// without coverage may queue the Initial packets, which would delay the data once it returns.
 const DIAL_DURATION: Duration = Duration::from_secs(3);
 const REDIAL_DELAY: Duration = Duration::from_secs(4);
-/// A failed link that drains its queue ends a watch with each packet, and each next one would dial.
+/// A failed link that drains its queue ends a monitor with each packet, and each next one would dial.
 const RESTART_DELAY: Duration = Duration::from_millis(200);
 
-/// The investigation of one silent gateway.
-pub(super) struct Watch {
+/// Decides whether one silent gateway has failed.
+pub(super) struct FailoverMonitor {
     /// When the gateway sent the latest packet that has arrived. A satellite link still delivers
     /// packets after the others have fallen silent.
-    last_heard: Instant,
+    last_activity: Instant,
     /// From when the silent gateway is dialled too. Shorter outages then cost it no handshakes.
     pub(super) self_dial_time: Instant,
     dial: Option<DialId>,
@@ -43,7 +43,7 @@ pub(super) struct Watch {
     pub(super) witness: Option<ConnectionHandle>,
     /// Since when the witness has been answering without interruption.
     witness_since: Instant,
-    /// Set by the verdict.
+    /// Set by the decision.
     end_time: Instant,
 }
 
@@ -53,69 +53,70 @@ fn list_links(links: &Links, gateway: PeerId) -> impl Iterator<Item = &Link> {
 
 impl Client {
     /// Returns when it is next needed.
-    pub(super) fn advance_watches(&mut self, core: &mut Core) -> Instant {
+    pub(super) fn advance_monitors(&mut self, core: &mut Core) -> Instant {
         let mut deadline = Instant::NEVER;
         for gateway in 0..self.gateways.len() {
-            self.advance_watch(core, gateway);
-            if let Some(watch) = &self.gateways[gateway].watch {
-                let (now, verdict_time) = (core.shared.now, watch.witness_since + VERDICT_DELAY);
+            self.advance_monitor(core, gateway);
+            if let Some(monitor) = &self.gateways[gateway].monitor {
+                let (now, failure_time) =
+                    (core.shared.now, monitor.witness_since + FAILURE_TIMEOUT);
                 deadline = deadline.min(now + POLL_INTERVAL);
-                if watch.witness.is_some() && verdict_time > now {
-                    deadline = deadline.min(verdict_time);
+                if monitor.witness.is_some() && failure_time > now {
+                    deadline = deadline.min(failure_time);
                 }
             }
         }
         deadline
     }
 
-    fn advance_watch(&mut self, core: &mut Core, gateway: PeerId) {
+    fn advance_monitor(&mut self, core: &mut Core, gateway: PeerId) {
         let (now, links) = (core.shared.now, &core.shared.links);
-        let last_heard = list_links(links, gateway)
+        let last_activity = list_links(links, gateway)
             .map(|link| link.health.last_received() - link.rtt.min() / 2)
             .max()
             .unwrap_or_default();
-        let is_silent = is_gateway_silent(core, gateway, last_heard);
-        let Some(mut watch) = self.gateways[gateway].watch.take() else {
-            let watch = Watch {
-                last_heard,
-                self_dial_time: now + VERDICT_DELAY,
+        let is_silent = is_gateway_silent(core, gateway, last_activity);
+        let Some(mut monitor) = self.gateways[gateway].monitor.take() else {
+            let monitor = FailoverMonitor {
+                last_activity,
+                self_dial_time: now + FAILURE_TIMEOUT,
                 dial: None,
-                next_dial_time: self.gateways[gateway].last_watch_end + RESTART_DELAY,
+                next_dial_time: self.gateways[gateway].last_monitor_end + RESTART_DELAY,
                 witness: None,
                 witness_since: now,
                 end_time: Instant::NEVER,
             };
-            self.gateways[gateway].watch = is_silent.then_some(watch);
+            self.gateways[gateway].monitor = is_silent.then_some(monitor);
             return if is_silent {
-                self.advance_watch(core, gateway)
+                self.advance_monitor(core, gateway)
             };
         };
-        let is_decided = watch.end_time != Instant::NEVER;
-        let is_heard = !is_silent || last_heard > watch.last_heard;
-        // What was heard may be the handshake of the gateway's replacement.
-        let may_be_replaced = watch.self_dial_time <= now
-            && watch
+        let is_decided = monitor.end_time != Instant::NEVER;
+        let is_active = !is_silent || last_activity > monitor.last_activity;
+        // What was received may be the handshake of the gateway's replacement.
+        let may_be_replaced = monitor.self_dial_time <= now
+            && monitor
                 .dial
                 .is_some_and(|dial| self.dials.is_answered(core, dial));
-        if watch.end_time <= now || (!is_decided && is_heard && !may_be_replaced) {
-            self.gateways[gateway].last_watch_end = now;
-            return self.end_watch(core, &watch);
+        if monitor.end_time <= now || (!is_decided && is_active && !may_be_replaced) {
+            self.gateways[gateway].last_monitor_end = now;
+            return self.end_monitor(core, &monitor);
         }
-        let witness = watch
+        let witness = monitor
             .witness
             .and_then(|handle| core.connections.get(handle)?.registration.peer);
         match witness {
-            _ if is_decided => self.reuse_witness(core, &mut watch),
-            Some((other, _)) if watch.is_conclusive(now, links, other) => {
+            _ if is_decided => self.reuse_witness(core, &mut monitor),
+            Some((other, _)) if monitor.is_conclusive(now, links, other) => {
                 self.fail_gateway(core, gateway, other);
-                watch.end_time = now + WITNESS_RETENTION;
+                monitor.end_time = now + WITNESS_RETENTION;
             }
             Some(_) => {}
-            None if watch.dial.is_some_and(|dial| self.is_dialling(dial)) => {
-                watch.next_dial_time = now + REDIAL_DELAY
+            None if monitor.dial.is_some_and(|dial| self.is_dialling(dial)) => {
+                monitor.next_dial_time = now + REDIAL_DELAY
             }
-            None if watch.next_dial_time <= now => {
-                watch.dial = Some(self.dials.add(
+            None if monitor.next_dial_time <= now => {
+                monitor.dial = Some(self.dials.add(
                     Class::Realtime,
                     now + DIAL_DURATION,
                     Purpose::Witness(gateway),
@@ -123,26 +124,26 @@ impl Client {
             }
             None => {}
         }
-        self.gateways[gateway].watch = Some(watch);
+        self.gateways[gateway].monitor = Some(monitor);
     }
 
-    fn reuse_witness(&mut self, core: &mut Core, watch: &mut Watch) {
-        if let Some(witness) = watch
+    fn reuse_witness(&mut self, core: &mut Core, monitor: &mut FailoverMonitor) {
+        if let Some(witness) = monitor
             .witness
             .and_then(|handle| core.connections.modify(handle))
             && witness.is_established()
             && let Some(dial) = self.dials.take_waiting(Class::Realtime)
         {
             witness.pass_to_application(&mut core.shared, dial);
-            watch.witness = None;
+            monitor.witness = None;
         }
     }
 
-    fn end_watch(&mut self, core: &mut Core, watch: &Watch) {
-        if let Some(dial) = watch.dial {
+    fn end_monitor(&mut self, core: &mut Core, monitor: &FailoverMonitor) {
+        if let Some(dial) = monitor.dial {
             self.dials.cancel(core, dial);
         }
-        if let Some(connection) = watch
+        if let Some(connection) = monitor
             .witness
             .and_then(|handle| core.connections.modify(handle))
         {
@@ -156,9 +157,9 @@ impl Client {
         silent: PeerId,
         handle: ConnectionHandle,
     ) {
-        if let Some(watch) = &mut self.gateways[silent].watch {
-            watch.witness = Some(handle);
-            watch.witness_since = answer_time;
+        if let Some(monitor) = &mut self.gateways[silent].monitor {
+            monitor.witness = Some(handle);
+            monitor.witness_since = answer_time;
         }
     }
 
@@ -186,8 +187,8 @@ impl Client {
 }
 
 /// Whether the application has connections to `gateway`, no regular link to it works, and no backup
-/// link has been heard since they stopped.
-fn is_gateway_silent(core: &Core, gateway: PeerId, last_heard: Instant) -> bool {
+/// link has received a packet since they stopped.
+fn is_gateway_silent(core: &Core, gateway: PeerId, last_activity: Instant) -> bool {
     let links = &core.shared.links;
     let last_failure = list_links(links, gateway)
         .filter(|link| link.health.state() == LinkHealth::Failed)
@@ -195,7 +196,7 @@ fn is_gateway_silent(core: &Core, gateway: PeerId, last_heard: Instant) -> bool 
         .max();
     let is_disproved = |link: &Link| {
         !link.is_working()
-            || (link.policy.backup && last_failure.is_some_and(|failure| last_heard <= failure))
+            || (link.policy.backup && last_failure.is_some_and(|failure| last_activity <= failure))
     };
     let is_held = |(_, handle): (usize, &ConnectionHandle)| {
         core.connections
@@ -207,7 +208,7 @@ fn is_gateway_silent(core: &Core, gateway: PeerId, last_heard: Instant) -> bool 
         && links.peers[gateway].members.iter().any(is_held)
 }
 
-impl Watch {
+impl FailoverMonitor {
     /// Whether the witness at `gateway` has answered for long enough, up to now.
     fn is_conclusive(&mut self, now: Instant, links: &Links, gateway: PeerId) -> bool {
         let is_answering = |link: &&Link| {
@@ -222,6 +223,7 @@ impl Watch {
             self.witness_since = now;
             return false;
         };
-        now - self.witness_since >= VERDICT_DELAY.max(VERDICT_DELAY / 2 + 4 * link.rtt.smoothed())
+        now - self.witness_since
+            >= FAILURE_TIMEOUT.max(FAILURE_TIMEOUT / 2 + 4 * link.rtt.smoothed())
     }
 }

@@ -6,13 +6,13 @@ mod config;
 mod dial;
 mod drain;
 mod failover;
-mod greeting;
 mod handshake_queue;
 mod prefetch;
 mod rebalance;
 mod receive;
 mod reset_batch;
 mod server;
+mod start_notice;
 mod table;
 mod transmit;
 

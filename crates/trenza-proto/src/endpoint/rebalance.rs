@@ -11,7 +11,7 @@ use rand::RngExt;
 
 use super::Core;
 use super::client::Client;
-use super::greeting::Greeting;
+use super::start_notice::StartNotice;
 use crate::link::{LinkHealth, PeerId};
 use crate::{ConnectionHandle, Instant};
 
@@ -22,7 +22,7 @@ const ATTEMPT_INTERVAL: Range<Duration> = Duration::from_secs(20)..Duration::fro
 pub(super) struct Rebalancing {
     /// `None` while the client is at its first gateway.
     next_time: Option<Instant>,
-    /// The gateway that is being greeted.
+    /// The gateway whose start notice tests it.
     target: Option<PeerId>,
 }
 
@@ -42,7 +42,7 @@ impl Client {
             && self.may_move(core)
         {
             let target = core.shared.rng.random_range(0..self.preferred);
-            self.gateways[target].greeting = Some(Greeting::with_single_attempt());
+            self.gateways[target].start_notice = Some(StartNotice::with_single_attempt());
             self.rebalancing.target = Some(target);
         }
         let draw_time = || now + core.shared.rng.random_range(ATTEMPT_INTERVAL);

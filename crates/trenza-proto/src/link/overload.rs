@@ -34,7 +34,7 @@ pub(crate) struct LinkOverload {
     /// Client: the period in which the gateway has had a queue and no uploads left to shed.
     full_period: Range<Instant>,
     next_rescue_time: Instant,
-    /// Server: when the link last counted in the worker's verdict, and its bytes until then.
+    /// Server: when the link last counted in the worker's measurement, and its bytes until then.
     sample_time: Instant,
     sampled_bytes: u64,
     jitter: Duration,
@@ -90,7 +90,7 @@ impl LinkOverload {
         is_permitted
     }
 
-    /// Once after each `round_start`: the link's contribution to the worker's verdict.
+    /// Once after each `round_start`: the link's contribution to the worker's measurement.
     pub(crate) fn take_sample(
         &mut self,
         now: Instant,

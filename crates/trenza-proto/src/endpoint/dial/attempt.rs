@@ -103,13 +103,13 @@ impl Client {
         silent: PeerId,
         gateway: PeerId,
     ) -> Duration {
-        let (first, watch) = (
+        let (first, monitor) = (
             self.dials.active[position].attempts.first(),
-            self.gateways[silent].watch.as_ref(),
+            self.gateways[silent].monitor.as_ref(),
         );
         if first.is_some_and(|attempt| attempt.gateway != gateway) {
             LATER_GATEWAY_TIMEOUT
-        } else if watch.is_some_and(|watch| now < watch.self_dial_time) {
+        } else if monitor.is_some_and(|monitor| now < monitor.self_dial_time) {
             FIRST_DIAL_TIMEOUT
         } else {
             LATER_DIAL_TIMEOUT
@@ -166,7 +166,7 @@ impl Client {
             return;
         };
         match dial.purpose {
-            Purpose::Greeting(_) => connection.keep_single_path(),
+            Purpose::StartNotice(_) => connection.keep_single_path(),
             Purpose::Witness(silent) => self.on_witness_connected(answer_time, silent, handle),
             Purpose::Application => {
                 self.preferred = gateway;

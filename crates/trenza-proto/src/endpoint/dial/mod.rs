@@ -40,7 +40,7 @@ pub(super) enum Purpose {
     /// Looks for any gateway that answers while this one is silent.
     Witness(PeerId),
     /// Tells this gateway that the process has started.
-    Greeting(PeerId),
+    StartNotice(PeerId),
 }
 
 pub(super) struct Dial {
@@ -126,7 +126,7 @@ impl Dials {
 
 impl Dial {
     fn may_try(&self, gateway: PeerId) -> bool {
-        let is_excluded = matches!(self.purpose, Purpose::Greeting(target) if target != gateway);
+        let is_excluded = matches!(self.purpose, Purpose::StartNotice(target) if target != gateway);
         !is_excluded && !self.rejected.contains(&gateway)
     }
 
@@ -209,7 +209,7 @@ impl Client {
             for attempt in dial
                 .attempts
                 .iter()
-                .filter(|_| !matches!(dial.purpose, Purpose::Greeting(_)))
+                .filter(|_| !matches!(dial.purpose, Purpose::StartNotice(_)))
             {
                 self.gateways[attempt.gateway].is_unanswered = true;
             }

@@ -45,9 +45,9 @@ impl Client {
             .order_gateways(core.shared.now)
             .into_iter()
             .filter(|gateway| {
-                let watch = self.gateways[*gateway].watch.as_ref();
+                let monitor = self.gateways[*gateway].monitor.as_ref();
                 let is_deferred = dial.purpose == Purpose::Witness(*gateway)
-                    && watch.is_none_or(|watch| core.shared.now < watch.self_dial_time);
+                    && monitor.is_none_or(|monitor| core.shared.now < monitor.self_dial_time);
                 dial.may_try(*gateway) && !is_deferred
             });
         let mut candidates =
@@ -150,13 +150,13 @@ impl Client {
                 Purpose::Witness(silent) => {
                     find_link(silent, *interface).is_none_or(|link| !link.is_working())
                 }
-                Purpose::Greeting(_) => {
+                Purpose::StartNotice(_) => {
                     find_link(self.preferred, *interface).is_some_and(Link::is_working)
                 }
                 Purpose::Application => policy.classes.contains(dial.class),
             })
             .filter_map(|(interface, policy)| {
-                let measured = if matches!(dial.purpose, Purpose::Greeting(_)) {
+                let measured = if matches!(dial.purpose, Purpose::StartNotice(_)) {
                     self.preferred
                 } else {
                     gateway

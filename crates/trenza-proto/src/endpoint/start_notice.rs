@@ -2,7 +2,7 @@
 //!
 //! A gateway finds out that a client has restarted from its next connection. If that goes to another
 //! gateway, the earlier process's connections would stay open until their idle timeout. So a client
-//! connects once to each of the others, in the background, and closes as soon as it has been heard.
+//! connects once to each of the others, in the background, and closes as soon as that is acknowledged.
 
 use std::time::Duration;
 
@@ -19,13 +19,13 @@ const MAX_ATTEMPTS: u8 = 3;
 
 /// Present until a gateway has acknowledged INSTANCE.
 #[derive(Default)]
-pub(super) struct Greeting {
+pub(super) struct StartNotice {
     attempt_count: u8,
     /// `None` while no gateway answers.
     next_time: Option<Instant>,
 }
 
-impl Greeting {
+impl StartNotice {
     pub(super) fn with_single_attempt() -> Self {
         Self {
             attempt_count: MAX_ATTEMPTS - 1,
@@ -36,7 +36,7 @@ impl Greeting {
 
 impl Client {
     /// Returns when it is next needed.
-    pub(super) fn advance_greetings(&mut self, core: &Core) -> Instant {
+    pub(super) fn advance_start_notices(&mut self, core: &Core) -> Instant {
         let (now, links) = (core.shared.now, &core.shared.links);
         let preferred = links.peers.get(self.preferred);
         let is_online =
@@ -49,21 +49,21 @@ impl Client {
             .filter(|(index, _)| *index != self.preferred)
         {
             gateway
-                .greeting
-                .take_if(|greeting| greeting.attempt_count == MAX_ATTEMPTS);
-            let Some(greeting) = &mut gateway.greeting else {
+                .start_notice
+                .take_if(|start_notice| start_notice.attempt_count == MAX_ATTEMPTS);
+            let Some(start_notice) = &mut gateway.start_notice else {
                 continue;
             };
             if !is_online {
-                greeting.next_time = None;
+                start_notice.next_time = None;
                 continue;
             }
-            let next_time = greeting.next_time.get_or_insert(now + FIRST_DELAY);
+            let next_time = start_notice.next_time.get_or_insert(now + FIRST_DELAY);
             if *next_time <= now {
                 *next_time = now + ATTEMPT_DURATION;
-                greeting.attempt_count += 1;
+                start_notice.attempt_count += 1;
                 self.dials
-                    .add(Class::Standard, *next_time, Purpose::Greeting(index));
+                    .add(Class::Standard, *next_time, Purpose::StartNotice(index));
             }
             deadline = deadline.min(*next_time);
         }
