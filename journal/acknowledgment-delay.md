@@ -35,5 +35,17 @@ time on one 8-vCPU virtual machine. Stalls are those past the bound in `regressi
   every worker forced to count as busy, their medians over 16 to 100 simulated seeds did not get worse by more than 1 ms.
 - It does not hold when the rate of a link with spare capacity falls. The sender learns of it 50 ms later, and has queued 25 kB more, which at 333 kbit/s takes
   0.6 s. So large packets keep 25 ms, which gives up about half of the gain.
-- With every worker forced to count as busy, that scenario has 1,244 stalls against 1,037, so the chosen variant may still cost a little. Batching itself costs more there.
 - Packets to one link must be equally long to share a message. Padding to 97 bytes instead of 80 covers a receipt with its ACK frames.
+
+## How early an acknowledgment may leave
+
+With every worker forced to count as busy, that scenario had 1,635 stalls in 128 seeds, and 449 with none busy. The long delay was the suspect, but removing it left 1,438;
+the usual threshold left 1,354, no padding 1,508, and prompt readers 1,559. Without grouping there were 424. Early acknowledgments were the cause: the second link then received 21 kB
+instead of 12 before the sender stopped, presumably because the first link did not turn suspect. In a later build:
+
+| Leaves with another packet; with another ACK | Stalls | Packets/s sent | Node's cores |
+| --- | --- | --- | --- |
+| No worker busy | 576 | | |
+| 30 ms early; 30 ms | 1,349 | 17,300 | 0.536, 0.550 |
+| 10 ms; 20 ms | 861 | 16,300 | 0.535, 0.548 |
+| **12 ms; 12 ms** | 494 | 16,000 | 0.538, 0.563 |

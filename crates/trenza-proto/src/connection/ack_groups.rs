@@ -1,6 +1,6 @@
 //! A server's delayed acknowledgments, grouped by link.
 //!
-//! A group leaves at the earliest deadline of its members, in one segmented message. That costs the
+//! Those with nearly the same deadline leave together, in one segmented message. That costs the
 //! kernel little more than one datagram, and its connections need no timers of their own.
 
 use std::cmp::Reverse;
@@ -12,7 +12,8 @@ use crate::prefetch::prefetch_value;
 use crate::{Instant, PathId};
 
 /// An acknowledgment leaves up to this much earlier if it can share a message with another packet.
-const EARLY_PERIOD: Duration = Duration::from_millis(30);
+/// A longer period saves no CPU time, and adds stalls (`journal/acknowledgment-delay.md`).
+const EARLY_PERIOD: Duration = Duration::from_millis(12);
 
 /// A connection's slot, and its path. Either may be gone when the group is due.
 pub(crate) type AckMember = (u32, PathId);

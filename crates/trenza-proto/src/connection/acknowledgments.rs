@@ -10,6 +10,7 @@ use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
 use super::{Connection, Shared};
 use crate::congestion::encode_timestamp;
 use crate::link::{BASE_MTU, LinkHealth};
+use crate::recovery::MAX_ACK_DELAY;
 use crate::scheduler::Ranking;
 use crate::wire::Frame;
 use crate::{Class, Instant, InterfaceConfig, PathId, Side, Transmit};
@@ -21,6 +22,8 @@ const TIMED_ACK_ROOM: usize = 48;
 
 /// A busy server lets this many times the requested number of packets share an acknowledgment.
 const BATCH_THRESHOLD_FACTOR: u32 = 3;
+/// A busy server's timers may be this late, which `max_ack_delay` includes (RFC 9000 section 18.2).
+const BATCH_TIMER_DELAY: Duration = Duration::from_millis(4);
 /// A busy server pads shorter payloads to this length, since a segmented message needs equal datagrams.
 const BATCH_PAYLOAD_LENGTH: usize = 62;
 
@@ -40,6 +43,9 @@ impl Connection {
         }
         policy.max_delay =
             self.limit_ack_delay(policy.max_delay, payload_length + SHORT_PACKET_OVERHEAD);
+        if is_batching && policy.max_delay > MAX_ACK_DELAY {
+            policy.max_delay -= BATCH_TIMER_DELAY;
+        }
         let received = &mut self.paths[index].received;
         let previous_deadline = received.deadline();
         let is_isolated = received.is_isolated(shared.now);
