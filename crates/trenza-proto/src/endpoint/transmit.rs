@@ -179,7 +179,8 @@ impl Core {
                 .modify(handle?)?
                 .write_data(shared, id, class, buffer, segment_count)?;
         let link = shared.links.get_mut(id)?;
-        link.queue.on_sent(now, class, transmit.length, rate);
+        link.queue
+            .on_sent(now, class, transmit.length, rate, link.rtt.min());
         link.charge_bulk_limit(now, class, transmit.length);
         Some(transmit)
     }

@@ -1,6 +1,7 @@
 //! The connections that wait for a link's pacer, by class.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crate::{Class, ConnectionHandle, Instant};
 
@@ -12,6 +13,11 @@ const WAITER_RATE: f32 = 200.0;
 const MAX_SHARE: f32 = 0.5;
 /// Credit with which a class is served out of turn.
 const CREDIT_THRESHOLD: u32 = 1200;
+/// Video's credit on a link that starts to carry data. Its share of an initial window is less than
+/// one packet, and its reader can use only whole datagrams or frames.
+const INITIAL_VIDEO_CREDIT: u32 = 4500;
+/// With a shorter RTT, the window grows soon enough without that credit.
+const INITIAL_CREDIT_RTT: Duration = Duration::from_millis(250);
 /// Seconds over which the load of a class is averaged.
 const LOAD_PERIOD: f32 = 0.5;
 
@@ -59,9 +65,19 @@ impl SendQueue {
     }
 
     /// Accounts for `length` bytes of `class` on a link of `rate` bytes per second.
-    pub(crate) fn on_sent(&mut self, now: Instant, class: Class, length: usize, rate: u64) {
+    pub(crate) fn on_sent(
+        &mut self,
+        now: Instant,
+        class: Class,
+        length: usize,
+        rate: u64,
+        rtt: Duration,
+    ) {
         let decay = self.compute_decay(now);
         self.last_sent = now;
+        if decay == 0.0 && rtt >= INITIAL_CREDIT_RTT {
+            self.classes[Class::Video.index()].credit = INITIAL_VIDEO_CREDIT;
+        }
         self.classes
             .iter_mut()
             .for_each(|queue| queue.recent_bytes *= decay);
@@ -106,5 +122,34 @@ impl SendQueue {
             .iter()
             .map(|queue| queue.backlog)
             .sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn video_passes_a_backlog_only_when_a_satellite_link_starts_to_carry_data() {
+        let mut queue = SendQueue::default();
+        for class in [Class::Standard, Class::Video] {
+            queue.push(class, ConnectionHandle { slot: 0, serial: 0 }, 1 << 20);
+        }
+        let mut count_video_packets = |(time_ms, rtt_ms)| {
+            let now = Instant::ZERO + Duration::from_millis(time_ms);
+            let classes = std::iter::repeat_with(|| {
+                let class = queue.next_class().unwrap();
+                queue.on_sent(now, class, 1200, 20_000, Duration::from_millis(rtt_ms));
+                class
+            });
+            classes
+                .take(10)
+                .filter(|class| *class == Class::Video)
+                .count()
+        };
+        assert_eq!(
+            [(1000, 650), (1100, 650), (2000, 650), (3000, 50)].map(&mut count_video_packets),
+            [4, 0, 4, 0]
+        );
     }
 }
