@@ -55,23 +55,53 @@ proptest! {
     }
 }
 
+const RTT: Duration = Duration::from_millis(100);
+
+/// Sends a window on a link without a bottleneck, and acknowledges it.
+fn run_round(congestion: &mut Congestion, rtt: &mut RttEstimator, now: &mut Instant) {
+    let mut flight = Vec::new();
+    for _ in 0..congestion.window() / 1200 {
+        flight.push(SentInfo {
+            time: *now,
+            size: 1200,
+            state: congestion.on_sent(*now, 1200),
+        });
+    }
+    for packet in flight {
+        *now = (*now).max(packet.time + RTT);
+        rtt.update(*now, RTT, Duration::ZERO);
+        congestion.on_acknowledged(*now, packet);
+        congestion.on_ack_end(*now, rtt, true);
+    }
+}
+
 /// RFC 9000 section 9.4.
 #[test]
-fn new_ip_address_starts_from_initial_values() {
-    let now = Instant::ZERO + Duration::from_secs(1);
+fn new_ip_address_has_initial_values_and_resumes_only_a_large_window() {
     let get_values = |congestion: &Congestion| (congestion.window(), congestion.rate());
-    let mut congestion = Congestion::new(CongestionAlgorithm::Model, now);
-    let initial = get_values(&congestion);
-    let mut rtt = RttEstimator::new(Duration::from_millis(150));
-    rtt.update(now, Duration::from_millis(10), Duration::ZERO);
-    congestion.on_ack_end(now, &rtt, true);
-    assert_ne!(get_values(&congestion.inherit(now, true)), initial);
-    let mut successor = congestion.inherit(now, false);
-    assert_eq!(get_values(&successor), initial);
-    // The validation's RTT sample matches, but restores nothing.
-    rtt.update(now, Duration::from_millis(12), Duration::ZERO);
-    let mut unrelated = Congestion::new(CongestionAlgorithm::Model, now);
-    successor.on_ack_end(now, &rtt, true);
-    unrelated.on_ack_end(now, &rtt, true);
-    assert_eq!(get_values(&successor), get_values(&unrelated));
+    for round_count in [1, 8] {
+        let (mut now, mut rtt) = (Instant::ZERO, RttEstimator::new(RTT));
+        let mut congestion = Congestion::new(CongestionAlgorithm::Model, now);
+        for _ in 0..round_count {
+            run_round(&mut congestion, &mut rtt, &mut now);
+        }
+        let [successor, unrelated] = [
+            congestion.inherit(now, false),
+            Congestion::new(CongestionAlgorithm::Model, now),
+        ]
+        .map(|mut congestion| {
+            let (mut now, mut rtt) = (now, rtt);
+            // The RTT sample of the validation.
+            congestion.on_ack_end(now, &rtt, true);
+            let initial = get_values(&congestion);
+            run_round(&mut congestion, &mut rtt, &mut now);
+            (initial, get_values(&congestion))
+        });
+        assert_eq!(successor.0, unrelated.0);
+        assert_eq!(
+            successor.1 == unrelated.1,
+            round_count == 1,
+            "{successor:?}"
+        );
+    }
 }

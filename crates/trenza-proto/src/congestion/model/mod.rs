@@ -133,12 +133,11 @@ impl Model {
     /// A model with initial values (RFC 9000 section 9.4). If its first acknowledgment has this one's
     /// RTT, it jumps to this one's rate, much as in Careful Resume. Delay and loss make it retreat.
     pub fn create_successor(&self, now: Instant) -> Self {
-        let current = self.baseline.has_sample().then(|| SavedPath {
-            window: if self.window.is_outdated(now, &self.baseline) {
-                INITIAL_WINDOW
-            } else {
-                self.window()
-            },
+        // A normal start reaches a small window as soon, and measures the link meanwhile.
+        let is_useful =
+            self.window() > 2.0 * INITIAL_WINDOW && !self.window.is_outdated(now, &self.baseline);
+        let current = is_useful.then(|| SavedPath {
+            window: self.window(),
             capacity: self.capacity,
             target: self.target,
             baseline: self.baseline,
