@@ -16,6 +16,8 @@ const SCORE_LIMIT: f32 = 4.5;
 const LEVEL_SHARE: f32 = 0.02;
 /// What an inconclusive measurement adds, or a steady one takes away.
 const WEAK_EVIDENCE: f32 = 0.22;
+/// The first turn also needs a rate below this share of its peak.
+const MAX_YIELDED_SHARE: f32 = 0.8;
 /// CUBIC's turn lasts at least this many seconds and this many RTTs. A drain then shows whether the
 /// other flow is still there.
 const TURN: f32 = 4.0;
@@ -56,8 +58,10 @@ impl Competition {
         feedback: &Feedback,
         finding: Finding,
         baseline: &Baseline,
-        rate: f32,
+        current_rate: f32,
+        settled_rate: f32,
     ) {
+        let rate = current_rate.max(settled_rate);
         let (measured, noise) = (baseline.last_measurement(), baseline.noise());
         let elevation = baseline.compute_elevation(measured, rate);
         // On a slow link, one packet that the model has missed looks like a rise. After a turn, so
@@ -80,9 +84,11 @@ impl Competition {
         };
         self.peak_rate = self.peak_rate.max(rate);
         self.score = self.score.min(SCORE_LIMIT);
+        // A sender that keeps its rate gains nothing from CUBIC, which would only fill the queue.
+        let is_needed = self.is_established() || current_rate < MAX_YIELDED_SHARE * self.peak_rate;
         if self.score <= 0.0 {
             *self = Self::default();
-        } else if self.score == SCORE_LIMIT && finding == Finding::Raised {
+        } else if self.score == SCORE_LIMIT && finding == Finding::Raised && is_needed {
             let (now, rtt) = (feedback.now, feedback.smoothed_rtt);
             let rate = (self.peak_rate / 2.0).clamp(rate, MAX_START_FACTOR * rate);
             self.cubic

@@ -270,12 +270,8 @@ impl Model {
         trace!(?finding, "baseline measured");
         self.drain
             .on_finding(feedback.now, finding, &self.baseline, rate);
-        self.competition.on_finding(
-            feedback,
-            finding,
-            &self.baseline,
-            rate.max(self.settled_rate),
-        );
+        self.competition
+            .on_finding(feedback, finding, &self.baseline, rate, self.settled_rate);
         if finding == Finding::Raised {
             // The rate was lowered to drain a queue that did not exist. The new route may be slower
             // as well, so most of a large difference is left to a probe.
