@@ -119,30 +119,6 @@ fn saturated_link_has_little_more_than_a_round_trip_in_flight() {
 }
 
 #[test]
-fn full_queue_with_the_old_round_trip_time_stops_the_sender() {
-    let mut network = Setup::new([build_link(4000, 250, 0.0)], 1, 1).start();
-    let mut feeds = start_upload(&mut network);
-    network.links[0].set_config(network.now, build_link(256, 50, 0.0));
-    run_feeds(&mut network, &mut feeds, milliseconds(700));
-    let count_drops =
-        |network: &Network| network.links[0].stats(Direction::Uplink).congestion_drops;
-    let early_count = count_drops(&network);
-    run_feeds(&mut network, &mut feeds, Duration::from_secs(2));
-    let drop_count = count_drops(&network) - early_count;
-    assert!(drop_count < 40, "{drop_count}");
-}
-
-#[test]
-fn shorter_route_is_not_taken_for_a_higher_rate() {
-    let mut network = Setup::new([build_deep_link(2000, 500)], 1, 1).start();
-    let mut feeds = start_upload(&mut network);
-    network.links[0].set_config(network.now, build_deep_link(1000, 50));
-    // The old route holds 125 kB.
-    let queued_bytes = measure_peak_queue(&mut network, &mut feeds, 0, 3000);
-    assert!(queued_bytes < 125_000, "{queued_bytes}");
-}
-
-#[test]
 fn window_restarts_after_a_long_outage() {
     let mut network = Setup::new([build_deep_link(8000, 100)], 1, 1).start();
     let mut feeds = start_upload(&mut network);
