@@ -240,6 +240,10 @@ impl Congestion {
     ) -> SendState {
         self.pacer.on_sent(now, size);
         let ack_timeout = self.controller.get().compute_ack_timeout();
+        if self.silence.is_probing() && self.flight.bytes < self.window() / 4 {
+            // The link has run empty during the pause, which says nothing about its rate.
+            self.controller.get_mut().on_app_limited();
+        }
         if self.flight.bytes == 0 {
             // Nothing will acknowledge packets that were discarded.
             self.silence.on_acknowledged(now);

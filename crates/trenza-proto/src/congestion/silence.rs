@@ -57,6 +57,11 @@ impl Silence {
         while self.send_times.pop_front_if(is_covered).is_some() {}
     }
 
+    /// Whether the latest packet was sent after a timeout.
+    pub fn is_probing(&self) -> bool {
+        self.probe_pacer.is_some()
+    }
+
     pub fn renew_probes(&mut self) {
         self.probe_pacer = None;
     }

@@ -144,7 +144,9 @@ fn regains_its_rate_after_an_outage_or_a_rebinding() {
 #[test]
 fn retreats_when_the_new_address_is_on_a_slower_link() {
     check_group("moved", |outcome| {
-        outcome.congestion_loss == 0.0 && outcome.get_delay_quantile(0.5) < 10.0
+        outcome.utilization > 0.9
+            && outcome.congestion_loss == 0.0
+            && outcome.get_delay_quantile(0.5) < 10.0
     });
 }
 
