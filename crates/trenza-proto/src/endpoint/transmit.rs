@@ -1,7 +1,7 @@
 //! Choosing what the endpoint sends next.
 
 use super::{Core, Endpoint, Role};
-use crate::link::LinkId;
+use crate::link::{LinkHealth, LinkId};
 use crate::timer::TimerOwner;
 use crate::{Class, Instant, PathId, Transmit};
 
@@ -121,12 +121,16 @@ impl Core {
 
         let link = &mut shared.links[id];
         let has_members = !link.members.is_empty() && !link.is_down;
-        let probe_time = if has_members {
+        let mut probe_time = if has_members {
             link.health
                 .next_probe_time(link.probe_role, link.members.len(), probe_timeout)
         } else {
             Instant::NEVER
         };
+        if link.health.state() == LinkHealth::Healthy {
+            probe_time =
+                probe_time.max(link.health.last_probe() + link.overload.get_probe_spacing(now));
+        }
         if probe_time <= now {
             link.health.on_probe_sent(now);
             let prober = link.select_prober();

@@ -138,6 +138,10 @@ impl Health {
         self.latest_delivered
     }
 
+    pub(crate) fn last_probe(&self) -> Instant {
+        self.last_probe
+    }
+
     pub(crate) fn last_received(&self) -> Instant {
         self.last_received
     }

@@ -13,6 +13,9 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 const MAX_GROWTH_ALLOWANCE: Duration = Duration::from_millis(100);
 /// The gateway's limits have not held a queue of this length.
 const SEVERE_QUEUE_DELAY: Duration = Duration::from_millis(60);
+const MIN_RESCUE_STALL: Duration = Duration::from_millis(250);
+/// The usual interval of a link with many connections.
+const MAX_PROBE_SPACING: Duration = Duration::from_millis(400);
 /// Each new connection takes this much off the duration of an overload.
 const ADMISSION_CREDIT: Duration = Duration::from_millis(200);
 /// A growing queue raises the RTT's variation too, so `jitter` follows it by only 1 ms a second.
@@ -77,15 +80,21 @@ impl LinkOverload {
         unmeasured_delay + MAX_GROWTH_ALLOWANCE.min(4 * self.queue_delay)
     }
 
+    /// The least time between the probes of a healthy link.
+    pub(crate) fn get_probe_spacing(&self, now: Instant) -> Duration {
+        MAX_PROBE_SPACING.min(4 * self.queue_delay) * u32::from(self.lasts_beyond(now))
+    }
+
     /// In a long queue every stream seems to stall. Only a `stall` that it does not explain gets a
-    /// rescue, and the link has at most two in that queue.
+    /// rescue, and the link has only one in that queue.
     pub(crate) fn permit_rescue(&mut self, now: Instant, stall: Duration) -> bool {
         if !self.is_severe(now) {
             return true;
         }
-        let is_permitted = stall > 2 * self.queue_delay && self.next_rescue_time <= now;
+        let is_permitted =
+            stall > MIN_RESCUE_STALL + 2 * self.queue_delay && self.next_rescue_time <= now;
         if is_permitted {
-            self.next_rescue_time = now + self.queue_delay / 2;
+            self.next_rescue_time = now + self.queue_delay;
         }
         is_permitted
     }
