@@ -106,7 +106,7 @@ impl Connection {
         let is_starved = fills_window
             && window < SMALL_WINDOW_PACKETS * mtu
             && link.bytes_since_immediate_ack >= window / 4;
-        let is_saturated = now - link.busy_since >= MAX_ACK_DELAY;
+        let is_saturated = now - link.get_saturation_start() >= MAX_ACK_DELAY;
         let needs_feedback = if self.peer.max_ack_delay > MAX_ACK_DELAY {
             (self.has_single_link || fills_window || is_saturated)
                 && now - link.last_prompt_packet >= MAX_ACK_DELAY

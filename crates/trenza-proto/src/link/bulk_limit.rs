@@ -15,6 +15,8 @@ pub(super) struct BulkLimit {
     /// In bytes per second.
     rate: u64,
     end_time: Instant,
+    /// Until when data last waited for `pacer`.
+    wait_end: Instant,
     pacer: RateLimit<BURST_MS>,
 }
 
@@ -46,7 +48,13 @@ impl Link {
         }
         // The pause says nothing about the link's capacity.
         self.congestion.on_app_limited();
+        self.bulk_limit.wait_end = limit_time;
         limit_time
+    }
+
+    /// Since when data has been waiting for the link itself, and not for the limit.
+    pub(crate) fn get_saturation_start(&self) -> Instant {
+        self.busy_since.max(self.bulk_limit.wait_end)
     }
 
     /// The most bytes of `class` in one turn.
