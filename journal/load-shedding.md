@@ -37,6 +37,26 @@ runs were invalid through generator lag.
 
 What remains of the reconnect time is CPU: about 450 µs for each resumed connection with its paths. Its profile is flat.
 
+## A descheduled worker is not overloaded
+
+On a machine without a free core, goodput stayed at half although the workers had time. Each short stop made a queue, which cut the limit and restarted its growth.
+A queue now counts only in its second round, and only if it is not shrinking. With a worker stopped for 40 ms of every 300, goodput rose from 55% to 100%.
+
+## What the limit saves
+
+Uploads are the cheapest packets, so the lowest limit removes a third of the input but much less of the work. One worker with 84 vehicles, at a fixed limit, beside an unlimited one:
+
+| Variant | Packets that the gateway sends | Its CPU time | Goodput in `uploads_catch_up_behind_a_packet_limit`, six seeds |
+| --- | --- | --- | --- |
+| A limited link counts as saturated | +14% | -9% | 100% |
+| That, with turns of 80 ms instead of 10 | +14% | -9% | |
+| It counts as having spare capacity, so uploads stay on one link | -7% | -19% | 80 to 100% |
+| That, in bursts with pauses of 60 ms | -15% | -20% | 78 to 99% |
+| **Saturated, but it asks for no prompt acknowledgments** | +13% | -11% | 100% |
+
+With uploads on one link, a second one joins abruptly once the limit passes the first one's rate, and the control loop swings further. The limit is for each uploading connection, up to
+four, because a vehicle with two uploads was the last to get past its unsaved bytes. That was not timed alone.
+
 ## Reporting the queue's length
 
 OVERLOAD had been a flag that stopped all rescues, so a lost packet could stall its flow. Counting the node's input by frame type showed what keeps a
@@ -54,8 +74,10 @@ Failing seeds of the three `node_limit` scenarios:
 | Not kept: full means the lowest `bulk` rate, with or without a queue | 8 of 300 | 0 of 200 | |
 | Not kept: a full gateway is dialled after one that did not answer | at least 5 of 200 | | |
 | **Five delayed quiet links in a row are reported at once** | 1 of 400 | 0 of 100 | 0 of 100 |
+| Rescues redesigned to start sooner, each followed by frequent probes | 4 of 100 | 0 of 100 | 0 of 100 |
+| **A rescue needs a stall of 250 ms beyond twice the queue, and healthy links' probes are spaced** | 0 of 100 | 0 of 100 | 0 of 100 |
 
-The last row's build also had changes to address validation. My guess for `node_added` was that the node admits too many connections, and both attempts to
+The build with the early report also had changes to address validation. My guess for `node_added` was that the node admits too many connections, and both attempts to
 send vehicles away sooner gained nothing. The failures were NAT rebindings: one vehicle's 150 announcements make a 150 ms queue in a node of 1,000 packets a second,
 and the others' probes made it 500 ms before the round ended.
 
@@ -68,6 +90,7 @@ still report a queue by chance, and up to 6% limit `bulk`.
 - The slowest monitor needed 0.5 s after the verdict, for a handshake that lost a packet. The witness is already a connection to the right gateway, so it
   now becomes the first `realtime` one.
 - With 8 of 24 gateways lost, a vehicle tried one every 800 ms and paused after four. If the first is silent, it now dials six more at once, on one fast link.
+- The timeout now runs from the witness's first authenticated answer, and ends on time instead of at a poll. That gained up to 40 ms in simulation.
 
 ## Left
 
