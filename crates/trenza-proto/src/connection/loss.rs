@@ -200,6 +200,10 @@ impl Connection {
                 self.rescue.control_wait_start = Instant::NEVER;
             }
             match frame {
+                // Doubtful progress is dated one RTT earlier, which leaves time for more rescues.
+                SentFrame::Stream(frame) if self.streams.is_within_stall(frame) => {
+                    self.streams.on_acknowledged(packet.info.time, frame)
+                }
                 SentFrame::Stream(frame) => self.streams.on_acknowledged(expected_time, frame),
                 SentFrame::Control(control) => self.on_control_acknowledged(shared, control),
                 SentFrame::Crypto { offset, length } => {

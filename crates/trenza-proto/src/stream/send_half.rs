@@ -57,6 +57,9 @@ pub(super) struct SendHalf {
     pub progress_time: Instant,
     /// When a rescue may be repeated; `ZERO` if none was sent since the acknowledged offset advanced.
     pub repeat_time: Instant,
+    /// Bytes below this offset may not end the latest stall: the reader may have them already, or
+    /// need the rest of their datagram.
+    pub stall_end: u64,
     /// New bytes of the latest frames that extended the stream, latest first.
     recent_lengths: [u16; 4],
 }

@@ -14,6 +14,9 @@ use crate::{Class, ClassSet, Instant, StreamId};
 const MAX_SKIPPED_STREAMS: usize = 8;
 /// A rescue's new byte follows those of this many earlier rescues, which may have been lost.
 const REPEATED_TAIL_LENGTH: u64 = 5;
+/// Any progress ends the stall of a stream that buffers no more than this. Sending its few messages in
+/// further rescues would multiply the packets of an overloaded gateway.
+const MAX_MESSAGE_BACKLOG: u64 = 4096;
 
 impl Streams {
     /// The classes that have data to send.
@@ -101,6 +104,15 @@ impl Streams {
         }
     }
 
+    /// Whether the reader may still be stalled after it has received `frame`.
+    pub fn is_within_stall(&self, frame: SentStreamFrame) -> bool {
+        let SentStreamFrame::Data(chunk) = frame else {
+            return false;
+        };
+        let stream = self.table.streams.get(&chunk.id);
+        stream.is_some_and(|stream| chunk.offset < stream.send.stall_end)
+    }
+
     /// Whether the stream's first unacknowledged byte waits to be sent.
     pub fn is_head_pending(&self, id: StreamId) -> bool {
         self.table.streams.get(&id).is_some_and(|stream| {
@@ -128,6 +140,11 @@ impl Streams {
             half.buffer.first_unsent(),
         );
         let end = start + range.length;
+        let has_backlog = half.buffered_bytes() > MAX_MESSAGE_BACKLOG || range.record_length > 0;
+        if half.stall_end <= start && has_backlog {
+            let sent_end = unsent.unwrap_or(half.buffer.length());
+            half.stall_end = sent_end.max(start + range.record_length);
+        }
         half.buffer.resend_first(range.resent_length);
         let find_next =
             |half: &SendHalf| half.buffer.first_pending().filter(|next| next.start < end);

@@ -87,6 +87,8 @@ pub struct RescueRange {
     pub resent_length: u64,
     /// Of this many, the pending ones are sent.
     pub length: u64,
+    /// The reader may need this many bytes before it delivers any.
+    pub record_length: u64,
 }
 
 /// What is recorded of a frame until its packet is acknowledged or lost.

@@ -63,23 +63,28 @@ impl Connection {
             Some(0) => std::mem::replace(header_length, MIN_LENGTH),
             _ => MIN_LENGTH,
         };
-        // A stalled video frame will probably expire, and more of it would only delay the next.
-        let max_length = if self.streams.is_short_lived(id) {
-            HEADER_LENGTH
-        } else {
+        let class = self.streams.get_class(id);
+        let is_short_lived = self.streams.is_short_lived(id);
+        let has_datagrams = class == Some(Class::Video) && !is_short_lived;
+        let length = if has_datagrams && share > HEADER_LENGTH {
             MAX_LENGTH
+        } else if class == Some(Class::Bulk) || is_short_lived {
+            // Files have no records, and a stalled video frame will probably expire.
+            share.clamp(min_length, HEADER_LENGTH)
+        } else {
+            share.clamp(min_length, MAX_LENGTH)
         };
-        let length = share.clamp(min_length, max_length);
         let resent_length = match attempt {
             Attempt::First => length,
             // Any packet of a forwarded datagram may have been the lost one.
-            Attempt::Repetition if self.streams.get_class(id) == Some(Class::Video) => length,
+            Attempt::Repetition if has_datagrams => length,
             Attempt::Repetition => min_length,
             Attempt::Remainder => 0,
         };
         RescueRange {
             resent_length,
             length,
+            record_length: if has_datagrams { MAX_LENGTH } else { 0 },
         }
     }
 
@@ -144,6 +149,7 @@ impl Connection {
         let length = (packet.writer.remaining() as u64 / (2 * stalled.len() as u64 + 1))
             .clamp(1, MIN_LENGTH);
         let range = RescueRange {
+            record_length: 0,
             resent_length: length,
             length,
         };
