@@ -206,6 +206,63 @@ The price is paid by `realtime` data on a link that is far too slow for the back
 within 8% of the old one in six, 19% and 28% lower in two, and 22 to 44% higher in three, where it had been 16 to 19 s. Releasing it from the throttle
 after a second halved the runs with unread messages (8 to 4 of 474). `slow_satellite` and `peak` at 2% of its size kept their packet counts within 2%.
 
+## One queue in deadline order
+
+By now a rescue could be crowded, late or short, each with its own rate, and acknowledgments yielded by a rule of their own. A failure count
+could not guide a redesign, since any change reshuffles it. The lab therefore reports `recovery_bound_ratio`, a run's worst stall divided by its bound.
+
+A rescue of 24 bytes takes about 95 bytes on the wire, and its acknowledgment 80. On 256 kbit/s, a round of 75 connections takes 0.22 s, or 0.41 s if
+the peer's streams need acknowledgments too. At 5% loss, six copies are needed for a miss probability below 1e-7, and seven if an
+announcement has to arrive first. The wait for a probe and the link's round trips come off the bound:
+
+| RTT | Bound | Rounds of 0.41 s that fit | Misses for each flow |
+| --- | --- | --- | --- |
+| 650 ms | 2.95 s | 4 to 5 | 3e-7 to 6e-6 |
+| 30 ms | 1.09 s | 2 to 3 | 1e-4 to 3e-3 |
+
+Blind copies thus cannot reach 1e-7. Only feedback can: the second round then has 8 flows instead of 75. The short path is the hard one,
+because its bound does not grow with the queue that the rescues themselves build.
+
+[The design](../docs/scheduling.md#stalled-streams) is one queue for each link with one budget, from which a rescue's length and repetition follow.
+The corpus is the schedules that came near the bound, each with several seeds. It changed between the columns, as did path validation.
+
+| Design | Failed of 2,290 | Failed of about 1,340 |
+| --- | --- | --- |
+| The earlier rescues | 119 | 39 to 45 |
+| One queue, a repetition every sixteenth of the bound | 123 | |
+| Rescues of up to 1,500 bytes; frequent probes after a rescue arrives | 113 | |
+| One budget with the acknowledgments; the throttle starts when a link resumes | 78 | |
+| The reader's offset precedes the acknowledgment, so duplicates are no progress; precedence by class | 63 to 66 | 56 |
+| Many streams repeat only once the acknowledgment is overdue | | **17** |
+| The last design, but acknowledgments do not queue behind rescues | | 25 |
+| The last design, but a deadline of 500 ms instead of 400 | | 30 |
+| The last design, but at least 48 bytes instead of 24 | | 27 |
+
+The wrong guess was that more copies help. A repetition every 24th of the bound gave 102 failures instead of 56. With a queue, the real round trip was longer than
+the interval, so each rescue went two or three times, and the copies delayed other flows' first attempts.
+
+Real processes found what the lab's workload lacks:
+
+| Fault | Change |
+| --- | --- |
+| A FIN without data waited 3.6 s for its class's turn | It is rescued |
+| A forwarded datagram needed many rescues of 24 bytes | It is rescued and repeated whole |
+| Bulk rescues of 1,500 bytes used up the budget for those datagrams | They have at most 128 bytes |
+| After a handover to satellite, the acknowledgment of duplicate bytes restarted the stall clock, which left one attempt | Such progress is dated one RTT earlier |
+
+The last three rows took a later corpus from 87 to 62 failures of 2,094. Dating progress earlier for streams of small messages too multiplied the packets of an overloaded
+gateway: `node_added_beside_a_full_one` failed on 7 of 12 seeds, and on none of 50 once only streams with a backlog did so.
+
+What did not help, and was removed:
+
+- Sending on every link from 70% or 55% of the bound: 87 to 86 of 2,094.
+- Counting announcements as stalled streams: 86 to 82.
+- A throttle that never doubles: 33 to 34 of 1,680.
+- Repeating after 140 ms instead of 200: 38 both ways.
+
+The throttle has a price on the recorded cellular traces, whose links resume often. In 20 simulated runs of C1, 97.0% of the video was on time with it and
+97.3% without, and the monitor's p99.9 age was 4.25 s against 4.06 s. Leaving it out for few streams gave 109 failures instead of 78, so it stays.
+
 ## What is left
 
 `docs/promises.md` has the current count.
