@@ -49,3 +49,5 @@ instead of 12 before the sender stopped, presumably because the first link did n
 | 30 ms early; 30 ms | 1,349 | 17,300 | 0.536, 0.550 |
 | 10 ms; 20 ms | 861 | 16,300 | 0.535, 0.548 |
 | **12 ms; 12 ms** | 494 | 16,000 | 0.538, 0.563 |
+
+The shorter period does cost messages: 10,900 a second instead of 8,500, or about 3% of a worker, which these two runs could not resolve.

@@ -76,6 +76,9 @@ A timer entry whose deadline has moved no longer causes an update, nor does acce
 next block. With the [longer acknowledgment delay](acknowledgment-delay.md), a node went from 0.488, 0.488 and 0.499 cores to 0.454, 0.462 and 0.454, and the load generator
 saved 5%. The timers alone gave 0.561, 0.594 and 0.535 against 0.598, 0.612 and 0.538. The others were not timed apart; each was under 1% of the profile.
 
+A client also replaces such entries before it sleeps. The agent woke 307, 298 and 292 times a second instead of 392, 385 and 360, and took 4.9, 4.9 and 5.6% of a core
+instead of 5.5, 5.2 and 6.0.
+
 The first version of the timer kept the deadline after moving it 1 µs into the future. A connection that was updated at every step then never reached it.
 
 | Rejected | Without | With |

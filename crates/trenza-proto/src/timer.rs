@@ -41,6 +41,12 @@ impl Default for Armed {
     }
 }
 
+impl Armed {
+    pub(crate) fn deadline(&self) -> Instant {
+        self.deadline
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct TimerQueue {
     heaps: [BinaryHeap<Reverse<(Instant, TimerOwner)>>; 2],
@@ -87,6 +93,14 @@ impl TimerQueue {
             self.arm(now, owner, armed, armed.deadline);
         }
         armed.deadline <= now
+    }
+
+    /// What `pop_entry` returns next, if that lies in the near future.
+    pub(crate) fn peek_upcoming(&self, now: Instant) -> Option<(Instant, TimerOwner)> {
+        let entries = self.heaps.iter().filter_map(|heap| Some(heap.peek()?.0));
+        entries
+            .min_by_key(|(time, _)| *time)
+            .filter(|(time, _)| now < *time && *time <= now + NEAR_LIMIT)
     }
 
     pub(crate) fn pop_entry(&mut self, now: Instant) -> Option<(Instant, TimerOwner)> {

@@ -12,7 +12,7 @@ use crate::prefetch::prefetch_value;
 use crate::{Instant, PathId};
 
 /// An acknowledgment leaves up to this much earlier if it can share a message with another packet.
-/// A longer period saves no CPU time, and adds stalls (`journal/acknowledgment-delay.md`).
+/// A longer period saves about 3% of the CPU time, but adds stalls (`journal/acknowledgment-delay.md`).
 const EARLY_PERIOD: Duration = Duration::from_millis(12);
 
 /// A connection's slot, and its path. Either may be gone when the group is due.

@@ -28,7 +28,7 @@ use crate::connection::{ConnectionRef, MemoryBudget, Notice, Shared};
 use crate::connection_id::{IdCodec, LOCAL_ID_LENGTH, LocalId};
 use crate::crypto::{TokenKey, derive_key};
 use crate::link::{LinkId, Peer};
-use crate::timer::{TimerOwner, TimerQueue};
+use crate::timer::{Armed, TimerOwner, TimerQueue};
 use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side};
 
 use client::Client;
@@ -56,27 +56,46 @@ impl Core {
 
     /// The next connection whose timer has expired. Links whose timer has are made ready.
     fn pop_expired_connection(&mut self) -> Option<ConnectionHandle> {
-        let (now, timers, links) = (self.shared.now, &mut self.timers, &mut self.shared.links);
         loop {
-            let entry = timers.pop_entry(now)?;
-            match entry.1 {
-                TimerOwner::Connection(slot) => {
-                    if let Some(handle) = self.connections.find_handle(slot)
-                        && let Some(connection) = self.connections.get_mut(handle)
-                        && timers.review_entry(now, entry, &mut connection.registration.timer)
-                    {
-                        return Some(handle);
-                    }
-                }
-                TimerOwner::Link(id) => {
-                    if let Some(link) = links.get_mut(id)
-                        && timers.review_entry(now, entry, &mut link.timer)
-                    {
-                        links.mark_ready(id);
-                    }
-                }
+            let entry = self.timers.pop_entry(self.shared.now)?;
+            match (self.review_timer(entry), entry.1) {
+                (true, TimerOwner::Connection(slot)) => return self.connections.find_handle(slot),
+                (true, TimerOwner::Link(id)) => self.shared.links.mark_ready(id),
+                (false, _) => {}
             }
         }
+    }
+
+    /// Replaces the next timer entries whose deadlines have moved, which saves their wake-ups.
+    fn skip_obsolete_timers(&mut self) {
+        while let Some((time, owner)) = self.timers.peek_upcoming(self.shared.now)
+            && find_timer(&mut self.connections, &mut self.shared, owner)
+                .is_none_or(|armed| armed.deadline() > time)
+            && let Some(entry) = self.timers.pop_entry(time)
+        {
+            self.review_timer(entry);
+        }
+    }
+
+    /// Returns whether the owner of a popped `entry` has reached its deadline.
+    fn review_timer(&mut self, entry: (Instant, TimerOwner)) -> bool {
+        let now = self.shared.now;
+        find_timer(&mut self.connections, &mut self.shared, entry.1)
+            .is_some_and(|armed| self.timers.review_entry(now, entry, armed))
+    }
+}
+
+fn find_timer<'a>(
+    connections: &'a mut ConnectionTable,
+    shared: &'a mut Shared,
+    owner: TimerOwner,
+) -> Option<&'a mut Armed> {
+    match owner {
+        TimerOwner::Connection(slot) => {
+            let handle = connections.find_handle(slot)?;
+            Some(&mut connections.get_mut(handle)?.registration.timer)
+        }
+        TimerOwner::Link(id) => Some(&mut shared.links.get_mut(id)?.timer),
     }
 }
 

@@ -54,6 +54,10 @@ impl Endpoint {
             } else if self.start_waiting_handshake() {
                 None
             } else {
+                // A server wakes up for packets anyway, and its connections are not in the cache.
+                if let Role::Client(_) = self.role {
+                    self.core.skip_obsolete_timers();
+                }
                 self.core.shared.expected_call = self.core.next_deadline();
                 return None;
             };

@@ -16,4 +16,5 @@ mod rescues;
 mod scheduling;
 mod scripted;
 mod spoofing;
+mod timers;
 mod video;
