@@ -119,3 +119,27 @@ queue keeps the scheduler off slower paths, and an outage still leaves a window 
 
 The busy vehicles, with the default deadline, had 4, 6 and 2 gaps past the bound, none of them from an expiry. Higher classes held
 the new link's window, and a rescue moved the stream by 256 bytes a round trip, so one datagram took up to five.
+
+## Video's first packets on a satellite link
+
+Rescues of 1,500 bytes removed the gaps on Wi-Fi, but not on a satellite link that has just started. Its window of 14 kB goes to the
+backlog of higher classes, and video's sixteenth of it is less than one packet a round trip. Each datagram thus waited for a rescue, and
+the first rescue often held one that had already arrived. Video now starts with credit for four packets.
+
+Each row compares two builds that ran side by side on a loaded machine, and counts the gaps past 90% of the bound. The busy vehicles
+have the default deadline and go through handovers. The 90 cameras have `deadline_ms = 1500`, and first use the satellite link after an outage.
+
+| Change | Busy vehicles | Cameras |
+| --- | --- | --- |
+| Repeating the whole rescue instead of 24 bytes | 6 to 10 | 21 to 16 |
+| The credit, on every link that starts | 7 to 0 | 18 to 4 |
+| The credit, on links below 72 kB/s | 4 to 6 | 13 to 0 |
+| **The credit, on links with an RTT of 250 ms or more** (over three times the cases) | 64 to 7 | Not run |
+| The same credit for `bulk` too | 4 to 9 | Not run |
+
+On a separate machine, the chosen variant took the longest gap in 132 busy cases from 1.16 to 0.91 of the bound, and in 66 camera cases from 0.88 to 0.78.
+On every link, the credit also puts video ahead of the feed where the window needs no help, and `cell_rate_fall` failed with it. The rate was
+the wrong condition, probably because a satellite link keeps its estimate from an earlier use.
+
+Some of these runs lost 7 s of video on healthy links, which looked like a new defect of the controller. An older build did the same
+beside them: the machine was saturated, and 30 to 100 ms of scheduling jitter had shrunk a window to 4 kB.
