@@ -250,7 +250,8 @@ Real processes found what the lab's workload lacks:
 | Bulk rescues of 1,500 bytes used up the budget for those datagrams | They have at most 128 bytes |
 | After a handover to satellite, the acknowledgment of duplicate bytes restarted the stall clock, which left one attempt | Such progress is dated one RTT earlier |
 
-The last three rows took a later corpus from 87 to 62 failures of 2,094. Dating progress earlier for streams of small messages too multiplied the packets of an overloaded
+In 32 real runs of handovers, the last three rows cut the UDP gaps above 0.8 of the bound from 70 to 36.
+Dating progress earlier for streams of small messages too multiplied the packets of an overloaded
 gateway: `node_added_beside_a_full_one` failed on 7 of 12 seeds, and on none of 50 once only streams with a backlog did so.
 
 What did not help, and was removed:
