@@ -8,7 +8,7 @@ The verdicts are model-labelled, by a model that wrote none of the code. They co
 
 ## Verdict
 
-At commit ce9175c the review finds **no mismatch**. The rows marked with a letter depend on one of these interpretations;
+At commit e0f8395 the review finds **no mismatch**. The rows marked with a letter depend on one of these interpretations;
 a reader who rejects one should count its rows as mismatches.
 
 | | Interpretation | Basis | What a stricter reader would object to |
