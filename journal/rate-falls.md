@@ -37,7 +37,8 @@ Stalls past the bound in `regressions/cell_rate_fall.toml`, as means of 4 to 16 
 | And a late ACK as the trigger, since a link that still delivers is not suspect | 4.6 |
 | And a rise of the RTT extends the time limit only once a later packet confirms it | 0.25 |
 
-At full size that is 0.25 instead of 184. The time limit was useless there until the last row: the first late sample extended it, while the
+At full size, 184 became 0.25 in eight seeds at fd51e31. At e0f8395, 16 seeds have a mean of 0.94, all in four of them, and none is unavoidable.
+The time limit was useless there until the last row: the first late sample extended it, while the
 simulated queue still drained at the old rate.
 
 On one saturated link that falls to between a twelfth and a thirtieth, with a deep queue and eleven flows on each of eight vehicles:
