@@ -70,3 +70,12 @@ Each freed MiB of the send buffer had woken every blocked writer, and each peeke
 all resume when their class has no backlog, since no further acknowledgment may come. A turn for each packet made the gateway
 wake a task and write to a socket for each 1.4 kB. A fixed turn of 16 KiB would be half a second at 256 kbit/s, so its length
 follows the rate: at most 0.5 ms, and at most what gives every stream four turns a second. Below 20 Mbit/s nothing changes.
+
+## A later slowdown of 5,000 connections
+
+After the changes to rescues, the window and acknowledgments, three alternating runs of each build gave these results. The cause is not traced.
+
+| Build | One connection | 5,000 that all send | Agent's CPU with a feed and video |
+| --- | --- | --- | --- |
+| fd52bed | 334, 398, 381 MB/s | 213, 271, 203 MB/s | 5.0, 4.5, 3.9% |
+| e0f8395 | 461, 510, 565 MB/s | 91, 215, 188 MB/s | 6.3, 4.6, 4.7% |
