@@ -92,6 +92,22 @@ still report a queue by chance, and up to 6% limit `bulk`.
 - With 8 of 24 gateways lost, a vehicle tried one every 800 ms and paused after four. If the first is silent, it now dials six more at once, on one fast link.
 - The timeout now runs from the witness's first authenticated answer, and ends on time instead of at a poll. That gained up to 40 ms in simulation.
 
+## On separate machines
+
+A trial before the last changes, on nodes with 6 vCPUs whose hypervisors took up to a quarter of their time. The manual has the later runs. Validity now takes the lag over all
+packets; earlier runs took the worst share's, which is stricter.
+
+| Scenario | Workers of each node | Valid | Violations | Monitors, all flows back | Remark |
+| --- | --- | --- | --- | --- | --- |
+| `faults_3` | 3 | Yes | 0 | 3.1 s, 22 s | One node took 60,000 connections at 1,100 a second for each worker |
+| `faults_12` | 3 | No | 0 | 2.95 s, 5.8 s | Returning vehicles kept every node below 1.5 times the mean, against 2.4 |
+| `peak` on 24 | 1 | Yes | 0 | 3.4 s, 20 s | Most surviving workers were saturated, and delivered 86% |
+
+The 4.9 s downlink stall of an earlier `faults_3` did not recur in two runs, and its cause stays unknown.
+
+The last build and the first, alternately, with 336 vehicles on one machine: all flows were back after 6.4, 6.1 and 5.0 s against 11.4, 13.5 and 9.2 s, and monitors after 2.5 s
+against 2.6 to 2.8 s. Neither had a stall. With 384 vehicles while that machine was slower, an almost final build had no stall against 10 and 3, but the same goodput of 80 to 87%.
+
 ## Left
 
 - A queue too short to raise the RTT, such as a policer's, is not detected.
