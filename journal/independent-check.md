@@ -2,8 +2,10 @@
 
 The lab's checker and the process tests share authors and code with the product. This check was made by
 a model that wrote none of it, with programs that share no code with it and are not in the repository.
-The results are for a release build of commit fd52bed, with seeds that no earlier build had run.
-**Promises 1, 2 and 4 held. Promise 3 was missed**: once on TCP, by 26 ms, and 14 times on UDP forwards.
+The results are from 96 runs of a release build of commit e0f8395, with new seeds.
+
+**The check is not clean: 7 runs had a miss.** Promises 1, 2 and 4 held. Promise 3's bound held for every path failure and address
+change, and was missed after a steep fall of a link's rate. A restart with 70 forwards on a slow link also takes too long.
 
 ## Method
 
@@ -23,27 +25,40 @@ vehicles it had 256 kbit/s up and 256 to 4,000 down; two of those restricted it 
 
 The client and server verified every byte and recorded each write, read and close. A separate program
 judged the record. A stall violates the bound if it contains 1 s + 3 RTT of a working link while data waits: 1.09, 1.21 or 2.95 s.
-A TCP stall ends with the program's next byte, and a UDP stall with its next whole datagram. With the default deadline, datagrams may be
-lost only around a time without coverage or a node fault. A relay between the emulator and each gateway counted bytes for each address. It could also withhold
-everything from a new address, and send early copies of 30% of the packets from a loopback address of its own.
-
-As controls, the judge reported 380 to 592 stalls and over 1,000 unexpected closes in each of four records whose faults were deleted. It
-also reported a planted truncation, duplicate and missing datagram. With mocks in place of the product, the recorder found one
-flipped bit, and the relay measured a ratio of 3.01.
+A relay between the emulator and each gateway counted bytes for each address. It could also withhold everything from a new address,
+and send early copies of packets from loopback addresses of its own.
 
 | Schedule | Runs | Faults |
 | --- | --- | --- |
-| Paths | 11 | Silent, one-way and crossed failures, stalls, rebinds, removed addresses, 40% loss, a smaller MTU, satellite only, no coverage, a new address that never answers, early copies |
+| Paths | 11 | Silent, one-way and crossed failures, stalls, rebinds, removed addresses, 40% loss, a smaller MTU, a new address that never answers |
 | Churn, handover | 14 | Only one link works, and another replaces it every 3 to 6 s, often at a new address |
-| Satellite | 13 | Falls to satellite. In 56, both regular links lose their downlink 2 to 9 s after an outage of their uplinks |
-| Outages, tunnel | 11 | 2 to 10 s without coverage, after which often only satellite returns; 120 s once |
-| Idle | 1 | 135 s without a fault, and then satellite only |
-| Nodes | 8 | Gateway kill, pause, drain and restart with and without state, also of a sole gateway and during link faults; agent kill, SIGTERM and pause |
-| Upgrade | 2 | Gateways and then agents go from commit cd6e4b1 to this one under load |
+| Satellite, idle | 14 | Falls to satellite, also after an outage of the uplinks, and after 135 s without a fault |
+| Outages | 11 | 2 to 10 s without coverage, after which often only satellite returns; 120 s once |
+| Nodes, upgrade | 10 | Kill, pause, drain and restart of gateways and agents, with and without state; an upgrade from fd52bed under load |
+| Rare cases | 11 | Handovers and outages of 80 quiet vehicles, of eight with 70 forwards on 256 kbit/s, or of six with UDP |
+| Long outages | 3 | 230, 285 and 330 s without coverage |
+| Rate falls, deep queues | 9 | Both regular links fall to 1/4, 1/10 or 1/20 of their rates, with a queue of 200 ms, or of 3 s at the old rate; path faults with 3 s queues |
+| Raced copies | 4 | 30 to 100% of the packets, from a fixed source or a new one every 400 ms, during rebinds and failures |
+| Node and link faults | 5 | A kill, pause or drain 0.05 to 3 s into a link fault; 130 s after a node's return |
+| Certificates | 2 | All are renewed, and three vehicles revoked, under load and link faults |
+| Slow restart | 2 | Four agents with 70 forwards restart on 256 kbit/s |
 
-The 60 runs took 1.5 to 3 minutes each, three at a time on 8-core virtual machines. A 5 ms timer in the recorder lagged by
-over 10 ms in 0.014% of its ticks, and 105 ms at worst; no stall was excused for lag. They carried 9.7 million messages, 2.3 million datagrams and 12,312 files.
-Ten more runs looked for rare cases: four with 80 quiet vehicles, four with eight vehicles of 70 forwards on 256 kbit/s, and two long tunnels.
+The first 60 runs repeat the schedules of the check of fd52bed. Three runs at a time shared an 8-core virtual machine, with qlog on. A 5 ms timer
+in the recorder lagged by over 10 ms in 0.045% of its ticks, and 164 ms at worst; no stall was excused for lag. The runs carried
+13.5 million messages, 3.0 million datagrams and 16,004 files.
+
+### The judge against the promises' text
+
+| Subject | Difference |
+| --- | --- |
+| UDP | Stricter. A stall ends with a whole datagram, not a stream's next bytes, and a gap counts even if its datagrams expired. With the default deadline, any loss while a link works is reported |
+| New connections | Stricter. The bound applies to the first byte and to the end of file |
+| Node faults | New connections and UDP are excused for 15 s after a node stops, and for 10 s after its return. No promise bounds that time |
+| Amplification | Weaker. The relay cannot decrypt, so an address counts as validated once its link sends a packet a round trip after the first one forwarded to it. Withheld and copying addresses never count as validated |
+
+Ten controls alter a real record. The judge reports a 1.10 s stall and not one of 1.08 s, a truncation, a duplicate and a missing datagram, a false receipt,
+an unreported crash, a ratio of 3.001 and a late packet to a copying address. With the faults deleted it reports 716 stalls. With mocks
+in place of the product, the recorder found one flipped bit, and the relay measured a ratio of 3.01.
 
 ## Promises and verdicts
 
@@ -51,73 +66,102 @@ Ten more runs looked for rare cases: four with 80 quiet vehicles, four with eigh
 | --- | --- |
 | 1. Bytes arrive in order, once and unaltered, or the connection fails | Held. No clean end of file followed a truncation |
 | 2. Saved means stored | Held. Each file was in the store, identical, at its receipt or its removal from the spool. A 400 MiB file survived six kills. A full store and a truncated source gave no receipt |
-| 2. A crash is visible, and nothing resumes silently | Held: resets at both ends, at most 8.8 s after a gateway's kill and 8.5 s after an agent's |
-| 3. A connection survives while a path works, and through a tunnel | Held: no close without a crash, a stop, a drain, or a pause of its gateway for over 2 s |
-| 3. Delivery resumes within 1 s + 3 RTT, in both directions and when idle | **Missed**; see below. Apart from the vehicle with 70 forwards on 256 kbit/s, the worst TCP stall was 0.88 of the bound |
-| 4. At most three times the bytes to an unvalidated address | Held: the highest ratio was 3.000, over 12,127 addresses and 135 copying ones |
+| 2. A crash is visible, and nothing resumes silently | Held: resets at both ends within 8.7 s, and 13.5 s during link faults |
+| 3. A connection survives while a path works, and through a tunnel | Held: no established connection closed without a node fault, a revocation or the idle timeout. [The random schedules](../docs/promises.md#known-violations) found a false failover that these runs did not |
+| 3. Delivery resumes within 1 s + 3 RTT after a path fails or changes address | Held, with little margin. The worst TCP stall was 0.995 of the bound with 70 forwards on 256 kbit/s and 0.90 otherwise, and the worst UDP gap 0.96 |
+| 3. The same bound when a link's rate falls | **Missed**; see below |
+| 4. At most three times the bytes to an unvalidated address | Held: the highest ratio was 3.000, over 21,356 addresses and 3,389 copying ones |
 | 4. Spoofed packets move nothing | Held: delivery continued, and a copying address got nothing later than 3.2 s after its last copy |
-| The idle timeout is 5 minutes | Held: 285 s without coverage closed nothing, and 330 s reset both ends |
+| The idle timeout is 5 minutes | 230 and 285 s without coverage closed nothing, and 330 s reset both ends, **some 1.4 s early** |
 | A metered link carries only its classes | Held |
 | Draining: `/readyz` fails, old connections last until the timeout, exit status 0 | Held, also between the two versions |
+| Rotation closes nothing, and revocation applies within a second | Held |
 | UDP datagrams of 0 to 65,507 bytes arrive whole, once and in order for each source port | Held |
-| The default UDP deadline covers a failover to satellite | Held in 340 handovers and 318 falls. **One reply was lost** after an outage |
+| The default UDP deadline covers a failover to satellite | Held. **Two replies were lost** after an outage |
 | Limits: 8,192 connections, 1,024 UDP sources, their idle time, 16 links, name lengths, a file over 64 GiB, connections and buffered bytes of an identity | Held. On a single forward, connection 8,193 gets its reset only after 5 s |
 | Half-close, backpressure, paused readers, resets, unknown service, 15 s wait without a gateway | Held |
-| Name collisions, spool files that are open or temporary, configuration errors | Held |
-| SIGHUP, the PROXY header, revocation within a second, HTTP paths | Held |
-| The commands of `getting-started.md` | Work as written; `cargo install` was replaced by a local build |
+| Name collisions, spool files that are open or temporary, configuration errors, SIGHUP, the PROXY header, HTTP paths | Held |
+| The commands of `getting-started.md` | Work, with a local build in place of `cargo install`. The ffmpeg step ran only on c110776 |
 
-Not checked: the Debian package and systemd units, routing and `interface` links, AF_XDP, S3, power loss, an overloaded gateway, a standby link's
+Not checked: the Debian package and systemd units, routing and `interface` links, AF_XDP, S3, power loss, an overloaded gateway, shared cells, a standby link's
 data volume, the limits on handshakes, queued datagrams and protocol state, the library's API, interoperability, and all capacity figures.
 
 ## The misses
 
-A case is one vehicle in one fault. 48 of the 60 runs had no miss, and none had one on TCP; the first row comes from the additional runs.
+A case is one vehicle in one fault; for rate falls, one busy vehicle.
 
-| Flow | When | Size | Cases |
-| --- | --- | --- | --- |
-| TCP, 70 forwards on 256 kbit/s | Only satellite returns after an outage | 2.98 s | 1 of 414 |
-| UDP, default deadline | Satellite returns after an outage, or as the last other link fails | 2.96 to 3.45 s | 4 of 464 |
-| UDP, default deadline | Wi-Fi returns as satellite fails | 1.093 and 1.33 s, against 1.09 s | 2 of about 100 |
-| UDP, default deadline | 3.2 s after satellite returned from a 6.8 s stall of all links | One reply lost | 1 of 124 |
-| UDP, `deadline_ms = 1500` | Satellite returns after an outage, or as the last other link fails | No reply for 3.0 to 4.8 s | 8 of 232 |
+| When | What happens | Cases |
+| --- | --- | --- |
+| A saturated link with a 3 s queue falls to a twentieth of its rate | TCP stalls of up to 2.31 s against 1.21 s, once 1.63 s on the `realtime` feed. UDP gaps of up to 3.46 s; one fall to a tenth passed the bound on UDP too | TCP: 11 of 15 |
+| The same fall with a 200 ms queue | A UDP gap of 1.35 s against 1.21 s | 1 of 21 |
+| An agent with 70 forwards restarts on a 256 kbit/s satellite uplink | The feed is live within 3.3 s, but the last forward needs over 17 s. With a 256 kbit/s downlink some need over 30 s, so 13 TCP connections got the reset that follows a 15 s wait | 16 of 16; resets in 5 of 8 |
+| Only satellite returns after a 6 s outage | Two UDP replies were dropped, 2.7 s old, behind a backlog that reached the 10 s deadline | Once |
+| No coverage for 330 s | The gateway closed connections from 298.6 s on, before the documented 5 minutes | 5 of 80 connections closed over 1 s early |
 
-These runs had no qlog, so the cases themselves were not traced. On earlier builds, the first kind came with an uplink full of rescues and
-acknowledgments; four commits earlier it reached 3.11 s. In one case of the last kind, the stream expired and its
-successor's first packet was lost. Promise 3 exempts expired datagrams, but the judge counts these gaps because newer ones were sent throughout.
+When cellular falls to 250 kbit/s, the 50 kB that were in flight take 1.6 s, which no reaction can shorten. The flight then grows to 70 to 80 kB.
+While that queue drains, video advances only by rescues, often of 24 bytes, so a datagram takes several round trips. After the restart, streams and
+handshakes together fill the downlink. The lost replies were not traced in qlog; their cause is inferred from the record. The early closes fit an idle timer
+that runs from a connection's own last packet, up to 4 s before the outage.
+
+On fd52bed, 12 of the same 60 schedules had a miss; now one has, with the lost replies. The margin on satellite is still small:
+32 handover runs by the author of e391dfa, just before this commit, had two UDP gaps past the bound.
 
 ## Found on earlier builds
 
-Causes were traced by merging both sides' qlog on the judge's clock. The two rows about lost datagrams also reflect the default
-deadline, which stalls now extend to 10 s.
+Causes were traced by merging both sides' qlog on the judge's clock, in five sweeps of 36 runs and in smaller ones.
 
-| Symptom | Cause | On fd52bed |
+| Symptom | Cause | Fixed in |
 | --- | --- | --- |
-| A downlink failure after an uplink outage stalled UDP for up to 9 s and TCP for 5.4 s, in 7 of 12 runs | An idle connection repeated an ACK frame 14 s late, which became an RTT sample. The dead link's probe timeout grew to 16 s, so the backup carried only rescues | None in 56 falls |
-| 3 to 6 s of datagrams lost in 44 of about 220 handovers to satellite | Five stalled streams started the rescue throttle, at less than the video's rate. A threshold of 16 alone took 11 of 44 cases to 1 | None in 340 |
-| UDP stalled for up to 1.6 s when a regular link replaced satellite, in about 1 of 8 cases | Bytes in flight on the dead link waited for its timer, and rescues filled the gap at 256 bytes in 150 ms | 2 cases |
-| 3 s of datagrams lost at 40% loss on one of two links, in 7 of about 130 cases | The other link's window had fallen from 141 to 6 kB, and grew by 35% a second | None in 234 |
-| 70 forwards stalled for up to 3.08 s in 7 of 40 returns of satellite, and once for 5.1 s | A lost announcement was repeated up to 720 ms later, and the gateway's answer carried no stream bytes | 1 of 414 |
-| A quiet vehicle waited 1.4 s in 3 of 880 returns of Wi-Fi | The gateway probed once for each of the agent's probes, 600 ms apart, so two losses passed the bound | None in 4,640 |
-| A quiet vehicle waited up to 3.18 s in 5 of about 2,000 handovers to satellite | A link that left standby still counted as healthy, and its second probe came after 600 ms | None in 3,600 |
-| With `deadline_ms = 1500`, no reply arrived while on satellite | A regression of the new deadline: repeated datagrams expired again within a round trip. Found and fixed by its author | The last row of the misses |
-| A connection opened in an outage waited up to 4 s, in 20 of 48 returns of satellite | A regression: rescues shrank to 24 bytes, so the 53-byte request took three round trips. The transport's bound held for each | None in 124 |
+| UDP gaps of up to 1.6 s when Wi-Fi replaced satellite | A queued second retransmission left on the dead link after the handover, and cancelled the pending one | f0f3597 |
+| UDP gaps of up to 3.2 s on satellite | Rescues repeated the same 256 bytes for a round trip | f0f3597, e391dfa |
+| UDP gaps of 2.4 s in 9 of 9 falls of the only link to 250 kbit/s | Long and short rescues alternated across two paths, so the dead one got every long one | f0f3597 |
+| 70 forwards on 256 kbit/s stalled for 2.95 s | Rescues and their acknowledgments overflowed the queue. Half of the bytes carried no stream data | f0f3597 |
+| The feed of such a vehicle stalled for 3.04 s | Both its rescues held bytes that the reader had, and its next packet was lost | f0f3597 |
+| A half-close waited 3.6 s against 1.21 s | A FIN was never rescued | f0f3597 |
+| With `deadline_ms = 1500`, no reply for 4.3 s | An expiry of the uplink discarded the replies too, and one loss caused the next expiry | e1f85bf |
+| TCP stalls of 4.9 s after a rate fall | The ACKs' delay doubled the window. Capping that term alone took the flight from 189 to 95 kB, and the stall to 2.7 s | 9a278c5 |
+| The feed stalled for 1.19 s with raced copies from changing sources | The genuine address was repeatedly evicted from the candidates | f419952 |
+| A revoked vehicle was served for up to 2 s | Credentials were checked once a second, and a handshake could span a check | db9a801 |
+| 341 resets in 12 slow restarts | Handshakes overflowed the link and timed out | Partly: 13 in 16, half of them with a faster downlink |
+| A regression: 63 UDP gaps in 12 runs, against 10 before | The window grew more slowly at a new address. It was not bisected | f0f3597 left 3; c110776 |
+| A regression: `bulk` stalled for up to 3.2 s in 5 of about 400 handovers | The acknowledgment of bytes that the reader already had restarted the stall timer | e391dfa |
 
-The two faults of quiet vehicles appeared at most once in a sweep of 30 runs. Runs with 80 such vehicles showed them in a few minutes.
+Before fd52bed:
 
-The check's own wrong guesses: `bulk` bytes seemed undelivered, but 10 MB were still in socket buffers 7 s after the last write, so the
-recorder now waits for up to 40 s. The first schedules, with one satellite rate and fixed fault lengths, did not reproduce the first row above. With 80
-agents in one namespace, restoring 240 addresses delayed the recorder itself by 0.7 s, so those runs no longer remove addresses.
+| Symptom | Cause |
+| --- | --- |
+| A downlink failure after an uplink outage stalled UDP for up to 9 s and TCP for 5.4 s, in 7 of 12 runs | An idle connection repeated an ACK frame 14 s late, which became an RTT sample. The dead link's probe timeout grew to 16 s, so the backup carried only rescues |
+| 3 to 6 s of datagrams lost in 44 of about 220 handovers to satellite | Five stalled streams started the rescue throttle, at less than the video's rate. A threshold of 16 alone took 11 of 44 cases to 1 |
+| UDP stalled for up to 1.6 s when a regular link replaced satellite, in about 1 of 8 cases | Bytes in flight on the dead link waited for its timer, and rescues filled the gap at 256 bytes in 150 ms |
+| 3 s of datagrams lost at 40% loss on one of two links, in 7 of about 130 cases | The other link's window had fallen from 141 to 6 kB, and grew by 35% a second |
+| 70 forwards stalled for up to 3.08 s in 7 of 40 returns of satellite, and once for 5.1 s | A lost announcement was repeated up to 720 ms later, and the gateway's answer carried no stream bytes |
+| A quiet vehicle waited 1.4 s in 3 of 880 returns of Wi-Fi | The gateway probed once for each of the agent's probes, 600 ms apart, so two losses passed the bound |
+| A quiet vehicle waited up to 3.18 s in 5 of about 2,000 handovers to satellite | A link that left standby still counted as healthy, and its second probe came after 600 ms |
+| With `deadline_ms = 1500`, no reply arrived while on satellite | A regression of the new deadline: repeated datagrams expired again within a round trip. Found and fixed by its author |
+| A connection opened in an outage waited up to 4 s, in 20 of 48 returns of satellite | A regression: rescues shrank to 24 bytes, so the 53-byte request took three round trips. The transport's bound held for each |
+
+The faults of quiet vehicles appeared at most once in 30 runs. Runs with 80 such vehicles showed them in a few minutes.
+
+### The check's own errors
+
+- The relay reported a ratio of 93. The PATH_RESPONSE had come from a later address, which validates the first (RFC 9000 section 8.2.3).
+- The judge expected a new connection to leave a draining node while no link could carry its class.
+- The control for a missing datagram once passed, because it chose the flow that may lose datagrams.
+- Idle connections were expected to close after 200 s without coverage, since they send a PING only every 100 s. They survived 80 s of silence and a 230 s outage.
+- `bulk` bytes seemed undelivered while 10 MB were still in socket buffers, so the recorder waits for up to 40 s.
 
 ## Changed checks
 
-| Change since cd6e4b1 | As strict as before, and as the scenario format? |
+Every change since fd52bed's check that removed lines from a test, a scenario or the checker was read. These alter what is accepted:
+
+| Change | Verdict |
 | --- | --- |
-| Unread video frames are a stall unless resets arrive (8807301, d00fb7b) | Stricter. A reset still excuses all earlier unread frames, and one without a header does so for each video flow of its connection |
-| The sweep of link pairs asserts 97% for every pair (5cf4b21) | Stricter than 29 pairs below it. A pair that fails with one seed is judged on 16, so a single seed no longer has a floor of 80% |
-| An unlimited upload keeps writing while its connection is idle (1dec795) | Yes: it adds load. It removed 41 of 188 failures without a change to the product, so counts before and after differ in meaning |
-| Random schedules gain opposite outages and a busy worker (a0f276b) | Yes, additions only |
-| Generators run ahead, and verify content in one pass (6fc87e6, da871f2) | Yes. Every byte is still compared |
-| The spool test ignores `.trenza-synced` (264a3f9) | Yes, with the same thresholds |
-| The delay limit after a link's rate falls is 100 ms, not 150 (a94d7e0) | Stricter. Its 85% utilization is reported to have been lowered before its first commit, which history cannot show |
-| A backlog does not delay retransmissions (12bc1b5) | Stricter: equal ages, and the same bound |
+| On several hosts, generator lag is the p99.9 of all packets, not of the worst share (92cfc28) | Looser, and as the scenario format defines it. Earlier counts of valid runs are not comparable |
+| A stateless reset after a reassignment counts for the address's previous holder (3a2c6fb, 4ba5c57) | Looser, but only by one reset for each unanswered packet of that holder |
+| A busy worker's acknowledgments are bounded by 75 ms, not 25 (fce3b60) | Follows the delay that is now negotiated, and also forbids retransmissions |
+| Load shedding is expected after four rounds, not three (ae24db5) | Follows a deliberate change of the mechanism |
+| Tests of connection ID limits and reuse (b72a8ac, edca3d1) | The old test required a reuse that RFC 9000 section 9.5 forbids |
+| The rescue queue's unit tests (f0f3597) | Replaced with the mechanism |
+| Two queue tests are replaced (2fd0cb6) | Both still passed when restored |
+| `unavoidable_violation_count` and `recovery_bound_ratio` (6adb96f, a14f89a) | Additions. An unavoidable violation still fails its schedule |
+| Failover times (41f25e4, 2c5e09d) | Stricter |
