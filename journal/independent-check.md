@@ -95,7 +95,7 @@ A case is one vehicle in one fault; for rate falls, one busy vehicle.
 | A saturated link with a 3 s queue falls to a twentieth of its rate | TCP stalls of up to 2.31 s against 1.21 s, once 1.63 s on the `realtime` feed. UDP gaps of up to 3.46 s; one fall to a tenth passed the bound on UDP too | TCP: 11 of 15 |
 | The same fall with a 200 ms queue | A UDP gap of 1.35 s against 1.21 s | 1 of 21 |
 | An agent with 70 forwards restarts on a 256 kbit/s satellite uplink | The feed is live within 3.3 s, but the last forward needs over 17 s. With a 256 kbit/s downlink some need over 30 s, so 13 TCP connections got the reset that follows a 15 s wait | 16 of 16; resets in 5 of 8 |
-| Only satellite returns after a 6 s outage | Two UDP replies were dropped, 2.7 s old, behind a backlog that reached the 10 s deadline | Once |
+| Only satellite returns after a 6 s outage | Two UDP replies were dropped behind a backlog that reached the 10 s deadline | Once |
 | No coverage for 330 s | The gateway closed connections from 298.6 s on, before the documented 5 minutes | 5 of 80 connections closed over 1 s early |
 
 When cellular falls to 250 kbit/s, the 50 kB that were in flight take 1.6 s, which no reaction can shorten. The flight then grows to 70 to 80 kB.
