@@ -98,7 +98,7 @@ flow threw fresh data away.
 | The deadline applied to the acknowledgment | The first reset came 0.12 s after its datagram had been delivered |
 | A new stream expired before a loss could be repaired | It lived for 1.3 s; a lost first packet is acknowledged after 1.35 s |
 | Streams were opened during an outage | The link returned to four resets, and to streams that lived for 0.2 s |
-| After STOP_SENDING, the transport acknowledges what it discards, as well as what is still unread | The gateway forgot a reply that the agent had not delivered. This one is inferred from the code, and from losses just at an expiry |
+| After STOP_SENDING, the transport acknowledges what it discards, as well as what is still unread | Not seen. By the code, the gateway could forget a reply that the agent had not delivered |
 
 Each direction now has its own streams, so a receiver never abandons data. The expiry waits one round trip for the
 acknowledgment, and three after a stream's start. No stream starts while no link works.
@@ -143,3 +143,12 @@ the wrong condition, probably because a satellite link keeps its estimate from a
 
 Some of these runs lost 7 s of video on healthy links, which looked like a new defect of the controller. An older build did the same
 beside them: the machine was saturated, and 30 to 100 ms of scheduling jitter had shrunk a window to 4 kB.
+
+## What is left
+
+With all of these changes, 53 changes to a satellite link alone gave no gap past 0.86 of the bound, in 159 busy cases and 318 camera cases.
+
+Two replies were still lost, so blaming STOP_SENDING for the single lost replies was probably a wrong guess. After an outage of 4.3 s,
+video got about three datagrams a second on the satellite link, in each direction, for 4.5 s. The oldest reply reached the limit of 10 s. That
+expiry dropped everything older than 3 s, including two replies that were 3.6 s old and had been sent after the link returned. Keeping
+all that have a quarter of the 10 s left would save them, but leave the flow 7.5 s behind after every long outage. That was not tried.
