@@ -78,3 +78,17 @@ decay each lost ACK stopped the sender, and the feed's p99.9 queue passed 8 ms i
 In 200 runs on an idle machine, one took 443 ms and the rest at most 94 ms. On a loaded machine, 2 of 80 took over 500 ms; the seed of the slower one gave
 about 75 ms in four later runs. The figure counts any 100 ms with under 90% of the rate, so one thread that is descheduled for over 10 ms would explain it.
 That was not proved with a trace.
+
+At e0f8395, six virtual machines ran the same 50 seeds of R1 with `--jobs 5`. No seed took over 150 ms on two of them, and most slow runs were on the one with the most steal time:
+
+| Stack | Steal time, s | Median, ms | Runs over 150 ms |
+| --- | --- | --- | --- |
+| Library | 26 | 75.3 | 0 |
+| Library | 46 | 75.6 | 2 |
+| Agent | 75 | 75.7 | 0 |
+| Agent | 92 | 77.3 | 1 |
+| Agent | 132 | 77.0 | 1 |
+| Library | 239 | 79.8 | 11 |
+
+None of 250 runs of R1-port on five other machines was slow. With `--jobs 10` on the last machine of the table, the emulator lagged and 24 of the library's 50 runs of R1 were slow,
+five of them until the run ended.
