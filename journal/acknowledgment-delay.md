@@ -51,3 +51,15 @@ instead of 12 before the sender stopped, presumably because the first link did n
 | **12 ms; 12 ms** | 494 | 16,000 | 0.538, 0.563 |
 
 The shorter period does cost messages: 10,900 a second instead of 8,500, or about 3% of a worker, which these two runs could not resolve.
+
+## Result
+
+Commits 77b334b and e0f8395 at the same time, one worker each, so with every other change between them:
+
+| Load | Node's cores before | After | Packets/s sent |
+| --- | --- | --- | --- |
+| `peak`, 160 vehicles | 0.473, 0.496, 0.491 | 0.454, 0.476, 0.476 | 22,000 to 16,000 |
+| `peak_uniform`, 120 vehicles | 0.531, 0.484, 0.339 | 0.548, 0.488, 0.367 | 69,400 to 65,000 |
+
+`peak` gains 4%, of the 11% that the variant with more stalls had reached. `peak_uniform` loses 1 to 8% at the node, which sends 9% more messages, and its clients gain 6%.
+The aim of 4 µs for each packet was missed: receiving and decrypting alone take a third of today's 5.
