@@ -266,7 +266,25 @@ The throttle has a price on the recorded cellular traces, whose links resume oft
 
 ## What is left
 
-`docs/promises.md` has the current count.
+The table includes the changes of the same days to the congestion controller and path validation. The later schedules also have shared cells.
+
+| Seeds | Failed | Stall / bound: p99 | p99.9 | Maximum |
+| --- | --- | --- | --- | --- |
+| 1,000,000 to 1,029,999, before the deadline queue | 13 | 0.669 | 0.884 | 3.38 |
+| The same, which guided the design, after it | 4 | 0.651 | 0.833 | 1.76 |
+| 3,000,000 to 3,099,999, which guided nothing | 24 | 0.646 | 0.837 | 3.78 |
+
+The failures fell from 45 to 24 of 100,000, but the margin grew by only a twentieth of the bound. `explore --count 1 --first-seed SEED` replays one.
+
+| Cause | Seeds |
+| --- | --- |
+| A queue that no reaction avoids | 3008638, 3013286, 3030146, 3051784, 3073093 |
+| Another queue of about a second or more, often in the acknowledgments' direction | 3008736, 3017204, 3017664, 3019578, 3020011, 3044216, 3046453, 3070751, 3076079, 3081442, 3099200 |
+| 75 flows resume together | 3005294, 3010793, 3070256, 3077489, 3087316, 3091022 |
+| A slow first connection | 3030659 |
+| A witness's timeout is backdated by an RTT sample that includes a link stall | 3043841 |
+
+On 16 seeds each, `regressions/challenges_released_by_a_stall.toml` fails twice and `cell_rate_fall.toml` once. The other 44 without a packet limit pass on all.
 
 **A queue that no sender can avoid.** A sender that fills a link of rate R has R × RTT in flight, and learns of a change one round trip late. If the
 rate falls to r, those bytes take R × RTT / r to drain. In seed 596285, the rate falls from 8 to 1 Mbit/s with an RTT of 280 ms and then 82 ms: 225 KB are
