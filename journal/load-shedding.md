@@ -90,7 +90,8 @@ still report a queue by chance, and up to 6% limit `bulk`.
 - The slowest monitor needed 0.5 s after the verdict, for a handshake that lost a packet. The witness is already a connection to the right gateway, so it
   now becomes the first `realtime` one.
 - With 8 of 24 gateways lost, a vehicle tried one every 800 ms and paused after four. If the first is silent, it now dials six more at once, on one fast link.
-- The timeout now runs from the witness's first authenticated answer, and ends on time instead of at a poll. That gained up to 40 ms in simulation.
+- The timeout now ends on time instead of at a poll. Starting it one minimum RTT before the witness's confirmation gained up to 40 ms more, and was wrong: after a stall
+  that RTT was 1.4 s, and a paused node was given up (1 of 100,000 schedules). The published reconnect times include that gain.
 
 ## On separate machines
 

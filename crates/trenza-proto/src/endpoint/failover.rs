@@ -153,13 +153,13 @@ impl Client {
 
     pub(super) fn on_witness_connected(
         &mut self,
-        answer_time: Instant,
+        now: Instant,
         silent: PeerId,
         handle: ConnectionHandle,
     ) {
         if let Some(monitor) = &mut self.gateways[silent].monitor {
             monitor.witness = Some(handle);
-            monitor.witness_since = answer_time;
+            monitor.witness_since = now;
         }
     }
 

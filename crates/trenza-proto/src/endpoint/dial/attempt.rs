@@ -148,15 +148,13 @@ impl Client {
         {
             self.gateways[attempt.gateway].avoid_until = core.shared.now + AVOIDANCE_PERIOD;
         }
-        let (links, mut answer_time) = (&core.shared.links, core.shared.now);
+        let links = &core.shared.links;
         if let Some(attempt) = dial
             .attempts
             .iter()
             .find(|attempt| attempt.handle == handle)
             && let Some(link) = links.find(gateway, attempt.route)
         {
-            // The gateway authenticated itself at least a round trip before this confirmation.
-            answer_time = answer_time - links[link].rtt.min();
             self.dials
                 .window
                 .on_completed(core.shared.now - attempt.start_time, &links[link]);
@@ -167,7 +165,7 @@ impl Client {
         };
         match dial.purpose {
             Purpose::StartNotice(_) => connection.keep_single_path(),
-            Purpose::Witness(silent) => self.on_witness_connected(answer_time, silent, handle),
+            Purpose::Witness(silent) => self.on_witness_connected(core.shared.now, silent, handle),
             Purpose::Application => {
                 self.preferred = gateway;
                 connection.registration.is_held = true;
