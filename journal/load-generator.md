@@ -125,8 +125,14 @@ each block ran alternately; the protocol code differs between blocks.
 
 ## Outcome
 
-`nat_reboot.toml` is valid at full size. `peak.toml` is not: it would need 26 vCPUs for the generator and 13 for
-the backend. `sendmmsg` with the receive softirq costs 7 us for each packet, and the client's protocol code
-about 6. By the profile, a packet socket in a user namespace would save 2.4 us, so no single step reaches
-the 11 us that 32 vCPUs allow. Not tried: that socket,
-and integer time in the scheduler and the timers, where `Duration` arithmetic is about 5%.
+`nat_reboot.toml` is valid at full size, and `peak.toml` only just. Three alternating full-size runs on an idle 32-vCPU Zen 3 machine, with 6 workers for each node.
+The transport differs between the two builds too.
+
+| | Generator cores | Backend cores | Lag p99.9, ms | Stalls past the bound |
+| --- | --- | --- | --- | --- |
+| Third version | 21.6, 22.4, 22.4 | 9.6, 9.0, 9.1 | 257, 173, 183 | 6,175, 36, 59 |
+| Fourth version, with `--tun` | 20.9, 19.6, 21.0 | 10.3, 9.8, 10.2 | 71, 8.3, 72 | 0, 0, 14 |
+
+With all 32 vCPUs busy, a packet costs more than on 8. `peak_uniform.toml` at 0.6 fills the machine: the lag reached 0.9 s, and 7% of the load was delivered in time.
+`nat_reboot.toml` now has 392,000 uplink packets a second instead of 263,000. A small simulation shows 7% of that rise; the rest is not traced.
+The longer acknowledgment delay of a busy worker is the first suspect.

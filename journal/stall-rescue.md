@@ -282,7 +282,7 @@ The failures fell from 45 to 24 of 100,000, but the margin grew by only a twenti
 | Another queue of about a second or more, often in the acknowledgments' direction | 3008736, 3017204, 3017664, 3019578, 3020011, 3044216, 3046453, 3070751, 3076079, 3081442, 3099200 |
 | 75 flows resume together | 3005294, 3010793, 3070256, 3077489, 3087316, 3091022 |
 | A slow first connection | 3030659 |
-| A witness's timeout is backdated by an RTT sample that includes a link stall | 3043841 |
+| A witness's timeout is backdated by an RTT sample that includes a link stall. Fixed after this run | 3043841 |
 
 On 16 seeds each, `regressions/challenges_released_by_a_stall.toml` fails twice and `cell_rate_fall.toml` once. The other 44 without a packet limit pass on all.
 
