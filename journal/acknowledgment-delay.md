@@ -63,3 +63,9 @@ Commits 77b334b and e0f8395 at the same time, one worker each, so with every oth
 
 `peak` gains 4%, of the 11% that the variant with more stalls had reached. `peak_uniform` loses 1 to 8% at the node, which sends 9% more messages, and its clients gain 6%.
 The aim of 4 µs for each packet was missed: receiving and decrypting alone take a third of today's 5.
+
+## Probes after each command
+
+The full-size `nat_reboot` rose from 263,000 to 392,000 uplink packets a second. A busy worker asked for an immediate ACK of each message on an only link, and a client takes that
+request for a rescue and probes for 1.2 s. Each rule had been measured without the other, and a small simulation has no busy worker. A server now makes no request for a message
+that is alone in flight. For 600 vehicles that only receive commands, uplink packets fell from 4,500 to 1,340 a second. With 5% loss, rebindings and outages, their worst stall rose from 0.62 to 0.71 of the bound.
