@@ -79,3 +79,6 @@ After the changes to rescues, the window and acknowledgments, three alternating 
 | --- | --- | --- | --- |
 | fd52bed | 334, 398, 381 MB/s | 213, 271, 203 MB/s | 5.0, 4.5, 3.9% |
 | e0f8395 | 461, 510, 565 MB/s | 91, 215, 188 MB/s | 6.3, 4.6, 4.7% |
+
+Two later runs of the same code on a 32-vCPU machine gave 287 and 251 MB/s with a flat profile, so the slowdown may have been the host's.
+A third stopped at the test's memory limit: the agent held 33 MiB with 5,000 idle connections, against 30 and 31 in the others.
