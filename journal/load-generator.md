@@ -134,5 +134,4 @@ The transport differs between the two builds too.
 | Fourth version, with `--tun` | 20.9, 19.6, 21.0 | 10.3, 9.8, 10.2 | 71, 8.3, 72 | 0, 0, 14 |
 
 With all 32 vCPUs busy, a packet costs more than on 8. `peak_uniform.toml` at 0.6 fills the machine: the lag reached 0.9 s, and 7% of the load was delivered in time.
-`nat_reboot.toml` now has 392,000 uplink packets a second instead of 263,000. A small simulation shows 7% of that rise; the rest is not traced.
-The longer acknowledgment delay of a busy worker is the first suspect.
+The full-size `nat_reboot.toml` also showed [needless probes](acknowledgment-delay.md#probes-after-each-command).
