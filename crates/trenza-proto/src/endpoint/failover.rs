@@ -47,10 +47,6 @@ pub(super) struct FailoverMonitor {
     end_time: Instant,
 }
 
-fn list_links(links: &Links, gateway: PeerId) -> impl Iterator<Item = &Link> {
-    links.peers[gateway].links.iter().map(|id| &links[*id])
-}
-
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_monitors(&mut self, core: &mut Core) -> Instant {
@@ -71,7 +67,8 @@ impl Client {
 
     fn advance_monitor(&mut self, core: &mut Core, gateway: PeerId) {
         let (now, links) = (core.shared.now, &core.shared.links);
-        let last_activity = list_links(links, gateway)
+        let last_activity = links
+            .list_peer_links(gateway)
             .map(|link| link.health.last_received() - link.rtt.min() / 2)
             .max()
             .unwrap_or_default();
@@ -190,7 +187,8 @@ impl Client {
 /// link has received a packet since they stopped.
 fn is_gateway_silent(core: &Core, gateway: PeerId, last_activity: Instant) -> bool {
     let links = &core.shared.links;
-    let last_failure = list_links(links, gateway)
+    let last_failure = links
+        .list_peer_links(gateway)
         .filter(|link| link.health.state() == LinkHealth::Failed)
         .map(|link| link.health.unhealthy_since())
         .max();
@@ -204,7 +202,7 @@ fn is_gateway_silent(core: &Core, gateway: PeerId, last_activity: Instant) -> bo
             .is_some_and(|connection| connection.registration.is_held)
     };
     !links.peers[gateway].links.is_empty()
-        && list_links(links, gateway).all(is_disproved)
+        && links.list_peer_links(gateway).all(is_disproved)
         && links.peers[gateway].members.iter().any(is_held)
 }
 
@@ -216,7 +214,8 @@ impl FailoverMonitor {
                 && now - link.health.latest_round_trip()
                     < WITNESS_FRESHNESS + 2 * link.rtt.smoothed()
         };
-        let Some(link) = list_links(links, gateway)
+        let Some(link) = links
+            .list_peer_links(gateway)
             .filter(is_answering)
             .min_by_key(|link| link.rtt.smoothed())
         else {

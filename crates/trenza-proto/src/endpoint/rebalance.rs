@@ -51,9 +51,9 @@ impl Client {
 
     fn may_move(&self, core: &Core) -> bool {
         let links = &core.shared.links;
-        let has_regular_link = links.peers[self.preferred].links.iter().any(|link| {
-            !links[*link].policy.backup && links[*link].health.state() == LinkHealth::Healthy
-        });
+        let has_regular_link = links
+            .list_peer_links(self.preferred)
+            .any(|link| !link.policy.backup && link.health.state() == LinkHealth::Healthy);
         let mut registrations = core
             .connections
             .iter()
@@ -66,10 +66,9 @@ impl Client {
     /// `gateway` has completed a handshake and acknowledged a packet.
     pub(super) fn return_to_gateway(&mut self, core: &mut Core, gateway: PeerId) {
         let (now, links) = (core.shared.now, &core.shared.links);
-        let has_headroom = links.peers[gateway]
-            .links
-            .iter()
-            .all(|link| !links[*link].overload.lasts_beyond(now));
+        let has_headroom = links
+            .list_peer_links(gateway)
+            .all(|link| !link.overload.lasts_beyond(now));
         if self
             .rebalancing
             .target

@@ -59,6 +59,10 @@ impl Links {
         id
     }
 
+    pub(crate) fn list_peer_links(&self, peer: PeerId) -> impl Iterator<Item = &Link> + Clone {
+        self.peers[peer].links.iter().map(|id| &self[*id])
+    }
+
     pub(crate) fn find(&self, peer: PeerId, route: Route) -> Option<LinkId> {
         self.by_route.get(&(peer, route)).copied()
     }

@@ -273,10 +273,8 @@ impl Client {
         let Some(gateway) = self.order_gateways(core.shared.now).first().copied() else {
             return 1;
         };
-        let healthy = links.peers[gateway]
-            .links
-            .iter()
-            .map(|id| &links[*id])
+        let healthy = links
+            .list_peer_links(gateway)
             .filter(|link| link.is_working() && link.policy.classes.contains(class));
         let best = healthy.min_by_key(|link| (link.policy.backup, link.rtt.min()));
         best.filter(|link| !link.overload.is_severe(core.shared.now))

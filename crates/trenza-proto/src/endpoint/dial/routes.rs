@@ -57,10 +57,7 @@ impl Client {
         let links = &core.shared.links;
         let is_answering = |gateway: PeerId| {
             dial.purpose == Purpose::Application
-                && links.peers[gateway]
-                    .links
-                    .iter()
-                    .any(|link| links[*link].is_working())
+                && links.list_peer_links(gateway).any(|link| link.is_working())
         };
         let next =
             candidates.find(|(gateway, routes)| !routes.is_empty() || is_answering(*gateway));
@@ -88,10 +85,8 @@ impl Client {
         let (Purpose::Witness(silent), Some(first)) = (dial.purpose, dial.attempts.first()) else {
             return;
         };
-        let regular = links.peers[silent]
-            .links
-            .iter()
-            .map(|link| &links[*link])
+        let regular = links
+            .list_peer_links(silent)
             .filter(|link| !link.policy.backup && link.congestion.rate() >= MIN_FAN_OUT_RATE);
         let is_second_stage = dial
             .attempts
