@@ -1,4 +1,21 @@
-//! Support for running the `trenza` command, shared by its demo and its tests.
+//! The implementation of the `trenza` command, and support for running it in tests.
 
+mod agent;
 pub mod allocator;
+mod backoff;
+mod cert;
+mod check;
+mod command;
+mod config;
+mod control;
+mod daemon;
+mod demo;
+mod emulate;
+mod gateway;
+mod protocol;
+mod relay;
+mod status;
 pub mod testbed;
+mod upload;
+
+pub use command::run_command_line;

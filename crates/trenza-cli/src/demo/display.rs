@@ -4,8 +4,8 @@ use std::fmt::Write as _;
 use std::io::{self, Write as _};
 use std::time::{Duration, Instant};
 
+use crate::testbed::Testbed;
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
-use trenza_cli::testbed::Testbed;
 use trenza_emulator::Direction;
 
 use super::phase::{PHASES, Phase};

@@ -1,6 +1,6 @@
 //! The faults that the demo goes through.
 
-use trenza_cli::testbed::Testbed;
+use crate::testbed::Testbed;
 use trenza_emulator::{Direction, RebindMode};
 
 use self::LinkState::{Outage, Rebound, Up, UplinkOutage};

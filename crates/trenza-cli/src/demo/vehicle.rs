@@ -1,7 +1,7 @@
 //! One vehicle's traffic and its checks.
 
+use crate::testbed::{Feed, FeedRate, Service, Testbed};
 use anyhow::Result;
-use trenza_cli::testbed::{Feed, FeedRate, Service, Testbed};
 
 use super::uploader::Uploader;
 

@@ -218,7 +218,7 @@ mod tests {
         }
         let _writer = File::create(directory.join("open")).unwrap();
         // A concurrent test's child process holds inherited descriptors until its exec.
-        trenza_cli::testbed::wait_for("a record", || {
+        crate::testbed::wait_for("a record", || {
             log.sync_files(&names.map(OsString::from)[..3])?;
             Ok(get_integrity(&log, "closed"))
         })

@@ -1,0 +1,88 @@
+//! The subcommands of `trenza`.
+
+use std::io::Write;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::{agent, cert, check, config, daemon, demo, emulate, gateway, status, upload};
+
+/// Threads for file reads and DNS in a process that otherwise runs on its main thread.
+const BLOCKING_THREAD_COUNT: usize = 4;
+
+/// Carries a vehicle's TCP, UDP and uploads to a backend over all of its links at once.
+#[derive(Parser)]
+#[command(name = "trenza", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a backend node.
+    Gateway(daemon::DaemonArguments),
+    /// Run a vehicle's agent.
+    Agent(daemon::DaemonArguments),
+    /// Upload files through the running agent; succeeds only when every file is saved.
+    Send(upload::send_command::SendArguments),
+    /// Log the spool's finished files as complete, so that a reboot does not mark them as truncated.
+    SyncSpool(config::ConfigArgument),
+    /// Show the state of the running agent or gateway.
+    Status(status::command::StatusArguments),
+    /// Create, issue and revoke certificates.
+    Cert(cert::CertArguments),
+    /// Validate an agent or gateway configuration and its credentials without starting anything.
+    Check(config::ConfigArgument),
+    /// Run a cluster and three vehicles on failing emulated links, and verify every byte.
+    Demo(demo::Arguments),
+    /// Relay UDP through emulated links with loss, delay, outages and a NAT.
+    Emulate(emulate::Arguments),
+    /// Print a shell completion script.
+    Completions {
+        /// The shell.
+        shell: clap_complete::Shell,
+    },
+}
+
+/// Runs the subcommand that the process's arguments name, and prints its error.
+pub fn run_command_line() -> ExitCode {
+    match run_command(Arguments::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Gateway(arguments) => gateway::run(&arguments),
+        Command::Agent(arguments) => run_on_main_thread(agent::run(&arguments)),
+        Command::Send(arguments) => run_on_main_thread(upload::send_command::run(&arguments)),
+        Command::SyncSpool(argument) => upload::sync_spool(&argument.config),
+        Command::Status(arguments) => run_on_main_thread(status::command::run(&arguments)),
+        Command::Cert(arguments) => cert::run(&arguments),
+        Command::Check(argument) => check::run(&argument.config),
+        Command::Demo(arguments) => demo::run(arguments),
+        Command::Emulate(arguments) => emulate::run(arguments),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "trenza", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
+        }
+    }
+}
+
+fn run_on_main_thread(task: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(BLOCKING_THREAD_COUNT)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(task);
+    // A blocked DNS lookup must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
