@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
-use trenza_lab::explore::explore;
+use trenza_lab::explore::{explore, summarize_ages};
 use trenza_lab::plan::Plan;
 use trenza_lab::report::Report;
 use trenza_lab::scenario::Scenario;
@@ -60,7 +60,8 @@ struct ExploreArguments {
     /// The seed of the first schedule; the others follow it.
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
-    /// Where each failure is written as a scenario file that replays with `run --simulate`.
+    /// Where each failure is written as a scenario file that replays with `run --simulate`, and the
+    /// figures of every schedule as `scores.jsonl`.
     #[arg(long, default_value = "target/explore")]
     output_directory: PathBuf,
     /// How many failures of each kind are reduced to the faults, flows and links that they need.
@@ -194,7 +195,18 @@ fn explore_schedules(arguments: &ExploreArguments) -> Result<bool> {
     )?;
     progress.finish_and_clear();
     let failure_count: usize = findings.seeds.values().map(Vec::len).sum();
+    let mut lines = String::new();
+    for score in &findings.scores {
+        lines += &(serde_json::to_string(score)? + "\n");
+    }
+    let path = arguments.output_directory.join("scores.jsonl");
+    std::fs::write(&path, lines).with_context(|| format!("cannot write {}", path.display()))?;
     let mut output = std::io::stdout();
+    writeln!(
+        output,
+        "p99.9 of the monitor's age above that of an ideal sender, in ms:"
+    )?;
+    writeln!(output, "{}", summarize_ages(&findings.scores))?;
     writeln!(
         output,
         "{failure_count} of {} schedules failed",

@@ -121,6 +121,8 @@ pub struct WireRecord {
     pub rebinds: Vec<Rebind>,
     /// The packets that waited in a long queue.
     pub slow_crossings: Vec<SlowCrossing>,
+    /// The sum of the hashes of each packet's time, addresses and length.
+    pub packet_hash: u64,
 }
 
 /// The resource use of all backend processes together.

@@ -31,6 +31,8 @@ pub struct Report {
     pub vehicle_count: usize,
     /// Whether the run was in virtual time.
     pub simulated: bool,
+    /// In a simulation, a hash of every packet's time, route and length. A refactoring keeps it.
+    pub packet_hash: Option<String>,
     /// Whether the load generator kept its schedule and dropped nothing.
     pub valid: bool,
     /// The evidence for `valid` in a real-time run.
@@ -125,7 +127,7 @@ impl Outcome {
 fn list_informative_checks() -> Vec<Check> {
     let percentiles = |metric| match metric {
         Metric::MonitorAgeMs => &[Some(50.0), Some(99.0), Some(99.9), None][..],
-        Metric::MonitorExcessAgeMs => &[Some(99.9), None],
+        Metric::MonitorExcessAgeMs | Metric::MonitorAgeAboveIdealMs => &[Some(99.9), None],
         _ => &[None],
     };
     let create_checks = |metric: &Metric| {
@@ -162,6 +164,10 @@ impl Report {
             scale: plan.scale,
             vehicle_count: plan.vehicles.len(),
             simulated: generator.is_none(),
+            packet_hash: generator.is_none().then(|| {
+                let hashes = recording.wires.iter().map(|wire| wire.packet_hash);
+                format!("{:016x}", hashes.fold(0, u64::wrapping_add))
+            }),
             valid: generator.as_ref().is_none_or(|stats| {
                 stats.dropped_packets == 0 && stats.lag_p999_ms <= Self::MAX_LAG_MS
             }),

@@ -7,6 +7,7 @@ use rangemap::RangeSet;
 use super::VehicleChecker;
 use super::connection::{Connection, measure_delay};
 use super::history::History;
+use super::ideal::IdealSender;
 use super::tally::Selection;
 use crate::recording::EventKind;
 use crate::scenario::{FlowClass, Metric};
@@ -262,7 +263,20 @@ impl FlowChecker<'_, '_, '_> {
                 });
             }
         }
-        let links = &self.vehicle.links;
+        let (plan, links) = (self.vehicle.plan, &self.vehicle.links);
+        let tallies = &mut *self.vehicle.tallies;
+        for mut selection in tallies.select_flow(Metric::MonitorAgeAboveIdealMs, flow) {
+            let mut sender = IdealSender::new(plan, links, flow);
+            for (message, generated, read) in list_messages(&(0..selection.window.end)) {
+                let ideal_read = sender.send_message(generated, measure(&flow.get_bytes(message)));
+                let excess = if ideal_read < read {
+                    measure_delay(ideal_read, read)
+                } else {
+                    0.0
+                };
+                selection.add(generated, excess, || format!("message {message}"));
+            }
+        }
         for mut selection in self
             .vehicle
             .tallies

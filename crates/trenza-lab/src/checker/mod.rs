@@ -3,6 +3,7 @@
 mod connection;
 mod flow;
 mod history;
+mod ideal;
 mod queues;
 pub(crate) mod resources;
 mod tally;
@@ -85,9 +86,11 @@ fn compute_value(
         AmplificationRatio | RecoveryBoundRatio | CrashReportMs | ReconnectMs => {
             tally.find_percentile(check.percentile).or(Some(0.0))
         }
-        MonitorExcessAgeMs | MonitorAgeMs | DeliveryGapMs | MonitorGapMs => {
-            tally.find_percentile(check.percentile)
-        }
+        MonitorExcessAgeMs
+        | MonitorAgeAboveIdealMs
+        | MonitorAgeMs
+        | DeliveryGapMs
+        | MonitorGapMs => tally.find_percentile(check.percentile),
         SavedPercent | VideoOnTimePercent | GoodputPercent => {
             quotient.map(|_| 100.0 * tally.sum / tally.base)
         }

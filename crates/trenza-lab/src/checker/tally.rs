@@ -156,7 +156,10 @@ impl<'a> Tallies<'a> {
         flows: &'b [Flow],
     ) -> impl Iterator<Item = Selection<'b>> {
         let plan = self.plan;
-        let is_monitor_metric = matches!(metric, Metric::MonitorAgeMs | Metric::MonitorExcessAgeMs);
+        let is_monitor_metric = matches!(
+            metric,
+            Metric::MonitorAgeMs | Metric::MonitorExcessAgeMs | Metric::MonitorAgeAboveIdealMs
+        );
         let selects_flow = move |check: &Check, flow: &Flow| match check.classes {
             None if is_monitor_metric => flow.class() == FlowClass::Monitor,
             _ => is_selected(&check.classes, &flow.class()),

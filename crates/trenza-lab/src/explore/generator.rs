@@ -1,5 +1,7 @@
 //! Random scenarios within the range for which the promises are made.
 
+mod weak_links;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -33,6 +35,9 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     }
     if generator.draw_event(0.06) {
         generator.add_shared_cells(&mut scenario);
+    }
+    if generator.draw_event(0.25) {
+        generator.add_weak_links(&mut scenario);
     }
     scenario
 }

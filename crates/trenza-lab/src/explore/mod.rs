@@ -1,6 +1,7 @@
 //! Searches for violations of the promises with random fault schedules.
 
 mod generator;
+mod score;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,6 +13,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 
 pub use generator::generate_scenario;
+pub use score::{Score, summarize_ages};
 
 use crate::plan::Plan;
 use crate::report::{Outcome, Report};
@@ -30,8 +32,14 @@ pub struct Failure {
 
 /// Simulates `scenario` and returns its first failed promise.
 pub fn find_failure(scenario: &Scenario) -> Option<Failure> {
+    simulate_report(scenario).map_or_else(Some, |report| find_failed_promise(&report))
+}
+
+/// The report's checks are those of a [`Score`], the scenario's, and `unavoidable_violation_count`.
+fn simulate_report(scenario: &Scenario) -> Result<Report, Failure> {
     let run = || {
         let mut scenario = scenario.clone();
+        scenario.checks.splice(..0, Score::list_checks());
         scenario.checks.push(Check {
             min: Some(0.0),
             ..Check::new(Level::Promise, Metric::UnavoidableViolationCount)
@@ -40,35 +48,51 @@ pub fn find_failure(scenario: &Scenario) -> Option<Failure> {
         anyhow::Ok(Report::new(&plan, simulate(&plan)?, None))
     };
     let (kind, description) = match catch_unwind(AssertUnwindSafe(run)) {
-        Ok(Ok(report)) => {
-            let unavoidable = report.checks.last()?;
-            let is_avoidable = |outcome: &&Outcome| {
-                outcome.check.metric != Metric::RecoveryViolationCount
-                    || outcome.value != unavoidable.value
-            };
-            let list_failures = || report.list_failures(Level::Promise);
-            let (metric, outcome) = match list_failures().find(is_avoidable) {
-                Some(outcome) => (outcome.check.metric, outcome),
-                None => (unavoidable.check.metric, list_failures().next()?),
-            };
-            let count = unavoidable.value.unwrap_or_default();
-            (
-                metric.to_string(),
-                format!("{outcome}\n     unavoidable violations: {count}"),
-            )
-        }
-        Ok(Err(error)) => ("error".to_owned(), format!("{error:#}")),
+        Ok(Ok(report)) => return Ok(report),
+        Ok(Err(error)) => ("error", format!("{error:#}")),
         Err(payload) => {
             let text = payload.downcast_ref::<String>().map(String::as_str);
-            (
-                "panic".to_owned(),
-                text.or(payload.downcast_ref().copied())
-                    .unwrap_or_default()
-                    .to_owned(),
-            )
+            let text = text.or(payload.downcast_ref().copied());
+            ("panic", text.unwrap_or_default().to_owned())
         }
     };
-    Some(Failure { kind, description })
+    let kind = kind.to_owned();
+    Err(Failure { kind, description })
+}
+
+fn find_failed_promise(report: &Report) -> Option<Failure> {
+    let unavoidable = report.checks.last()?;
+    let is_avoidable = |outcome: &&Outcome| {
+        outcome.check.metric != Metric::RecoveryViolationCount || outcome.value != unavoidable.value
+    };
+    let list_failures = || report.list_failures(Level::Promise);
+    // A stall must not hide a failure of another promise.
+    let failures = list_failures().filter(is_avoidable);
+    let first =
+        failures.min_by_key(|outcome| outcome.check.metric == Metric::RecoveryViolationCount);
+    let (metric, outcome) = match first {
+        Some(outcome) => (outcome.check.metric, outcome),
+        None => (unavoidable.check.metric, list_failures().next()?),
+    };
+    let count = unavoidable.value.unwrap_or_default();
+    Some(Failure {
+        kind: metric.to_string(),
+        description: format!("{outcome}\n     unavoidable violations: {count}"),
+    })
+}
+
+/// Simulates `scenario` and returns its score and its first failed promise.
+pub fn score_scenario(scenario: &Scenario) -> (Score, Option<Failure>) {
+    let (score, failure) = match simulate_report(scenario) {
+        Ok(report) => (Score::new(scenario, &report), find_failed_promise(&report)),
+        Err(failure) => (None, Some(failure)),
+    };
+    let score = Score {
+        seed: scenario.seed,
+        failure: failure.as_ref().map(|failure| failure.kind.clone()),
+        ..score.unwrap_or_default()
+    };
+    (score, failure)
 }
 
 /// Copies of `scenario` that each lack one fault, traffic profile or link other than the first.
@@ -120,11 +144,13 @@ fn minimize(mut scenario: Scenario, mut failure: Failure) -> (Scenario, Failure)
     (scenario, failure)
 }
 
-/// The failures of an exploration.
+/// The results of an exploration.
 #[derive(Default)]
 pub struct Findings {
     /// The seeds that failed, by the kind of failure.
     pub seeds: BTreeMap<String, Vec<u64>>,
+    /// The score of every schedule, by seed.
+    pub scores: Vec<Score>,
 }
 
 /// Simulates the scenario of each seed on all cores. Each failure becomes a scenario file in
@@ -139,15 +165,19 @@ pub fn explore(
     std::fs::create_dir_all(output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
     let findings = Mutex::new(Findings::default());
+    let lock_findings = || {
+        let findings = findings.lock();
+        findings.expect("no thread panics while it holds the findings")
+    };
     let try_seed = |seed: u64| {
         let mut scenario = generate_scenario(seed);
-        let Some(mut failure) = find_failure(&scenario) else {
+        let (score, failure) = score_scenario(&scenario);
+        lock_findings().scores.push(score);
+        let Some(mut failure) = failure else {
             return Ok(None);
         };
         let is_minimized = {
-            let mut findings = findings
-                .lock()
-                .expect("no thread panics while it holds the findings");
+            let mut findings = lock_findings();
             let seeds = findings.seeds.entry(failure.kind.clone()).or_default();
             seeds.push(seed);
             seeds.len() <= minimized_count
@@ -168,5 +198,6 @@ pub fn explore(
         .seeds
         .values_mut()
         .for_each(|seeds| seeds.sort_unstable());
+    findings.scores.sort_by_key(|score| score.seed);
     Ok(findings)
 }

@@ -121,12 +121,8 @@ impl Edge {
         datagram: Datagram,
         is_addressee: bool,
     ) {
-        self.wire.count_packet(
-            plan,
-            now,
-            datagram.wire_size(),
-            self.links[index].is_metered,
-        );
+        self.wire
+            .count_packet(plan, now, &datagram, self.links[index].is_metered);
         self.wire.get_counters(plan, now).backend_sent_packets += 1;
         let Packet {
             source,

@@ -233,7 +233,7 @@ impl<'a> Fleet<'a> {
             find_sink_owner(datagram.destination.ip()).and_then(|owner| self.positions.get(&owner))
         {
             let wire = &mut self.edges[*position].wire;
-            wire.count_packet(self.plan, now, datagram.wire_size(), false);
+            wire.count_packet(self.plan, now, &datagram, false);
             wire.on_sink_packet(self.plan, now, endpoints, datagram.payload.len());
             return;
         }

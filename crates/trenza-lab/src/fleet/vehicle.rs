@@ -264,7 +264,7 @@ impl Vehicle {
                 destination: route.remote,
                 payload,
             };
-            wire.count_packet(plan, now, packet.wire_size(), link.plan.is_metered);
+            wire.count_packet(plan, now, &packet, link.plan.is_metered);
             link.send(now, Direction::Uplink, packet);
         };
         client.poll(context);

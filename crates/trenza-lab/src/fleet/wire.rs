@@ -1,8 +1,10 @@
 //! Counts what crosses a vehicle's links, with no knowledge of the transport's state.
 
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use trenza_emulator::{Packet, Payload};
 
 use crate::plan::Plan;
 use crate::recording::{Amplification, SlowCrossing, WireCounters, WireRecord};
@@ -61,7 +63,19 @@ impl WireObserver {
     }
 
     /// Counts an IP packet that either endpoint has sent.
-    pub fn count_packet(&mut self, plan: &Plan, now: Time, wire_size: u64, is_metered: bool) {
+    pub fn count_packet(
+        &mut self,
+        plan: &Plan,
+        now: Time,
+        datagram: &Packet<impl Payload>,
+        is_metered: bool,
+    ) {
+        let wire_size = datagram.wire_size();
+        let hash = FxBuildHasher.hash_one((now, datagram.source, datagram.destination, wire_size));
+        // A sum does not depend on the order in which the two directions are processed. The second
+        // round makes each term nonlinear, so that changes to two packets do not cancel.
+        let term = FxBuildHasher.hash_one(hash ^ (hash >> 32));
+        self.record.packet_hash = self.record.packet_hash.wrapping_add(term);
         let counters = self.get_counters(plan, now);
         counters.bytes += wire_size;
         counters.metered_bytes += if is_metered { wire_size } else { 0 };

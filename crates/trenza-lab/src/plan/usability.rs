@@ -21,7 +21,9 @@ pub struct Usability {
     pub link: LinkPlan,
     /// The usable periods, each at least 1 s long.
     pub periods: Vec<Period>,
-    /// The same time, split where the link's state changes.
+    /// The loss bursts.
+    pub bursts: Vec<Period>,
+    /// The usable time, split where the link's state changes.
     segments: Vec<Segment>,
 }
 
@@ -58,7 +60,8 @@ impl Usability {
             .zip(ends)
             .map(|(state, end)| (state.start..end, state))
             .collect();
-        let mut holes = list_bursts(link.seed, &states);
+        let bursts = list_bursts(link.seed, &states);
+        let mut holes = bursts.clone();
         holes.extend(
             cell.into_iter()
                 .flat_map(|cell| list_cell_holes(cell, duration)),
@@ -83,6 +86,7 @@ impl Usability {
         Self {
             segments: segments.collect(),
             periods,
+            bursts,
             link,
         }
     }

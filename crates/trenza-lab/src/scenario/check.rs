@@ -94,6 +94,8 @@ pub enum Metric {
     ReconnectMs,
     /// Read time minus the earliest feasible arrival.
     MonitorExcessAgeMs,
+    /// Read time minus that of a sender that knows the schedule in advance.
+    MonitorAgeAboveIdealMs,
     /// Read time minus scheduled generation.
     MonitorAgeMs,
     /// Longest time between consecutive reads of one flow.

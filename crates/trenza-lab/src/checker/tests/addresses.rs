@@ -104,7 +104,13 @@ fn wire_bytes_follow_the_window_and_the_link() {
         (25, 100, false),
         (26, 1000, false),
     ] {
-        wire.count_packet(&plan, time_s * SECOND, bytes, is_metered);
+        let address = ([127, 0, 0, 1], 443).into();
+        let packet = trenza_emulator::Packet {
+            source: address,
+            destination: address,
+            payload: vec![0; bytes - 28],
+        };
+        wire.count_packet(&plan, time_s * SECOND, &packet, is_metered);
     }
     assert_eq!(
         measure_wire(&plan, &wire, Metric::WireBytesPerVehicle),

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod delivery;
+mod ideal;
 mod integrity;
 mod queues;
 mod schedule;
