@@ -99,10 +99,10 @@ fn wire_bytes_follow_the_window_and_the_link() {
     let plan = create_plan("");
     let mut wire = WireObserver::new(&plan);
     for (time_s, bytes, is_metered) in [
-        (1, 1, true),
-        (2, 10, true),
-        (25, 100, false),
-        (26, 1000, false),
+        (1, 100, true),
+        (2, 1000, true),
+        (25, 10_000, false),
+        (26, 100_000, false),
     ] {
         let address = ([127, 0, 0, 1], 443).into();
         let packet = trenza_emulator::Packet {
@@ -114,11 +114,11 @@ fn wire_bytes_follow_the_window_and_the_link() {
     }
     assert_eq!(
         measure_wire(&plan, &wire, Metric::WireBytesPerVehicle),
-        1111.0
+        111_100.0
     );
     assert_eq!(
         measure_wire(&plan, &wire, Metric::MeteredBytesPerVehicle),
-        11.0
+        1100.0
     );
     let recording = Recording {
         wires: vec![wire.record],
@@ -130,6 +130,6 @@ fn wire_bytes_follow_the_window_and_the_link() {
             &recording,
             Check::new(Level::Goal, Metric::WireBytesPerVehicle)
         ),
-        110.0
+        11_000.0
     );
 }
