@@ -32,6 +32,8 @@ pub enum ConnectionEvent {
     Stream(StreamEvent),
     /// The datagram queue is no longer empty.
     DatagramReceived,
+    /// The peer acknowledged the [`send_ping`](crate::ConnectionRef::send_ping) with this token.
+    PingAcknowledged(u32),
     /// A path changed.
     Path(PathEvent),
     /// No link works. The connection waits for one until its idle timeout.

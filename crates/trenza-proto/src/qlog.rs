@@ -115,7 +115,9 @@ impl Trace {
     #[inline]
     pub(crate) fn record_event(&mut self, now: Instant, event: &ConnectionEvent) {
         match event {
-            ConnectionEvent::Stream(_) | ConnectionEvent::DatagramReceived => {}
+            ConnectionEvent::Stream(_)
+            | ConnectionEvent::DatagramReceived
+            | ConnectionEvent::PingAcknowledged(_) => {}
             ConnectionEvent::Path(event) => self.record(now, || describe_path_event(*event)),
             ConnectionEvent::Stalled => self.record_state(now, "trenza:connection_stalled"),
             ConnectionEvent::Resumed => self.record_state(now, "trenza:connection_resumed"),

@@ -6,18 +6,20 @@
 use std::collections::VecDeque;
 
 use super::packet::Packet;
-use super::{AUXILIARY_FLAG, Connection, Notice, Shared};
+use super::{AUXILIARY_FLAG, Connection, ConnectionRef, Notice, Shared};
 use crate::connection_id::LocalId;
 use crate::path::IdState;
 use crate::recovery::SentFrame;
 use crate::wire::Frame;
-use crate::{Instant, PathId, Side};
+use crate::{ConnectionEvent, Instant, PathId, Side};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Control {
     Ping,
     /// A PING whose acknowledgment shows that the peer has not restarted.
     LivenessCheck,
+    /// A PING whose acknowledgment is reported to the application with this token.
+    ApplicationPing(u32),
     HandshakeDone,
     NewToken,
     /// A handshake is the only sign of a rebinding that happened while the link's paths were idle.
@@ -57,6 +59,15 @@ impl ControlQueue {
         if !self.0.contains(&control) {
             self.0.push_back(control);
         }
+    }
+}
+
+impl ConnectionRef<'_> {
+    /// Sends a PING until it is acknowledged, which [`ConnectionEvent::PingAcknowledged`] reports.
+    pub fn send_ping(&mut self, token: u32) {
+        self.connection
+            .control
+            .push(Control::ApplicationPing(token));
     }
 }
 
@@ -155,7 +166,7 @@ impl Connection {
 
     fn build_control_frame(&self, shared: &Shared, control: Control) -> Option<Frame<'static>> {
         Some(match control {
-            Control::Ping | Control::LivenessCheck => Frame::Ping,
+            Control::Ping | Control::LivenessCheck | Control::ApplicationPing(_) => Frame::Ping,
             Control::HandshakeDone => Frame::HandshakeDone,
             Control::NewToken | Control::ObservedAddress => return None,
             Control::AckFrequency => self.build_ack_frequency(),
@@ -226,6 +237,9 @@ impl Connection {
     pub(super) fn on_control_acknowledged(&mut self, shared: &mut Shared, control: Control) {
         match control {
             Control::LivenessCheck => self.timers.restart_verdict = Instant::NEVER,
+            Control::ApplicationPing(token) => {
+                self.emit_event(shared, ConnectionEvent::PingAcknowledged(token))
+            }
             Control::Instance if std::mem::take(&mut self.is_instance_unacknowledged) => shared
                 .notices
                 .push_back((self.handle, Notice::InstanceAcknowledged)),

@@ -157,6 +157,11 @@ impl RecvStream {
         self.id
     }
 
+    /// The connection that carries the stream.
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+
     fn poll_read_data(
         &mut self,
         context: &mut Context,

@@ -87,6 +87,8 @@ impl Driver {
         self.sockets.replace_socket(InterfaceId(0), Some(socket));
         self.sockets.is_server = true;
         self.server = Some(server);
+        let (mut state, now) = self.worker.lock();
+        state.pauses.start(now);
     }
 
     /// Runs until the worker has stopped.
@@ -137,7 +139,8 @@ impl Driver {
         is_busy |= self.sockets.fill_batches(now, &mut state.endpoint);
         state.dispatch_events(&worker, &mut self.deliveries);
         self.forward_handovers(&mut state);
-        let mut deadline = state.endpoint.next_timeout().unwrap_or(Instant::NEVER);
+        let timeout = state.endpoint.next_timeout().unwrap_or(Instant::NEVER);
+        let mut deadline = timeout.min(state.pauses.next_deadline());
         let mut has_stopped = false;
         if let Phase::Stopping {
             deadline: stop_deadline,

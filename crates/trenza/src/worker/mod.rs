@@ -1,7 +1,9 @@
 //! One protocol endpoint, shared between the task that drives it and the application's handles.
 
+mod confirmation;
 mod driver;
 mod moderation;
+mod pause;
 mod sockets;
 mod table;
 
@@ -48,6 +50,8 @@ pub(crate) struct State {
     /// Present while the driver waits.
     driver: Option<Waker>,
     phase: Phase,
+    /// Only a server starts it.
+    pauses: pause::PauseDetector,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -82,6 +86,7 @@ impl Worker {
             dials: HashMap::new(),
             driver: None,
             phase: Phase::Running,
+            pauses: pause::PauseDetector::default(),
         });
         Arc::new(Self {
             state,
@@ -96,7 +101,9 @@ impl Worker {
 
     /// Reads the clock after locking, so that the protocol's time never goes backwards.
     pub fn lock(&self) -> (MutexGuard<'_, State>, Instant) {
-        (self.state.lock(), self.read_clock())
+        let (mut state, now) = (self.state.lock(), self.read_clock());
+        state.pauses.record_activity(now);
+        (state, now)
     }
 
     fn read_clock(&self) -> Instant {
@@ -246,7 +253,9 @@ impl State {
         if self.entries.len() <= handle.index() {
             self.entries.resize_with(handle.index() + 1, || None);
         }
-        self.entries[handle.index()] = Some(Entry::new(&connection));
+        let entry = self.entries[handle.index()].insert(Entry::new(&connection));
+        entry.acknowledged_ping_token =
+            self.pauses.count_earlier_pauses() * confirmation::ROUND_TRIPS_PER_PAUSE;
         self.entry_count += 1;
         connection
     }

@@ -22,6 +22,7 @@ pub(crate) enum Topic {
     Closed,
     Draining,
     Datagram,
+    Ping,
     Opened(Direction),
     Available(Direction),
     /// The stream's bytes were acknowledged, or its send half ended.
@@ -72,6 +73,7 @@ pub(crate) struct Entry {
     pub waiters: Slab<(Topic, Option<Waker>)>,
     owner: Weak<Owner>,
     events: Option<broadcast::Sender<ConnectionEvent>>,
+    pub acknowledged_ping_token: u32,
     pub is_stalled: bool,
     pub is_draining: bool,
     /// Set after every earlier event of the connection has been handled.
@@ -85,6 +87,7 @@ impl Entry {
             waiters: Slab::with_capacity(1),
             owner: Arc::downgrade(&connection.0),
             events: None,
+            acknowledged_ping_token: 0,
             is_stalled: false,
             is_draining: false,
             is_closed: false,
@@ -165,6 +168,10 @@ impl Entry {
         match event {
             proto::ConnectionEvent::Stream(event) => self.handle_stream_event(event),
             proto::ConnectionEvent::DatagramReceived => self.notify_topic(Topic::Datagram),
+            proto::ConnectionEvent::PingAcknowledged(token) => {
+                self.acknowledged_ping_token = self.acknowledged_ping_token.max(token);
+                self.notify_topic(Topic::Ping);
+            }
             proto::ConnectionEvent::Path(event) => self.publish_event(ConnectionEvent::Path(event)),
             proto::ConnectionEvent::Stalled => {
                 self.is_stalled = true;

@@ -1,0 +1,50 @@
+//! Confirms, after a server's pause, that the client still uses a connection
+//! (journal/gateway-pauses.md).
+
+use std::time::Duration;
+
+use super::Topic;
+use crate::{Connection, ConnectionError};
+
+/// The first round trip shows that the client has the connection. The second lets the stream resets
+/// arrive that the client could not send while it considered every link failed.
+pub(super) const ROUND_TRIPS_PER_PAUSE: u32 = 2;
+/// The transport's own retransmission is slow after a pause, which it treats as a long queue.
+const INITIAL_PING_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Connection {
+    /// Whether [`confirm_peer`](Self::confirm_peer) would succeed without waiting.
+    pub fn is_peer_confirmed(&self) -> bool {
+        self.find_next_ping_token().is_none()
+    }
+
+    /// Server: if the worker was paused for over 1 s, waits until the client has answered since.
+    ///
+    /// What arrived during a pause stays readable, although the client may have reported a failure
+    /// and repeated its request on another server. Call this between a read and its side effect.
+    pub async fn confirm_peer(&self) -> Result<(), ConnectionError> {
+        let mut interval = INITIAL_PING_INTERVAL;
+        while let Some(token) = self.find_next_ping_token() {
+            self.update(|connection, _| connection.send_ping(token));
+            let acknowledgment = self.wait_for(Topic::Ping, |connection, entry| {
+                let is_acknowledged = entry.acknowledged_ping_token >= token;
+                let error = || connection.close_reason().cloned().map(Err);
+                is_acknowledged.then_some(Ok(())).or_else(error)
+            });
+            interval = match tokio::time::timeout(interval, acknowledgment).await {
+                Ok(result) => result.map(|()| INITIAL_PING_INTERVAL)?,
+                Err(_) => 2 * interval,
+            };
+        }
+        Ok(())
+    }
+
+    /// Tokens count the round trips of all pauses, so a PING from before the last one confirms nothing.
+    fn find_next_ping_token(&self) -> Option<u32> {
+        let pause_count = self.0.worker.lock().0.pauses.pause_count();
+        let last_token = pause_count * ROUND_TRIPS_PER_PAUSE;
+        let obsolete_token = last_token.checked_sub(ROUND_TRIPS_PER_PAUSE)?;
+        let acknowledged_token = self.inspect(|_, entry| entry.acknowledged_ping_token);
+        (acknowledged_token < last_token).then(|| acknowledged_token.max(obsolete_token) + 1)
+    }
+}
