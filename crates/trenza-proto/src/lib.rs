@@ -53,6 +53,6 @@ pub use ids::{ConnectionHandle, DialId, Direction, InterfaceId, PathId, Side, St
 pub use link::LinkHealth;
 pub use qlog::QlogSink;
 pub use route::{Families, Route, Transmit};
-pub use stats::{ConnectionStats, EndpointStats, LinkStats, PathStats};
+pub use stats::{ConnectionStats, EndpointStats, LinkStats, PathStats, RealtimeStatus};
 pub use stream::{ReadError, StreamEvent, WriteError};
 pub use time::Instant;

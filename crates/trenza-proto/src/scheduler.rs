@@ -5,9 +5,13 @@
 //! no such bytes, or the peer's window does not reach them, the slower path stays idle, so it can
 //! neither delay delivery nor block the window.
 
+mod backup;
+
 use std::time::Duration;
 
 use smallvec::SmallVec;
+
+pub(crate) use backup::{AGE_MARGIN, BackupDemand, BackupEstimate};
 
 use crate::link::{Link, LinkHealth, LinkId, Links, SLOW_VERDICT_RTT};
 use crate::path::Path;
@@ -36,6 +40,7 @@ pub(crate) struct Choice {
 pub(crate) struct Ranking {
     class: Class,
     choices: SmallVec<[Choice; 4]>,
+    spare_backup: Option<Choice>,
 }
 
 impl Ranking {
@@ -101,14 +106,26 @@ impl Ranking {
                 });
             }
         }
+        choices.sort_unstable_by_key(|choice| (choice.arrival, choice.path_index));
+        let mut spare_backup = None;
         if has_regular && !is_rescue {
             choices.retain(|choice| {
-                !paths[choice.path_index].policy.backup
-                    || links[choice.link].rtt.min() < backup_rtt_limit
+                let is_spare = paths[choice.path_index].policy.backup
+                    && links[choice.link].rtt.min() >= backup_rtt_limit;
+                spare_backup = spare_backup.or(is_spare.then_some(*choice));
+                !is_spare
             });
         }
-        choices.sort_unstable_by_key(|choice| (choice.arrival, choice.path_index));
-        Self { class, choices }
+        Self {
+            class,
+            choices,
+            spare_backup,
+        }
+    }
+
+    /// The best working backup path that is no choice, because a regular path works.
+    pub(crate) fn spare_backup(&self) -> Option<Choice> {
+        self.spare_backup
     }
 
     pub(crate) fn choices(&self) -> &[Choice] {

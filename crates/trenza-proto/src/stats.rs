@@ -79,6 +79,25 @@ impl ConnectionStats {
     }
 }
 
+/// How fresh the `realtime` stream data is that one end of a connection sends.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct RealtimeStatus {
+    /// Time since the oldest unacknowledged byte was written; zero without one. It includes the
+    /// acknowledgment's way back, so a healthy feed shows up to one RTT and the acknowledgment delay.
+    pub age: Duration,
+    /// The recovery bound: 1 s plus three unloaded RTTs of the best working path.
+    pub bound: Duration,
+    /// Whether bytes that are written now travel on a backup link, which may be metered.
+    pub uses_backup: bool,
+}
+
+impl RealtimeStatus {
+    /// Whether `age` is past `bound`.
+    pub fn is_late(&self) -> bool {
+        self.age > self.bound
+    }
+}
+
 /// The state of one link: a 4-tuple that all connections to one peer share.
 #[derive(Clone, Debug)]
 pub struct LinkStats {

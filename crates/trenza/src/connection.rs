@@ -13,7 +13,7 @@ use trenza_proto::{ConnectionHandle, ConnectionRef, Direction, StreamId};
 use crate::worker::{Entry, SendEnd, Topic, Worker};
 use crate::{
     Class, ConnectionError, ConnectionStats, Events, PathStats, PeerIdentity, ReadError,
-    RecvStream, SendDatagramError, SendStream, WriteError,
+    RealtimeStatus, RecvStream, SendDatagramError, SendStream, WriteError,
 };
 
 /// An authenticated connection over every link that works.
@@ -175,6 +175,11 @@ impl Connection {
     /// Payload bytes per second that `class` could send now, for example to set an encoder's rate.
     pub fn rate_estimate(&self, class: Class) -> u64 {
         self.inspect(|connection, _| connection.rate_estimate(class))
+    }
+
+    /// The age of the oldest undelivered `realtime` byte, and whether a backup link carries the class.
+    pub fn realtime_status(&self) -> RealtimeStatus {
+        self.inspect(|connection, _| connection.realtime_status())
     }
 
     /// The open paths and their links.

@@ -50,6 +50,6 @@ pub use trenza_proto::tls::Credentials;
 pub use trenza_proto::{
     Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
     ErrorCode, InterfaceId, LinkHealth, LinkStats, PathEvent, PathId, PathStats, PeerIdentity,
-    QlogSink, ReadError, Route, SendDatagramError, ServerLimits, StreamId, TransportConfig,
-    TransportError, WriteError,
+    QlogSink, ReadError, RealtimeStatus, Route, SendDatagramError, ServerLimits, StreamId,
+    TransportConfig, TransportError, WriteError,
 };

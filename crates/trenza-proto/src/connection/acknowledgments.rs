@@ -255,6 +255,8 @@ impl Connection {
             if !path.received.is_pending()
                 || !path.received.is_sparse()
                 || path.is_ack_pinned
+                // A backup carries data only when the regular links are too weak to rely on.
+                || path.policy.backup
                 || path.checks.is_some()
             {
                 continue;

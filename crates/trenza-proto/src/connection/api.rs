@@ -10,7 +10,7 @@ use crate::path::PathState;
 use crate::scheduler::{Ranking, compute_repair_share};
 use crate::{
     Class, ConnectionError, ConnectionStats, Direction, Instant, PathStats, PeerIdentity,
-    ReadError, SendDatagramError, Side, StreamId, WriteError,
+    ReadError, RealtimeStatus, SendDatagramError, Side, StreamId, WriteError,
 };
 
 /// Unsent data covers this long beyond the RTTs, so that a late application task leaves no link idle.
@@ -233,6 +233,11 @@ impl ConnectionRef<'_> {
                     / 100.0) as u64
             })
             .sum()
+    }
+
+    /// How fresh the `realtime` data is that this end sends.
+    pub fn realtime_status(&self) -> RealtimeStatus {
+        self.connection.get_realtime_status(self.shared)
     }
 
     /// The paths that are on a link.

@@ -222,7 +222,14 @@ impl Connection {
     pub(super) fn requeue_frames(&mut self, index: usize, frames: &[SentFrame]) {
         for frame in frames {
             match *frame {
-                SentFrame::Stream(frame) => self.streams.on_lost(frame),
+                SentFrame::Stream(frame) => {
+                    self.streams.on_lost(frame);
+                    if let SentStreamFrame::Data(chunk) = frame
+                        && self.mirror.is_on_path(self.paths[index].id)
+                    {
+                        self.streams.on_mirrored_lost(chunk);
+                    }
+                }
                 SentFrame::Control(control) => self.control.push(control),
                 SentFrame::Crypto { offset, length } => {
                     if let Some(tls) = &mut self.tls {

@@ -21,6 +21,7 @@ mod load;
 mod loss;
 mod memory;
 mod migration;
+mod mirror;
 mod overload;
 mod packet;
 mod prefetch;
@@ -168,6 +169,7 @@ pub(crate) struct Connection {
     streams: Streams,
     datagrams: Datagrams,
     redundancy: Redundancy,
+    mirror: mirror::MirrorState,
     rescue: rescue::Rescue,
     /// The largest RTT of the links that carry data, which flow control windows have to cover.
     window_rtt: Duration,
@@ -214,6 +216,7 @@ impl Connection {
             streams: Streams::new(shared.side, &shared.config, class),
             datagrams: Datagrams::default(),
             redundancy: Redundancy::default(),
+            mirror: Default::default(),
             rescue: rescue::Rescue::default(),
             window_rtt: Duration::ZERO,
             timers: timers::Timers::new(shared.now),

@@ -50,6 +50,7 @@ impl Connection {
 
     pub(super) fn schedule(&mut self, shared: &mut Shared) {
         self.schedule_handshake(shared);
+        self.update_mirror(shared);
         let pending = ClassSet::from_bits(
             self.streams.pending_classes().bits() | self.datagrams.pending_classes().bits(),
         );
@@ -81,6 +82,9 @@ impl Connection {
                     self.enqueue(shared, index, chunk.class, chunk.length.into());
                 }
             }
+        }
+        if let Some(index) = self.find_waiting_mirror() {
+            self.enqueue(shared, index, Class::Realtime, 0);
         }
         let control_path = self.find_control_path(shared);
         for index in 0..self.paths.len() {

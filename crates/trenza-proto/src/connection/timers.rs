@@ -113,6 +113,7 @@ impl Connection {
             tls_expiry,
             self.get_orphan_time(),
             self.rescue.next_scan,
+            self.mirror.deadline(),
             self.streams.next_deadline(),
         ]
         .into_iter()

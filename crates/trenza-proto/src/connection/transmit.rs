@@ -203,7 +203,9 @@ impl Connection {
             .copies()
             .iter()
             .any(|(path, chunk)| *path == id && chunk.class == class);
+        let has_mirrored = class == Class::Realtime && self.find_waiting_mirror() == Some(index);
         if skip.is_none()
+            && !has_mirrored
             && !has_control
             && !has_copies
             && !can_announce(shared, &self.paths[index])
@@ -216,7 +218,7 @@ impl Connection {
         if skip.is_some() && self.needs_prompt_ack(shared, &shared.links[turn.link]) {
             self.write_ack_request(packet);
         }
-        if has_copies || (skip.is_some() && self.streams.backlog(class) > 0) {
+        if has_copies || has_mirrored || (skip.is_some() && self.streams.backlog(class) > 0) {
             self.write_pending_instance(shared, packet);
         }
         if has_control {
@@ -227,6 +229,9 @@ impl Connection {
         } else {
             ConnectionStats::default()
         };
+        if has_mirrored {
+            stats.add(self.write_mirrored(packet));
+        }
         if let (Some(rank), Some(skip)) = (rank, skip) {
             while self
                 .datagrams

@@ -80,6 +80,12 @@ impl LinkOverload {
         unmeasured_delay + MAX_GROWTH_ALLOWANCE.min(4 * self.queue_delay)
     }
 
+    /// The delay that the gateway's queue may add on any link until its next report.
+    pub(crate) fn get_queue_allowance(&self, now: Instant) -> Duration {
+        let growth = MAX_GROWTH_ALLOWANCE.min(4 * self.queue_delay);
+        (self.queue_delay + growth) * u32::from(self.lasts_beyond(now))
+    }
+
     /// The least time between the probes of a healthy link.
     pub(crate) fn get_probe_spacing(&self, now: Instant) -> Duration {
         MAX_PROBE_SPACING.min(4 * self.queue_delay) * u32::from(self.lasts_beyond(now))

@@ -213,6 +213,12 @@ impl SentPackets {
         self.packets.iter().flat_map(|packet| &packet.frames)
     }
 
+    /// The chunks in the packets that have not been marked overdue.
+    pub(crate) fn list_pending_chunks(&self) -> impl Iterator<Item = Chunk> {
+        let packets = self.packets.range(self.find_index(self.overdue_below)..);
+        packets.flat_map(SentPacket::list_chunks)
+    }
+
     pub(crate) fn oldest(&self) -> Option<&SentPacket> {
         self.packets.front()
     }

@@ -7,6 +7,7 @@ mod credit;
 mod deadline;
 mod frames;
 mod map;
+mod mirror;
 mod pages;
 mod prefetch;
 mod queue;
@@ -20,6 +21,7 @@ mod table;
 mod tests;
 mod transmission;
 mod types;
+mod write_log;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -59,6 +61,8 @@ pub struct Streams {
     table: StreamTable,
     queue: SendQueue,
     budget: SendBudget,
+    write_log: write_log::WriteLog,
+    mirror: Option<Box<mirror::Mirror>>,
     /// The reset code of each stream that has a deadline.
     deadlines: BTreeMap<(Instant, StreamId), u64>,
     receive_credit: ReceiveCredit,
@@ -78,6 +82,8 @@ impl Streams {
             table: StreamTable::new(side, default_class, &limits),
             queue: SendQueue::default(),
             budget: SendBudget::new(config.max_send_buffer),
+            write_log: Default::default(),
+            mirror: None,
             deadlines: BTreeMap::new(),
             receive_credit: ReceiveCredit::new(limits.initial_max_data),
             window_pool: WindowPool::new(config),

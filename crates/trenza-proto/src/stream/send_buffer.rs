@@ -158,6 +158,11 @@ impl SendBuffer {
     /// Removes `range` from the pending offsets, and returns how many were never sent before.
     pub(super) fn mark_sent(&mut self, range: Range<u64>) -> u64 {
         self.pending_count -= self.pending.remove(range.clone());
+        self.mark_mirrored(range)
+    }
+
+    /// Like `mark_sent`, but the offsets stay pending.
+    pub(super) fn mark_mirrored(&mut self, range: Range<u64>) -> u64 {
         let new_count = self.unsent.remove(range);
         self.unsent_count -= new_count;
         new_count

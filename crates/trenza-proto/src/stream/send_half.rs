@@ -14,6 +14,13 @@ const MAX_REPEATED_BYTES: u64 = 600;
 /// Type, stream ID, offset and length of a STREAM frame.
 const MAX_HEADER_LENGTH: u64 = 1 + 8 + 8 + 2;
 
+/// The bytes that a frame may repeat: only what the `pending` bytes leave of `room`.
+pub(super) fn compute_repetition_room(pending: &Range<u64>, room: usize) -> u64 {
+    (room as u64)
+        .saturating_sub(MAX_HEADER_LENGTH + pending.end - pending.start)
+        .min(MAX_REPEATED_BYTES)
+}
+
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub(super) enum SendState {
     /// "Ready", "Send" and "Data Sent".
@@ -184,11 +191,8 @@ impl SendHalf {
     }
 
     /// Where a frame starts that repeats up to `chunk_count` whole chunks before `pending`.
-    /// Repetition uses only the room that the pending bytes leave.
     fn find_repetition_start(&self, pending: &Range<u64>, chunk_count: u8, room: usize) -> u64 {
-        let budget = (room as u64)
-            .saturating_sub(MAX_HEADER_LENGTH + pending.end - pending.start)
-            .min(MAX_REPEATED_BYTES);
+        let budget = compute_repetition_room(pending, room);
         let mut total = 0;
         for length in self.recent_lengths.into_iter().take(chunk_count.into()) {
             if total + u64::from(length) > budget {

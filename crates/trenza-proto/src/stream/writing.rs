@@ -41,6 +41,10 @@ impl Streams {
         budget.credit.used += length;
         budget.buffered_bytes += length;
         self.queue.update(id, half);
+        if half.class == Class::Realtime {
+            let end = half.buffer.length();
+            self.record_realtime_write(now, id, end - length..end);
+        }
         Ok(length as usize)
     }
 
@@ -64,6 +68,10 @@ impl Streams {
         self.budget.fin_count += 1;
         self.budget.remove_waiter(id, half);
         self.queue.update(id, half);
+        if half.class == Class::Realtime {
+            let end = half.buffer.length();
+            self.record_realtime_write(now, id, end..end + 1);
+        }
         Ok(())
     }
 
@@ -103,6 +111,7 @@ impl Streams {
         }
         half.class = class;
         self.queue.update(id, half);
+        self.write_log.remove_delivered(&self.table);
     }
 
     /// Sets how many unsent bytes a stream may buffer. The minimum is 64 KiB.
@@ -133,6 +142,7 @@ impl Streams {
             self.deadlines.remove(&(deadline, id));
         }
         self.queue.update(id, half);
+        self.write_log.remove_delivered(&self.table);
         self.controls.insert(Control::Reset(id));
         self.events.extend(match cause {
             ResetCause::Application => None,

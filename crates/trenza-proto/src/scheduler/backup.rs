@@ -1,0 +1,117 @@
+//! When a backup link carries `realtime` data although a regular link still answers.
+//!
+//! `journal/scheduling-by-age.md` has the measurements behind the constants.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// The age beyond the best unloaded RTT that is tolerated. It covers a busy peer's acknowledgment
+/// delay and the repair of one loss on a cellular link.
+pub(crate) const AGE_MARGIN: Duration = Duration::from_millis(250);
+/// A byte that has waited for less than this share of the backup's one-way delay will probably
+/// arrive on a regular link before a copy could.
+const MIN_DELAY_SHARE: f32 = 0.75;
+/// A backup is kept for as long again as it was needed, within these limits.
+const MIN_HOLD: Duration = Duration::from_millis(300);
+const MAX_HOLD: Duration = Duration::from_secs(3);
+
+/// What the sender knows about the choice between its regular links and one backup.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BackupEstimate {
+    /// The least unloaded RTT of the backup and the regular links.
+    pub(crate) best_rtt: Duration,
+    /// The backup's unloaded one-way delay.
+    pub(crate) delay: Duration,
+    /// The time that the backup needs to transmit the bytes that wait.
+    pub(crate) drain_time: Duration,
+    /// Queueing that the backup would not avoid, such as that of an overloaded peer.
+    pub(crate) queue_delay: Duration,
+}
+
+impl BackupEstimate {
+    /// The age of an unacknowledged byte from which the backup is expected to deliver clearly sooner.
+    pub(crate) fn compute_age_limit(&self) -> Duration {
+        (self.best_rtt + AGE_MARGIN)
+            .max(self.delay.mul_f32(MIN_DELAY_SHARE))
+            .max(self.drain_time)
+            + self.queue_delay
+    }
+}
+
+/// The period in which a backup is in use. It outlasts its cause, so that a link that is often late
+/// does not get the feed back for each short period in which it is not.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct BackupDemand {
+    start: Instant,
+    end: Instant,
+}
+
+impl BackupDemand {
+    pub(crate) fn is_active(&self, now: Instant) -> bool {
+        now < self.end
+    }
+
+    /// Records that the age is above its limit.
+    pub(crate) fn extend(&mut self, now: Instant) {
+        if now - self.end > MAX_HOLD || self.end == Instant::ZERO {
+            self.start = now;
+        }
+        self.end = now + (now - self.start).clamp(MIN_HOLD, MAX_HOLD);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at_ms(milliseconds: u64) -> Instant {
+        Instant::ZERO + Duration::from_millis(milliseconds)
+    }
+
+    fn compute_limit_ms(milliseconds: [u64; 4]) -> u128 {
+        let [best_rtt, delay, drain_time, queue_delay] = milliseconds.map(Duration::from_millis);
+        let estimate = BackupEstimate {
+            best_rtt,
+            delay,
+            drain_time,
+            queue_delay,
+        };
+        estimate.compute_age_limit().as_millis()
+    }
+
+    #[test]
+    fn age_limit_follows_the_best_rtt() {
+        assert_eq!(compute_limit_ms([30, 325, 0, 0]), 280);
+        assert_eq!(compute_limit_ms([650, 325, 0, 0]), 900);
+    }
+
+    #[test]
+    fn age_limit_rises_when_the_backup_would_be_no_sooner() {
+        assert_eq!(compute_limit_ms([30, 1000, 0, 0]), 750);
+        assert_eq!(compute_limit_ms([30, 325, 2000, 0]), 2000);
+        assert_eq!(compute_limit_ms([30, 325, 0, 500]), 780);
+    }
+
+    #[test]
+    fn demand_outlasts_its_cause_by_its_own_length_within_limits() {
+        for (late_ms, expected_hold_ms) in [(0, 300), (1000, 1000), (40_000, 3000)] {
+            let mut demand = BackupDemand::default();
+            for time_ms in (1000..=1000 + late_ms).step_by(20) {
+                demand.extend(at_ms(time_ms));
+            }
+            let end_ms = 1000 + late_ms + expected_hold_ms;
+            assert!(demand.is_active(at_ms(end_ms - 1)) && !demand.is_active(at_ms(end_ms)));
+        }
+    }
+
+    #[test]
+    fn demand_is_held_longer_only_if_it_returns_soon() {
+        for (second_ms, is_held) in [(3000, true), (10_000, false)] {
+            let mut demand = BackupDemand::default();
+            demand.extend(at_ms(1000));
+            demand.extend(at_ms(second_ms));
+            assert_eq!(demand.is_active(at_ms(second_ms + 1000)), is_held);
+        }
+    }
+}
