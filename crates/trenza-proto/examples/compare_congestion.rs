@@ -10,7 +10,7 @@ use std::{env, fs, thread};
 
 use harness::{Case, Outcome, cases::list_cases, run_case};
 use trenza_emulator::Capacity;
-use trenza_proto::CongestionAlgorithm::{self, Cubic, MaxFilter, Model};
+use trenza_proto::CongestionAlgorithm::{self, Competitive, Cubic, MaxFilter, Model};
 
 const SEED_COUNT: u64 = 5;
 
@@ -24,11 +24,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         cases.extend(load_trace_cases(&directory)?);
     }
     println!(
-        "| Case | Controller | Utilization % (worst) | Delay ms p50, p95, p99.9 | Drops % | Gap ms | Estimate % | Other flow % |"
+        "| Case | Controller | Utilization % (worst) | Delay ms p50, p95, p99.9 | Drops % | Gap ms | Estimate % | Other flow % | Feed sent % |"
     );
-    println!("|{}", " --- |".repeat(8));
+    println!("|{}", " --- |".repeat(9));
     for (name, case) in &cases {
-        for algorithm in [Model, MaxFilter, Cubic] {
+        for algorithm in [Model, Competitive, MaxFilter, Cubic] {
             let label = format!("{name} | {algorithm:?}");
             if label.contains(&filter) {
                 println!("| {label} | {} |", measure_case(case, algorithm));
@@ -89,7 +89,7 @@ fn measure_case(case: &Case, algorithm: CongestionAlgorithm) -> String {
         )
     });
     format!(
-        "{:.1} ({:.1}) | {} | {:.1} | {:.0} | {:.0} | {:.0}",
+        "{:.1} ({:.1}) | {} | {:.1} | {:.0} | {:.0} | {:.0} | {:.0}",
         utilizations[outcomes.len() / 2],
         utilizations[0],
         delays.join(", "),
@@ -97,5 +97,6 @@ fn measure_case(case: &Case, algorithm: CongestionAlgorithm) -> String {
         get_median(&|outcome| outcome.longest_gap.as_secs_f64() * 1e3),
         get_median(&|outcome| outcome.rate_ratio * 100.0),
         get_median(&|outcome| outcome.competitor_utilization * 100.0),
+        get_median(&|outcome| outcome.feed_share * 100.0),
     )
 }

@@ -11,6 +11,11 @@ pub enum CongestionAlgorithm {
     /// Holds the bottleneck queue to a few milliseconds, and ignores random loss.
     #[default]
     Model,
+    /// `Model`, but it runs CUBIC while a loss-based flow appears to fill the queue, and so keeps a
+    /// third to a half of the link beside that flow. It is off because it then fills the queue itself,
+    /// and a crowded cell can trigger it, which delays a feed by seconds. Use it where uploads share a
+    /// queue with TCP and no feed does (`journal/crowded-cell.md`).
+    Competitive,
     /// Paces at the highest recent delivery rate, like BBR. It starts faster and gains 2 to 3% on
     /// very shallow buffers. It is off because it queues ten times as long as `Model` and is unfair
     /// to CUBIC. Use it for short transfers on links that carry nothing else

@@ -107,6 +107,11 @@ trait Controller {
         0.0
     }
 
+    /// The seconds for which a packet sent at `now` is predicted to wait behind this sender's packets.
+    fn predict_queue(&self, _now: Instant) -> f32 {
+        0.0
+    }
+
     /// The seconds by which the bottleneck queue is predicted to exceed its target.
     fn compute_excess_queue(&self, _now: Instant) -> f32 {
         f32::NEG_INFINITY
@@ -164,7 +169,8 @@ impl Congestion {
     /// The state of a link about which nothing is known.
     pub fn new(algorithm: CongestionAlgorithm, now: Instant) -> Self {
         let controller = match algorithm {
-            CongestionAlgorithm::Model => AnyController::Model(Model::new(now)),
+            CongestionAlgorithm::Model => AnyController::Model(Model::new(now, false)),
+            CongestionAlgorithm::Competitive => AnyController::Model(Model::new(now, true)),
             CongestionAlgorithm::MaxFilter => AnyController::MaxFilter(MaxFilter::new(now)),
             CongestionAlgorithm::Cubic => AnyController::Cubic(Cubic::new(now, INITIAL_WINDOW)),
         };
@@ -362,6 +368,12 @@ impl Congestion {
     /// The estimated capacity in bytes per second, above zero.
     pub fn rate(&self) -> u64 {
         (self.controller.get().rate() as u64).max(1)
+    }
+
+    /// How long a packet sent at `now` is predicted to wait behind this sender's packets at the
+    /// bottleneck. It is zero for `MaxFilter` and `Cubic`, which do not model the queue.
+    pub fn queue_delay(&self, now: Instant) -> Duration {
+        Duration::try_from_secs_f32(self.controller.get().predict_queue(now)).unwrap_or_default()
     }
 
     /// The recent share of lost packets.

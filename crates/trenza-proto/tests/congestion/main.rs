@@ -6,20 +6,25 @@ mod robustness;
 use std::time::Duration;
 
 use harness::{Case, Outcome, cases::list_cases, run_case};
-use trenza_proto::CongestionAlgorithm::{Cubic, MaxFilter, Model};
+use trenza_proto::CongestionAlgorithm::{self, Competitive, Cubic, MaxFilter, Model};
 
 /// Asserts `is_expected` of the default controller on each case whose name starts with `group`.
 fn check_group(group: &str, is_expected: impl Fn(&Outcome) -> bool) {
-    check_group_with_seeds(group, 3, is_expected);
+    check_algorithm(Model, group, 3, is_expected);
 }
 
-fn check_group_with_seeds(group: &str, seed_count: u64, is_expected: impl Fn(&Outcome) -> bool) {
+fn check_algorithm(
+    algorithm: CongestionAlgorithm,
+    group: &str,
+    seed_count: u64,
+    is_expected: impl Fn(&Outcome) -> bool,
+) {
     let mut cases = list_cases();
     cases.retain(|(name, _)| name.starts_with(group));
     assert!(!cases.is_empty(), "no case name starts with {group:?}");
     for (name, case) in cases {
         for seed in 0..seed_count {
-            let outcome = run_case(&case, Model, seed);
+            let outcome = run_case(&case, algorithm, seed);
             let delays = [0.5, 0.95, 0.999].map(|quantile| outcome.get_delay_quantile(quantile));
             let summary = Outcome {
                 feed_delays: delays.into(),
@@ -70,7 +75,9 @@ fn estimates_the_capacity_from_video_frames() {
 
 #[test]
 fn never_holds_back_a_feed() {
-    check_group("feed", |outcome| outcome.get_delay_quantile(1.0) < 2.0);
+    check_group("feed", |outcome| {
+        outcome.get_delay_quantile(1.0) < 2.0 && outcome.feed_share > 0.99
+    });
 }
 
 #[test]
@@ -96,7 +103,7 @@ fn queues_no_more_than_the_initial_window_on_the_slowest_link() {
 
 #[test]
 fn regains_its_rate_after_heavy_random_loss() {
-    check_group_with_seeds("after", 30, |outcome| outcome.utilization > 0.9);
+    check_algorithm(Model, "after", 30, |outcome| outcome.utilization > 0.9);
 }
 
 #[test]
@@ -115,8 +122,12 @@ fn backs_off_for_shallow_buffers_and_policers() {
 
 #[test]
 fn shares_a_link_with_cubic_and_with_itself() {
-    for group in ["cubic", "twin"] {
-        check_group(group, |outcome| {
+    for (algorithm, group) in [
+        (Competitive, "cubic"),
+        (Competitive, "twin"),
+        (Model, "twin"),
+    ] {
+        check_algorithm(algorithm, group, 3, |outcome| {
             outcome.utilization.min(outcome.competitor_utilization) > 0.25
         });
     }
@@ -124,16 +135,20 @@ fn shares_a_link_with_cubic_and_with_itself() {
 
 #[test]
 fn empties_the_queue_after_cubic_has_left() {
-    check_group("left", |outcome| {
-        outcome.utilization > 0.97 && outcome.get_delay_quantile(0.999) < 8.0
-    });
+    for algorithm in [Model, Competitive] {
+        check_algorithm(algorithm, "left", 3, |outcome| {
+            outcome.utilization > 0.97 && outcome.get_delay_quantile(0.999) < 8.0
+        });
+    }
 }
 
 #[test]
 fn does_not_mistake_a_longer_route_for_cubic() {
-    check_group("route", |outcome| {
-        outcome.utilization > 0.95 && outcome.get_delay_quantile(0.95) < 10.0
-    });
+    for algorithm in [Model, Competitive] {
+        check_algorithm(algorithm, "route", 3, |outcome| {
+            outcome.utilization > 0.95 && outcome.get_delay_quantile(0.95) < 10.0
+        });
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ fn generate_duration() -> impl Strategy<Value = Duration> {
 proptest! {
     #[test]
     fn no_feedback_stops_the_sender_for_good(
-        algorithm in prop::sample::select(&[CongestionAlgorithm::Model, CongestionAlgorithm::MaxFilter, CongestionAlgorithm::Cubic]),
+        algorithm in prop::sample::select(&[CongestionAlgorithm::Model, CongestionAlgorithm::Competitive, CongestionAlgorithm::MaxFilter, CongestionAlgorithm::Cubic]),
         steps in prop::collection::vec((0..32_u8, generate_duration(), generate_duration(), any::<u16>()), 0..1000),
     ) {
         let mut now = Instant::ZERO;

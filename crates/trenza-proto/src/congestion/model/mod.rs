@@ -92,6 +92,8 @@ pub(super) struct Model {
     target: Target,
     drain: Drain,
     loss: LossLimit,
+    /// Whether `competition` gets any evidence of a loss-based flow.
+    may_compete: bool,
     competition: Competition,
     sent_bytes: u64,
     /// The bytes sent before the newest packet that gave an RTT sample.
@@ -109,7 +111,7 @@ pub(super) struct Model {
 }
 
 impl Model {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, may_compete: bool) -> Self {
         Self {
             baseline: Baseline::default(),
             capacity: Capacity::new(INITIAL_WINDOW / INITIAL_RTT),
@@ -117,6 +119,7 @@ impl Model {
             target: Target::new(now),
             drain: Drain::default(),
             loss: LossLimit::new(now),
+            may_compete,
             competition: Competition::default(),
             sent_bytes: 0,
             sampled_bytes: 0,
@@ -144,7 +147,7 @@ impl Model {
         });
         Self {
             saved_path: self.saved_path.or(current),
-            ..Self::new(now)
+            ..Self::new(now, self.may_compete)
         }
     }
 
@@ -270,8 +273,10 @@ impl Model {
         trace!(?finding, "baseline measured");
         self.drain
             .on_finding(feedback.now, finding, &self.baseline, rate);
-        self.competition
-            .on_finding(feedback, finding, &self.baseline, rate, self.settled_rate);
+        if self.may_compete {
+            self.competition
+                .on_finding(feedback, finding, &self.baseline, rate, self.settled_rate);
+        }
         if finding == Finding::Raised {
             // The rate was lowered to drain a queue that did not exist. The new route may be slower
             // as well, so most of a large difference is left to a probe.
@@ -361,6 +366,10 @@ impl Controller for Model {
         }
     }
 
+    fn predict_queue(&self, now: Instant) -> f32 {
+        self.queue.predict(now, self.sent_bytes, self.rate())
+    }
+
     fn compute_excess_queue(&self, now: Instant) -> f32 {
         if self.competition.get_active_cubic().is_some() {
             return f32::NEG_INFINITY;
@@ -369,11 +378,11 @@ impl Controller for Model {
             .drain
             .get_target(now)
             .unwrap_or_else(|| self.target.compute(&self.baseline));
-        self.queue.predict(now, self.sent_bytes, self.rate()) - target
+        self.predict_queue(now) - target
     }
 
     fn on_sent(&mut self, now: Instant, size: u16, _is_flight_empty: bool) -> ControllerState {
-        let queue = self.queue.predict(now, self.sent_bytes, self.rate());
+        let queue = self.predict_queue(now);
         // Idle time gives no credit. A drain holds the queue below zero, so it needs a lower limit.
         let floor = self
             .drain

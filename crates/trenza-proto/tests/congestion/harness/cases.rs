@@ -98,6 +98,21 @@ impl Case {
         self.with_period(20_000..50_000)
     }
 
+    /// From 10 s on, the rate falls by equal factors every 100 ms, to `rate_kbit_s` after `seconds`.
+    fn with_fade(mut self, rate_kbit_s: u64, seconds: u64) -> Self {
+        let start_rate = self.link.uplink.capacity.mean_rate() as f64;
+        let (ratio, step_count) = (rate_kbit_s as f64 * 1e3 / start_rate, 10 * seconds);
+        for step in 1..=step_count {
+            let mut link = self.link.clone();
+            let rate = start_rate * ratio.powf(step as f64 / step_count as f64);
+            link.uplink.capacity = Capacity::Rate(rate as u64);
+            self.changes
+                .push((millis(10_000 + 100 * step), Change::Link(link.into())));
+        }
+        let end_ms = 10_000 + 1000 * seconds;
+        self.with_period(end_ms..end_ms + 20_000)
+    }
+
     /// The link has no loss and no policer from 10 s on.
     fn with_recovery(mut self) -> Self {
         let mut link = self.clone().with_noise(0, 0).link;
@@ -186,6 +201,31 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("fall 5M 60ms to 384k 630ms 3% j30", Case::new(5000, 60).with_noise(0, 16).with_fall(Case::new(384, 630).with_queue(500).with_noise(3, 30))),
         ("fall 10M 30ms to 2M 300ms 3%", cell().with_fall(Case::new(2000, 300).with_queue(200).with_noise(3, 0))),
         ("fall 10M 30ms to 256k 30ms", cell().with_fall(Case::new(256, 30))),
+        ("weak 250k 60ms 5% j16", Case::new(250, 60).with_queue(60_000).with_noise(5, 16)),
+        ("weak 128k 60ms j16", Case::new(128, 60).with_queue(60_000).with_noise(0, 16)),
+        ("weak 48k 150ms 1% j10", Case::new(48, 150).with_queue(60_000).with_noise(1, 10).with_period(10_000..70_000)),
+        ("weak 16k 200ms", Case::new(16, 200).with_queue(60_000).with_period(30_000..90_000)),
+        ("weak 128k 100ms 25% j10", Case::new(128, 100).with_queue(60_000).with_noise(25, 10)),
+        ("weak 250k 200ms 50%", Case::new(250, 200).with_queue(60_000).with_noise(50, 0)),
+        ("weak 64k 200ms 40% j16", Case::new(64, 200).with_queue(60_000).with_noise(40, 16)),
+        ("weak 128k 3000ms 5%", Case::new(128, 3000).with_queue(60_000).with_noise(5, 0)),
+        ("weak 48k 2000ms", Case::new(48, 2000).with_queue(60_000)),
+        ("weak 10M to 128k j10", cell().with_noise(1, 10).with_step(128, 30).with_period(20_000..50_000)),
+        ("weak 10M to 48k 150ms j10", cell().with_noise(1, 10).with_step(48, 150).with_period(35_000..65_000)),
+        ("weak 2M to 16k", Case::new(2000, 60).with_step(16, 60).with_period(40_000..90_000)),
+        ("weak fade 5M to 128k in 10s j10", Case::new(5000, 40).with_noise(1, 10).with_fade(128, 10)),
+        ("weak fade 2M to 32k in 40s j16", Case::new(2000, 60).with_noise(2, 16).with_fade(32, 40)),
+        ("weak feed 10M to 48k j10", cell().with_noise(1, 10).with_video(0).with_step(48, 30).with_period(13_000..33_000)),
+        ("weak feed 10M to 96k j10", cell().with_noise(1, 10).with_video(0).with_step(96, 30).with_period(13_000..53_000)),
+        ("weak feed fade 1M to 24k in 40s j10", Case::new(1000, 40).with_noise(1, 10).with_video(0).with_fade(24, 40)),
+        ("estimate feed 10M to 48k j10", cell().with_noise(1, 10).with_video(0).with_step(48, 30).with_period(10_000..11_000)),
+        ("estimate 10M to 48k j10", cell().with_noise(1, 10).with_step(48, 30).with_period(10_000..11_500)),
+        ("estimate 10M to 250k j10", cell().with_noise(1, 10).with_step(250, 30).with_period(10_000..10_500)),
+        ("recovered 48k to 10M j10", Case::new(48, 30).with_queue(60_000).with_noise(1, 10).with_step(10_000, 30).with_period(13_000..15_000)),
+        ("detour feed 30ms to 300ms j10", cell().with_noise(1, 10).with_video(0).with_step(10_000, 300).with_period(10_000..15_000)),
+        ("detour feed 30ms to 2000ms j10", cell().with_noise(1, 10).with_video(0).with_step(10_000, 2000).with_period(14_000..34_000)),
+        ("detour 1M 30ms to 300ms j10", Case::new(1000, 30).with_noise(1, 10).with_step(1000, 300).with_period(10_000..20_000)),
+        ("lossy 10M 200ms 40% j10", Case::new(10_000, 200).with_noise(40, 10)),
         ("start 256k 30ms", Case::new(256, 30).with_period(0..5000)),
         ("start 256k 30ms after a feed", Case::new(256, 30).with_start(20).with_period(20_000..25_000)),
         ("start 256k 650ms after a feed", Case::new(256, 650).with_start(20).with_period(20_000..30_000)),

@@ -12,7 +12,7 @@ use trenza_emulator::{Capacity, Direction, Link, LinkConfig, Packet};
 use trenza_proto::{CongestionAlgorithm, Instant};
 
 use flow::{Flow, Message};
-use source::Traffic;
+use source::{FEED_INTERVAL, Traffic};
 
 const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 
@@ -53,6 +53,8 @@ pub struct Outcome {
     /// Milliseconds that the feed's packets took beyond the propagation delay and their own
     /// transmission, sorted. On a link of constant rate it excludes jitter.
     pub feed_delays: Vec<f64>,
+    /// The share of the feed's packets that were sent before the next one replaced them.
+    pub feed_share: f64,
     pub longest_gap: Duration,
     /// The final `Congestion::rate` as a share of the link's mean rate.
     pub rate_ratio: f64,
@@ -209,6 +211,8 @@ impl Simulation<'_> {
         Outcome {
             utilization,
             competitor_utilization,
+            feed_share: self.outcome.feed_delays.len() as f64
+                * FEED_INTERVAL.div_duration_f64(self.case.duration - self.case.warmup),
             congestion_loss: stats.congestion_drops as f64 / stats.sent_packets as f64,
             rate_ratio: self.flows[0].congestion.rate() as f64 * 8.0 / capacity.mean_rate() as f64,
             ..self.outcome

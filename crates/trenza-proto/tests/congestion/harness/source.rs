@@ -7,7 +7,7 @@ use trenza_proto::{Class, Instant};
 
 const PACKET_SIZE: u64 = 1472;
 const FEED_SIZE: u16 = 230;
-const FEED_INTERVAL: Duration = Duration::from_millis(20);
+pub const FEED_INTERVAL: Duration = Duration::from_millis(20);
 const FRAMES_PER_SECOND: u64 = 30;
 const KEYFRAME_INTERVAL: u64 = 60;
 const KEYFRAME_FACTOR: u64 = 5;
