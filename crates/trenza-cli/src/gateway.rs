@@ -74,7 +74,7 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     let node = Arc::new(Node {
         services: Services::new(&config.services),
         fleet: Fleet::default(),
-        uploads: UploadReceiver::open(config.upload_store.as_ref())?,
+        uploads: UploadReceiver::open(config.upload_store.as_ref(), &config.state_directory)?,
         background: Handle::current(),
         connections: TaskTracker::new(),
     });

@@ -1,5 +1,6 @@
 //! The gateway's side of an upload stream.
 
+use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -35,8 +36,10 @@ pub struct UploadReceiver {
 
 impl UploadReceiver {
     /// Without a `location`, every upload is rejected.
-    pub fn open(location: Option<&StoreLocation>) -> Result<Self> {
-        let store = location.map(Store::open).transpose();
+    pub fn open(location: Option<&StoreLocation>, state_directory: &Path) -> Result<Self> {
+        let store = location
+            .map(|location| Store::open(location, state_directory))
+            .transpose();
         Ok(Self {
             store: store.context("upload_store")?,
             counters: UploadCounters::default(),

@@ -8,11 +8,13 @@
 
 mod directory;
 mod expiry;
+mod root;
 mod s3;
 #[cfg(test)]
 mod tests;
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
@@ -27,6 +29,7 @@ use self::directory::DirectoryStore;
 use self::s3::S3Store;
 use super::name::insert_name_tag;
 use super::{MAX_FILE_SIZE, Manifest, PART_LENGTH};
+use crate::backoff::Backoff;
 use crate::config::StoreLocation;
 
 /// Holds unfinished uploads. Change the version whenever their layout changes.
@@ -38,6 +41,9 @@ const _: () = assert!(MAX_FILE_SIZE <= 10_000 * PARTS_PER_WRITE as u64 * PART_LE
 const CONCURRENT_ASSEMBLY_COUNT: usize = 8;
 /// Bytes of the hash that distinguish a file from another with the same name.
 const NAME_TAG_LENGTH: usize = 6;
+/// Conditional writes of one name that may be refused although no object has the name.
+const MAX_CONFLICT_COUNT: usize = 8;
+const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the content does not match its SHA-256 hash")]
@@ -55,10 +61,12 @@ pub struct Store {
 
 impl Store {
     /// Creates a local directory. An S3 store is not contacted until the first upload.
-    pub fn open(location: &StoreLocation) -> Result<Self> {
+    pub fn open(location: &StoreLocation, state_directory: &std::path::Path) -> Result<Self> {
         Ok(Self {
             backend: match location {
-                StoreLocation::Directory(root) => Backend::Directory(DirectoryStore::open(root)?),
+                StoreLocation::Directory(root) => {
+                    Backend::Directory(DirectoryStore::open(root, state_directory)?)
+                }
                 StoreLocation::S3 { bucket, prefix } => Backend::S3(S3Store::open(bucket, prefix)?),
             },
             assemblies: Semaphore::new(CONCURRENT_ASSEMBLY_COUNT),
@@ -103,6 +111,7 @@ pub struct StoredUpload<'a> {
 impl StoredUpload<'_> {
     /// Returns the file's name in the store if an earlier attempt has saved it.
     pub async fn find_saved(&self) -> Result<Option<String>> {
+        self.verify_store().await?;
         for name in self.list_names() {
             if self.compare_content(&self.build_path(&name)?).await? == Some(true) {
                 self.sync_directories().await?;
@@ -129,14 +138,16 @@ impl StoredUpload<'_> {
 
     pub async fn save_part(&self, index: u64, part: Bytes) -> Result<()> {
         let path = self.build_part_path(index);
+        self.verify_store().await?;
         self.objects.put(&path, part.into()).await?;
-        Ok(())
+        self.verify_store().await
     }
 
     /// Verifies and saves a file of one part, and returns its name in the store.
     pub async fn save_whole(&self, content: Bytes) -> Result<String> {
         let hash = digest::digest(&SHA256, &content);
         ensure!(hash.as_ref() == self.manifest.sha256, HashMismatch);
+        self.verify_store().await?;
         match &self.store.backend {
             Backend::Directory(directory) => {
                 let staged = DirectoryStore::generate_staged_path(&self.work_prefix);
@@ -154,6 +165,7 @@ impl StoredUpload<'_> {
     /// Joins and verifies the stored parts, and returns the file's name in the store.
     pub async fn assemble(&self) -> Result<String> {
         let _permit = self.store.assemblies.acquire().await?;
+        self.verify_store().await?;
         let result = match &self.store.backend {
             Backend::Directory(directory) => self.assemble_in_directory(directory).await,
             Backend::S3(s3) => {
@@ -238,7 +250,18 @@ impl StoredUpload<'_> {
     where
         F: Future<Output = Result<bool>>,
     {
-        Ok(create(path.clone()).await? || self.compare_content(&path).await? == Some(true))
+        let mut backoff = Backoff::new(MAX_CONFLICT_DELAY);
+        for _ in 0..MAX_CONFLICT_COUNT {
+            if create(path.clone()).await? {
+                return Ok(true);
+            }
+            match self.compare_content(&path).await? {
+                Some(is_same) => return Ok(is_same),
+                // S3 answered 409 because of a concurrent request, or a consumer took the object.
+                None => backoff.sleep().await,
+            }
+        }
+        bail!("the store refused {MAX_CONFLICT_COUNT} conditional writes of the free name {path}")
     }
 
     /// Whether the object at `path` has the file's content, or `None` if there is no object.
@@ -257,6 +280,13 @@ impl StoredUpload<'_> {
             hash.update(&self.objects.get_range(path, range).await?);
         }
         Ok(Some(hash.finish().as_ref() == self.manifest.sha256))
+    }
+
+    async fn verify_store(&self) -> Result<()> {
+        match &self.store.backend {
+            Backend::Directory(directory) => directory.verify_root().await,
+            Backend::S3(_) => Ok(()),
+        }
     }
 
     async fn sync_directories(&self) -> Result<()> {

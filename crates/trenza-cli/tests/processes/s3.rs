@@ -4,8 +4,10 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
@@ -18,6 +20,8 @@ use crate::operations::*;
 use crate::uploads::finish_on_other_gateway;
 
 const S3_PORT: u16 = 31333;
+/// Replaces the S3 client's default of 30 s, so that a test exceeds it sooner.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
 struct S3Server {
     address: SocketAddr,
@@ -85,6 +89,7 @@ impl S3Server {
             let mut command = gateway.create_command("gateway");
             command.env_clear().envs(self.environment.clone());
             command.env("AWS_ENDPOINT", format!("http://{endpoint}"));
+            command.env("AWS_TIMEOUT", format!("{REQUEST_TIMEOUT:?}"));
             gateway.process = Some(gateway.spawn_logged(&mut command).unwrap());
         }
         testbed.agents[0].start().unwrap();
@@ -147,24 +152,25 @@ fn s3_uploads_resume_on_another_node_and_never_overwrite() {
     assert_eq!(server.list_keys("uploads").len(), 3);
 }
 
-/// Relays TCP from `listener` to `target`. Before each CreateMultipartUpload request, it sends a
-/// channel to the returned receiver, and waits until that channel is dropped.
-fn spawn_pausing_proxy(
+/// Relays TCP from `listener` to `target`, and passes each request line to `intercept` first.
+/// If that returns an HTTP status, the proxy answers the request itself.
+fn spawn_proxy(
     listener: TcpListener,
     target: SocketAddr,
-) -> mpsc::Receiver<mpsc::Sender<()>> {
-    const MARKER: &[u8] = b"?uploads";
-    let (pause_sender, pause_receiver) = mpsc::channel();
+    intercept: impl Fn(&str) -> Option<u16> + Clone + Send + 'static,
+) {
     let relay = move |mut client: TcpStream| {
         let mut server = TcpStream::connect(target)?;
         let (mut reader, mut writer) = (server.try_clone()?, client.try_clone()?);
         thread::spawn(move || io::copy(&mut reader, &mut writer));
         let mut buffer = [0; 1 << 16];
         while let length @ 1.. = client.read(&mut buffer)? {
-            if (buffer[..length].windows(MARKER.len())).any(|window| window == MARKER) {
-                let (resume_sender, resume_receiver) = mpsc::channel();
-                drop(pause_sender.send(resume_sender));
-                let _ = resume_receiver.recv();
+            let text = String::from_utf8_lossy(&buffer[..length.min(1024)]);
+            let request_line = text.split_once(" HTTP/1.1\r\n").map(|(line, _)| line);
+            if let Some(status) = request_line.and_then(&intercept) {
+                let headers = "Connection: close\r\nContent-Length: 0";
+                write!(client, "HTTP/1.1 {status} Error\r\n{headers}\r\n\r\n")?;
+                return io::copy(&mut client, &mut io::sink()).map(drop);
             }
             server.write_all(&buffer[..length])?;
         }
@@ -176,17 +182,37 @@ fn spawn_pausing_proxy(
             thread::spawn(move || relay(client));
         }
     });
-    pause_receiver
+}
+
+/// Starts a gateway that reaches a new server through a proxy with `intercept`, and an agent.
+fn start_proxied_testbed(
+    intercept: impl Fn(&str) -> Option<u16> + Clone + Send + 'static,
+) -> (Testbed, S3Server) {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let server = S3Server::start(&testbed);
+    let listener = TcpListener::bind((testbed.ip(), 0)).unwrap();
+    server.start_nodes(&mut testbed, listener.local_addr().unwrap());
+    spawn_proxy(listener, server.address, intercept);
+    (testbed, server)
+}
+
+fn is_completion(request_line: &str) -> bool {
+    request_line.starts_with("POST") && request_line.contains("?uploadId=")
 }
 
 #[test]
 #[ignore = "needs SeaweedFS; scripts/test runs it"]
 fn s3_keeps_a_file_that_takes_the_name_during_an_assembly() {
-    let mut testbed = create_clean_testbed(1, 1, 200);
-    let server = S3Server::start(&testbed);
-    let listener = TcpListener::bind((testbed.ip(), 0)).unwrap();
-    server.start_nodes(&mut testbed, listener.local_addr().unwrap());
-    let pauses = spawn_pausing_proxy(listener, server.address);
+    // Each CreateMultipartUpload request waits until the channel that it sends is dropped.
+    let (pause_sender, pauses) = mpsc::channel();
+    let (testbed, server) = start_proxied_testbed(move |request_line| {
+        if request_line.contains("?uploads") {
+            let (resume_sender, resume_receiver) = mpsc::channel::<()>();
+            drop(pause_sender.send(resume_sender));
+            let _ = resume_receiver.recv();
+        }
+        None
+    });
 
     let mut upload = Upload::start(&testbed, 0, "scan.dcm", 9 * MIB).unwrap();
     let pause = pauses.recv_timeout(WAIT_TIMEOUT).unwrap();
@@ -200,4 +226,35 @@ fn s3_keeps_a_file_that_takes_the_name_during_an_assembly() {
     let tagged_key = keys.iter().find(|key| !key.ends_with("/scan.dcm")).unwrap();
     let content = server.read_upload(tagged_key.rsplit('/').next().unwrap());
     assert!(content == std::fs::read(&upload.source_path).unwrap());
+}
+
+#[test]
+#[ignore = "needs SeaweedFS; scripts/test runs it"]
+fn s3_conflicts_on_a_free_name_are_retried() {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let (testbed, server) = start_proxied_testbed(move |request_line| {
+        let is_conditional =
+            is_completion(request_line) || request_line == "PUT /fleet/uploads/ambulance-001/small";
+        (is_conditional && request_count.fetch_add(1, Relaxed) % 3 < 2).then_some(409)
+    });
+    for (name, size) in [("small", 100), ("large", 20 * MIB)] {
+        let content = generate_bytes(size);
+        run_successfully(&mut create_send_command(&testbed, name, &content));
+        assert!(server.read_upload(name) == content);
+    }
+    assert_eq!(server.list_keys("uploads").len(), 2);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS; scripts/test runs it"]
+fn s3_completion_is_awaited_past_the_timeout_of_other_requests() {
+    let (testbed, server) = start_proxied_testbed(|request_line| {
+        if is_completion(request_line) {
+            thread::sleep(REQUEST_TIMEOUT + Duration::from_secs(1));
+        }
+        None
+    });
+    let mut upload = Upload::start(&testbed, 0, "scan.dcm", 20 * MIB).unwrap();
+    assert!(upload.process.wait_for_exit().unwrap().success());
+    assert!(server.read_upload("scan.dcm") == std::fs::read(&upload.source_path).unwrap());
 }

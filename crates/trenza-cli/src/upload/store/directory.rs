@@ -5,6 +5,7 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use tokio::task::spawn_blocking;
 
+use super::root::StoreRoot;
 use super::{WORK_PREFIX, expiry};
 
 const STAGED_NAME_PREFIX: &str = "staged-";
@@ -23,26 +25,28 @@ pub struct DirectoryStore {
     /// For steps that need no sync of a directory, which on ext4 forces a journal commit.
     unsynced_objects: LocalFileSystem,
     root: PathBuf,
+    store_root: Arc<StoreRoot>,
 }
 
 impl DirectoryStore {
     /// Creates the directory, and starts the expiry of its unfinished uploads.
-    pub fn open(root: &std::path::Path) -> Result<Self> {
-        fs_err::create_dir_all(root.join(WORK_PREFIX))?;
+    pub fn open(root: &std::path::Path, state_directory: &std::path::Path) -> Result<Self> {
+        let store_root = Arc::new(StoreRoot::load(root, state_directory)?);
+        fs_err::create_dir_all(root)?;
         let root = fs_err::canonicalize(root)?;
-        // An ancestor that this process cannot open is not one that it has created.
-        for ancestor in root.join(WORK_PREFIX).ancestors() {
-            if let Ok(ancestor) = File::open(ancestor) {
-                let _ = ancestor.sync_all();
-            }
-        }
         tokio::spawn(expiry::expire_forever(root.join(WORK_PREFIX)));
         let unsynced_objects = LocalFileSystem::new_with_prefix(&root)?;
         Ok(Self {
             objects: unsynced_objects.clone().with_fsync(true),
             unsynced_objects,
             root,
+            store_root,
         })
+    }
+
+    pub async fn verify_root(&self) -> Result<()> {
+        let root = Arc::clone(&self.store_root);
+        spawn_blocking(move || root.open().map(drop)).await?
     }
 
     /// A path under `prefix` that no other attempt uses.
@@ -107,7 +111,8 @@ impl DirectoryStore {
     /// Needed before every receipt: an existing file or directory may be the work of a concurrent
     /// attempt, or of a process that was killed before it synced.
     pub async fn sync_directories(&self, vehicle: &str) -> Result<()> {
-        sync_paths([self.root.join(vehicle), self.root.clone()]).await
+        let (root, vehicle) = (Arc::clone(&self.store_root), vehicle.to_owned());
+        spawn_blocking(move || Ok(root.open()?.sync_directories(vehicle)?)).await?
     }
 
     /// This includes the temporary files of a crashed node, which a listing hides.

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -15,13 +16,16 @@ use object_store::{
     ClientOptions, Error, HeaderMap, HeaderValue, ObjectStore, PutMode, PutPayload,
 };
 
+/// S3 documents that CompleteMultipartUpload "could take several minutes".
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(3600);
+
 pub struct S3Store {
     pub objects: PrefixStore<AmazonS3>,
     /// For CompleteMultipartUpload only, which object_store itself sends without a condition.
     conditional_objects: PrefixStore<AmazonS3>,
 }
 
-/// Adds `If-None-Match: *` to every request.
+/// Adds `If-None-Match: *` to every request, and waits up to [`COMPLETION_TIMEOUT`] for its answer.
 #[derive(Debug)]
 struct ConditionalConnector;
 
@@ -29,7 +33,11 @@ impl HttpConnector for ConditionalConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let mut headers = HeaderMap::new();
         headers.insert("if-none-match", HeaderValue::from_static("*"));
-        ReqwestConnector::default().connect(&options.clone().with_default_headers(headers))
+        let options = options
+            .clone()
+            .with_timeout(COMPLETION_TIMEOUT)
+            .with_read_timeout_disabled();
+        ReqwestConnector::default().connect(&options.with_default_headers(headers))
     }
 }
 

@@ -9,7 +9,8 @@ const VEHICLE: &str = "ambulance-001";
 
 fn open_store() -> (TempDir, Store) {
     let directory = tempfile::tempdir().unwrap();
-    let store = Store::open(&StoreLocation::Directory(directory.path().into())).unwrap();
+    let location = StoreLocation::Directory(directory.path().into());
+    let store = Store::open(&location, tempfile::tempdir().unwrap().path()).unwrap();
     (directory, store)
 }
 
