@@ -54,7 +54,13 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let carries_bulk = config.carries_class(ClassName::Bulk);
     let uploads = UploadRelay::new(carries_bulk.then(|| dial("uploads", Class::Bulk)));
     let spool = (config.spool_directory.as_deref())
-        .map(|directory| Spool::spawn(directory, &config.state_directory))
+        .map(|directory| {
+            Spool::spawn(
+                directory,
+                &config.state_directory,
+                &config.spool_ignore_patterns,
+            )
+        })
         .transpose()?;
 
     let agent = Arc::new(Agent {

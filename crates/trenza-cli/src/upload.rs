@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::counters::UploadCounters;
 pub use self::receiver::UploadReceiver;
-pub use self::spool::{Spool, sync_spool};
+pub use self::spool::{NamePattern, Spool, sync_spool};
 
 /// A file is saved, and resumed, in parts of this many bytes. Part of the stored format.
 const PART_LENGTH: u64 = 1 << 20;

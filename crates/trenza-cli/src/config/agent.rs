@@ -12,6 +12,7 @@ use trenza::Class;
 use super::{
     Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, resolve_paths, select_protocol,
 };
+use crate::upload::NamePattern;
 
 const MAX_LINK_COUNT: usize = 16;
 /// `IFNAMSIZ` without the terminator.
@@ -29,6 +30,8 @@ pub struct AgentConfig {
     pub server_name: String,
     pub state_directory: PathBuf,
     pub spool_directory: Option<PathBuf>,
+    #[serde(default)]
+    pub spool_ignore_patterns: Vec<NamePattern>,
     pub metrics_listen: Option<SocketAddr>,
     pub qlog_directory: Option<PathBuf>,
     pub tls: TlsFiles,

@@ -1,7 +1,7 @@
 //! `trenza send`.
 
 use std::cell::{Cell, RefCell};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -115,9 +115,16 @@ impl Progress {
                 }
             }
         };
-        let name = sender.upload(&source, on_event).await?;
+        let receipt = sender.upload(&source, on_event).await?;
         on_event(UploadEvent::Saved(source.fingerprint.size));
-        Ok(name)
+        let on_hashing = || on_event(UploadEvent::Hashing);
+        source.verify_content(&receipt.sha256, on_hashing).await?;
+        match path.metadata() {
+            // The file was only moved or removed, so no unsaved content has its path.
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            metadata => source.ensure_same_file(&metadata?)?,
+        }
+        Ok(receipt.name)
     }
 
     async fn wait_for_timeout(&self, timeout: Duration) {

@@ -27,6 +27,12 @@ pub enum UploadEvent<'a> {
     Retrying(&'a str),
 }
 
+/// The gateway has saved the content with the hash `sha256` as `name`.
+pub struct Receipt {
+    pub name: String,
+    pub sha256: [u8; 32],
+}
+
 pub struct Sender<'a> {
     pub state_directory: &'a Path,
     /// Attempts that may end with [`FailureKind::NotStored`] before the upload fails.
@@ -34,14 +40,15 @@ pub struct Sender<'a> {
 }
 
 impl Sender<'_> {
-    /// Returns the name under which the gateway saved `source`.
+    /// The caller must verify that the receipt covers the content that `source` has by then.
     pub async fn upload(
         &self,
         source: &SourceFile,
         on_event: impl Fn(UploadEvent<'_>),
-    ) -> Result<String> {
-        let manifest = source.build_manifest(|| on_event(UploadEvent::Hashing));
-        let manifest = manifest.await?;
+    ) -> Result<Receipt> {
+        let on_hashing = || on_event(UploadEvent::Hashing);
+        let manifest = source.build_manifest(on_hashing).await?;
+        let sha256 = manifest.sha256;
         let mut resume_backoff = Backoff::new(MAX_RESUME_DELAY);
         let mut store_backoff = Backoff::new(MAX_STORE_RETRY_DELAY);
         let mut store_failure_count = 0;
@@ -49,13 +56,17 @@ impl Sender<'_> {
             let reply = self.run_attempt(source, &manifest, &on_event).await?;
             source.ensure_unchanged()?;
             let (kind, reason) = match reply {
-                Reply::Saved { name } => return Ok(name),
+                Reply::Saved { name } => return Ok(Receipt { name, sha256 }),
                 Reply::Failed { kind, reason } => (kind, reason.replace(char::is_control, " ")),
                 Reply::Progress { saved_bytes } => {
                     bail!("the gateway reported saved_bytes = {saved_bytes}, past the file's end")
                 }
             };
-            store_failure_count += u32::from(kind == FailureKind::NotStored);
+            if kind == FailureKind::NotStored {
+                // If the content no longer has the manifest's hash, no further attempt can succeed.
+                source.verify_content(&sha256, on_hashing).await?;
+                store_failure_count += 1;
+            }
             if kind == FailureKind::Rejected || store_failure_count >= self.max_store_failure_count
             {
                 bail!(reason);
@@ -103,7 +114,7 @@ impl Sender<'_> {
         };
         tokio::select! {
             reply = read_last_reply => Ok(reply),
-            Err(error) = write_content(source, offset, writer) => Err(error),
+            Err(error) = write_content(source, manifest, offset, writer, on_event) => Err(error),
         }
     }
 }
@@ -118,15 +129,22 @@ async fn read_reply(reader: &mut ReadHalf<'_>) -> Reply {
 /// Stops quietly if the agent stops reading, because its reply says why.
 async fn write_content(
     source: &SourceFile,
+    manifest: &Manifest,
     mut offset: u64,
     mut writer: WriteHalf<'_>,
+    on_event: &impl Fn(UploadEvent<'_>),
 ) -> Result<()> {
-    while offset < source.fingerprint.size {
+    while offset < manifest.size {
         let chunk = source.read_chunk(offset).await?;
+        offset += chunk.len() as u64;
+        // Without the last chunk, an outdated version does not take the file's name in the store.
+        if offset == manifest.size && source.has_new_change_time()? {
+            let on_hashing = || on_event(UploadEvent::Hashing);
+            source.verify_content(&manifest.sha256, on_hashing).await?;
+        }
         if writer.write_all(&chunk).await.is_err() {
             break;
         }
-        offset += chunk.len() as u64;
     }
     Ok(())
 }

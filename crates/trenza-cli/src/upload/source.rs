@@ -19,14 +19,16 @@ use super::name::validate_file;
 const CHUNK_LENGTH: u64 = 64 << 10;
 /// Bytes hashed in one turn on a blocking thread, so that large files do not hold up other reads.
 const HASH_TURN_LENGTH: u64 = 4 << 20;
+/// A verification starts again if the ctime changes during it, which `chmod` and `link` also cause.
+const MAX_VERIFICATION_COUNT: usize = 3;
 
 /// The file was modified after its upload began.
 #[derive(Debug, thiserror::Error)]
 #[error("the file changed during the upload")]
 pub struct FileChanged;
 
-/// Changes when a file is written, but not when it is renamed or its disk is mounted again. Part of
-/// the spool's stored format.
+/// Survives a rename and a new mount of the disk. Most writes change it, but not one through a
+/// memory mapping, or one whose writer restores the mtime. Part of the spool's stored format.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Fingerprint {
     pub size: u64,
@@ -48,6 +50,11 @@ pub struct SourceFile {
     file: Arc<File>,
     pub name: String,
     pub fingerprint: Fingerprint,
+    initial_change_time: (i64, i64),
+}
+
+fn get_change_time(metadata: &Metadata) -> (i64, i64) {
+    (metadata.ctime(), metadata.ctime_nsec())
 }
 
 impl SourceFile {
@@ -70,11 +77,41 @@ impl SourceFile {
             file: Arc::new(file),
             name: name.to_owned(),
             fingerprint: Fingerprint::from(&metadata),
+            initial_change_time: get_change_time(&metadata),
         })
     }
 
     /// Hashes the content, and calls `on_progress` after each step.
     pub async fn build_manifest(&self, on_progress: impl Fn()) -> Result<Manifest> {
+        Ok(Manifest {
+            name: self.name.clone(),
+            size: self.fingerprint.size,
+            sha256: self.compute_hash(on_progress).await?,
+        })
+    }
+
+    /// Fails with [`FileChanged`] unless the present content has the hash `sha256`. It reads the
+    /// whole file, because no timestamp shows every write through a memory mapping.
+    pub async fn verify_content(&self, sha256: &[u8; 32], on_progress: impl Fn()) -> Result<()> {
+        for _ in 0..MAX_VERIFICATION_COUNT {
+            let change_time = get_change_time(&self.file.metadata()?);
+            ensure!(
+                self.compute_hash(&on_progress).await? == *sha256,
+                FileChanged
+            );
+            if get_change_time(&self.file.metadata()?) == change_time {
+                return Ok(());
+            }
+        }
+        Err(FileChanged.into())
+    }
+
+    /// Whether the ctime, which no writer can restore, has changed since the file was opened.
+    pub fn has_new_change_time(&self) -> io::Result<bool> {
+        Ok(get_change_time(&self.file.metadata()?) != self.initial_change_time)
+    }
+
+    async fn compute_hash(&self, on_progress: impl Fn()) -> Result<[u8; 32]> {
         let size = self.fingerprint.size;
         let mut hash = digest::Context::new(&SHA256);
         for start in (0..size).step_by(HASH_TURN_LENGTH as usize) {
@@ -89,11 +126,7 @@ impl SourceFile {
             hash = spawn_blocking(hash_turn).await??;
             on_progress();
         }
-        Ok(Manifest {
-            name: self.name.clone(),
-            size,
-            sha256: hash.finish().as_ref().try_into()?,
-        })
+        Ok(hash.finish().as_ref().try_into()?)
     }
 
     /// Reads the chunk at `offset`. It fails with [`FileChanged`] rather than return a chunk of a
@@ -121,10 +154,13 @@ impl SourceFile {
         Ok(())
     }
 
-    /// Fails with [`FileChanged`] if another file has taken the place of this one at `path`.
-    pub fn ensure_located_at(&self, path: &Path) -> Result<()> {
-        let inode = fs_err::symlink_metadata(path)?.ino();
-        ensure!(inode == self.file.metadata()?.ino(), FileChanged);
+    /// Fails with [`FileChanged`] if `metadata` describes another file.
+    pub fn ensure_same_file(&self, metadata: &Metadata) -> Result<()> {
+        let get_id = |metadata: &Metadata| (metadata.dev(), metadata.ino());
+        ensure!(
+            get_id(metadata) == get_id(&self.file.metadata()?),
+            FileChanged
+        );
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 mod power_cycle;
 mod removal;
 mod sync_log;
+mod temporary_names;
 mod watcher;
 
 use std::collections::HashMap;
@@ -22,6 +23,8 @@ use tracing::{debug, info, warn};
 
 use self::removal::{remove_saved_file, restore_removed_files};
 use self::sync_log::{Integrity, SyncLog};
+pub use self::temporary_names::NamePattern;
+use self::temporary_names::TemporaryNames;
 use self::watcher::spawn_watcher;
 use super::name::append_name_suffix;
 use super::sender::{Sender, UploadEvent};
@@ -38,8 +41,6 @@ const SCAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 const RETRY_DELAY: Duration = Duration::from_secs(300);
 /// With the sender's backoff, these attempts take about 5 minutes.
 const MAX_STORE_FAILURE_COUNT: u32 = 13;
-/// Endings by which a producer marks a file that it will rename.
-const TEMPORARY_SUFFIXES: [&str; 3] = [".tmp", ".part", ".partial"];
 /// Ends the stored name of a file that a power loss may have truncated.
 const TRUNCATION_SUFFIX: &str = ".possibly-truncated";
 
@@ -62,6 +63,7 @@ struct Entry {
 pub struct Spool {
     directory: PathBuf,
     state_directory: PathBuf,
+    temporary_names: TemporaryNames,
     entries: Mutex<HashMap<OsString, Entry>>,
     /// Locked during syncs, so only on blocking threads.
     sync_log: Mutex<SyncLog>,
@@ -69,11 +71,16 @@ pub struct Spool {
 
 impl Spool {
     /// Creates `directory` and starts watching it.
-    pub fn spawn(directory: &Path, state_directory: &Path) -> Result<Arc<Self>> {
+    pub fn spawn(
+        directory: &Path,
+        state_directory: &Path,
+        ignore_patterns: &[NamePattern],
+    ) -> Result<Arc<Self>> {
         let sync_log = restore_removed_files(directory).and_then(|()| SyncLog::open(directory));
         let spool = Arc::new(Self {
             directory: directory.to_owned(),
             state_directory: state_directory.to_owned(),
+            temporary_names: TemporaryNames::new(ignore_patterns),
             entries: Mutex::default(),
             sync_log: Mutex::new(sync_log.context("spool_directory")?),
         });
@@ -154,7 +161,8 @@ impl Spool {
     }
 
     fn list_entries(&self) -> Result<HashMap<OsString, Entry>> {
-        let files = list_files(&self.directory)?;
+        let mut files = list_files(&self.directory)?;
+        files.retain(|name, _| !self.temporary_names.contains(name));
         let sync_log = self.sync_log.lock().unwrap();
         let create_entry = |(name, fingerprint): (OsString, Fingerprint)| {
             let integrity = sync_log.get_integrity(&name.to_string_lossy(), fingerprint);
@@ -171,7 +179,7 @@ impl Spool {
     fn sync_files<'a>(&self, names: impl IntoIterator<Item = &'a OsString>) {
         let names = names
             .into_iter()
-            .filter(|name| !is_temporary(name.as_bytes()));
+            .filter(|name| !self.temporary_names.contains(name));
         // Uploads must continue, since they free a full disk. A missing record errs towards a mark.
         if let Err(error) = self.sync_log.lock().unwrap().sync_files(names) {
             warn!(%error, "cannot sync spool_directory");
@@ -216,13 +224,13 @@ impl Spool {
                 debug!(file = ?name, reason, "upload attempt failed");
             }
         };
-        let saved_name = sender.upload(&upload_source, log_retry).await?;
+        let receipt = sender.upload(&upload_source, log_retry).await?;
+        let saved_name = &receipt.name;
         if upload_source.name != source.name {
             warn!(file = ?name, saved_name, "a power loss may have truncated the file");
         }
         info!(file = ?name, saved_name, size = source.fingerprint.size, "file saved");
-        let directory = self.directory.clone();
-        spawn_blocking(move || remove_saved_file(&directory, &source)).await?
+        remove_saved_file(&self.directory, &source, &receipt.sha256).await
     }
 }
 
@@ -235,13 +243,13 @@ pub fn sync_spool(config_path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Lists everything in `directory` that has no temporary name.
+/// Lists everything in `directory` except hidden files, which include the agent's own.
 fn list_files(directory: &Path) -> Result<Listing> {
     let mut files = Listing::new();
     for entry in fs_err::read_dir(directory)? {
         let entry = entry?;
         let name = entry.file_name();
-        if is_temporary(name.as_bytes()) {
+        if name.as_bytes().starts_with(b".") {
             continue;
         }
         match entry.metadata() {
@@ -250,8 +258,4 @@ fn list_files(directory: &Path) -> Result<Listing> {
         }
     }
     Ok(files)
-}
-
-fn is_temporary(name: &[u8]) -> bool {
-    name.starts_with(b".") || (TEMPORARY_SUFFIXES.iter()).any(|end| name.ends_with(end.as_bytes()))
 }

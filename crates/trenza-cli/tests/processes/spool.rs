@@ -11,6 +11,7 @@ use trenza_cli::testbed::Testbed;
 use trenza_emulator::LinkConfig;
 
 use crate::operations::*;
+use crate::uploads::{overwrite_byte, wait_for_parts};
 
 fn create_spool_testbed() -> (Testbed, PathBuf) {
     let mut testbed = create_clean_testbed(1, 1, 200);
@@ -127,4 +128,63 @@ fn a_backlog_of_large_files_delays_neither_small_files_nor_send() {
     run_successfully(create_send_command(&testbed, "scan", scan.as_bytes()).arg("--timeout-s=30"));
     wait_until("a receipt", || !spool.join("report").exists());
     assert!(read_saved_files(&testbed) == ["report", &scan]);
+}
+
+#[test]
+fn a_file_that_is_overwritten_with_its_mtime_restored_is_saved_with_its_new_content() {
+    let (mut testbed, spool) = create_spool_testbed();
+    testbed.start().unwrap();
+    for (name, offset) in [("sent", 0), ("unsent", 32 * MIB - 1)] {
+        let _ = fs::remove_dir_all(testbed.directory().join("uploads/.trenza"));
+        let (path, mut content) = (spool.join(name), generate_bytes(32 * MIB));
+        fs::write(&path, &content).unwrap();
+        wait_for_parts(&testbed, 2);
+        // The agent must not see the mtime before it is restored.
+        testbed.agents[0].send_signal(Signal::STOP).unwrap();
+        overwrite_byte(&path, offset);
+        content[offset] ^= 0xff;
+        testbed.agents[0].send_signal(Signal::CONT).unwrap();
+        wait_until("the removal", || !path.exists());
+        assert!(fs::read(testbed.get_upload_path(0, name)).unwrap() == content);
+    }
+}
+
+#[test]
+fn a_file_that_is_overwritten_after_its_last_byte_was_sent_is_saved_again() {
+    let (mut testbed, spool) = create_spool_testbed();
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/upload_connection/state", "connected");
+    testbed.gateways[0].send_signal(Signal::STOP).unwrap();
+    let write_file = |content: &str| {
+        let mut file = fs::File::create(spool.join("log")).unwrap();
+        file.write_all(content.as_bytes()).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    };
+    write_file("old");
+    wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
+    write_file("new");
+    testbed.gateways[0].send_signal(Signal::CONT).unwrap();
+    wait_until("the removal", || !spool.join("log").exists());
+    assert_eq!(read_saved_files(&testbed)[0], "new");
+}
+
+#[test]
+fn files_with_temporary_names_stay_until_they_are_renamed() {
+    let (mut testbed, spool) = create_spool_testbed();
+    let patterns = toml! { spool_ignore_patterns = ["*.recording"] };
+    testbed.agents[0].merge_config(patterns).unwrap();
+    let names = ["A.TMP", "B.crdownload", "C.Recording"];
+    for name in names.iter().chain(&["finished"]) {
+        fs::write(spool.join(name), "head").unwrap();
+    }
+    testbed.start().unwrap();
+    wait_until("a receipt", || !spool.join("finished").exists());
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    for path in names.map(|name| spool.join(name)) {
+        let mut file = fs::File::options().append(true).open(&path).unwrap();
+        file.write_all(b", tail").unwrap();
+        fs::rename(&path, path.with_extension("bin")).unwrap();
+    }
+    wait_for_status(&testbed.agents[0], "/uploads/saved_count", 4);
+    assert_eq!(read_saved_files(&testbed)[1..], ["head, tail"; 3]);
 }

@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::Signal;
 use toml::toml;
 use trenza_cli::testbed::{Process, Testbed, Upload};
@@ -19,7 +22,7 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
     files.map(walkdir::DirEntry::into_path).collect()
 }
 
-fn wait_for_parts(testbed: &Testbed, part_count: usize) {
+pub fn wait_for_parts(testbed: &Testbed, part_count: usize) {
     let work_directory = testbed.directory().join("uploads/.trenza");
     wait_until("parts", || list_files(&work_directory).len() >= part_count);
 }
@@ -268,4 +271,113 @@ fn a_metered_link_carries_no_upload() {
         .unwrap();
     let sent_bytes = get_status(&testbed.agents[0])["links"][1]["sent_bytes"].as_u64();
     assert!(sent_bytes.unwrap() < 100_000, "{sent_bytes:?}");
+}
+
+/// Inverts the byte at `offset`, and restores the file's mtime.
+pub fn overwrite_byte(path: &Path, offset: usize) {
+    let modified = path.metadata().unwrap().modified().unwrap();
+    let byte = !fs::read(path).unwrap()[offset];
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[byte], offset as u64).unwrap();
+    file.set_modified(modified).unwrap();
+}
+
+/// Sends `path`, and calls `change_file` after it is hashed and before its receipt.
+fn assert_send_detects_change(testbed: &Testbed, path: &Path, change_file: impl FnOnce()) {
+    let (agent, gateway) = (&testbed.agents[0], &testbed.gateways[0]);
+    wait_for_status(agent, "/upload_connection/state", "connected");
+    wait_for_status(agent, "/uploads/active_count", 0);
+    let log_length = agent.read_log().len();
+    gateway.send_signal(Signal::STOP).unwrap();
+    let mut process = agent
+        .spawn_logged(agent.create_command("send").arg(path))
+        .unwrap();
+    wait_for_status(agent, "/uploads/active_count", 1);
+    change_file();
+    gateway.send_signal(Signal::CONT).unwrap();
+    assert_eq!(process.wait_for_exit().unwrap().code(), Some(1));
+    assert!(agent.read_log()[log_length..].contains("changed during the upload"));
+}
+
+#[test]
+fn send_fails_after_a_change_that_keeps_the_size_and_the_mtime() {
+    let testbed = start_clean_testbed(1, 1);
+    let path = testbed.directory().join("scan.dcm");
+    for size in [100, 2 * MIB] {
+        fs::write(&path, generate_bytes(size)).unwrap();
+        assert_send_detects_change(&testbed, &path, || overwrite_byte(&path, 0));
+        assert_send_detects_change(&testbed, &path, || {
+            fs::write(path.with_extension("new"), generate_bytes(size)).unwrap();
+            fs::rename(path.with_extension("new"), &path).unwrap();
+        });
+    }
+}
+
+#[test]
+fn send_fails_after_a_write_through_a_memory_mapping() {
+    let testbed = start_clean_testbed(1, 1);
+    for size in [100, 2 * MIB] {
+        let path = testbed.directory().join(size.to_string());
+        let file = fs::File::create_new(&path).unwrap();
+        file.set_len(size as u64).unwrap();
+        let (address, descriptor) = (std::ptr::null_mut(), file.as_raw_fd());
+        // SAFETY: the writes are to the first byte of a mapping of a file that is not empty.
+        unsafe {
+            let mapping = libc::mmap(
+                address,
+                1,
+                libc::PROT_WRITE,
+                libc::MAP_SHARED,
+                descriptor,
+                0,
+            );
+            assert_ne!(mapping, libc::MAP_FAILED);
+            // Only the first write to a clean page changes the file's timestamps.
+            mapping.cast::<u8>().write_volatile(1);
+            assert_send_detects_change(&testbed, &path, || mapping.cast::<u8>().write_volatile(2));
+            libc::munmap(mapping, 1);
+        }
+    }
+}
+
+#[test]
+fn another_directory_at_the_path_of_the_store_gives_no_receipt() {
+    let mut testbed = create_clean_testbed(1, 1, 50);
+    testbed.start().unwrap();
+    let [store, moved_store] = ["uploads", "moved"].map(|name| testbed.directory().join(name));
+    let mut upload = Upload::start(&testbed, 0, "scan.dcm", 16 * MIB).unwrap();
+    wait_for_parts(&testbed, 2);
+    fs::create_dir(&moved_store).unwrap();
+    let exchange_directories =
+        || renameat_with(CWD, &store, CWD, &moved_store, RenameFlags::EXCHANGE).unwrap();
+    exchange_directories();
+    assert_eq!(upload.process.wait_for_exit().unwrap().code(), Some(1));
+
+    testbed.gateways[0].start().unwrap();
+    let mut command = create_send_command(&testbed, "report", b"content");
+    assert_failure(&mut command, "is not the store");
+    assert_eq!(list_files(&store), [] as [PathBuf; 0]);
+
+    exchange_directories();
+    run_successfully(&mut command);
+    assert!(testbed.get_upload_path(0, "report").exists());
+}
+
+#[test]
+fn a_store_is_recognized_after_a_copy_and_after_the_removal_of_its_content() {
+    let testbed = start_clean_testbed(1, 1);
+    let copy = "cp -a uploads copy && rm -r uploads && mv copy uploads";
+    let clear = "find uploads -mindepth 1 -delete";
+    for script in [copy, clear, copy] {
+        run_successfully(
+            Command::new("sh")
+                .args(["-c", script])
+                .current_dir(testbed.directory()),
+        );
+        let name = rand::random::<u64>().to_string();
+        Upload::start(&testbed, 0, &name, 100)
+            .unwrap()
+            .verify()
+            .unwrap();
+    }
 }
