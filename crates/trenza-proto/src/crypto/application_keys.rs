@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustls::quic::{HeaderProtectionKey, Keys, PacketKey, PacketKeySet, Secrets};
 use smallvec::SmallVec;
+use subtle::{ConditionallySelectable, ConstantTimeGreater};
 
 use super::protection::{check_reserved_bits, decrypt_payload, seal_packet, unprotect_header};
 use super::{OpenError, Opened};
@@ -16,13 +17,19 @@ const CLOSING_RESERVE: i64 = 1 << 12;
 /// Paths on which the order of key generations is checked after an update.
 const MAX_CHECKED_PATHS: usize = 8;
 
+// The indexes of the keys among which `select_key` chooses.
+const CURRENT_KEY: u8 = 0;
+const PREVIOUS_KEY: u8 = 1;
+const NEXT_KEY: u8 = 2;
+
 /// The 1-RTT keys of a connection, shared by all of its paths.
 pub struct ApplicationKeys {
     local_header: Box<dyn HeaderProtectionKey>,
     remote_header: Box<dyn HeaderProtectionKey>,
     current: PacketKeySet,
-    /// Derived at first use, which saves an idle connection two expanded keys, and then kept, so
-    /// that forged Key Phase bits cost one derivation and give one timing sample per generation.
+    /// Derived ahead of use, and never while a packet is opened (RFC 9001 sections 6.3 and 9.5). It
+    /// is absent from a peer's update to the next `maintain`, which precedes the acknowledgment
+    /// that the peer needs before another update.
     next: Option<Box<PacketKeySet>>,
     previous: Option<Box<PreviousKey>>,
     secrets: Secrets,
@@ -40,12 +47,14 @@ struct PreviousKey {
     key: Box<dyn PacketKey>,
     /// When the first packet of the current generation arrived, or `NEVER`.
     superseded_at: Instant,
+    /// Three PTOs after `superseded_at`, as of the last `maintain`, which an idle receiver omits.
+    expiry: Instant,
     /// For each path, the number of the first packet received with the current key.
     first_numbers: SmallVec<[(PathId, u64); MAX_CHECKED_PATHS]>,
 }
 
 impl ApplicationKeys {
-    pub(super) fn new(keys: Keys, secrets: Secrets) -> Self {
+    pub(super) fn new(keys: Keys, mut secrets: Secrets) -> Self {
         Self {
             packets_until_update: compute_update_threshold(&*keys.local.packet),
             local_header: keys.local.header,
@@ -54,7 +63,7 @@ impl ApplicationKeys {
                 local: keys.local.packet,
                 remote: keys.remote.packet,
             },
-            next: None,
+            next: Some(Box::new(secrets.next_packet_keys())),
             previous: None,
             secrets,
             generation: 0,
@@ -123,13 +132,17 @@ impl ApplicationKeys {
             expected_number,
         )
         .ok_or(OpenError::Undecryptable)?;
-        let is_current_phase = (packet[0] & KEY_PHASE_BIT != 0) == self.key_phase();
-        if !is_current_phase {
-            self.open_other_phase(now, packet, path, &opened)?;
-        } else if !decrypt_payload(&*self.current.remote, packet, path, &opened) {
+        let (index, key) = self.select_key(now, packet[0], path, opened.number);
+        if !decrypt_payload(key, packet, path, &opened) {
             return Err(self.count_failure());
-        } else if let Some(previous) = &mut self.previous {
-            previous.on_newer_packet(now, path, opened.number);
+        }
+        if index == NEXT_KEY {
+            self.advance_generation();
+        }
+        match &mut self.previous {
+            Some(previous) if index == PREVIOUS_KEY => previous.check_order(path, opened.number)?,
+            Some(previous) => previous.on_newer_packet(now, path, opened.number),
+            None => {}
         }
         check_reserved_bits(packet[0])?;
         Ok(opened)
@@ -152,16 +165,20 @@ impl ApplicationKeys {
         self.is_update_due() || self.previous.is_some()
     }
 
-    /// Discards the previous key and starts an update when their times have come. Call it before
-    /// sending, once the handshake is confirmed. Fails if the current key is exhausted.
+    /// Derives the next keys, discards the previous one and starts an update when each is due. Call
+    /// it before sending, once the handshake is confirmed. Fails if the current key is exhausted.
     pub fn maintain(&mut self, now: Instant, largest_pto: Duration) -> Result<(), TransportError> {
-        let has_elapsed = |start: Instant| start + largest_pto.saturating_mul(3) <= now;
-        self.previous
-            .take_if(|previous| has_elapsed(previous.superseded_at));
-        let may_update =
-            self.previous.is_none() && (self.generation == 0 || has_elapsed(self.acknowledged_at));
+        let delay = largest_pto.saturating_mul(3);
+        self.derive_next_keys();
+        self.previous.take_if(|previous| {
+            previous.expiry = previous.superseded_at + delay;
+            previous.expiry <= now
+        });
+        let may_update = self.previous.is_none()
+            && (self.generation == 0 || self.acknowledged_at + delay <= now);
         if may_update && self.is_update_due() {
             self.advance_generation();
+            self.derive_next_keys();
         }
         // An update is due at half of the limit (RFC 9001 section 6.6).
         let packets_left =
@@ -173,55 +190,64 @@ impl ApplicationKeys {
         Ok(())
     }
 
+    fn derive_next_keys(&mut self) {
+        self.next
+            .get_or_insert_with(|| Box::new(self.secrets.next_packet_keys()));
+    }
+
     fn is_update_due(&self) -> bool {
         self.is_update_requested || self.packets_until_update <= 0
     }
 
-    /// The packet is delayed or starts an update. Packet numbers cannot tell which, because each
-    /// path has its own, and the peer's three PTOs may be shorter than ours; so try both keys.
-    #[cold]
-    fn open_other_phase(
-        &mut self,
+    /// Selects the only key that is tried, and gives its index too. No branch depends on the Key
+    /// Phase bit in `first_byte` or on `number`, which are secret (RFC 9001 sections 6.5 and 9.5).
+    #[inline]
+    fn select_key(
+        &self,
         now: Instant,
-        packet: &mut [u8],
+        first_byte: u8,
         path: PathId,
-        opened: &Opened,
-    ) -> Result<(), OpenError> {
-        if let Some(previous) = &self.previous {
-            // A failed attempt erases the ciphertext.
-            let original = SmallVec::<[u8; 1536]>::from_slice(packet);
-            if decrypt_payload(&*previous.key, packet, path, opened) {
-                return previous.check_order(path, opened.number);
+        number: u64,
+    ) -> (u8, &dyn PacketKey) {
+        let other_index = match (&self.previous, &self.next) {
+            (_, None) => PREVIOUS_KEY,
+            (Some(previous), _) if now < previous.expiry => {
+                // Each path has its own packet numbers. On a path without a packet of the current
+                // generation, the other phase is taken for a delayed packet.
+                let first_number = previous.find_first_number(path).unwrap_or(u64::MAX);
+                u8::conditional_select(&PREVIOUS_KEY, &NEXT_KEY, number.ct_gt(&first_number))
             }
-            packet.copy_from_slice(&original);
-            self.failure_count += 1;
-        }
-        let next = self
-            .next
-            .get_or_insert_with(|| Box::new(self.secrets.next_packet_keys()));
-        if !decrypt_payload(&*next.remote, packet, path, opened) {
-            return Err(self.count_failure());
-        }
-        self.advance_generation()
-            .on_newer_packet(now, path, opened.number);
-        Ok(())
+            _ => NEXT_KEY,
+        };
+        let current = &*self.current.remote;
+        let keys = [
+            current,
+            self.previous
+                .as_ref()
+                .map_or(current, |previous| &*previous.key),
+            self.next.as_ref().map_or(current, |next| &*next.remote),
+        ];
+        let is_other_phase = u8::from(first_byte & KEY_PHASE_BIT != 0) ^ u8::from(self.key_phase());
+        let index = u8::conditional_select(&CURRENT_KEY, &other_index, is_other_phase.into());
+        (index, keys[usize::from(index)])
     }
 
-    fn advance_generation(&mut self) -> &mut PreviousKey {
-        let next = self
-            .next
-            .take()
-            .map_or_else(|| self.secrets.next_packet_keys(), |next| *next);
-        let replaced = std::mem::replace(&mut self.current, next);
+    #[cold]
+    fn advance_generation(&mut self) {
+        let Some(next) = self.next.take() else {
+            return;
+        };
+        let replaced = std::mem::replace(&mut self.current, *next);
         self.generation += 1;
         self.packets_until_update = compute_update_threshold(&*self.current.local);
         self.acknowledged_at = Instant::NEVER;
         self.is_update_requested = false;
-        self.previous.insert(Box::new(PreviousKey {
+        self.previous = Some(Box::new(PreviousKey {
             key: replaced.remote,
             superseded_at: Instant::NEVER,
+            expiry: Instant::NEVER,
             first_numbers: SmallVec::new(),
-        }))
+        }));
     }
 
     /// RFC 9001 section 6.6.
@@ -266,4 +292,33 @@ impl PreviousKey {
 /// Half of the confidentiality limit, which is unbounded for ChaCha20-Poly1305.
 fn compute_update_threshold(key: &dyn PacketKey) -> i64 {
     (key.confidentiality_limit().min(1 << 62) / 2) as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tls::tests::Cluster;
+
+    /// Opens forged packets, whose Key Phase bits and packet numbers are random once unprotected.
+    fn assert_uniform_rejection(keys: &mut ApplicationKeys) {
+        let has_next_keys = keys.next.is_some();
+        for byte in 0..64 {
+            let failure_count = keys.failure_count;
+            let result = keys.open(Instant::ZERO, &mut [byte; 40], 1, PathId(0), 0);
+            assert_eq!(result, Err(OpenError::Undecryptable));
+            assert_eq!(keys.failure_count, failure_count + 1);
+            assert_eq!(keys.next.is_some(), has_next_keys);
+        }
+    }
+
+    #[test]
+    fn forged_packet_costs_one_decryption_and_no_key_derivation() {
+        let [mut keys, _] = Cluster::new().connect().unwrap().keys;
+        assert_uniform_rejection(&mut keys);
+        keys.advance_generation();
+        assert_uniform_rejection(&mut keys);
+        keys.maintain(Instant::ZERO, Duration::from_secs(1))
+            .unwrap();
+        assert_uniform_rejection(&mut keys);
+    }
 }

@@ -173,11 +173,20 @@ impl PacketKey for CompactPacketKey {
         header: &[u8],
         payload: &'a mut [u8],
     ) -> Result<&'a [u8], Error> {
-        self.with_cipher(&OPENING_KEY, path, number, |key, nonce| {
+        let cached_serial = OPENING_KEY.with_borrow(|entry| Some(entry.as_ref()?.0));
+        let result = self.with_cipher(&OPENING_KEY, path, number, |key, nonce| {
             key.open_in_place(nonce, Aad::from(header), payload)
+        });
+        result.map(|plaintext| &*plaintext).map_err(|_| {
+            // Each failure costs one expansion and empties the cache. Otherwise its duration would
+            // show which key a forged packet has selected (RFC 9001 section 9.5).
+            OPENING_KEY.take();
+            if cached_serial == Some(self.key.serial) {
+                self.with_cipher(&OPENING_KEY, path, number, |_, _| ());
+                OPENING_KEY.take();
+            }
+            Error::DecryptError
         })
-        .map(|plaintext| &*plaintext)
-        .map_err(|_| Error::DecryptError)
     }
 
     fn tag_len(&self) -> usize {

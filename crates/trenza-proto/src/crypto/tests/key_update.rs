@@ -104,6 +104,7 @@ fn next_update_waits_three_ptos_after_an_acknowledgment_of_the_current_generatio
     let [mut client, mut server] = create_keys();
     try_update(&mut client, 0);
     open(&mut server, 10, seal(&mut client, 0, 1)).unwrap();
+    server.maintain(convert_millis(10), 10 * PTO).unwrap();
     open(&mut client, 20, seal(&mut server, 0, 1)).unwrap();
     client.on_packet_acknowledged(convert_millis(20), 0);
     assert_eq!(try_update(&mut client, 1000), 1);
@@ -113,6 +114,18 @@ fn next_update_waits_three_ptos_after_an_acknowledgment_of_the_current_generatio
     // The server still holds the key of generation 0, which has the same Key Phase bit.
     assert_eq!(open(&mut server, 1310, seal(&mut client, 0, 2)), Ok(2));
     assert_eq!(server.generation(), 2);
+}
+
+#[test]
+fn idle_receiver_follows_a_second_update_on_another_path() {
+    let [mut client, mut server] = create_keys();
+    try_update(&mut client, 0);
+    open(&mut server, 10, seal(&mut client, 0, 1)).unwrap();
+    server.maintain(convert_millis(10), PTO).unwrap();
+    open(&mut client, 20, seal(&mut server, 0, 1)).unwrap();
+    client.on_packet_acknowledged(convert_millis(20), 1);
+    assert_eq!(try_update(&mut client, 320), 2);
+    assert_eq!(open(&mut server, 330, seal(&mut client, 1, 0)), Ok(0));
 }
 
 #[test]
