@@ -16,7 +16,10 @@ certificate from the ticket without verifying it again, so a revoked vehicle cou
 - **The server verifies the chain in the ticket**, and ignores the ticket on failure; the full handshake that follows
   gives the proper alert. The result is kept for the current second, so a vehicle's 75 resumptions cost one verification.
   Rejected: mixing the revocation list into the ticket key. It is simpler, but each new list would void the fleet's
-  tickets. The price is that we parse rustls's private session encoding; a change there fails closed, and fails the tests.
+  tickets. The first version found the chain by parsing rustls's private session encoding, which a library user's newer
+  rustls may change. `set_resumption_data` would be the public way, but rustls's QUIC connections lack it. The session
+  now reads `peer_certificates` after the ClientHello, and if that chain fails, replays the ClientHello into a new
+  connection that ignores tickets. Nothing has been sent by then.
 - **The client** keeps 96 tickets, and gets two from each handshake. It cannot see a ticket's chain, so it notes the
   earliest expiry among the gateway certificates that it has verified, and drops all tickets then.
 

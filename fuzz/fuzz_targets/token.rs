@@ -21,5 +21,5 @@ libfuzzer_sys::fuzz_target!(|token: &[u8]| {
         status,
         TokenStatus::InvalidRetry | TokenStatus::Unknown
     ));
-    assert_eq!(trenza_fuzz::SERVER_TLS.ticketer.decrypt(token), None);
+    assert_eq!(trenza_fuzz::SERVER_TLS.config.ticketer.decrypt(token), None);
 });

@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use rustls::{ClientConfig, ServerConfig};
+use rustls::ClientConfig;
 use trenza_proto::pki::{Authority, Role};
-use trenza_proto::tls::{Credentials, build_client_tls, build_server_tls};
+use trenza_proto::tls::{Credentials, ServerTls, build_client_tls, build_server_tls};
 
 pub const SERVER_NAME: &str = "gateway.test";
 
@@ -19,7 +19,7 @@ pub static VEHICLE: LazyLock<Credentials> = LazyLock::new(|| {
 pub static CLIENT_TLS: LazyLock<Arc<ClientConfig>> =
     LazyLock::new(|| build_client_tls(&VEHICLE).unwrap().into());
 
-pub static SERVER_TLS: LazyLock<Arc<ServerConfig>> = LazyLock::new(|| {
+pub static SERVER_TLS: LazyLock<Arc<ServerTls>> = LazyLock::new(|| {
     let credentials = AUTHORITY
         .issue_credentials(Role::Gateway, SERVER_NAME)
         .unwrap();

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use trenza::pki::{self, Authority};
 
 use crate::config::Role;
@@ -44,7 +44,7 @@ struct IssueArguments {
     /// What the certificate may be used for.
     #[arg(long)]
     role: Role,
-    /// The agents' server_name for a gateway, or the vehicle's name.
+    /// The agents' server_name for a gateway, or the name of the vehicle or connector.
     #[arg(long)]
     name: String,
     /// Days until the certificate expires.
@@ -102,6 +102,7 @@ impl AuthorityDirectory<'_> {
         let role = match arguments.role {
             Role::Gateway => pki::Role::Gateway,
             Role::Vehicle => pki::Role::Vehicle,
+            Role::Connector => pki::Role::Connector,
         };
         let validity = Duration::from_hours(24 * u64::from(arguments.validity_days));
         let issued = self.load_authority()?.issue(role, name, validity)?;
@@ -133,8 +134,10 @@ impl AuthorityDirectory<'_> {
             "--certificate is the authority's own; remove it from every ca file instead"
         );
         let path = self.build_path(AUTHORITY_NAME, "crl");
-        let previous = read_pem::<CertificateRevocationListDer>(&path)?;
-        let list = authority.sign_revocation_list(Some(&previous), &certificates)?;
+        let previous = trenza::CredentialFiles::read_revocation_lists(&path)?;
+        let list = authority
+            .sign_revocation_list(&previous, &certificates)
+            .with_context(|| format!("cannot extend {}", path.display()))?;
         write_file(&path, &list, PUBLIC_MODE)?;
         let (count, path) = (certificates.len(), path.display());
         let advice = format!("copy {path} to every gateway and vehicle");

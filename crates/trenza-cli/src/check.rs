@@ -7,9 +7,9 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rustls::pki_types::{ServerName, UnixTime};
 use trenza::PeerIdentity;
-use trenza::proto::tls::{PeerVerifier, build_client_tls};
+use trenza::proto::tls::{PeerRoles, PeerVerifier, build_client_tls};
 
-use crate::config::{AnyConfig, Role, TlsFiles};
+use crate::config::{AnyConfig, Name, Role, TlsFiles};
 
 pub fn run(path: &Path) -> Result<()> {
     let describe = || path.display().to_string();
@@ -62,20 +62,53 @@ fn list_warnings(files: &TlsFiles) -> Vec<String> {
 /// Verifies the process's own certificate as peers with the same `ca` will.
 fn check_credentials(files: &TlsFiles, role: Role) -> Result<()> {
     let credentials = files.to_credential_files().load().context("key tls")?;
+    let describe_lists = || {
+        let path = files.revocation_list.as_deref().unwrap_or(Path::new(""));
+        format!(
+            "key tls.revocation_list: {} must hold version 2 lists, each with a CRL number and \
+             signed by its issuer",
+            path.display()
+        )
+    };
+    let explain_error = |error: rustls::Error, other_context: String| {
+        let context = match error {
+            rustls::Error::InvalidCertRevocationList(_) => describe_lists(),
+            _ => other_context,
+        };
+        anyhow::Error::new(error).context(context)
+    };
+    let verifier = PeerVerifier::new(&credentials)
+        .map_err(|error| explain_error(error, format!("key tls.ca: {}", files.ca.display())))?;
+    let describe_certificate = || {
+        let path = files.certificate.display();
+        format!("key tls.certificate: {path} is not valid for a {role}")
+    };
+    let identity = PeerIdentity::new(credentials.certificates.clone());
+    let server_name = select_server_name(&identity, role).with_context(describe_certificate)?;
+    let (chain, now) = (&identity.certificates, UnixTime::now());
+    let result = match role {
+        Role::Vehicle => verifier.verify_vehicle(chain, now),
+        Role::Gateway => verifier.verify_gateway(chain, &server_name, now),
+        Role::Connector => (verifier.with_roles(PeerRoles::GatewayToConnector)).verify_server(
+            chain,
+            &server_name,
+            now,
+        ),
+    };
+    result.map_err(|error| explain_error(error, describe_certificate()))?;
+    if let Role::Vehicle = role {
+        Name::from_vehicle(&identity).with_context(describe_certificate)?;
+    }
     let key_path = files.private_key.display();
     build_client_tls(&credentials).with_context(|| format!("key tls.private_key: {key_path}"))?;
-    let verifier = PeerVerifier::new(&credentials).context("key tls.ca")?;
-    let (chain, now) = (&credentials.certificates, UnixTime::now());
-    let verify = || {
-        let result = match role {
-            Role::Vehicle => verifier.verify_vehicle(chain, now),
-            Role::Gateway => {
-                let identity = PeerIdentity::new(chain.clone());
-                verifier.verify_gateway(chain, &ServerName::try_from(identity.name())?, now)
-            }
-        };
-        anyhow::Ok(result?)
-    };
-    let path = files.certificate.display();
-    verify().with_context(|| format!("key tls.certificate: {path} is not valid for a {role}"))
+    Ok(())
+}
+
+/// A `server_name` with which peers would accept `identity`. Only a gateway's is ever compared.
+fn select_server_name(identity: &PeerIdentity, role: Role) -> Result<ServerName<'static>> {
+    match role {
+        Role::Gateway => (identity.find_server_name())
+            .context("it has no DNS name or IP address as a subject alternative name"),
+        Role::Vehicle | Role::Connector => Ok(role.to_string().try_into()?),
+    }
 }

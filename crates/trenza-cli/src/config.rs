@@ -34,6 +34,7 @@ pub struct ConfigArgument {
 pub enum Role {
     Gateway,
     Vehicle,
+    Connector,
 }
 
 /// A configuration file's contents.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
-use rustls::{ClientConfig, ServerConfig};
+use rustls::ClientConfig;
 use trenza_proto::connection_id::IdCodec;
 use trenza_proto::crypto::{ApplicationKeys, TlsOutput, TlsSession};
 use trenza_proto::pki::{Authority, Role};
-use trenza_proto::tls::{build_client_tls, build_server_tls};
+use trenza_proto::tls::{ServerTls, build_client_tls, build_server_tls};
 use trenza_proto::wire::{ConnectionId, TransportParameters, write_short_header};
 use trenza_proto::{PathId, Steering};
 
@@ -21,7 +21,7 @@ const ITERATION_COUNT: usize = 1_000_000;
 /// Gives the client's and the server's keys, and adds the server's time to `server_time`.
 fn run_handshake(
     client: &Arc<ClientConfig>,
-    server: &Arc<ServerConfig>,
+    server: &Arc<ServerTls>,
     server_time: &mut Duration,
 ) -> [ApplicationKeys; 2] {
     let parameters = TransportParameters::default();

@@ -1,8 +1,9 @@
 //! Who a peer is, according to its certificate.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use x509_parser::nom::Parser;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate, X509CertificateParser};
 
@@ -30,6 +31,22 @@ impl PeerIdentity {
     /// The issuer chose it: escape it before using it in a path, a label or a log line.
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// A server name that the certificate's subject alternative names match, if there is one.
+    /// Clients never match the common name.
+    pub fn find_server_name(&self) -> Option<ServerName<'static>> {
+        let certificate = parse_certificate(self.certificates.first()?)?;
+        let extension = certificate.subject_alternative_name().ok()??;
+        let mut names = extension.value.general_names.iter();
+        names.find_map(|name| match *name {
+            GeneralName::DNSName(name) => name.replacen("*.", "wildcard.", 1).try_into().ok(),
+            GeneralName::IPAddress(bytes) => (<[u8; 4]>::try_from(bytes).map(IpAddr::from))
+                .or(<[u8; 16]>::try_from(bytes).map(IpAddr::from))
+                .map(ServerName::from)
+                .ok(),
+            _ => None,
+        })
     }
 }
 

@@ -1,4 +1,4 @@
-//! A small certificate authority: P-256 certificates for gateways and vehicles, and revocation.
+//! A small certificate authority: P-256 certificates for each role, and revocation.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -17,7 +17,7 @@ use x509_parser::prelude::{CertificateRevocationList, FromDer};
 
 use crate::crypto::derive_key;
 use crate::identity::parse_certificate;
-use crate::tls::Credentials;
+use crate::tls::{CONNECTOR_USAGE_ARCS, Credentials};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_VALIDITY: Duration = DAY.saturating_mul(20 * 365);
@@ -27,13 +27,15 @@ const CLOCK_TOLERANCE: Duration = DAY;
 /// The longest common name (RFC 5280 appendix A.1).
 const MAX_NAME_LENGTH: usize = 64;
 
-/// What a certificate may be used for. Its extended key usage excludes the other role.
+/// What a certificate may be used for. Its extended key usage excludes the other roles.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Role {
     /// A server. The name is the DNS name or IP address that clients expect.
     Gateway,
     /// A client. The name is its identity at the gateway.
     Vehicle,
+    /// A server that only gateways connect to. The name identifies it in logs.
+    Connector,
 }
 
 /// Why the authority refused a request.
@@ -167,6 +169,7 @@ impl Authority {
         parameters.extended_key_usages = vec![match role {
             Role::Gateway => ExtendedKeyUsagePurpose::ServerAuth,
             Role::Vehicle => ExtendedKeyUsagePurpose::ClientAuth,
+            Role::Connector => ExtendedKeyUsagePurpose::Other(CONNECTOR_USAGE_ARCS.to_vec()),
         }];
         if role == Role::Gateway {
             parameters.subject_alt_names =
@@ -199,17 +202,18 @@ impl Authority {
         })
     }
 
-    /// A revocation list, as PEM, with the entries of `previous` and the `revoked` certificates.
-    pub fn sign_revocation_list(
+    /// A revocation list, as PEM, with the entries of all `previous` lists and the `revoked`
+    /// certificates.
+    pub fn sign_revocation_list<'a>(
         &self,
-        previous: Option<&CertificateRevocationListDer<'_>>,
+        previous: impl IntoIterator<Item = &'a CertificateRevocationListDer<'a>>,
         revoked: &[CertificateDer<'_>],
     ) -> Result<String, PkiError> {
         let now = OffsetDateTime::now_utc();
         let authority =
             parse_certificate(&self.certificate).ok_or(rcgen::Error::CouldNotParseCertificate)?;
         let mut entries = BTreeMap::new();
-        if let Some(previous) = previous {
+        for previous in previous {
             let (_, list) = CertificateRevocationList::from_der(previous)
                 .ok()
                 .filter(|(_, list)| list.issuer() == authority.subject())
@@ -256,7 +260,7 @@ fn check_name(role: Role, name: &str) -> Result<(), PkiError> {
             ServerName::try_from(name).is_ok(),
             "a DNS name or IP address of at most 64 characters",
         ),
-        Role::Vehicle => (
+        Role::Vehicle | Role::Connector => (
             name.starts_with(|first: char| first.is_ascii_alphanumeric())
                 && name
                     .bytes()

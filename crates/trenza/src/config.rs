@@ -4,6 +4,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use trenza_proto::tls::PeerRoles;
+
 use crate::{ClassSet, CredentialSource, ServerLimits, TransportConfig};
 
 /// What a link sends from.
@@ -51,6 +53,8 @@ pub struct ClientConfig {
     pub server_name: String,
     /// This client's certificate and the authority that it trusts.
     pub credentials: CredentialSource,
+    /// The key usages that the certificates of both ends must have.
+    pub roles: PeerRoles,
     /// The links, whose indexes are the [`InterfaceId`](crate::InterfaceId)s. By default one, of
     /// [`LinkSource::Any`].
     pub links: Vec<LinkConfig>,
@@ -82,6 +86,7 @@ impl ClientConfig {
                 .collect(),
             server_name: server_name.into(),
             credentials: credentials.into(),
+            roles: PeerRoles::default(),
             links: vec![LinkConfig::new("default", LinkSource::Any)],
             state_directory: None,
             transport: TransportConfig::default(),
@@ -98,6 +103,8 @@ pub struct ServerConfig {
     pub listen: SocketAddr,
     /// This server's certificate and the authority whose clients it accepts.
     pub credentials: CredentialSource,
+    /// The key usages that the certificates of both ends must have.
+    pub roles: PeerRoles,
     /// Names this node in connection IDs; each node of a cluster has its own.
     pub node_id: u16,
     /// Holds the secret with which a restarted server resets its old connections at once.
@@ -133,6 +140,7 @@ impl ServerConfig {
         Self {
             listen,
             credentials: credentials.into(),
+            roles: PeerRoles::default(),
             node_id: 0,
             state_directory: None,
             worker_count: core_count.min(MAX_WORKER_COUNT),

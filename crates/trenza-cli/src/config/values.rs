@@ -14,6 +14,16 @@ const MAX_NAME_LENGTH: usize = 64;
 pub struct Name(String);
 
 impl Name {
+    /// The name in a vehicle's certificate, if it is also safe as the name of a directory.
+    pub fn from_vehicle(identity: &trenza::PeerIdentity) -> Result<Self> {
+        let name = identity.name();
+        ensure!(
+            name.is_ascii() && !name.starts_with('.'),
+            "name {name:?} must be ASCII, and must not start with '.'"
+        );
+        name.to_owned().try_into()
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

@@ -1,9 +1,10 @@
 //! `trenza cert` and `trenza check`, and revocation and rotation on running processes.
 
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use toml::toml;
-use trenza_cli::testbed::Service;
+use trenza_cli::testbed::{Service, Testbed};
 
 use crate::operations::*;
 
@@ -55,6 +56,93 @@ fn check_names_the_key_of_an_unusable_credential() {
         assert_failure(&mut gateway.create_command("check"), expected);
     }
     assert!(!gateway.state_directory().exists());
+}
+
+/// Replaces `pki/NAME.pem` with a certificate for the same key that OpenSSL issues.
+fn reissue_with_openssl(testbed: &Testbed, name: &str, common_name: &str, extensions: &[&str]) {
+    let mut command = create_openssl_command(
+        testbed,
+        &format!(
+            "req -x509 -config /dev/null -CA ca.pem -CAkey ca.key -key {name}.key -out {name}.pem"
+        ),
+    );
+    command.args(["-subj", &format!("/CN={common_name}")]);
+    command.args(extensions.iter().flat_map(|value| ["-addext", value]));
+    run_successfully(&mut command);
+}
+
+fn create_openssl_command(testbed: &Testbed, arguments: &str) -> Command {
+    let mut command = Command::new("openssl");
+    command.current_dir(testbed.directory().join("pki"));
+    command.args(arguments.split(' '));
+    command
+}
+
+#[test]
+fn check_agrees_with_peers_about_names() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let usage = "extendedKeyUsage=serverAuth";
+    reissue_with_openssl(&testbed, "gateway.test", "gateway.test", &[usage]);
+    let mut check_gateway = testbed.gateways[0].create_command("check");
+    assert_failure(&mut check_gateway, "subject alternative name");
+    for name in ["DNS:*.fleet.test", "IP:192.0.2.1", "DNS:gateway.test"] {
+        let name = format!("subjectAltName={name}");
+        reissue_with_openssl(&testbed, "gateway.test", "node 1", &[usage, &name]);
+        run_successfully(&mut check_gateway);
+    }
+    testbed.start().unwrap();
+    testbed.connect(0, Service::Monitor).unwrap();
+    for name in ["Vehicle 1", ".hidden"] {
+        reissue_with_openssl(
+            &testbed,
+            "ambulance-001",
+            name,
+            &["extendedKeyUsage=clientAuth"],
+        );
+        assert_failure(&mut testbed.agents[0].create_command("check"), name);
+    }
+}
+
+#[test]
+fn check_names_a_version_1_revocation_list() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let pki = testbed.directory().join("pki");
+    let config = "[ca]\ndefault_ca=own\n[own]\ndatabase=index\ndefault_md=sha256\n";
+    std::fs::write(pki.join("openssl.cnf"), config).unwrap();
+    std::fs::write(pki.join("index"), "").unwrap();
+    let arguments =
+        "ca -config openssl.cnf -gencrl -crldays 1 -cert ca.pem -keyfile ca.key -out ca.crl";
+    run_successfully(&mut create_openssl_command(&testbed, arguments));
+    assert_failure(
+        &mut testbed.gateways[0].create_command("check"),
+        "key tls.revocation_list",
+    );
+}
+
+#[test]
+fn appended_revocation_lists_apply_and_survive_the_next_revocation() {
+    let testbed = create_clean_testbed(1, 2, 200);
+    let path = testbed.directory().join("pki/ca.crl");
+    let older = std::fs::read_to_string(&path).unwrap();
+    run_successfully(&mut create_cert_command(
+        &testbed,
+        "revoke --name ambulance-001",
+    ));
+    let newer = std::fs::read_to_string(&path).unwrap();
+    let mut check = testbed.agents[0].create_command("check");
+
+    let der = create_openssl_command(&testbed, "crl -in ca.crl -outform DER").output();
+    std::fs::write(&path, [older.as_bytes(), &der.unwrap().stdout].concat()).unwrap();
+    assert_failure(&mut check, "binary data");
+    for separator in ["", "\r\n\u{feff}", "\n"] {
+        std::fs::write(&path, [older.trim_end(), separator, &newer].concat()).unwrap();
+        assert_failure(&mut check, "Revoked");
+    }
+    run_successfully(&mut create_cert_command(
+        &testbed,
+        "revoke --name ambulance-002",
+    ));
+    assert_failure(&mut check, "Revoked");
 }
 
 #[test]

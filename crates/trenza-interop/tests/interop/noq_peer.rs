@@ -77,7 +77,8 @@ fn start_server(authority: &Authority) -> (SocketAddr, UnboundedReceiver<Connect
     let credentials = authority
         .issue_credentials(Role::Gateway, GATEWAY_NAME)
         .unwrap();
-    let tls = QuicServerConfig::try_from(build_server_tls(&credentials, None).unwrap()).unwrap();
+    let tls =
+        QuicServerConfig::try_from(build_server_tls(&credentials, None).unwrap().config).unwrap();
     let mut config = ServerConfig::with_crypto(Arc::new(tls));
     config.transport_config(build_transport());
     let endpoint = Endpoint::server(config, ANY_PORT).unwrap();

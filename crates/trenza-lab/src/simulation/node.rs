@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
+use trenza_proto::tls::ServerTls;
 use trenza_proto::{Endpoint, Instant, InterfaceId, Route, ServerConfig};
 
 use super::bottleneck::Bottleneck;
@@ -36,12 +37,7 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(
-        plan: &Plan,
-        index: usize,
-        address: SocketAddr,
-        tls: Arc<rustls::ServerConfig>,
-    ) -> Self {
+    pub fn new(plan: &Plan, index: usize, address: SocketAddr, tls: Arc<ServerTls>) -> Self {
         let secret = plan
             .create_generator(Concern::NodeEndpoint, [index, 0])
             .random();

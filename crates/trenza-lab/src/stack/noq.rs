@@ -129,7 +129,7 @@ pub fn start_server(
     worker_count: usize,
     handler: StreamHandler,
 ) -> Result<Box<dyn Server>> {
-    let tls = tls::build_server_tls(&pki.load_credentials(SERVER_NAME)?, None)?;
+    let tls = tls::build_server_tls(&pki.load_credentials(SERVER_NAME)?, None)?.config;
     let mut config = noq::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls)?));
     config.transport_config(settings.build_transport()?);
     let (connections, stop) = (ConnectionList::default(), CancellationToken::new());

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::quic::{ClientConnection, Connection, KeyChange, ServerConnection, Space, Version};
 use rustls::time_provider::TimeProvider;
-use rustls::{AlertDescription, ClientConfig, HandshakeKind, ServerConfig};
+use rustls::{AlertDescription, ClientConfig, HandshakeKind};
 
 use super::{ApplicationKeys, HandshakeKeys};
 use crate::identity::find_expiry;
+use crate::tls::ServerTls;
 use crate::wire::TransportParameters;
 use crate::{ErrorCode, Side, TransportError};
 
@@ -40,6 +41,16 @@ pub struct TlsSession {
     clock: Arc<dyn TimeProvider>,
     write_level: Level,
     output: Vec<TlsOutput>,
+    resumption_check: Option<ResumptionCheck>,
+}
+
+/// What a server keeps until it has verified the chain of a client that may be resuming.
+struct ResumptionCheck {
+    tls: Arc<ServerTls>,
+    /// The server's encoded transport parameters.
+    parameters: Vec<u8>,
+    /// The ClientHello so far, for a restart without its ticket. `None` once it is answered.
+    client_hello: Option<Vec<u8>>,
 }
 
 impl TlsSession {
@@ -57,12 +68,18 @@ impl TlsSession {
 
     /// A session that waits for a ClientHello.
     pub fn new_server(
-        config: Arc<ServerConfig>,
+        tls: Arc<ServerTls>,
         parameters: &TransportParameters,
     ) -> Result<Self, TransportError> {
-        let clock = config.time_provider.clone();
-        let connection = ServerConnection::new(config, Version::V1, parameters.encode());
-        Self::new(connection.map(Connection::from), clock)
+        let (clock, parameters) = (tls.config.time_provider.clone(), parameters.encode());
+        let connection = ServerConnection::new(tls.config.clone(), Version::V1, parameters.clone());
+        let mut session = Self::new(connection.map(Connection::from), clock)?;
+        session.resumption_check = Some(ResumptionCheck {
+            tls,
+            parameters,
+            client_hello: Some(Vec::new()),
+        });
+        Ok(session)
     }
 
     fn new(
@@ -75,6 +92,7 @@ impl TlsSession {
             clock,
             write_level: Level::Initial,
             output: Vec::new(),
+            resumption_check: None,
         };
         session.collect_output();
         Ok(session)
@@ -95,11 +113,12 @@ impl TlsSession {
             let reason = format!("CRYPTO data at level {level:?}, expected {expected_level:?}");
             return Err(ErrorCode::PROTOCOL_VIOLATION.with_reason(reason));
         }
-        if let Err(error) = self.connection.read_hs_in_space(data, space) {
-            let alert = self
-                .connection
-                .alert()
-                .unwrap_or(AlertDescription::DecodeError);
+        let result = self.connection.read_hs_in_space(data, space);
+        if let Err(error) = result.and_then(|()| self.check_resumed_client(data)) {
+            let alert = self.connection.alert().unwrap_or_else(|| match &error {
+                rustls::Error::InvalidCertificate(error) => error.clone().into(),
+                _ => AlertDescription::DecodeError,
+            });
             return Err(ErrorCode::from_alert(alert).with_reason(error.to_string()));
         }
         if level == Level::Handshake && self.has_resumed_expired_server() {
@@ -148,6 +167,32 @@ impl TlsSession {
             Connection::Client(client) => client.tls13_tickets_received(),
             Connection::Server(_) => 0,
         }
+    }
+
+    /// Verifies the chain of a resumed client after `data`, since rustls does not. An invalid one
+    /// leads to a full handshake, in which the client may show a newer certificate. After a
+    /// HelloRetryRequest it is too late for that, and the handshake fails.
+    fn check_resumed_client(&mut self, data: &[u8]) -> Result<(), rustls::Error> {
+        let Some(mut check) = self.resumption_check.take() else {
+            return Ok(());
+        };
+        if let Some(client_hello) = &mut check.client_hello {
+            client_hello.extend_from_slice(data);
+        }
+        let chain = self.peer_certificates();
+        if !self.is_resumed() || (chain.is_none() && self.is_handshaking()) {
+            (check.client_hello).take_if(|_| self.connection.handshake_kind().is_some());
+            self.resumption_check = self.is_handshaking().then_some(check);
+            return Ok(());
+        }
+        let result = check.tls.verify_resumed_chain(chain.unwrap_or_default());
+        let (Err(_), Some(client_hello)) = (&result, check.client_hello) else {
+            return result;
+        };
+        let config = check.tls.build_full_handshake_config();
+        self.connection = ServerConnection::new(config, Version::V1, check.parameters)?.into();
+        self.connection
+            .read_hs_in_space(&client_hello, Space::Initial)
     }
 
     /// The ticket store avoids this case, except for tickets that arrive after the expiry.

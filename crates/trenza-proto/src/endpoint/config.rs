@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 
+use crate::tls::ServerTls;
 use crate::{ClassSet, Steering, TransportConfig};
 
 /// What a client's interface may be used for.
@@ -100,7 +101,7 @@ impl Default for ServerLimits {
 #[derive(Clone)]
 pub struct ServerConfig {
     /// See [`tls::build_server_tls`](crate::tls::build_server_tls).
-    pub tls: Arc<rustls::ServerConfig>,
+    pub tls: Arc<ServerTls>,
     /// Limits and timeouts of each connection.
     pub transport: Arc<TransportConfig>,
     /// The QUIC-LB server ID.
@@ -121,7 +122,7 @@ pub struct ServerConfig {
 impl ServerConfig {
     /// The settings with default limits and timeouts.
     pub fn new(
-        tls: Arc<rustls::ServerConfig>,
+        tls: Arc<ServerTls>,
         node_id: u16,
         secret: [u8; 32],
         worker_count: u16,

@@ -2,6 +2,7 @@
 //!
 //! A handshake runs on whichever worker the client's random connection ID selects. The connection
 //! then moves to the worker of its identity, where it can share links with the vehicle's others.
+//! At a connector, each connection stays where it is and counts as a peer of its own.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -18,6 +19,7 @@ use crate::connection::{Connection, Control, Notice, Registration};
 use crate::connection_id::LocalId;
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::{Peer, PeerId};
+use crate::tls::ServerTls;
 use crate::wire::{ConnectionId, Header, ResetToken};
 use crate::{ConnectionHandle, Instant, PathId, PeerIdentity, Route, Steering};
 
@@ -32,7 +34,7 @@ enum Message {
 
 pub(super) struct Server {
     pub(super) config: Arc<ServerConfig>,
-    pub(super) tls: Arc<rustls::ServerConfig>,
+    pub(super) tls: Arc<ServerTls>,
     steering: Steering,
     worker_index: u16,
     pub(super) drain: Option<Drain>,
@@ -146,7 +148,10 @@ impl Server {
         }
         self.forget_handshake(connection);
         let (worker, id) = (
-            certificate.map(|certificate| self.steering.select_identity_worker(certificate)),
+            certificate.map(|certificate| match self.tls.has_unique_clients() {
+                true => self.steering.select_identity_worker(certificate),
+                false => self.worker_index,
+            }),
             handshake.ids.local,
         );
         if worker == Some(self.worker_index) {
@@ -198,13 +203,17 @@ impl Server {
         else {
             return;
         };
-        let peer = *self
-            .identities
-            .entry(chain.first().cloned().unwrap_or_else(|| Vec::new().into()))
-            .or_insert_with(|| {
-                let identity = Arc::new(PeerIdentity::new(chain.to_vec()));
-                shared.links.peers.insert(Peer::with_identity(identity))
-            });
+        let mut create_peer = || {
+            let identity = Arc::new(PeerIdentity::new(chain.to_vec()));
+            shared.links.peers.insert(Peer::with_identity(identity))
+        };
+        let peer = match chain.first().filter(|_| self.tls.has_unique_clients()) {
+            Some(leaf) => *self
+                .identities
+                .entry(leaf.clone())
+                .or_insert_with(create_peer),
+            None => create_peer(),
+        };
         connections.join_peer(shared, handle, peer);
         let (limits, total_count) = (self.config.limits, connections.len());
         let (Some(connection), Some(identity)) = (
@@ -334,7 +343,7 @@ impl Endpoint {
     }
 
     /// Server: replaces the TLS configuration of later handshakes.
-    pub fn set_server_tls(&mut self, tls: Arc<rustls::ServerConfig>) {
+    pub fn set_server_tls(&mut self, tls: Arc<ServerTls>) {
         if let Role::Server(server) = &mut self.role {
             server.tls = tls;
         }

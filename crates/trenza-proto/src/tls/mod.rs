@@ -1,5 +1,6 @@
 //! TLS configurations: TLS 1.3 with mutual authentication and resumption, without 0-RTT.
 
+mod server;
 mod ticket_store;
 mod ticketer;
 mod verifier;
@@ -16,9 +17,12 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, Error, ServerConfig};
 
 use crate::crypto::AES_128_GCM_SUITE;
+pub use server::ServerTls;
 use ticket_store::TicketStore;
 use ticketer::Ticketer;
-pub use verifier::PeerVerifier;
+#[cfg(feature = "pki")]
+pub(crate) use verifier::CONNECTOR_USAGE_ARCS;
+pub use verifier::{PeerRoles, PeerVerifier};
 
 /// The application protocol that both configurations name.
 pub const ALPN: &[u8] = b"trenza/1";
@@ -35,7 +39,7 @@ pub struct Credentials {
     pub certificates: Vec<CertificateDer<'static>>,
     /// The key of the first of `certificates`.
     pub private_key: PrivateKeyDer<'static>,
-    /// At most one list for each issuer. An issuer without a list has revoked nothing, and a list
+    /// Every list's entries apply. An issuer without a list has revoked nothing, and a list
     /// stays in force past its `nextUpdate`, so that a late renewal disconnects nobody.
     pub revocation_lists: Vec<CertificateRevocationListDer<'static>>,
 }
@@ -63,7 +67,7 @@ pub fn build_client_tls(credentials: &Credentials) -> Result<ClientConfig, Error
 pub fn build_server_tls(
     credentials: &Credentials,
     ticket_secret: Option<[u8; 32]>,
-) -> Result<ServerConfig, Error> {
+) -> Result<ServerTls, Error> {
     build_server_with_clock(credentials, ticket_secret, Arc::new(DefaultTimeProvider))
 }
 
@@ -71,10 +75,17 @@ fn build_client_with_clock(
     credentials: &Credentials,
     clock: Arc<dyn TimeProvider>,
 ) -> Result<ClientConfig, Error> {
-    let store = Arc::new(TicketStore::new(
-        PeerVerifier::new(credentials)?.gateways,
-        clock.clone(),
-    ));
+    build_client_with_roles(credentials, PeerRoles::default(), clock)
+}
+
+/// As [`build_client_tls`], for the client of `roles` and with the time from `clock`.
+pub fn build_client_with_roles(
+    credentials: &Credentials,
+    roles: PeerRoles,
+    clock: Arc<dyn TimeProvider>,
+) -> Result<ClientConfig, Error> {
+    let verifier = PeerVerifier::new(credentials)?.with_roles(roles);
+    let store = Arc::new(TicketStore::new(Arc::new(verifier), clock.clone()));
     let mut config = ClientConfig::builder_with_details(build_provider(), clock)
         .with_protocol_versions(&[&TLS13])?
         // The store passes every verification to the standard verifier.
@@ -94,11 +105,21 @@ pub fn build_server_with_clock(
     credentials: &Credentials,
     ticket_secret: Option<[u8; 32]>,
     clock: Arc<dyn TimeProvider>,
-) -> Result<ServerConfig, Error> {
-    let verifier = PeerVerifier::new(credentials)?;
+) -> Result<ServerTls, Error> {
+    build_server_with_roles(credentials, PeerRoles::default(), ticket_secret, clock)
+}
+
+/// As [`build_server_with_clock`], for the server of `roles`.
+pub fn build_server_with_roles(
+    credentials: &Credentials,
+    roles: PeerRoles,
+    ticket_secret: Option<[u8; 32]>,
+    clock: Arc<dyn TimeProvider>,
+) -> Result<ServerTls, Error> {
+    let verifier = PeerVerifier::new(credentials)?.with_roles(roles);
     let mut config = ServerConfig::builder_with_details(build_provider(), clock.clone())
         .with_protocol_versions(&[&TLS13])?
-        .with_client_cert_verifier(verifier.vehicles.clone())
+        .with_client_cert_verifier(Arc::new(verifier.clone()))
         .with_single_cert(
             credentials.certificates.clone(),
             credentials.private_key.clone_key(),
@@ -108,11 +129,10 @@ pub fn build_server_with_clock(
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.ticketer = Arc::new(Ticketer::new(
         ticket_secret.unwrap_or_else(rand::random),
-        verifier,
         clock,
     ));
     config.send_tls13_tickets = TICKETS_PER_HANDSHAKE;
-    Ok(config)
+    Ok(ServerTls::new(config, verifier))
 }
 
 /// An ML-KEM key share would spread the ClientHello over two datagrams. P-384 is left out because

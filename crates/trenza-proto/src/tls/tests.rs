@@ -33,7 +33,7 @@ pub(crate) struct Cluster {
     vehicle: Credentials,
     gateway: Credentials,
     client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    server: Arc<ServerTls>,
 }
 
 /// The client's and then the server's results.
@@ -305,6 +305,73 @@ fn certificate_serves_only_its_role() {
     vehicle_as_gateway.assert_refused(Side::Client, AlertDescription::UnsupportedCertificate);
     let gateway_as_vehicle = Cluster::with_certificates((Role::Gateway, 1), (Role::Gateway, 1));
     gateway_as_vehicle.assert_refused(Side::Server, AlertDescription::UnsupportedCertificate);
+}
+
+#[test]
+fn only_a_gateway_and_a_connector_complete_a_connector_handshake() {
+    let all_roles = [Role::Vehicle, Role::Gateway, Role::Connector];
+    for (roles, expected) in [
+        (PeerRoles::VehicleToGateway, (Role::Vehicle, Role::Gateway)),
+        (
+            PeerRoles::GatewayToConnector,
+            (Role::Gateway, Role::Connector),
+        ),
+    ] {
+        for (client, server) in all_roles
+            .iter()
+            .flat_map(|&client| all_roles.map(|server| (client, server)))
+        {
+            let mut cluster = Cluster::with_certificates((client, 1), (server, 1));
+            let clock = cluster.clock.clone();
+            cluster.client = build_client_with_roles(&cluster.vehicle, roles, clock.clone())
+                .unwrap()
+                .into();
+            cluster.server = build_server_with_roles(&cluster.gateway, roles, None, clock)
+                .unwrap()
+                .into();
+            assert_eq!(
+                cluster.connect().is_ok(),
+                (client, server) == expected,
+                "{roles:?}: {client:?} to {server:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn every_revocation_list_of_an_issuer_applies() {
+    for index in 0..3 {
+        for side in [Side::Server, Side::Client] {
+            let mut cluster = Cluster::new();
+            cluster.connect().unwrap();
+            let other = cluster.authority.issue_credentials(Role::Vehicle, "other");
+            let mut lists = vec![cluster.revoke(None, &other.unwrap()); 3];
+            if side == Side::Server {
+                lists[index] = cluster.revoke(None, &cluster.vehicle);
+                cluster.gateway.revocation_lists = lists;
+                cluster.replace_node(TICKET_SECRET);
+            } else {
+                lists[index] = cluster.revoke(None, &cluster.gateway);
+                cluster.vehicle.revocation_lists = lists;
+                cluster.reload_vehicle();
+            }
+            cluster.assert_refused(side, AlertDescription::CertificateRevoked);
+        }
+    }
+}
+
+#[test]
+fn ticket_of_a_revoked_certificate_leads_to_a_full_handshake() {
+    let mut cluster = Cluster::new();
+    cluster.connect().unwrap();
+    cluster.gateway.revocation_lists = vec![cluster.revoke(None, &cluster.vehicle)];
+    cluster.replace_node(TICKET_SECRET);
+    let [mut client, mut server] = cluster.start_sessions();
+    let [TlsOutput::Data(_, client_hello)] = &client.drain_output()[..] else {
+        panic!("expected a ClientHello")
+    };
+    server.read(Level::Initial, client_hello).unwrap();
+    assert!(!server.is_resumed() && server.peer_certificates().is_none());
 }
 
 #[test]

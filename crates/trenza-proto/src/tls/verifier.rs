@@ -2,67 +2,261 @@
 
 use std::sync::Arc;
 
-use rustls::client::WebPkiServerVerifier;
-use rustls::client::danger::ServerCertVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::verify_server_name;
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
-use rustls::{Error, RootCertStore};
+use rustls::server::ParsedCertificate;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{
+    CertRevocationListError, CertificateError, DigitallySignedStruct, DistinguishedName, Error,
+    OtherError, PeerIncompatible, RootCertStore, SignatureScheme,
+};
+use webpki::{CertRevocationList, EndEntityCert, KeyUsage, OwnedCertRevocationList, VerifiedPath};
 
 use super::{Credentials, build_provider};
+
+/// The extended key usage of a connector. Its last seven arcs are a random GUID, under the arc
+/// that Microsoft reserves for identifiers that are generated without registration.
+#[cfg(feature = "pki")]
+pub(crate) const CONNECTOR_USAGE_ARCS: [u64; 14] = [
+    1, 2, 840, 113556, 1, 8000, 2554, 48735, 1574, 36973, 20206, 41336, 13974378, 4935071,
+];
+/// The DER encoding of `CONNECTOR_USAGE_ARCS`.
+const CONNECTOR_USAGE: &[u8] = &[
+    0x2a, 0x86, 0x48, 0x86, 0xf7, 0x14, 0x01, 0xbe, 0x40, 0x93, 0x7a, 0x82, 0xfc, 0x5f, 0x8c, 0x26,
+    0x82, 0xa0, 0x6d, 0x81, 0x9d, 0x6e, 0x82, 0xc2, 0x78, 0x86, 0xd4, 0xf6, 0x6a, 0x82, 0xad, 0x9b,
+    0x1f,
+];
+/// The DER encoding of id-kp-serverAuth, 1.3.6.1.5.5.7.3.1 (RFC 5280 section 4.2.1.12).
+const SERVER_AUTH_USAGE: &[u8] = &[0x2b, 6, 1, 5, 5, 7, 3, 1];
+
+/// The roles of a connection's client and server, which fix the key usage that each must have.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub enum PeerRoles {
+    /// The client has `clientAuth`. The server has `serverAuth` and the expected name.
+    #[default]
+    VehicleToGateway,
+    /// The client has `serverAuth`. The server has the connector's key usage, and any name.
+    GatewayToConnector,
+}
 
 /// Applies the certificate checks of a full handshake: issuer, validity period, extended key
 /// usage and revocation. Use it on live connections after credentials change or time passes.
 #[derive(Clone, Debug)]
 pub struct PeerVerifier {
-    pub(super) vehicles: Arc<dyn ClientCertVerifier>,
-    pub(super) gateways: Arc<dyn ServerCertVerifier>,
+    roots: Arc<RootCertStore>,
+    revocation_lists: Arc<[CertRevocationList<'static>]>,
+    algorithms: WebPkiSupportedAlgorithms,
+    pub(super) roles: PeerRoles,
 }
 
 impl PeerVerifier {
-    /// A verifier with the authorities and revocation lists of `credentials`.
+    /// A verifier with the authorities and revocation lists of `credentials`. A list that cannot
+    /// be used gives [`Error::InvalidCertRevocationList`].
     pub fn new(credentials: &Credentials) -> Result<Self, Error> {
         let mut roots = RootCertStore::empty();
         for authority in &credentials.authorities {
             roots.add(authority.clone())?;
         }
-        let (roots, provider) = (Arc::new(roots), build_provider());
-        let convert_error = |error: VerifierBuilderError| Error::General(error.to_string());
+        let lists = credentials.revocation_lists.iter();
+        let lists = lists.map(|list| OwnedCertRevocationList::from_der(list).map(Into::into));
         Ok(Self {
-            vehicles: WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-                .clear_root_hint_subjects()
-                .with_crls(credentials.revocation_lists.clone())
-                .allow_unknown_revocation_status()
-                .build()
-                .map_err(convert_error)?,
-            gateways: WebPkiServerVerifier::builder_with_provider(roots, provider)
-                .with_crls(credentials.revocation_lists.clone())
-                .allow_unknown_revocation_status()
-                .build()
-                .map_err(convert_error)?,
+            roots: Arc::new(roots),
+            revocation_lists: (lists.collect::<Result<_, _>>())
+                .map_err(|error| CertRevocationListError::Other(OtherError(Arc::new(error))))?,
+            algorithms: build_provider().signature_verification_algorithms,
+            roles: PeerRoles::default(),
         })
     }
 
-    /// Checks that `chain` is valid for a client at `now`.
-    pub fn verify_vehicle(&self, chain: &[CertificateDer<'_>], now: UnixTime) -> Result<(), Error> {
-        let (end_entity, intermediates) =
-            chain.split_first().ok_or(Error::NoCertificatesPresented)?;
-        self.vehicles
-            .verify_client_cert(end_entity, intermediates, now)
-            .map(drop)
+    /// Sets the roles that [`Self::verify_client`] and [`Self::verify_server`] require.
+    pub fn with_roles(self, roles: PeerRoles) -> Self {
+        Self { roles, ..self }
     }
 
-    /// Checks that `chain` is valid for a server called `name` at `now`.
+    /// Checks that `chain` is valid for a vehicle at `now`.
+    pub fn verify_vehicle(&self, chain: &[CertificateDer<'_>], now: UnixTime) -> Result<(), Error> {
+        self.verify_chain(chain, KeyUsage::client_auth(), now)
+    }
+
+    /// Checks that `chain` is valid for a gateway called `name` at `now`.
     pub fn verify_gateway(
         &self,
         chain: &[CertificateDer<'_>],
         name: &ServerName<'_>,
         now: UnixTime,
     ) -> Result<(), Error> {
+        self.verify_chain(chain, KeyUsage::server_auth(), now)?;
+        let end_entity = chain.first().ok_or(Error::NoCertificatesPresented)?;
+        verify_server_name(&ParsedCertificate::try_from(end_entity)?, name)
+    }
+
+    /// Checks that `chain` is valid for the client's role at `now`.
+    pub fn verify_client(&self, chain: &[CertificateDer<'_>], now: UnixTime) -> Result<(), Error> {
+        match self.roles {
+            PeerRoles::VehicleToGateway => self.verify_vehicle(chain, now),
+            // A certificate without the extension may be a vehicle's, so the usage must be listed.
+            PeerRoles::GatewayToConnector => {
+                self.verify_chain(chain, KeyUsage::required(SERVER_AUTH_USAGE), now)
+            }
+        }
+    }
+
+    /// Checks that `chain` is valid for the server's role at `now`.
+    pub fn verify_server(
+        &self,
+        chain: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        now: UnixTime,
+    ) -> Result<(), Error> {
+        match self.roles {
+            PeerRoles::VehicleToGateway => self.verify_gateway(chain, name, now),
+            PeerRoles::GatewayToConnector => {
+                self.verify_chain(chain, KeyUsage::required(CONNECTOR_USAGE), now)
+            }
+        }
+    }
+
+    fn verify_chain(
+        &self,
+        chain: &[CertificateDer<'_>],
+        usage: KeyUsage,
+        now: UnixTime,
+    ) -> Result<(), Error> {
         let (end_entity, intermediates) =
             chain.split_first().ok_or(Error::NoCertificatesPresented)?;
-        self.gateways
-            .verify_server_cert(end_entity, intermediates, name, &[], now)
-            .map(drop)
+        let lists = Vec::from_iter(self.revocation_lists.iter());
+        let revocation = webpki::RevocationOptionsBuilder::new(&lists).ok();
+        let revocation = revocation.map(|builder| {
+            let policy = webpki::UnknownStatusPolicy::Allow;
+            builder.with_status_policy(policy).build()
+        });
+        let end_entity = EndEntityCert::try_from(end_entity).map_err(convert_error)?;
+        let result = end_entity.verify_for_usage(
+            self.algorithms.all,
+            &self.roots.roots,
+            intermediates,
+            now,
+            usage,
+            revocation,
+            Some(&|path| self.check_revocation_lists(path)),
+        );
+        result.map(drop).map_err(convert_error)
     }
+
+    /// webpki consults only the first list of each issuer, so this searches all of them.
+    fn check_revocation_lists(&self, path: &VerifiedPath<'_>) -> Result<(), webpki::Error> {
+        let end_entity: &webpki::Cert<'_> = path.end_entity();
+        for certificate in path.intermediate_certificates().chain([end_entity]) {
+            for list in self.revocation_lists.iter() {
+                if list.issuer() == certificate.issuer()
+                    && list.find_serial(certificate.serial())?.is_some()
+                {
+                    return Err(webpki::Error::CertRevoked);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ClientCertVerifier for PeerVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        end_entity: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.verify_client(&join_chain(end_entity, intermediates), now)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(PeerIncompatible::Tls12NotOfferedOrEnabled.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
+
+impl ServerCertVerifier for PeerVerifier {
+    fn verify_server_cert(
+        &self,
+        end_entity: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.verify_server(&join_chain(end_entity, intermediates), name, now)?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(PeerIncompatible::Tls12NotOfferedOrEnabled.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
+
+fn join_chain<'a>(
+    end_entity: &CertificateDer<'a>,
+    intermediates: &[CertificateDer<'a>],
+) -> Vec<CertificateDer<'a>> {
+    [std::slice::from_ref(end_entity), intermediates].concat()
+}
+
+/// The variant selects the TLS alert that the peer receives.
+fn convert_error(error: webpki::Error) -> Error {
+    use webpki::Error::*;
+    Error::InvalidCertificate(match error {
+        BadDer | BadDerTime | TrailingData(_) => CertificateError::BadEncoding,
+        CertNotValidYet { time, not_before } => {
+            CertificateError::NotValidYetContext { time, not_before }
+        }
+        CertExpired { time, not_after } => CertificateError::ExpiredContext { time, not_after },
+        UnknownIssuer => CertificateError::UnknownIssuer,
+        CertRevoked => CertificateError::Revoked,
+        InvalidSignatureForPublicKey => CertificateError::BadSignature,
+        RequiredEkuNotFoundContext(_) => CertificateError::InvalidPurpose,
+        InvalidCrlSignatureForPublicKey => return CertRevocationListError::BadSignature.into(),
+        IssuerNotCrlSigner => return CertRevocationListError::IssuerInvalidForCrl.into(),
+        _ => CertificateError::Other(OtherError(Arc::new(error))),
+    })
 }

@@ -7,7 +7,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustls::KeyLogFile;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use trenza_proto::tls::{PeerVerifier, build_client_tls, build_server_tls};
+use rustls::time_provider::DefaultTimeProvider;
+use tokio::sync::watch;
+use trenza_proto::tls::{
+    PeerRoles, PeerVerifier, ServerTls, build_client_with_roles, build_server_with_roles,
+};
 
 use crate::worker::Worker;
 use crate::{CredentialFiles, CredentialSource, Credentials, EndpointError, PeerIdentity};
@@ -23,6 +27,7 @@ pub(crate) struct TlsSettings {
     /// The gateways' name on a client, `None` on a server.
     pub server_name: Option<ServerName<'static>>,
     pub ticket_secret: Option<[u8; 32]>,
+    pub roles: PeerRoles,
     pub key_log: bool,
 }
 
@@ -31,21 +36,21 @@ impl TlsSettings {
         &self,
         credentials: &Credentials,
     ) -> Result<Arc<rustls::ClientConfig>, EndpointError> {
-        let mut tls = build_client_tls(credentials).map_err(EndpointError::Credentials)?;
+        let mut tls =
+            build_client_with_roles(credentials, self.roles, Arc::new(DefaultTimeProvider))
+                .map_err(EndpointError::Credentials)?;
         if self.key_log {
             tls.key_log = Arc::new(KeyLogFile::new());
         }
         Ok(Arc::new(tls))
     }
 
-    pub fn build_server(
-        &self,
-        credentials: &Credentials,
-    ) -> Result<Arc<rustls::ServerConfig>, EndpointError> {
-        let mut tls = build_server_tls(credentials, self.ticket_secret)
+    pub fn build_server(&self, credentials: &Credentials) -> Result<Arc<ServerTls>, EndpointError> {
+        let clock = Arc::new(DefaultTimeProvider);
+        let mut tls = build_server_with_roles(credentials, self.roles, self.ticket_secret, clock)
             .map_err(EndpointError::Credentials)?;
         if self.key_log {
-            tls.key_log = Arc::new(KeyLogFile::new());
+            Arc::make_mut(&mut tls.config).key_log = Arc::new(KeyLogFile::new());
         }
         Ok(Arc::new(tls))
     }
@@ -54,6 +59,7 @@ impl TlsSettings {
 pub(crate) struct Guard {
     settings: TlsSettings,
     workers: Vec<Weak<Worker>>,
+    verifier: watch::Sender<PeerVerifier>,
     /// Held during a whole reload, so that an older read cannot overwrite a newer one.
     state: Mutex<GuardState>,
 }
@@ -61,8 +67,7 @@ pub(crate) struct Guard {
 struct GuardState {
     /// The files, and what they held when they were last applied.
     files: Option<(CredentialFiles, Credentials)>,
-    verifier: PeerVerifier,
-    /// The chains of current peers that `verifier` has accepted.
+    /// The chains of current peers that the current verifier has accepted.
     verified: HashSet<Vec<CertificateDer<'static>>>,
 }
 
@@ -88,10 +93,10 @@ impl Guard {
         };
         let state = Mutex::new(GuardState {
             files,
-            verifier,
             verified: HashSet::new(),
         });
         Ok(Arc::new(Self {
+            verifier: watch::Sender::new(verifier.with_roles(settings.roles)),
             settings,
             workers: workers.iter().map(Arc::downgrade).collect(),
             state,
@@ -134,6 +139,10 @@ impl Guard {
         Ok(())
     }
 
+    pub fn watch_verifier(&self) -> watch::Receiver<PeerVerifier> {
+        self.verifier.subscribe()
+    }
+
     fn workers(&self) -> impl Iterator<Item = Arc<Worker>> {
         self.workers.iter().filter_map(Weak::upgrade)
     }
@@ -166,7 +175,8 @@ impl Guard {
             self.workers()
                 .for_each(|worker| worker.lock().0.endpoint.set_server_tls(tls.clone()));
         }
-        state.verifier = verifier;
+        self.verifier
+            .send_replace(verifier.with_roles(self.settings.roles));
         state.verified.clear();
         Ok(())
     }
@@ -182,7 +192,7 @@ impl Guard {
                 let chain = previous
                     .take(&peer.certificates)
                     .filter(|_| now <= peer.not_after);
-                match chain.map_or_else(|| self.verify_peer(state, &peer, now), Ok) {
+                match chain.map_or_else(|| self.verify_peer(&peer, now), Ok) {
                     Ok(chain) => drop(state.verified.insert(chain)),
                     Err(error) => {
                         tracing::warn!(peer = ?peer.name(), %error, "closing a peer's connections");
@@ -206,15 +216,13 @@ impl Guard {
 
     fn verify_peer(
         &self,
-        state: &GuardState,
         peer: &PeerIdentity,
         now: UnixTime,
     ) -> Result<Vec<CertificateDer<'static>>, rustls::Error> {
+        let verifier = self.verifier.borrow().clone();
         match &self.settings.server_name {
-            Some(name) => state
-                .verifier
-                .verify_gateway(&peer.certificates, name, now)?,
-            None => state.verifier.verify_vehicle(&peer.certificates, now)?,
+            Some(name) => verifier.verify_server(&peer.certificates, name, now)?,
+            None => verifier.verify_client(&peer.certificates, now)?,
         }
         Ok(peer.certificates.clone())
     }

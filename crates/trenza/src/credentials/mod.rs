@@ -5,12 +5,16 @@ mod guard;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustls::pki_types::CertificateRevocationListDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::{Credentials, EndpointError};
 
 pub use guard::CLOSE_CODE_UNAUTHORIZED;
 pub(crate) use guard::{Guard, TlsSettings};
+
+/// Every certificate, key and revocation list in DER format has this byte, and text does not.
+const DER_OBJECT_IDENTIFIER_TAG: u8 = 0x06;
 
 /// PEM files with an endpoint's credentials.
 #[derive(Clone, Debug)]
@@ -21,7 +25,7 @@ pub struct CredentialFiles {
     pub certificate: PathBuf,
     /// The certificate's private key.
     pub private_key: PathBuf,
-    /// Certificate revocation lists, at most one for each authority.
+    /// Certificate revocation lists. The entries of all of them apply.
     pub revocation_list: Option<PathBuf>,
 }
 
@@ -58,7 +62,6 @@ impl CredentialSource {
 impl CredentialFiles {
     /// Reads the files. Each must hold at least one PEM section of its kind.
     pub fn load(&self) -> Result<Credentials, EndpointError> {
-        let read_lists = |path| read_sections(path, "X509 CRL");
         Ok(Credentials {
             authorities: read_sections(&self.ca, "CERTIFICATE")?,
             certificates: read_sections(&self.certificate, "CERTIFICATE")?,
@@ -66,19 +69,33 @@ impl CredentialFiles {
             revocation_lists: self
                 .revocation_list
                 .as_deref()
-                .map(read_lists)
+                .map(Self::read_revocation_lists)
                 .transpose()?
                 .unwrap_or_default(),
         })
+    }
+
+    /// Reads every certificate revocation list in the PEM file at `path`.
+    pub fn read_revocation_lists(
+        path: &Path,
+    ) -> Result<Vec<CertificateRevocationListDer<'static>>, EndpointError> {
+        read_sections(path, "X509 CRL")
     }
 }
 
 fn read_sections<T: PemObject>(path: &Path, label: &str) -> Result<Vec<T>, EndpointError> {
     let parse = |contents: Vec<u8>| {
-        let text = contents
-            .strip_prefix("\u{feff}".as_bytes())
-            .unwrap_or(&contents);
-        match T::pem_slice_iter(text).collect::<Result<Vec<_>, _>>() {
+        // The parser ignores a section that does not start a line, as when files with a byte order
+        // mark or without a final newline are concatenated. It would ignore DER data too.
+        if contents.contains(&DER_OBJECT_IDENTIFIER_TAG) {
+            return Err(io::Error::other(format!(
+                "binary data where a {label} in PEM format is expected"
+            )));
+        }
+        let text = String::from_utf8_lossy(&contents)
+            .replace('\u{feff}', "\n")
+            .replace("----------BEGIN", "-----\n-----BEGIN");
+        match T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>() {
             Ok(sections) if !sections.is_empty() => Ok(sections),
             Ok(_) => Err(io::Error::other(format!(
                 "no {label} section in PEM format"

@@ -37,6 +37,7 @@ impl Endpoint {
         let settings = TlsSettings {
             server_name: Some(server_name.clone()),
             ticket_secret: None,
+            roles: config.roles,
             key_log: config.key_log,
         };
         let interfaces = config.links.iter().map(|link| InterfaceConfig {

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use tokio::sync::{Mutex, mpsc, watch};
+use trenza_proto::tls::PeerVerifier;
 
 use crate::credentials::Guard;
 use crate::worker::Worker;
@@ -137,6 +138,12 @@ impl Endpoint {
     /// nothing. It blocks for about 0.1 ms for each peer.
     pub fn set_credentials(&self, credentials: Credentials) -> Result<(), EndpointError> {
         self.0.guard.set_credentials(&credentials)
+    }
+
+    /// The verifier of the current credentials, for chains that peers pass on from their own peers.
+    /// It changes whenever the credentials do.
+    pub fn watch_verifier(&self) -> watch::Receiver<PeerVerifier> {
+        self.0.guard.watch_verifier()
     }
 
     /// Closes every connection, waits up to 2 s until the closes are sent, and closes the sockets.

@@ -75,6 +75,7 @@ fn start_server(
     let settings = TlsSettings {
         server_name: None,
         ticket_secret,
+        roles: config.roles,
         key_log: config.key_log,
     };
     let (epoch, proto_config) = (
