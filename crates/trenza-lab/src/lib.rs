@@ -24,4 +24,5 @@ pub mod simulation;
 mod stack;
 pub mod throughput;
 pub mod time;
+pub mod weak_sweep;
 pub mod workload;

@@ -36,6 +36,8 @@ enum Command {
     Hosts(real::hosts::HostsCommand),
     /// Simulates random fault schedules on all cores. Exits with 0 only if every promise held.
     Explore(ExploreArguments),
+    /// Simulates weak links, and the same links dead. Exits with 0 only if none is worse than that.
+    SweepWeakLinks(trenza_lab::weak_sweep::SweepArguments),
     /// Compares Trenza with other multipath transports on the same emulated links.
     Compare(compare::CompareArguments),
     #[command(hide = true)]
@@ -113,6 +115,11 @@ fn main() -> Result<ExitCode> {
         Command::Node => real::run_node().map(|()| ExitCode::FAILURE),
         Command::Hosts(command) => command.run().map(to_exit_code),
         Command::Explore(arguments) => explore_schedules(&arguments).map(to_exit_code),
+        Command::SweepWeakLinks(arguments) => {
+            let (table, is_success) = arguments.run_sweep()?;
+            writeln!(std::io::stdout(), "{table}")?;
+            Ok(to_exit_code(is_success))
+        }
         Command::Compare(arguments) => compare::run_comparison(arguments),
         Command::CompareTrial { json } => compare::run_trial(&json),
         Command::Bench(arguments) => bench::run_benchmarks(arguments),
