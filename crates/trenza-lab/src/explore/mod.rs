@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use rayon::prelude::*;
 
 pub use generator::generate_scenario;
@@ -19,6 +20,9 @@ use crate::plan::Plan;
 use crate::report::{Outcome, Report};
 use crate::scenario::{Check, Level, Metric, Scenario};
 use crate::simulation::simulate;
+
+/// A simpler schedule stands for one with an old feed if it has this share of its age.
+const SIMILAR_AGE_FACTOR: f64 = 0.7;
 
 /// How a scenario failed.
 #[derive(Clone, Debug)]
@@ -130,18 +134,39 @@ fn list_simplifications(scenario: &Scenario) -> Vec<Scenario> {
         .collect()
 }
 
-/// Removes parts of a generated scenario for as long as it fails in the same way.
-fn minimize(mut scenario: Scenario, mut failure: Failure) -> (Scenario, Failure) {
+/// Removes parts of a generated scenario for as long as it `is_similar`.
+fn minimize(mut scenario: Scenario, mut is_similar: impl FnMut(&Scenario) -> bool) -> Scenario {
     while let Some(simpler) = list_simplifications(&scenario)
         .into_iter()
-        .find_map(|copy| {
-            let repeated = find_failure(&copy).filter(|other| other.kind == failure.kind)?;
-            Some((copy, repeated))
-        })
+        .find(&mut is_similar)
     {
-        (scenario, failure) = simpler;
+        scenario = simpler;
     }
-    (scenario, failure)
+    scenario
+}
+
+fn write_scenario(scenario: &Scenario, output_directory: &Path, prefix: &str) -> Result<PathBuf> {
+    let path = output_directory.join(format!("{prefix}_{}.toml", scenario.seed));
+    std::fs::write(&path, toml::to_string(scenario)?)
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(path)
+}
+
+/// Writes the schedule with the oldest feed for each cause. If `is_minimized`, it keeps most of that age.
+fn write_oldest_feeds(scores: &[Score], output_directory: &Path, is_minimized: bool) -> Result<()> {
+    let ages = scores
+        .iter()
+        .filter_map(|score| Some((&score.cause, (score.age_above_ideal_ms?, score.seed))));
+    let oldest = ages
+        .into_grouping_map()
+        .max_by(|_, first, second| first.0.total_cmp(&second.0));
+    oldest.into_par_iter().try_for_each(|(_, (age_ms, seed))| {
+        let scenario = minimize(generate_scenario(seed), |copy| {
+            is_minimized
+                && score_scenario(copy).0.age_above_ideal_ms >= Some(SIMILAR_AGE_FACTOR * age_ms)
+        });
+        write_scenario(&scenario, output_directory, "oldest_feed").map(drop)
+    })
 }
 
 /// The results of an exploration.
@@ -183,11 +208,12 @@ pub fn explore(
             seeds.len() <= minimized_count
         };
         if is_minimized {
-            (scenario, failure) = minimize(scenario, failure);
+            scenario = minimize(scenario, |copy| {
+                let repeated = find_failure(copy).filter(|other| other.kind == failure.kind);
+                repeated.map(|repeated| failure = repeated).is_some()
+            });
         }
-        let path = output_directory.join(format!("{}_{seed}.toml", failure.kind));
-        std::fs::write(&path, toml::to_string(&scenario)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        let path = write_scenario(&scenario, output_directory, &failure.kind)?;
         anyhow::Ok(Some((path, failure)))
     };
     seeds
@@ -199,5 +225,6 @@ pub fn explore(
         .values_mut()
         .for_each(|seeds| seeds.sort_unstable());
     findings.scores.sort_by_key(|score| score.seed);
+    write_oldest_feeds(&findings.scores, output_directory, minimized_count > 0)?;
     Ok(findings)
 }
