@@ -42,7 +42,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let http_listener = http::bind_listener(&mut config.metrics_listen)?;
     let endpoint = Endpoint::client(build_client_config(&config, arguments.key_log)?)?;
     warn_about_credentials(&config.tls, Role::Vehicle);
-    let dial = |purpose, class| Dialer::spawn(&endpoint, &config.gateways, purpose, class);
+    let dial = |purpose, class| Dialer::spawn(&endpoint, purpose, class);
 
     // One connection for each forward: a service that stops reading can exhaust only its own
     // connection's flow control window.
@@ -75,7 +75,12 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     info!("agent started");
     notify_readiness()?;
 
-    let reload = || Ok(endpoint.reload_credentials()?);
+    // Other keys need a restart.
+    let reload = || {
+        endpoint.reload_credentials()?;
+        let config = AgentConfig::load(&arguments.file.config)?;
+        Ok(endpoint.set_gateways(&config.gateways)?)
+    };
     signals.wait_for_termination(reload).await;
     info!("agent stopping");
     endpoint.shutdown(0, "the agent is stopping").await;
@@ -134,7 +139,13 @@ fn describe_link<'a>(
     stats: impl Iterator<Item = &'a LinkStats>,
 ) -> AgentLinkStatus {
     let mut link = stats
-        .max_by_key(|stats| (stats.path_count > 0, LinkState::from(stats.health)))
+        .max_by_key(|stats| {
+            (
+                stats.path_count > 0,
+                !stats.standby,
+                LinkState::from(stats.health),
+            )
+        })
         .map_or_else(LinkStatus::default, LinkStatus::from);
     link.backup = config.backup;
     if interface.local_addresses.is_empty() {

@@ -91,3 +91,7 @@ impl ConnectionHandle {
 /// Names one request to connect, which may race several handshakes.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct DialId(pub(crate) u64);
+
+/// A node that a client connects to. Addresses that have proved to be one node have the same ID.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub struct GatewayId(pub(crate) u32);

@@ -49,7 +49,9 @@ pub use error::{ConnectionError, ErrorCode, TransportError};
 pub use event::{ConnectionEvent, Event, PathEvent};
 pub use gateway_ranking::rank_gateways;
 pub use identity::PeerIdentity;
-pub use ids::{ConnectionHandle, DialId, Direction, InterfaceId, PathId, Side, StreamId};
+pub use ids::{
+    ConnectionHandle, DialId, Direction, GatewayId, InterfaceId, PathId, Side, StreamId,
+};
 pub use link::LinkHealth;
 pub use qlog::QlogSink;
 pub use route::{Families, Route, Transmit};

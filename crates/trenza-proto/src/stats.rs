@@ -109,6 +109,8 @@ pub struct LinkStats {
     pub health: LinkHealth,
     /// Whether it is used only when no other link works.
     pub backup: bool,
+    /// Whether the client uses the server at most as its standby gateway.
+    pub standby: bool,
     /// Smoothed round-trip time.
     pub rtt: Duration,
     /// Round-trip time with empty queues.

@@ -10,9 +10,10 @@ use std::time::Instant;
 use bytes::Bytes;
 use trenza_proto::{ConnectionHandle, ConnectionRef, Direction, StreamId};
 
+use crate::network::GatewayEntry;
 use crate::worker::{Entry, SendEnd, Topic, Worker};
 use crate::{
-    Class, ConnectionError, ConnectionStats, Events, PathStats, PeerIdentity, ReadError,
+    Class, ConnectionError, ConnectionStats, Events, GatewayId, PathStats, PeerIdentity, ReadError,
     RealtimeStatus, RecvStream, SendDatagramError, SendStream, WriteError,
 };
 
@@ -106,8 +107,8 @@ impl Connection {
     }
 
     /// Client: says whether the application replaces this connection once it is
-    /// [`draining`](Self::draining), and loses nothing by that. While all of an endpoint's connections
-    /// are movable, it drains them to return to a better-ranked gateway.
+    /// [`draining`](Self::draining), and loses nothing by that. A movable connection is also
+    /// drained to return to a better-ranked gateway, or to use a renewed certificate.
     pub fn set_movable(&self, is_movable: bool) {
         self.update(|connection, _| connection.set_movable(is_movable));
     }
@@ -199,8 +200,22 @@ impl Connection {
 
     /// On a client, the peer's index in [`ClientConfig::gateways`](crate::ClientConfig::gateways).
     pub fn gateway_index(&self) -> Option<usize> {
-        let rank = self.inspect(|connection, _| connection.gateway_index())?;
-        self.0.worker.gateway_order.get(rank).copied()
+        Some(self.find_gateway_entry()?.index)
+    }
+
+    /// On a client, the entry of [`ClientConfig::gateways`](crate::ClientConfig::gateways) at that index.
+    pub fn gateway_name(&self) -> Option<String> {
+        Some(self.find_gateway_entry()?.name)
+    }
+
+    /// On a client, the node at the other end. One entry may have several nodes, and one node several entries.
+    pub fn gateway(&self) -> Option<GatewayId> {
+        self.inspect(|connection, _| connection.gateway())
+    }
+
+    /// Whether the client keeps the connection as its [standby](crate::Endpoint::standby).
+    pub fn is_standby(&self) -> bool {
+        self.inspect(|connection, _| connection.is_standby())
     }
 
     /// Starts a key update. Keys are also updated without it, before they reach their usage limit.
@@ -222,6 +237,14 @@ impl Connection {
             handle,
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
         }))
+    }
+
+    fn find_gateway_entry(&self) -> Option<GatewayEntry> {
+        let (mut state, now) = self.0.worker.lock();
+        let rank = state.access_receiver(now, self.0.handle, |connection, _| {
+            connection.gateway_index()
+        });
+        state.gateways.get(rank?).cloned()
     }
 
     /// For queries, and for opening, accepting, reading and stopping streams.

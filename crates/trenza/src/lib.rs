@@ -49,7 +49,7 @@ pub use trenza_proto::pki;
 pub use trenza_proto::tls::Credentials;
 pub use trenza_proto::{
     Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
-    ErrorCode, InterfaceId, LinkHealth, LinkStats, PathEvent, PathId, PathStats, PeerIdentity,
-    QlogSink, ReadError, RealtimeStatus, Route, SendDatagramError, ServerLimits, StreamId,
-    TransportConfig, TransportError, WriteError,
+    ErrorCode, GatewayId, InterfaceId, LinkHealth, LinkStats, PathEvent, PathId, PathStats,
+    PeerIdentity, QlogSink, ReadError, RealtimeStatus, Route, SendDatagramError, ServerLimits,
+    StreamId, TransportConfig, TransportError, WriteError,
 };

@@ -1,67 +1,64 @@
 //! Keeps one QUIC connection established, so that no forwarded connection waits for a handshake.
 
+mod lease;
+mod refusals;
+
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
-use tokio_util::task::TaskTracker;
-use tokio_util::task::task_tracker::TaskTrackerToken;
+use tokio::time::{Instant, sleep_until, timeout};
 use tracing::{info, warn};
-use trenza::{Class, Connection, ConnectionError, Endpoint};
+use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId};
 
+pub use self::lease::Lease;
+use self::refusals::Refusals;
 use crate::backoff::Backoff;
-use crate::config::HostPort;
-use crate::protocol::{Request, Stream};
+use crate::protocol::{Refusal, find_error_code};
 use crate::status::{ConnectionState, ConnectionStatus};
 
 /// Longest delay between handshakes. A connection that lasts this long resets the backoff.
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(3);
 /// How long a user of the connection waits for it to be established.
 const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(15);
-
-/// The use of a connection. A draining connection is retired once its last lease is dropped.
-#[derive(Clone)]
-pub struct Lease {
-    pub connection: Connection,
-    _token: TaskTrackerToken,
-}
+/// How long a forward looks for another gateway before it accepts any again.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The current connection of one forward, or of the uploads.
 pub struct Dialer {
     /// What the connection is for, in logs.
     purpose: String,
-    gateways: Vec<HostPort>,
+    endpoint: Endpoint,
+    class: Class,
     current: watch::Sender<Option<Lease>>,
+    /// The ID of the latest connection on which a gateway has refused the service.
+    refused: watch::Sender<Option<u64>>,
     last_error: Mutex<Option<ConnectionError>>,
 }
 
 impl Dialer {
-    /// Starts the task that dials and redials. `gateways` is the list that `endpoint` was given.
-    pub fn spawn(
-        endpoint: &Endpoint,
-        gateways: &[HostPort],
-        purpose: &str,
-        class: Class,
-    ) -> Arc<Self> {
+    /// Starts the task that dials and redials.
+    pub fn spawn(endpoint: &Endpoint, purpose: &str, class: Class) -> Arc<Self> {
         let dialer = Arc::new(Self {
             purpose: purpose.to_owned(),
-            gateways: gateways.to_vec(),
+            endpoint: endpoint.clone(),
+            class,
+            refused: watch::Sender::new(None),
             current: watch::Sender::new(None),
             last_error: Mutex::default(),
         });
-        tokio::spawn(Arc::clone(&dialer).redial_forever(endpoint.clone(), class));
+        tokio::spawn(Arc::clone(&dialer).redial_forever());
         dialer
     }
 
-    /// Returns the connection that new streams use, waiting for one if there is none.
+    /// Returns a pinned lease on the connection that new streams use, waiting for one if there is none.
     pub async fn acquire(&self) -> Result<Lease> {
         let is_usable = |connection: &Connection| {
             connection.close_reason().is_none() && !connection.is_draining()
         };
         let result = timeout(ACQUIRE_TIMEOUT, self.wait_for_lease(is_usable)).await;
-        result.map_err(|_| {
+        result.map(Lease::pin).map_err(|_| {
             let reason = self.get_last_error().unwrap_or("no answer".into());
             anyhow!("no connection to a gateway within {ACQUIRE_TIMEOUT:?}: {reason}")
         })
@@ -74,6 +71,22 @@ impl Dialer {
             .await;
     }
 
+    /// Moves to another gateway, because that of `lease` cannot serve the forward.
+    pub fn report_refusal(&self, lease: &Lease) {
+        let id = Some(lease.connection.id());
+        self.refused.send_modify(|latest| *latest = id.max(*latest));
+    }
+
+    /// Calls [`report_refusal`](Self::report_refusal) if a stream on `lease` has ended in one.
+    #[allow(dead_code, reason = "for the forwards")]
+    pub fn check_for_refusal(&self, lease: &Lease, error: &anyhow::Error) {
+        if let Some(Refusal::UnknownService | Refusal::ServiceUnreachable) =
+            find_error_code(error).and_then(Refusal::from_repr)
+        {
+            self.report_refusal(lease);
+        }
+    }
+
     pub fn get_status(&self) -> ConnectionStatus {
         let current = self.current.borrow();
         let connection = current.as_ref().map(|lease| &lease.connection);
@@ -83,7 +96,7 @@ impl Dialer {
                 Some(true) => ConnectionState::Stalled,
                 Some(false) => ConnectionState::Connected,
             },
-            gateway: connection.and_then(|connection| self.get_gateway(connection)),
+            gateway: connection.and_then(Connection::gateway_name),
             last_error: self.get_last_error(),
         }
     }
@@ -99,15 +112,17 @@ impl Dialer {
         }
     }
 
-    async fn redial_forever(self: Arc<Self>, endpoint: Endpoint, class: Class) {
+    async fn redial_forever(self: Arc<Self>) {
         let mut backoff = Backoff::new(MAX_REDIAL_DELAY);
+        let mut refusals = Refusals::new(Instant::now());
         loop {
-            match endpoint.connect(class).await {
+            match self.dial(&mut refusals).await {
                 Ok(connection) => {
                     let start = Instant::now();
-                    self.offer_connection(connection).await;
+                    self.offer_connections(connection, &mut refusals).await;
                     if start.elapsed() >= MAX_REDIAL_DELAY {
                         backoff.reset();
+                        continue;
                     }
                 }
                 Err(error) => self.record_error(error),
@@ -116,27 +131,83 @@ impl Dialer {
         }
     }
 
-    /// Hands out leases on `connection` until it closes or its gateway drains.
-    async fn offer_connection(&self, connection: Connection) {
-        let (purpose, gateway) = (&self.purpose, self.get_gateway(&connection));
-        info!(purpose, gateway, "connected");
-        let leases = TaskTracker::new();
-        self.current.send_replace(Some(Lease {
-            connection: connection.clone(),
-            _token: leases.token(),
-        }));
-        connection.draining().await;
-        self.current.send_replace(None);
-        if let Some(error) = connection.close_reason() {
-            return self.record_error(error);
+    /// Connects to a gateway that has not refused the service, or else to any.
+    async fn dial(
+        &self,
+        refusals: &mut Refusals<GatewayId>,
+    ) -> Result<Connection, ConnectionError> {
+        if !refusals.gateways().is_empty() {
+            let dial = self
+                .endpoint
+                .connect_avoiding(self.class, refusals.gateways());
+            if let Ok(Ok(connection)) = timeout(MOVE_TIMEOUT, dial).await {
+                return Ok(connection);
+            }
+            refusals.clear_gateways();
         }
-        info!(purpose, gateway, "the gateway is draining");
-        tokio::spawn(async move {
-            leases.close();
-            leases.wait().await;
-            let _stream = Stream::open(&connection, &Request::Retire).await;
-            connection.closed().await;
-        });
+        self.endpoint.connect(self.class).await
+    }
+
+    /// Hands out leases on `connection`, and on those that replace it after refusals, until one
+    /// closes or is draining.
+    async fn offer_connections(
+        &self,
+        mut connection: Connection,
+        refusals: &mut Refusals<GatewayId>,
+    ) {
+        let purpose = &self.purpose;
+        loop {
+            info!(purpose, gateway = connection.gateway_name(), "connected");
+            let lease = Lease::new(connection.clone());
+            self.current.send_replace(Some(lease.clone()));
+            tokio::select! {
+                () = lease.connection.draining() => break,
+                next = self.dial_replacement(&lease, refusals) => connection = next,
+            }
+        }
+        self.current.send_replace(None);
+        match connection.close_reason() {
+            Some(error) => self.record_error(error),
+            None => info!(
+                purpose,
+                gateway = connection.gateway_name(),
+                "the connection is draining"
+            ),
+        }
+    }
+
+    /// Waits for a refusal, or for the time to return after one, and dials.
+    async fn dial_replacement(
+        &self,
+        lease: &Lease,
+        refusals: &mut Refusals<GatewayId>,
+    ) -> Connection {
+        let (id, gateway) = (lease.connection.id(), lease.connection.gateway());
+        let mut refused = self.refused.subscribe();
+        loop {
+            let return_time = refusals.get_return_time();
+            let wait_for_return = async {
+                sleep_until(return_time?).await;
+                lease.wait_until_unpinned().await;
+                Some(())
+            };
+            let wait_for_refusal = async {
+                drop(refused.wait_for(|latest| *latest == Some(id)).await);
+                gateway
+            };
+            tokio::select! {
+                Some(()) = wait_for_return => refusals.clear_gateways(),
+                Some(gateway) = wait_for_refusal => {
+                    sleep_until(refusals.record_refusal(Instant::now(), gateway)).await;
+                    self.refused.send_replace(None);
+                }
+            }
+            if let Ok(next) = self.dial(refusals).await
+                && next.gateway() != gateway
+            {
+                return next;
+            }
+        }
     }
 
     fn record_error(&self, error: ConnectionError) {
@@ -149,9 +220,5 @@ impl Dialer {
     fn get_last_error(&self) -> Option<String> {
         let last_error = self.last_error.lock().unwrap();
         last_error.as_ref().map(ToString::to_string)
-    }
-
-    fn get_gateway(&self, connection: &Connection) -> Option<String> {
-        Some(self.gateways.get(connection.gateway_index()?)?.to_string())
     }
 }

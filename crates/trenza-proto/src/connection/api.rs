@@ -10,7 +10,7 @@ use crate::path::PathState;
 use crate::scheduler::{Ranking, compute_repair_share};
 use crate::{
     Class, ConnectionError, ConnectionStats, Direction, Instant, PathStats, PeerIdentity,
-    ReadError, RealtimeStatus, SendDatagramError, Side, StreamId, WriteError,
+    ReadError, RealtimeStatus, SendDatagramError, StreamId, WriteError,
 };
 
 /// Unsent data covers this long beyond the RTTs, so that a late application task leaves no link idle.
@@ -39,10 +39,11 @@ impl ConnectionRef<'_> {
     }
 
     /// Client: says whether the application replaces this connection at a
-    /// [`Draining`](crate::ConnectionEvent::Draining) event, and loses nothing by that. While all
-    /// connections are movable, the endpoint uses the event to return to a better-ranked gateway.
+    /// [`Draining`](crate::ConnectionEvent::Draining) event, and loses nothing by that. A movable
+    /// connection also gets the event to return to a better-ranked gateway, or to use a renewed certificate.
     pub fn set_movable(&mut self, is_movable: bool) {
         self.connection.registration.is_movable = is_movable;
+        self.connection.report_pending_move(self.shared);
     }
 
     /// The next stream that the peer has opened.
@@ -246,7 +247,10 @@ impl ConnectionRef<'_> {
             Some(PathStats {
                 id: path.id,
                 validated: path.state == PathState::Open,
-                link: self.shared.links.get_stats(path.link_id()?),
+                link: self
+                    .shared
+                    .links
+                    .get_stats(path.link_id()?, self.is_standby()),
             })
         })
     }
@@ -267,10 +271,16 @@ impl ConnectionRef<'_> {
 
     /// Client: the gateway's position in [`ClientConfig::gateways`](crate::ClientConfig::gateways), while the connection is open.
     pub fn gateway_index(&self) -> Option<usize> {
-        self.connection
-            .registration
-            .peer
-            .filter(|_| self.shared.side == Side::Client)
-            .map(|(peer, _)| peer)
+        self.shared.links.peers[self.connection.registration.peer?.0].entry_index
+    }
+
+    /// Client: the node at the other end.
+    pub fn gateway(&self) -> Option<crate::GatewayId> {
+        self.connection.registration.gateway
+    }
+
+    /// Whether the client keeps the connection as its [standby](crate::Endpoint::connect_standby).
+    pub fn is_standby(&self) -> bool {
+        self.connection.registration.is_standby
     }
 }

@@ -73,7 +73,7 @@ impl ConnectionRef<'_> {
 
 impl Connection {
     pub(crate) fn queue_control(&mut self, control: Control) {
-        if control != Control::Drain || self.peer.fleet_extension {
+        if !matches!(control, Control::Drain | Control::Instance) || self.peer.fleet_extension {
             self.control.push(control);
         }
     }
@@ -222,14 +222,14 @@ impl Connection {
                     next_sequence: slot.next_remote(),
                 })?
             }
-            Control::Instance => Frame::Instance(
-                shared.instance & !AUXILIARY_FLAG
-                    | if self.registration.is_held {
-                        0
-                    } else {
-                        AUXILIARY_FLAG
-                    },
-            ),
+            Control::Instance => {
+                let peer = &shared.links.peers[self.registration.peer?.0];
+                let instance = shared.instance.wrapping_add(peer.abandonment_count << 1);
+                Frame::Instance(match self.registration.is_in_service() {
+                    true => instance & !AUXILIARY_FLAG,
+                    false => instance | AUXILIARY_FLAG,
+                })
+            }
             Control::Drain => Frame::Drain,
         })
     }

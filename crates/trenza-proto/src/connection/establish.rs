@@ -330,11 +330,38 @@ impl Connection {
         );
     }
 
-    /// Client: makes a witness the result of `dial`.
+    /// Client: the connection's gateway has become the primary.
+    pub(crate) fn leave_standby(&mut self) {
+        self.registration.is_standby = false;
+        self.queue_control(Control::Instance);
+    }
+
+    /// Whether both ends know each other's instance, if the peer has any.
+    pub(crate) fn has_exchanged_instances(&self) -> bool {
+        !self.peer.fleet_extension
+            || (self.registration.is_instance_named && !self.is_instance_unacknowledged)
+    }
+
+    /// Client: asks the application to replace a connection that should move, once it may.
+    pub(crate) fn report_pending_move(&mut self, shared: &mut Shared) {
+        if self.registration.should_move && self.registration.is_movable && self.is_established() {
+            self.report_draining(shared);
+        }
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.peer.is_draining
+    }
+
+    pub(crate) fn default_class(&self) -> crate::Class {
+        self.streams.default_class()
+    }
+
+    /// Client: makes a connection that the endpoint has opened for itself the result of `dial`.
     pub(crate) fn pass_to_application(&mut self, shared: &mut Shared, dial: crate::DialId) {
         self.registration.is_held = true;
         // The server accepts the connection once INSTANCE no longer calls it auxiliary.
-        self.control.push(Control::Instance);
+        self.queue_control(Control::Instance);
         let connection = self.handle;
         shared
             .events
@@ -344,8 +371,9 @@ impl Connection {
 
     /// Client: asks the application to replace the connection.
     pub(crate) fn report_draining(&mut self, shared: &mut Shared) {
-        self.peer.is_draining = true;
-        self.emit_event(shared, crate::ConnectionEvent::Draining);
+        if !std::mem::replace(&mut self.peer.is_draining, true) {
+            self.emit_event(shared, crate::ConnectionEvent::Draining);
+        }
     }
 
     /// Reports the established connection and its open paths to the application.

@@ -117,7 +117,14 @@ impl Connection {
                 Notice::Token(arrival.route.interface, token.to_vec()),
             )),
             Frame::Instance(instance) => {
-                if self.registration.is_tentative && instance & AUXILIARY_FLAG == 0 {
+                let (registration, is_auxiliary) =
+                    (&mut self.registration, instance & AUXILIARY_FLAG != 0);
+                if shared.side == Side::Server {
+                    // A connection never returns to standby, so a delayed frame changes nothing.
+                    registration.is_standby =
+                        is_auxiliary && (registration.is_tentative || registration.is_standby);
+                }
+                if registration.is_tentative && !is_auxiliary {
                     self.announce(shared);
                 }
                 shared

@@ -67,7 +67,7 @@ use close::Closing;
 use redundancy::Redundancy;
 
 /// The lowest bit of INSTANCE marks a connection that the client's transport opened for itself.
-/// The server's application is not told of it.
+/// The server's application is told of it only with its first stream or datagram.
 const AUXILIARY_FLAG: u64 = 1;
 
 enum Phase {
@@ -139,6 +139,16 @@ pub(crate) struct Registration {
     pub(crate) is_held: bool,
     /// Client: the application replaces the connection when it is asked to.
     pub(crate) is_movable: bool,
+    /// The client keeps the connection as its standby, or has opened it for itself.
+    pub(crate) is_standby: bool,
+    /// Client: a new connection would have a better gateway or certificate.
+    pub(crate) should_move: bool,
+    /// Client: a certificate has been renewed since the handshake.
+    pub(crate) is_outdated: bool,
+    /// Client: the application has ruled out other gateways for it.
+    pub(crate) avoids_gateways: bool,
+    /// Client: the node at the other end.
+    pub(crate) gateway: Option<crate::GatewayId>,
     /// Server: established, but the client may still close it as the loser of a handshake race.
     pub(crate) is_tentative: bool,
     /// The peer, and the key in its member list.
@@ -152,6 +162,13 @@ pub(crate) struct Registration {
     /// Server: the handshake's connection ID if it names another worker, which forwards packets
     /// while this reference lives.
     pub(crate) foreign_id: Option<(ConnectionId, Arc<()>)>,
+}
+
+impl Registration {
+    /// Whether the application holds the connection, other than as a standby.
+    pub(crate) fn is_in_service(&self) -> bool {
+        self.is_held && !self.is_standby
+    }
 }
 
 pub(crate) struct Connection {

@@ -11,6 +11,10 @@ use crate::{ConnectionError, Instant, Side};
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
 /// How long a connection may stay silent after a new instance of its peer has connected.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same after the client has said that it abandoned its connections.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A client's instance grows by 2 with each abandonment, and that of another process is random.
+const MAX_ABANDONMENT_DISTANCE: u64 = 1 << 16;
 
 /// A client that has no confirmation of its handshake has given it up after this long.
 const ORPHAN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -211,6 +215,15 @@ impl Connection {
                 Side::Server => ConnectionError::ClientRestarted,
             }),
             None => (self.get_idle_deadline(shared) <= now).then_some(ConnectionError::IdleTimeout),
+        }
+    }
+
+    /// Shortens the liveness check if `instance` is a later one of the connection's own process.
+    pub(crate) fn check_abandonment(&mut self, shared: &Shared, instance: u64) {
+        let own = self.registration.instance;
+        if own.is_some_and(|own| instance.wrapping_sub(own) < MAX_ABANDONMENT_DISTANCE) {
+            let verdict = &mut self.timers.restart_verdict;
+            *verdict = (shared.now + ABANDONMENT_TIMEOUT).min(*verdict);
         }
     }
 

@@ -1,74 +1,82 @@
-//! A client's interfaces and gateways, and the links between them.
+//! A client's components, and the events that drive them.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
+use super::address_check::AddressCheck;
 use super::dial::Dials;
-use super::failover::FailoverMonitor;
+use super::directory::{Directory, Gateways};
+use super::failover::{FailoverMonitor, Search};
+use super::notification::Notification;
 use super::rebalance::Rebalancing;
-use super::start_notice::StartNotice;
+use super::standby::Standby;
+use super::temporary::TemporaryConnections;
 use super::{ClientConfig, Core, Endpoint, Role};
-use crate::connection::{Connection, Control, Notice, Shared};
-use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, PeerId, ProbeRole};
+use crate::connection::{Connection, Control, Notice};
+use crate::link::{Link, Peer, PeerId};
 use crate::rate_limit::RateLimit;
 use crate::wire::write_reserved_version;
-use crate::{
-    ConnectionError, ConnectionHandle, Families, Instant, InterfaceConfig, InterfaceId, Route,
-};
+use crate::{ConnectionError, ConnectionHandle, Families, Instant, InterfaceId};
 
-/// How long a gateway that failed or is draining is dialled last. It returns empty, so the next
-/// failure should not pass it over.
-pub(super) const AVOIDANCE_PERIOD: Duration = Duration::from_secs(5);
 const MAX_STORED_TOKENS: usize = 16;
-/// A backup link that is this much faster than the regular ones is probed like them: their failure
-/// would be noticed too late for the bound that its own RTT sets.
-const STANDBY_RTT_MARGIN: Duration = Duration::from_millis(150);
-const FAST_BACKUP_RTT: Duration = Duration::from_millis(200);
 
-#[derive(Default)]
+/// What the components keep for one candidate of the [`Directory`].
 pub(super) struct Gateway {
-    pub(super) avoid_until: Instant,
-    /// A dial timed out after trying this gateway. The next one starts with those that it did not reach.
-    pub(super) is_unanswered: bool,
     /// Each is used once, so that it cannot link two connections (RFC 9000 section 8.1.3).
     pub(super) tokens: VecDeque<(InterfaceId, Vec<u8>)>,
     /// Present while no regular link to the gateway works.
     pub(super) monitor: Option<FailoverMonitor>,
-    pub(super) last_monitor_end: Instant,
-    pub(super) start_notice: Option<StartNotice>,
+    pub(super) notification: Option<Notification>,
     reset_check_limit: RateLimit<0>,
+}
+
+impl Default for Gateway {
+    fn default() -> Self {
+        Self {
+            tokens: VecDeque::new(),
+            monitor: None,
+            notification: Some(Notification::for_start()),
+            reset_check_limit: RateLimit::default(),
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Interface {
+    /// `None` while the interface is down.
+    pub(super) families: Option<Families>,
+    pub(super) address_check: Option<AddressCheck>,
 }
 
 pub(super) struct Client {
     pub(super) config: ClientConfig,
-    /// `None` while the interface is down.
-    interfaces: Vec<Option<Families>>,
+    pub(super) interfaces: Vec<Interface>,
+    pub(super) directory: Directory,
     pub(super) gateways: Vec<Gateway>,
-    /// The gateway that was last connected to. Staying with it lets connections share links.
-    pub(super) preferred: PeerId,
     pub(super) dials: Dials,
+    pub(super) standby: Standby,
+    pub(super) search: Search,
     pub(super) rebalancing: Rebalancing,
+    pub(super) temporary: TemporaryConnections,
+    /// The client opens no more connections for itself.
+    is_stopping: bool,
     deadline: Instant,
 }
 
 impl Client {
     pub(super) fn new(config: ClientConfig) -> Self {
         Self {
-            interfaces: vec![None; config.interfaces.len()],
-            gateways: config
-                .gateways
-                .iter()
-                .map(|_| Gateway {
-                    start_notice: Some(StartNotice::default()),
-                    ..Gateway::default()
-                })
-                .collect(),
+            interfaces: vec![Interface::default(); config.interfaces.len()],
             config,
-            preferred: 0,
+            directory: Directory::default(),
+            gateways: Vec::new(),
             dials: Dials::default(),
+            standby: Standby::default(),
+            search: Search::default(),
             rebalancing: Rebalancing::default(),
+            temporary: TemporaryConnections::default(),
+            is_stopping: false,
             deadline: Instant::NEVER,
         }
     }
@@ -81,147 +89,60 @@ impl Client {
         self.deadline = Instant::ZERO;
     }
 
-    /// Moves the gateway monitors and the dials on.
+    /// Runs every component. Each may add work for the later ones.
     pub(super) fn advance(&mut self, core: &mut Core) {
-        let deadline = self
-            .advance_monitors(core)
-            .min(self.advance_rebalancing(core))
-            .min(self.advance_start_notices(core))
-            .min(self.advance_dials(core));
+        let mut deadline = Instant::NEVER;
+        if !self.is_stopping {
+            deadline = self
+                .advance_monitors(core)
+                .min(self.advance_rebalancing(core))
+                .min(self.advance_standby(core))
+                .min(self.advance_temporary_connections(core))
+                .min(self.advance_notifications(core))
+                .min(self.advance_address_checks(core));
+        }
+        deadline = deadline.min(self.advance_dials(core));
         self.deadline = deadline.max(core.shared.now + crate::timer::MIN_TIMER_DELAY);
     }
 
-    /// The route from `interface` to `gateway`, if the interface is up and has the gateway's address family.
-    pub(super) fn find_route(&self, gateway: PeerId, interface: usize) -> Option<Route> {
-        let families = self.interfaces[interface]?;
-        let remote = *self.config.gateways[gateway]
-            .iter()
-            .find(|address| families.can_reach(**address))?;
-        Some(Route {
-            interface: InterfaceId(interface as u16),
-            local_ip: None,
-            remote,
-        })
+    /// The primary gateway, if a link to it works.
+    pub(super) fn find_answering_primary(&self, core: &Core) -> Option<PeerId> {
+        let links = &core.shared.links;
+        (self.directory.primary())
+            .filter(|primary| links.list_peer_links(*primary).any(Link::is_working))
     }
 
-    /// Gives a gateway that has connections one link for each interface that is up, and no others.
-    pub(super) fn synchronize_links(
-        &mut self,
-        core: &mut Core,
-        gateway: PeerId,
-        restarted: Option<InterfaceId>,
-    ) {
-        let shared = &mut core.shared;
-        let has_members = !shared.links.peers[gateway].members.is_empty();
-        let routes: Vec<Route> = (0..self.interfaces.len())
-            .filter(|_| has_members)
-            .filter_map(|interface| self.find_route(gateway, interface))
-            .collect();
-        let is_obsolete =
-            |route: Route| !routes.contains(&route) || Some(route.interface) == restarted;
-        for link in shared.links.peers[gateway].links.clone() {
-            if is_obsolete(shared.links[link].route) {
-                shared.links.shut_down(link);
-            }
-        }
-        for route in routes.iter().copied() {
-            if shared.links.find(gateway, route).is_none() {
-                let mut link = Link::new(
-                    shared.now,
-                    gateway,
-                    route,
-                    shared.config.congestion,
-                    ProbeRole::Client,
-                );
-                link.policy = self.config.interfaces[usize::from(route.interface.0)];
-                let link = shared.links.insert(link);
-                shared.links.peers[gateway].links.push(link);
-                shared.links.mark_changed(link);
-            }
-        }
-        for handle in shared.links.peers[gateway]
-            .members
-            .iter()
-            .map(|(_, handle)| *handle)
-            .collect::<Vec<_>>()
-        {
-            let Some(connection) = core.connections.modify(handle) else {
-                continue;
-            };
-            connection.request_path_review();
-            connection.cancel_migrations(shared, is_obsolete);
-            if connection
-                .handshake()
-                .is_some_and(|handshake| is_obsolete(handshake.route))
-            {
-                connection.close(shared, ConnectionError::ConnectTimeout);
-            }
-        }
-        self.review_gateway(shared, gateway);
-    }
-
-    /// After a change of any of a gateway's links: decides which backup links are on standby.
-    pub(super) fn review_gateway(&mut self, shared: &mut Shared, gateway: PeerId) {
-        let ids = shared.links.peers[gateway].links.clone();
-        let regular = ids.iter().map(|id| &shared.links[*id]).filter(|link| {
-            !link.policy.backup && link.is_working() && !link.is_slow_and_silent(shared.now)
-        });
-        // The minimum takes up to 20 s to follow a longer route.
-        let regular_rtt = regular.map(Link::get_current_rtt).min();
-        let is_primary = |link: &Link| {
-            link.policy == InterfaceConfig::default() && link.health.state() == LinkHealth::Healthy
-        };
-        let candidates = ids.iter().filter(|id| is_primary(&shared.links[**id]));
-        let primary = candidates
-            .map(|id| {
-                let link = &shared.links[*id];
-                let rtt = link.get_current_rtt().saturating_sub(STANDBY_RTT_MARGIN);
-                (rtt.max(link.rtt.min()), *id)
-            })
-            .min();
-        for id in ids {
-            let link = &mut shared.links[id];
-            let is_covered = |rtt: Duration| {
-                link.health.state() != LinkHealth::Unproven
-                    && rtt <= link.rtt.min() + STANDBY_RTT_MARGIN
-            };
-            let role = if link.policy.backup && regular_rtt.is_some_and(is_covered) {
-                ProbeRole::Standby
-            } else if primary
-                .is_some_and(|primary| primary.1 != id && primary < (link.rtt.min(), id))
-            {
-                ProbeRole::Secondary
-            } else if regular_rtt.is_none() {
-                ProbeRole::Stalled
+    /// Follows a change of the directory, which has created the candidates `added`.
+    fn apply_directory(&mut self, core: &mut Core, added: Gateways) {
+        let peers = &mut core.shared.links.peers;
+        for gateway in added {
+            if gateway == self.gateways.len() {
+                self.gateways.push(Gateway::default());
+                peers.insert(Peer::default());
             } else {
-                ProbeRole::Client
-            };
-            // A fast backup sets a bound that leaves no time to find a rebinding after the decision.
-            if role == ProbeRole::Standby && primary.is_none() && link.rtt.min() < FAST_BACKUP_RTT {
-                link.health
-                    .request_probe(shared.now - BACKUP_PROBE_INTERVAL);
-                shared.links.mark_ready(id);
-            }
-            let previous = std::mem::replace(&mut shared.links[id].probe_role, role);
-            if previous != role {
-                shared.links.mark_ready(id);
-            }
-            if previous != role && previous == ProbeRole::Standby {
-                shared.links[id].health.start_verification(shared.now);
-                // Its paths may have announcements to catch up on.
-                shared.links.mark_changed(id);
+                (self.gateways[gateway], peers[gateway]) = Default::default();
             }
         }
-        let has_start_notices = self
-            .gateways
-            .iter()
-            .any(|gateway| gateway.start_notice.is_some());
-        if regular_rtt.is_none()
-            || has_start_notices
-            || self.gateways[gateway].monitor.is_some()
-            || !self.dials.is_empty()
-        {
-            self.request_advance();
+        for gateway in self.directory.list_ids() {
+            let entry_index = self.directory.find_entry_index(gateway);
+            core.shared.links.peers[gateway].entry_index = entry_index;
+            (self.gateways[gateway].notification).take_if(|_| entry_index.is_none());
+            for handle in core.list_member_handles(gateway) {
+                if let Some(connection) = core.connections.get_mut(handle) {
+                    connection.registration.gateway = Some(self.directory.get_node(gateway));
+                }
+            }
+            self.synchronize_links(core, gateway, None);
+        }
+    }
+
+    /// Records the instance that a connection to `gateway` has named.
+    fn identify_gateway(&mut self, core: &mut Core, gateway: PeerId, instance: u64) {
+        // Behind a load balancer, one address has several instances at once.
+        let known = self.directory.get_instance(gateway);
+        if known.is_none_or(|known| !core.shared.links.peers[gateway].has_instance(known)) {
+            (self.directory).identify_node(core.shared.now, gateway, instance);
+            self.apply_directory(core, Gateways::new());
         }
     }
 
@@ -248,6 +169,19 @@ impl Client {
         }
     }
 
+    /// `gateway` is draining or full.
+    fn avoid_gateway(&mut self, core: &mut Core, handle: ConnectionHandle, gateway: PeerId) {
+        let now = core.shared.now;
+        self.directory.avoid_node(now, gateway);
+        if self.directory.is_primary_node(gateway)
+            && (core.connections.get(handle)).is_some_and(Connection::is_draining)
+            && let Some(standby) = self.standby.gateway()
+            && !self.directory.is_avoided(now, standby)
+        {
+            self.change_primary(core, standby);
+        }
+    }
+
     pub(super) fn handle_notice(
         &mut self,
         core: &mut Core,
@@ -261,19 +195,21 @@ impl Client {
         else {
             return;
         };
+        self.request_advance();
         match notice {
             Notice::Confirmed => self.complete_dial(core, handle, gateway),
             Notice::Closed => {
                 self.on_attempt_closed(core, handle, gateway);
                 self.spread_reset(core, handle, gateway);
+                self.standby.on_connection_closed(handle);
                 core.connections.leave_peer(&mut core.shared, handle);
                 if core.shared.links.peers[gateway].members.is_empty() {
                     self.synchronize_links(core, gateway, None);
+                } else if self.standby.gateway() == Some(gateway) {
+                    self.assign_probe_roles(core, gateway);
                 }
             }
-            Notice::Draining => {
-                self.gateways[gateway].avoid_until = core.shared.now + AVOIDANCE_PERIOD
-            }
+            Notice::Draining => self.avoid_gateway(core, handle, gateway),
             Notice::Token(interface, token) => {
                 let tokens = &mut self.gateways[gateway].tokens;
                 tokens.push_front((interface, token));
@@ -284,84 +220,124 @@ impl Client {
                 buffer.len()
             }),
             Notice::Instance(instance) => {
-                core.connections
-                    .register_instance(&mut core.shared, handle, instance)
+                (core.connections).register_instance(&mut core.shared, handle, instance);
+                self.identify_gateway(core, gateway, instance);
             }
-            Notice::InstanceAcknowledged => {
-                self.gateways[gateway].start_notice = None;
-                self.return_to_gateway(core, gateway);
-                let is_witness = self
-                    .gateways
-                    .iter()
-                    .filter_map(|gateway| gateway.monitor.as_ref())
-                    .any(|monitor| monitor.witness == Some(handle));
-                if let Some(start_notice) = core
-                    .connections
-                    .modify(handle)
-                    .filter(|connection| !connection.registration.is_held && !is_witness)
-                {
-                    start_notice.close_by_application(&mut core.shared, 0, "");
-                }
-            }
+            Notice::InstanceAcknowledged => self.complete_notification(core, gateway),
         }
     }
 }
 
-impl Endpoint {
-    /// Client: reports that an interface is down (`None`), or is up with a new socket or local address.
-    pub fn set_interface(&mut self, now: Instant, id: InterfaceId, state: Option<Families>) {
-        self.core.shared.advance_time(now);
-        let Role::Client(client) = &mut self.role else {
-            return;
-        };
-        let Some(interface) = client.interfaces.get_mut(usize::from(id.0)) else {
-            return;
-        };
-        *interface = state;
-        for gateway in 0..client.gateways.len() {
-            client.gateways[gateway]
-                .tokens
-                .retain(|(interface, _)| *interface != id);
-            client.synchronize_links(&mut self.core, gateway, Some(id));
-        }
-        let closed = self
-            .core
-            .connections
-            .iter()
-            .filter(|connection| connection.close_reason().is_some());
-        for handle in Vec::from_iter(closed.map(|connection| connection.handle)) {
-            if let Some(connection) = self.core.connections.modify(handle) {
-                connection.remove_close_targets(id);
-            }
-        }
-        client.dials.retry_now();
+/// Queries about the connections and links of one gateway.
+impl Core {
+    pub(super) fn list_members(&self, gateway: PeerId) -> impl Iterator<Item = &Connection> {
+        let members = self.shared.links.peers[gateway].members.iter();
+        members.filter_map(|(_, handle)| self.connections.get(*handle))
     }
 
-    /// Client: replaces a gateway's addresses. Its connections follow on new paths if the gateway is
-    /// the same node, and fail otherwise.
+    pub(super) fn list_member_handles(&self, gateway: PeerId) -> Vec<ConnectionHandle> {
+        let members = self.shared.links.peers[gateway].members.iter();
+        members.map(|(_, handle)| *handle).collect()
+    }
+
+    pub(super) fn has_established_member(&self, gateway: PeerId) -> bool {
+        self.list_members(gateway).any(Connection::is_established)
+    }
+
+    /// Whether `peer` has a connection of the application, other than a standby connection.
+    pub(super) fn has_member_in_service(&self, peer: PeerId) -> bool {
+        self.shared.links.peers.contains(peer)
+            && (self.list_members(peer)).any(|member| member.registration.is_in_service())
+    }
+
+    /// Whether a link to `gateway` works that is not a backup.
+    pub(super) fn has_regular_link(&self, gateway: PeerId) -> bool {
+        let mut links = self.shared.links.list_peer_links(gateway);
+        links.any(|link| !link.policy.backup && link.is_working())
+    }
+}
+
+impl Endpoint {
+    /// Runs `change` if the endpoint is a client.
+    fn update_client(&mut self, now: Instant, change: impl FnOnce(&mut Client, &mut Core)) {
+        self.core.shared.advance_time(now);
+        if let Role::Client(client) = &mut self.role {
+            change(client, &mut self.core);
+            client.request_advance();
+        }
+    }
+
+    /// Client: reports that an interface is down (`None`), or is up with a new socket or local address.
+    pub fn set_interface(&mut self, now: Instant, id: InterfaceId, state: Option<Families>) {
+        self.update_client(now, |client, core| {
+            let Some(interface) = client.interfaces.get_mut(usize::from(id.0)) else {
+                return;
+            };
+            *interface = Interface {
+                families: state,
+                address_check: None,
+            };
+            for gateway in client.directory.list_ids() {
+                let state = &mut client.gateways[gateway];
+                state.tokens.retain(|(interface, _)| *interface != id);
+                if let Some(notification) = &mut state.notification {
+                    notification.remove_close_packets(id);
+                }
+                client.synchronize_links(core, gateway, Some(id));
+            }
+            let connections = core.connections.iter();
+            let closed = connections.filter(|connection| connection.close_reason().is_some());
+            for handle in Vec::from_iter(closed.map(|connection| connection.handle)) {
+                if let Some(connection) = core.connections.modify(handle) {
+                    connection.remove_close_targets(id);
+                }
+            }
+            client.dials.retry_now();
+        });
+    }
+
+    /// Client: replaces [`ClientConfig::gateways`]. Connections to a gateway that is no longer listed
+    /// stay open, and the movable ones are asked to move once another gateway answers.
+    pub fn set_gateways(&mut self, now: Instant, gateways: Vec<Vec<SocketAddr>>) {
+        self.update_client(now, |client, core| {
+            let peers = &core.shared.links.peers;
+            let added =
+                (client.directory).set_entries(gateways, |id| !peers[id].members.is_empty());
+            client.apply_directory(core, added);
+            if client.directory.primary().is_some() {
+                client.rebalancing = Rebalancing::after_reconfiguration(core);
+            }
+            client.standby.reset_backoff();
+            client.request_moves(core);
+            client.dials.retry_now();
+        });
+    }
+
+    /// Client: replaces the addresses of the gateway at `index` with a DNS answer. An address that a
+    /// handshake has verified stays while it has connections, or while no new address is verified.
     pub fn set_gateway_addresses(
         &mut self,
         now: Instant,
         index: usize,
         addresses: Vec<SocketAddr>,
     ) {
-        self.core.shared.advance_time(now);
-        let Role::Client(client) = &mut self.role else {
-            return;
-        };
-        let Some(current) = client.config.gateways.get_mut(index) else {
-            return;
-        };
-        // An address that is still listed stays first, so that a rotating DNS answer moves nothing.
-        current.retain(|address| addresses.contains(address));
-        current.extend(
-            addresses
-                .into_iter()
-                .filter(|address| !current.contains(address))
-                .collect::<Vec<_>>(),
-        );
-        client.synchronize_links(&mut self.core, index, None);
-        client.dials.retry_now();
+        self.update_client(now, |client, core| {
+            let has_connections = |id: PeerId| !core.shared.links.peers[id].members.is_empty();
+            let added = (client.directory).set_addresses(index, addresses, has_connections);
+            if !added.is_empty() {
+                client.standby.reset_backoff();
+                client.dials.retry_now();
+            }
+            client.apply_directory(core, added);
+        });
+    }
+
+    /// Client: the addresses at which each configured gateway is dialled.
+    pub fn list_gateway_addresses(&self) -> Vec<Vec<SocketAddr>> {
+        match &self.role {
+            Role::Client(client) => client.directory.list_addresses(),
+            Role::Server(_) => Vec::new(),
+        }
     }
 
     /// Client: replaces the TLS configuration of later handshakes.
@@ -369,5 +345,36 @@ impl Endpoint {
         if let Role::Client(client) = &mut self.role {
             client.config.tls = tls;
         }
+    }
+
+    /// Client: replaces the standby connection, and asks the application to replace each present
+    /// connection once it is movable. Call it when a certificate has been renewed.
+    pub fn renew_connections(&mut self, now: Instant) {
+        self.update_client(now, |client, core| {
+            let handles = core.connections.iter().map(|connection| connection.handle);
+            for handle in Vec::from_iter(handles) {
+                if let Some(connection) = core.connections.get_mut(handle) {
+                    connection.registration.is_outdated = true;
+                }
+            }
+            client.request_moves(core);
+        });
+    }
+
+    /// Client: closes the connections that it has opened for itself, and opens no more. Call it before
+    /// waiting for [`is_idle`](Self::is_idle).
+    pub fn close_auxiliary_connections(&mut self, now: Instant) {
+        self.update_client(now, |client, core| {
+            client.is_stopping = true;
+            client.dials.cancel_auxiliary(core);
+            let auxiliary = (core.connections.iter()).filter(|connection| {
+                connection.is_established() && !connection.registration.is_held
+            });
+            for handle in Vec::from_iter(auxiliary.map(|connection| connection.handle)) {
+                if let Some(connection) = core.connections.modify(handle) {
+                    connection.close_by_application(&mut core.shared, 0, "");
+                }
+            }
+        });
     }
 }

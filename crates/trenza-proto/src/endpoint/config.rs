@@ -36,7 +36,8 @@ pub struct ClientConfig {
     pub server_name: ServerName<'static>,
     /// Limits and timeouts.
     pub transport: Arc<TransportConfig>,
-    /// The gateways, best first. An interface uses a gateway's first address of a family that it has.
+    /// The addresses of each gateway, best first. Every address is a candidate, and counts as a node of
+    /// its own until a connection shows otherwise.
     pub gateways: Vec<Vec<SocketAddr>>,
     /// The interfaces, indexed by [`InterfaceId`](crate::InterfaceId). All start down.
     pub interfaces: Vec<InterfaceConfig>,

@@ -67,8 +67,8 @@ impl Drain {
                 let Some(connection) = core.connections.modify(handle) else {
                     continue;
                 };
-                // No application has it. A witness has given its decision by now, and a start notice or
-                // the loser of a handshake race may have been closed at an address that no longer exists.
+                // No application has it. Its client has had time to replace a standby connection, and the
+                // loser of a handshake race may have been closed at an address that no longer exists.
                 if self.control == Control::Ping && connection.registration.is_tentative {
                     connection.close(&mut core.shared, ConnectionError::ConnectTimeout);
                 } else {

@@ -1,19 +1,24 @@
 //! The endpoint: all connections and links of one client, or of one worker of a server.
 
 mod accept;
+mod address_check;
 mod client;
 mod config;
 mod dial;
+mod directory;
 mod drain;
 mod failover;
+mod gateway_links;
 mod handshake_queue;
+mod notification;
 mod prefetch;
 mod rebalance;
 mod receive;
 mod reset_batch;
 mod server;
-mod start_notice;
+mod standby;
 mod table;
+mod temporary;
 mod transmit;
 
 use std::collections::VecDeque;
@@ -27,7 +32,7 @@ pub use server::Handover;
 use crate::connection::{ConnectionRef, MemoryBudget, Notice, Shared};
 use crate::connection_id::{IdCodec, LOCAL_ID_LENGTH, LocalId};
 use crate::crypto::{TokenKey, derive_key};
-use crate::link::{LinkId, Peer};
+use crate::link::LinkId;
 use crate::timer::{Armed, TimerOwner, TimerQueue};
 use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side};
 
@@ -116,13 +121,13 @@ pub struct Endpoint {
 
 impl Endpoint {
     /// A client. `seed` must be unpredictable, except in a simulation.
-    pub fn new_client(config: ClientConfig, seed: [u8; 32]) -> Self {
+    pub fn new_client(mut config: ClientConfig, seed: [u8; 32]) -> Self {
         let codec = IdCodec::for_client(&config.secret);
-        let mut shared = Shared::new(Side::Client, config.transport.clone(), codec, seed);
-        for _ in &config.gateways {
-            shared.links.peers.insert(Peer::default());
-        }
-        Self::new(shared, Role::Client(Box::new(Client::new(config))))
+        let shared = Shared::new(Side::Client, config.transport.clone(), codec, seed);
+        let gateways = std::mem::take(&mut config.gateways);
+        let mut endpoint = Self::new(shared, Role::Client(Box::new(Client::new(config))));
+        endpoint.set_gateways(Instant::ZERO, gateways);
+        endpoint
     }
 
     /// One worker of a server. `seed` must be unpredictable, except in a simulation.
@@ -302,7 +307,7 @@ impl Endpoint {
         links
             .ids()
             .filter(|id| !links[*id].is_down)
-            .map(|id| links.get_stats(id))
+            .map(|id| links.get_stats(id, !self.core.has_member_in_service(links[id].peer)))
     }
 
     /// The endpoint's counters.
@@ -340,18 +345,19 @@ impl Endpoint {
     }
 
     fn handle_link_change(&mut self, link: LinkId, needs_review: bool) {
+        let changed = &self.core.shared.links[link];
+        let (peer, is_down) = (changed.peer, changed.is_down);
+        if let (Role::Client(client), false) = (&mut self.role, is_down) {
+            client.assign_probe_roles(&mut self.core, peer);
+        }
         let Core {
             shared,
             connections,
             ..
         } = &mut self.core;
-        let (peer, is_down) = (shared.links[link].peer, shared.links[link].is_down);
         let members = match &mut self.role {
             // Connections without a path on the link may be waiting to open one.
-            Role::Client(client) if !is_down => {
-                client.review_gateway(shared, peer);
-                &shared.links.peers[peer].members
-            }
+            Role::Client(_) if !is_down => &shared.links.peers[peer].members,
             _ => &shared.links[link].members,
         };
         let members = members

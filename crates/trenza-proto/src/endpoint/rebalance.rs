@@ -1,8 +1,7 @@
 //! Returning to a better-ranked gateway, which would otherwise stay empty after its restart.
 //!
-//! The client closes nothing: it asks the application to replace its connections, as in a drain.
-//! It does so only if all of them are movable, since connections to two gateways would not share
-//! their links' queues.
+//! The standby connection moves there first. If the gateway then reports no overload, it becomes the
+//! primary. The client closes nothing: it asks the application to replace each movable connection.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,85 +10,144 @@ use rand::RngExt;
 
 use super::Core;
 use super::client::Client;
-use super::start_notice::StartNotice;
-use crate::link::{LinkHealth, PeerId};
+use super::directory::Gateways;
+use super::standby::STANDBY_DIAL_DURATION;
+use crate::link::PeerId;
 use crate::{ConnectionHandle, Instant};
 
 /// Between two attempts. The spread keeps the returning clients from forming a storm.
-const ATTEMPT_INTERVAL: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(80);
+const ATTEMPT_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(40);
+/// Before the first attempt after the list of gateways has changed.
+const RECONFIGURATION_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(10);
+/// A gateway has headroom if it has reported no overload for this long, which covers two probes.
+const HEADROOM_PERIOD: Duration = Duration::from_secs(3);
 
-#[derive(Default)]
-pub(super) struct Rebalancing {
-    /// `None` while the client is at its first gateway.
-    next_time: Option<Instant>,
-    /// The gateway whose start notice tests it.
-    target: Option<PeerId>,
+#[derive(Clone, Copy, Default)]
+pub(super) enum Rebalancing {
+    /// The primary and the standby are the best gateways.
+    #[default]
+    Idle,
+    /// At this time, the standby connection tries the better gateways.
+    Waiting(Instant),
+    /// At this time, the standby's gateway may become the primary.
+    Deciding(Instant),
+}
+
+impl Rebalancing {
+    pub(super) fn after_reconfiguration(core: &mut Core) -> Self {
+        Self::Waiting(core.shared.now + core.shared.rng.random_range(RECONFIGURATION_DELAY))
+    }
+
+    pub(super) fn is_deciding(self) -> bool {
+        matches!(self, Self::Deciding(_))
+    }
+}
+
+fn has_headroom(core: &Core, gateway: PeerId) -> bool {
+    let mut links = core.shared.links.list_peer_links(gateway);
+    links.all(|link| !(link.overload).lasts_beyond(core.shared.now - HEADROOM_PERIOD))
 }
 
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_rebalancing(&mut self, core: &mut Core) -> Instant {
-        if self.preferred == 0 {
-            self.rebalancing = Rebalancing::default();
-            return Instant::NEVER;
-        }
         let now = core.shared.now;
-        if self
-            .rebalancing
-            .next_time
-            .take_if(|time| *time <= now)
-            .is_some()
-            && self.may_move(core)
-        {
-            let target = core.shared.rng.random_range(0..self.preferred);
-            self.gateways[target].start_notice = Some(StartNotice::with_single_attempt());
-            self.rebalancing.target = Some(target);
-        }
-        let draw_time = || now + core.shared.rng.random_range(ATTEMPT_INTERVAL);
-        *self.rebalancing.next_time.get_or_insert_with(draw_time)
-    }
-
-    fn may_move(&self, core: &Core) -> bool {
-        let links = &core.shared.links;
-        let has_regular_link = links
-            .list_peer_links(self.preferred)
-            .any(|link| !link.policy.backup && link.health.state() == LinkHealth::Healthy);
-        let mut registrations = core
-            .connections
-            .iter()
-            .map(|connection| &connection.registration);
-        has_regular_link
-            && self.dials.is_empty()
-            && registrations.all(|entry| entry.is_movable || !entry.is_held || entry.peer.is_none())
-    }
-
-    /// `gateway` has completed a handshake and acknowledged a packet.
-    pub(super) fn return_to_gateway(&mut self, core: &mut Core, gateway: PeerId) {
-        let (now, links) = (core.shared.now, &core.shared.links);
-        let has_headroom = links
-            .list_peer_links(gateway)
-            .all(|link| !link.overload.lasts_beyond(now));
-        if self
-            .rebalancing
-            .target
-            .take_if(|target| *target == gateway)
-            .is_none()
-            || gateway >= self.preferred
-            || self.gateways[gateway].avoid_until > now
-            || !has_headroom
-            || !self.may_move(core)
-        {
-            return;
-        }
-        self.preferred = gateway;
-        let others = links.peers.iter().filter(|(peer, _)| *peer != gateway);
-        let handles: Vec<ConnectionHandle> = others
-            .flat_map(|(_, peer)| peer.members.iter().map(|(_, handle)| *handle))
-            .collect();
-        for handle in handles {
-            if let Some(connection) = core.connections.modify(handle) {
-                connection.report_draining(&mut core.shared);
+        let primary = self.directory.primary();
+        let Some(primary) = primary.filter(|primary| core.has_established_member(*primary)) else {
+            self.rebalancing = Rebalancing::Idle;
+            return Instant::NEVER;
+        };
+        match self.rebalancing {
+            Rebalancing::Waiting(time) | Rebalancing::Deciding(time) if time > now => return time,
+            Rebalancing::Idle if self.is_balanced(primary) => return Instant::NEVER,
+            Rebalancing::Idle => {
+                let delay = core.shared.rng.random_range(ATTEMPT_INTERVAL);
+                self.rebalancing = Rebalancing::Waiting(now + delay);
+            }
+            Rebalancing::Waiting(_) => {
+                self.dial_standby(now, self.list_better_gateways(core, primary));
+                self.rebalancing = Rebalancing::Deciding(now + STANDBY_DIAL_DURATION);
+            }
+            Rebalancing::Deciding(_) => {
+                if let Some(standby) = self.standby.gateway()
+                    && self.directory.get_rank(standby) < self.directory.get_rank(primary)
+                    && !self.directory.is_avoided(now, standby)
+                    && core.has_regular_link(standby)
+                    && has_headroom(core, standby)
+                    && has_movable_connections(core)
+                {
+                    self.change_primary(core, standby);
+                }
+                self.rebalancing = Rebalancing::Idle;
             }
         }
+        self.advance_rebalancing(core)
     }
+
+    /// Whether no other node ranks before the primary, or between it and the standby.
+    fn is_balanced(&self, primary: PeerId) -> bool {
+        let get_rank = |gateway| self.directory.get_rank(gateway);
+        let limit = get_rank(primary).max(get_rank(self.standby.gateway().unwrap_or(primary)));
+        (self.directory.list_ids())
+            .all(|gateway| self.directory.is_primary_node(gateway) || get_rank(gateway) >= limit)
+    }
+
+    /// The gateways to which the standby connection should move.
+    fn list_better_gateways(&self, core: &Core, primary: PeerId) -> Gateways {
+        let standby = self.standby.gateway();
+        let reference = match standby {
+            _ if !core.has_regular_link(primary) => return Gateways::new(),
+            Some(standby) if has_headroom(core, standby) => standby,
+            _ if has_movable_connections(core) => primary,
+            _ => return Gateways::new(),
+        };
+        let directory = &self.directory;
+        let mut gateways = self.list_standby_candidates(core.shared.now);
+        gateways.retain(|gateway| {
+            directory.get_rank(*gateway) < directory.get_rank(reference)
+                && standby.is_none_or(|standby| !directory.is_same_node(standby, *gateway))
+        });
+        gateways
+    }
+
+    /// Sends new connections to `gateway`, and asks those on worse-ranked gateways to follow.
+    pub(super) fn change_primary(&mut self, core: &mut Core, gateway: PeerId) {
+        let previous = self.directory.primary();
+        self.directory.set_primary(core.shared.now, gateway);
+        self.dials.retry_now();
+        for gateway in previous.into_iter().chain([gateway]) {
+            self.assign_probe_roles(core, gateway);
+        }
+        self.request_moves(core);
+    }
+
+    pub(super) fn request_moves(&self, core: &mut Core) {
+        let handles = core.connections.iter().map(|connection| connection.handle);
+        for handle in Vec::from_iter(handles) {
+            self.request_move(core, handle);
+        }
+    }
+
+    /// Asks the application to replace the connection, if it is movable and a new one would be better.
+    pub(super) fn request_move(&self, core: &mut Core, handle: ConnectionHandle) {
+        let Some(connection) = core.connections.get_mut(handle) else {
+            return;
+        };
+        let registration = &mut connection.registration;
+        let (Some((gateway, _)), Some(primary)) = (registration.peer, self.directory.primary())
+        else {
+            return;
+        };
+        let is_listed = self.directory.find_entry_index(gateway).is_some();
+        let is_misplaced = self.directory.get_rank(primary) < self.directory.get_rank(gateway)
+            && !(registration.avoids_gateways && is_listed);
+        registration.should_move =
+            !registration.is_standby && (is_misplaced || registration.is_outdated);
+        connection.report_pending_move(&mut core.shared);
+    }
+}
+
+fn has_movable_connections(core: &Core) -> bool {
+    let mut connections = core.connections.iter();
+    connections.any(|connection| connection.registration.is_movable && connection.is_established())
 }

@@ -149,6 +149,7 @@ impl ConnectionTable {
                 && *other.registration.instance.get_or_insert(instance) != instance
             {
                 other.check_peer_alive(shared);
+                other.check_abandonment(shared, instance);
             }
         }
     }

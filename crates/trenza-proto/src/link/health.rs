@@ -13,6 +13,8 @@ const SHARED_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const SECONDARY_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Below the 30 s after which NATs may drop a mapping (RFC 9000 section 10.1.2).
 const STANDBY_PROBE_INTERVAL: Duration = Duration::from_secs(25);
+/// The NAT mapping expires in between, so each of these probes costs a path validation of about 3 kB.
+const STANDBY_GATEWAY_BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(3600);
 /// For a backup on standby that may soon be needed.
 pub(crate) const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest interval between the probes of a link that does not answer.
@@ -52,6 +54,10 @@ pub(crate) enum ProbeRole {
     Secondary,
     /// A client's backup link while a regular one works: only its NAT mapping is kept.
     Standby,
+    /// A client's regular link to a gateway that carries no flow.
+    StandbyGateway,
+    /// Its backup link to such a gateway, while a regular one works.
+    StandbyGatewayBackup,
     /// A server whose client probes its links.
     Server,
     /// A server whose client is not known to probe.
@@ -329,6 +335,12 @@ impl Health {
         match (self.state, role) {
             (Healthy, Server | ServerAlone) => Instant::NEVER,
             (Healthy | Failed | Unproven, Standby) => last_evidence + STANDBY_PROBE_INTERVAL,
+            (Healthy | Failed | Unproven, StandbyGateway) => {
+                last_evidence + SECONDARY_PROBE_INTERVAL
+            }
+            (Healthy | Failed | Unproven, StandbyGatewayBackup) => {
+                last_evidence + STANDBY_GATEWAY_BACKUP_PROBE_INTERVAL
+            }
             // A flow that stops may have lost its NAT mapping together with our last acknowledgments.
             (Healthy, Client | Stalled | Secondary) if self.received_count >= FLOW_PACKET_COUNT => {
                 idle_time.min(self.last_received + probe_timeout)

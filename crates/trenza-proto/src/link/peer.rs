@@ -27,7 +27,7 @@ struct Challenges {
     count: u8,
 }
 
-/// Index of a peer. On a client it equals the gateway's index.
+/// Index of a peer. A client has one for each address of its gateways.
 pub(crate) type PeerId = usize;
 
 #[derive(Default)]
@@ -40,6 +40,10 @@ pub(crate) struct Peer {
     pub(crate) stalled_count: usize,
     /// Client: one link for each interface that is up, while the gateway has members.
     pub(crate) links: SmallVec<[LinkId; 4]>,
+    /// Client: the gateway's position in the configuration.
+    pub(crate) entry_index: Option<usize>,
+    /// Client: how often it has abandoned its connections. It names a new instance each time.
+    pub(crate) abandonment_count: u64,
     /// The peer's instances, each with its number of connections.
     instances: SmallVec<[(u64, u32); 1]>,
     /// Recently challenged addresses.
@@ -74,6 +78,10 @@ impl Peer {
             self.instances.push((instance, 1));
         }
         is_tracked
+    }
+
+    pub(crate) fn has_instance(&self, instance: u64) -> bool {
+        self.instances.iter().any(|(known, _)| *known == instance)
     }
 
     pub(crate) fn remove_instance(&mut self, instance: u64) {

@@ -8,7 +8,7 @@ use tracing::debug;
 
 use super::{Health, Link, LinkHealth, Peer, PeerId};
 use crate::keyed_map::{HashKey, KeyedMap};
-use crate::{ConnectionHandle, Instant, LinkStats, Route};
+use crate::{ConnectionHandle, Instant, InterfaceId, LinkStats, Route};
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) struct LinkId(u32);
@@ -65,6 +65,12 @@ impl Links {
 
     pub(crate) fn find(&self, peer: PeerId, route: Route) -> Option<LinkId> {
         self.by_route.get(&(peer, route)).copied()
+    }
+
+    /// Client: the link between `interface` and the gateway `peer`.
+    pub(crate) fn find_on_interface(&self, peer: PeerId, interface: InterfaceId) -> Option<LinkId> {
+        let mut ids = self.peers[peer].links.iter().copied();
+        ids.find(|id| self[*id].route.interface == interface)
     }
 
     /// For IDs from timers and work queues, which may outlive their link.
@@ -177,7 +183,7 @@ impl Links {
         Some((id, std::mem::take(&mut self[id].needs_review)))
     }
 
-    pub(crate) fn get_stats(&self, id: LinkId) -> LinkStats {
+    pub(crate) fn get_stats(&self, id: LinkId, standby: bool) -> LinkStats {
         let link = &self[id];
         LinkStats {
             route: link.route,
@@ -187,6 +193,7 @@ impl Links {
                 .and_then(|peer| peer.identity.clone()),
             health: link.health.state(),
             backup: link.policy.backup,
+            standby,
             rtt: link.rtt.smoothed(),
             min_rtt: link.rtt.min(),
             loss_rate: link.congestion.loss_rate(),

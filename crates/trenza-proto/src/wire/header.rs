@@ -254,7 +254,7 @@ pub fn write_version_negotiation(
 }
 
 /// Writes the start of a packet of a reserved version, with `id` as both IDs (RFC 9000 section 15).
-pub(crate) fn write_reserved_version(buffer: &mut [u8], id: &[u8]) {
+pub fn write_reserved_version(buffer: &mut [u8], id: &[u8]) {
     start_long_header(buffer, INITIAL, 0x1a2a_3a4a, id, id);
 }
 

@@ -20,12 +20,10 @@ pub use decode::Frames;
 pub use frame::{Frame, StreamFrame};
 pub use header::{
     Header, HeaderLayout, ParsedPacket, VERSION, expand_packet_number, find_short_destination,
-    packet_number_length, parse_packet, write_long_header, write_short_header,
-    write_version_negotiation,
+    packet_number_length, parse_packet, write_long_header, write_reserved_version,
+    write_short_header, write_version_negotiation,
 };
-pub(crate) use header::{
-    KEY_PHASE_BIT, LONG_HEADER_BIT, RETRY_TAG_LENGTH, write_reserved_version, write_retry_header,
-};
+pub(crate) use header::{KEY_PHASE_BIT, LONG_HEADER_BIT, RETRY_TAG_LENGTH, write_retry_header};
 pub use identifiers::{ConnectionId, ResetToken};
 pub use parameters::TransportParameters;
 pub(crate) use reader::Reader;

@@ -95,12 +95,12 @@ fn a_dead_node_is_left_for_the_next() {
     );
     let start = network.now;
     assert_eq!(network.connect(Class::Realtime).server.node, 1);
-    // The witness is reused, so the server accepts it after half a round trip.
+    // The standby connection is reused, so the server accepts it after half a round trip.
     assert!(network.now - start < milliseconds(30));
 }
 
 #[test]
-fn a_client_returns_to_its_first_node_only_if_all_connections_are_movable() {
+fn each_connection_returns_to_the_first_node_once_it_is_movable() {
     let (mut network, pair) = connect_to_cluster(2);
     network.nodes[0].workers.clear();
     wait_for_client_error(&mut network, pair, Duration::from_secs(3));
@@ -118,7 +118,7 @@ fn a_client_returns_to_its_first_node_only_if_all_connections_are_movable() {
     assert_eq!(count_draining_events(&mut network), 0);
     network.restart_node(0);
     network.borrow_client(pairs[1].client).set_movable(false);
-    assert_eq!(count_draining_events(&mut network), 0);
+    assert_eq!(count_draining_events(&mut network), 1);
     network.borrow_client(pairs[1].client).set_movable(true);
     assert_eq!(count_draining_events(&mut network), 2);
     assert_eq!(network.connect(Class::Bulk).server.node, 0);
@@ -128,7 +128,7 @@ fn a_client_returns_to_its_first_node_only_if_all_connections_are_movable() {
 }
 
 #[test]
-fn a_draining_node_drops_the_witness_of_a_client_that_is_gone() {
+fn a_draining_node_drops_the_standby_of_a_client_that_is_gone() {
     let (mut network, _) = connect_to_cluster(2);
     network.nodes[0].workers.clear();
     network.run_for(milliseconds(1500));

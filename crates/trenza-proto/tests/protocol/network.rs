@@ -1,7 +1,7 @@
 //! One vehicle and its gateways, joined by emulated links.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use trenza_proto::pki::{Authority, Role};
 use trenza_proto::tls::{build_client_tls, build_server_tls};
 use trenza_proto::wire::find_short_destination;
 use trenza_proto::{
-    Class, ClientConfig, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionRef,
+    Class, ClientConfig, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionRef, DialId,
     Endpoint, Event, Families, Instant, InterfaceConfig, InterfaceId, Route, ServerConfig,
 };
 
@@ -117,6 +117,7 @@ impl Setup {
             server_events: Vec::new(),
             server_datagrams: Vec::new(),
             capture: None,
+            blocked_routes: Vec::new(),
             timer_delay: Duration::ZERO,
             next_seed: u64::from(self.seed) << 32,
         };
@@ -128,6 +129,14 @@ impl Setup {
 
 pub fn get_node_address(node: usize) -> SocketAddr {
     (Ipv4Addr::new(127, 0, 0, 1 + node as u8), 4433).into()
+}
+
+pub fn get_node_ipv6_address(node: usize) -> SocketAddr {
+    (
+        Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1 + node as u16),
+        4433,
+    )
+        .into()
 }
 
 pub struct Node {
@@ -166,6 +175,8 @@ pub struct Network {
     pub server_datagrams: Vec<(SocketAddr, usize)>,
     /// While it is `Some`, every datagram that reaches or leaves a node is appended.
     pub capture: Option<Vec<(Direction, Packet<Vec<u8>>)>>,
+    /// Packets are dropped between these links and node addresses.
+    pub blocked_routes: Vec<(usize, SocketAddr, Direction)>,
     /// How late the endpoints' timers fire, unless a packet arrives first.
     pub timer_delay: Duration,
     /// How often each link's local address has changed.
@@ -239,6 +250,15 @@ impl Network {
     /// Dials, and runs until the dial has a result.
     pub fn try_connect(&mut self, class: Class) -> Result<Pair, ConnectionError> {
         let id = self.client.connect(self.instant(), class);
+        self.wait_for_dial(id, class)
+    }
+
+    pub fn connect_standby(&mut self) -> Pair {
+        let id = self.client.connect_standby(self.instant());
+        self.wait_for_dial(id, Class::Realtime).unwrap()
+    }
+
+    pub fn wait_for_dial(&mut self, id: DialId, class: Class) -> Result<Pair, ConnectionError> {
         let (client_start, server_start) = (self.client_events.len(), self.server_events.len());
         let find_result = |network: &Self| {
             network.client_events[client_start..]
@@ -344,7 +364,9 @@ impl Network {
             ));
         }
         let node = (0..self.nodes.len())
-            .find(|node| get_node_address(*node) == destination)
+            .find(|node| {
+                [get_node_address(*node), get_node_ipv6_address(*node)].contains(&destination)
+            })
             .map(|node| &mut self.nodes[node]);
         if let Some(node) = node.filter(|node| !node.is_paused && !node.workers.is_empty()) {
             let worker = node.config.steering().select_worker(datagram).unwrap_or(0);
@@ -366,7 +388,12 @@ impl Network {
                     destination,
                     mut payload,
                 } = delivery.packet;
+                let is_blocked = |address| {
+                    self.blocked_routes
+                        .contains(&(index, address, delivery.direction))
+                };
                 match delivery.direction {
+                    _ if is_blocked(source) || is_blocked(destination) => {}
                     Direction::Uplink => self.deliver_to_node(source, destination, &mut payload),
                     Direction::Downlink => {
                         self.client.handle_datagram(
@@ -441,7 +468,7 @@ impl Network {
                     for segment in buffer[..transmit.length].chunks(transmit.segment_size) {
                         self.server_datagrams.push((destination, segment.len()));
                         let packet = Packet {
-                            source: get_node_address(index),
+                            source: SocketAddr::new(transmit.route.local_ip.unwrap(), 4433),
                             destination,
                             payload: segment.to_vec(),
                         };

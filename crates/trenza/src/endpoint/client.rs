@@ -10,10 +10,10 @@ use trenza_proto::{self as proto, InterfaceConfig};
 
 use super::{Endpoint, Role, Shared};
 use crate::credentials::{Guard, TlsSettings};
-use crate::network::{Monitor, follow_host_name, parse_gateway};
+use crate::network::{Monitor, Resolver, parse_gateways};
 use crate::secret::load_secret;
 use crate::worker::{Driver, Worker, create_inbox};
-use crate::{ClientConfig, Credentials, EndpointError, LinkSource, PeerIdentity};
+use crate::{ClientConfig, EndpointError, LinkSource, PeerIdentity};
 
 const MAX_LINK_COUNT: usize = 16;
 
@@ -27,13 +27,8 @@ impl Endpoint {
     pub fn client(config: ClientConfig) -> Result<Self, EndpointError> {
         let server_name = check_config(&config)?;
         let credentials = config.credentials.load()?;
-        let order = order_gateways(&config, &credentials);
-        let literals = order
-            .iter()
-            .map(|&index| parse_gateway(&config.gateways[index]));
-        let addresses = literals
-            .map(|address| address.map(Vec::from_iter))
-            .collect::<Result<Vec<_>, _>>()?;
+        let (gateways, list) = watch::channel(parse_gateways(&config.gateways)?);
+        let identity = PeerIdentity::new(credentials.certificates.clone());
         let settings = TlsSettings {
             server_name: Some(server_name.clone()),
             ticket_secret: None,
@@ -47,21 +42,27 @@ impl Endpoint {
         let mut proto_config = proto::ClientConfig::new(
             settings.build_client(&credentials)?,
             server_name,
-            addresses.clone(),
+            Vec::new(),
             interfaces.collect(),
             load_secret(config.state_directory.as_deref())?,
         );
         proto_config.transport = Arc::new(config.transport);
         proto_config.connect_timeout = config.connect_timeout;
         let endpoint = proto::Endpoint::new_client(proto_config, rand::random());
-        let worker = Worker::new(endpoint, Instant::now(), order.clone());
+        let worker = Worker::new(endpoint, Instant::now());
         let workers = vec![worker.clone()];
         let guard = Guard::new(settings, config.credentials, credentials, &workers)?;
 
         let (inbox, commands) = create_inbox();
         let driver = Driver::new(worker.clone(), config.links.len(), commands);
-        let gateways = Arc::new(watch::Sender::new(addresses.clone()));
-        let monitor = Monitor::new(config.links, gateways.clone(), inbox).map_err(|error| {
+        let addresses = watch::Sender::default();
+        let resolver = Resolver {
+            worker: worker.clone(),
+            ranking_key: config.rank_gateways.then(|| identity.name().to_owned()),
+            addresses: addresses.clone(),
+        };
+        let resolution = resolver.follow_list(list);
+        let monitor = Monitor::new(config.links, addresses, inbox).map_err(|error| {
             EndpointError::System {
                 component: "the interface monitor",
                 error,
@@ -69,21 +70,15 @@ impl Endpoint {
         })?;
         let role = Role::Client {
             statuses: monitor.statuses.subscribe(),
+            gateways,
+            standby: Default::default(),
         };
 
         // Dropping the set ends its tasks.
         let mut tasks = JoinSet::new();
-        tasks.spawn(monitor.run());
+        tasks.spawn(monitor.run(worker));
         tasks.spawn(guard.clone().run());
-        for rank in (0..order.len()).filter(|&rank| addresses[rank].is_empty()) {
-            let name = config.gateways[order[rank]].clone();
-            tasks.spawn(follow_host_name(
-                name,
-                rank,
-                worker.clone(),
-                gateways.clone(),
-            ));
-        }
+        tasks.spawn(resolution);
         let (running_sender, running) = watch::channel(());
         tokio::spawn(async move {
             driver.run().await;
@@ -100,9 +95,6 @@ impl Endpoint {
 
 fn check_config(config: &ClientConfig) -> Result<ServerName<'static>, EndpointError> {
     let fail = |message: String| Err(EndpointError::Config(message));
-    if config.gateways.is_empty() {
-        return fail("gateways is empty".to_owned());
-    }
     if !(1..=MAX_LINK_COUNT).contains(&config.links.len()) {
         return fail(format!(
             "links has {} entries; expected 1 to {MAX_LINK_COUNT}",
@@ -125,16 +117,4 @@ fn check_config(config: &ClientConfig) -> Result<ServerName<'static>, EndpointEr
             "server_name {name:?} is not a DNS name or an IP address"
         ))
     })
-}
-
-/// The indexes of the gateways, best first.
-fn order_gateways(config: &ClientConfig, credentials: &Credentials) -> Vec<usize> {
-    if config.rank_gateways {
-        proto::rank_gateways(
-            PeerIdentity::new(credentials.certificates.clone()).name(),
-            &config.gateways,
-        )
-    } else {
-        (0..config.gateways.len()).collect()
-    }
 }

@@ -2,6 +2,7 @@
 
 mod client;
 mod server;
+mod standby;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,11 +10,13 @@ use std::sync::Arc;
 use tokio::sync::{Mutex, mpsc, watch};
 use trenza_proto::tls::PeerVerifier;
 
+use self::standby::SharedStandby;
 use crate::credentials::Guard;
+use crate::network::{GatewayEntry, parse_gateways};
 use crate::worker::Worker;
 use crate::{
     Class, Connection, ConnectionError, Credentials, EndpointError, EndpointStats, ErrorCode,
-    InterfaceStatus, LinkStats,
+    GatewayId, InterfaceStatus, LinkStats,
 };
 
 /// A client, whose connections share its links, or a server with a thread for each core.
@@ -34,6 +37,8 @@ struct Shared {
 enum Role {
     Client {
         statuses: watch::Receiver<Vec<InterfaceStatus>>,
+        gateways: watch::Sender<Vec<GatewayEntry>>,
+        standby: SharedStandby,
     },
     Server {
         local_address: SocketAddr,
@@ -63,12 +68,46 @@ impl Endpoint {
     /// Connects a client to the best gateway that answers, racing handshakes over its links.
     /// `class` becomes the connection's default. Cancel-safe.
     pub async fn connect(&self, class: Class) -> Result<Connection, ConnectionError> {
-        match self.0.role {
-            Role::Client { .. } => self.0.workers[0].connect(class).await,
-            Role::Server { .. } => Err(ErrorCode::INTERNAL_ERROR
-                .with_reason("a server endpoint cannot connect")
-                .into()),
-        }
+        self.connect_avoiding(class, &[]).await
+    }
+
+    /// Like [`connect`](Self::connect), but never to the nodes `avoided`. It fails at once if there
+    /// is no other, and has no effect on where other connections go. Cancel-safe.
+    pub async fn connect_avoiding(
+        &self,
+        class: Class,
+        avoided: &[GatewayId],
+    ) -> Result<Connection, ConnectionError> {
+        let Role::Client { .. } = self.0.role else {
+            return Err(create_role_error());
+        };
+        let worker = &self.0.workers[0];
+        (worker.dial(|endpoint, now| endpoint.connect_avoiding(now, class, avoided))).await
+    }
+
+    /// A client's standby connection: a `realtime` connection to another gateway than
+    /// [`connect`](Self::connect) uses, which all callers share. It waits while there is none, and so
+    /// for ever with one gateway. Call it again once the connection is
+    /// [`draining`](Connection::draining). Cancel-safe.
+    pub async fn standby(&self) -> Result<Connection, ConnectionError> {
+        let Role::Client { standby, .. } = &self.0.role else {
+            return Err(create_role_error());
+        };
+        standby.get_connection(&self.0.workers[0]).await
+    }
+
+    /// Replaces a client's [`gateways`](crate::ClientConfig::gateways). No connection is closed, and
+    /// the [movable](Connection::set_movable) ones follow the new ranking. An error changes nothing.
+    pub fn set_gateways(
+        &self,
+        gateways: impl IntoIterator<Item = impl ToString>,
+    ) -> Result<(), EndpointError> {
+        let Role::Client { gateways: list, .. } = &self.0.role else {
+            return Err(EndpointError::Config("a server has no gateways".to_owned()));
+        };
+        let entries = parse_gateways(gateways)?;
+        list.send_if_modified(|list| std::mem::replace(list, entries) != *list);
+        Ok(())
     }
 
     /// A server's address, with the port that the kernel chose if the configured one was 0.
@@ -102,7 +141,7 @@ impl Endpoint {
     /// The local state of a client's links, in the configured order.
     pub fn interfaces(&self) -> Vec<InterfaceStatus> {
         match &self.0.role {
-            Role::Client { statuses } => statuses.borrow().clone(),
+            Role::Client { statuses, .. } => statuses.borrow().clone(),
             Role::Server { .. } => Vec::new(),
         }
     }
@@ -160,6 +199,11 @@ impl Endpoint {
         // No value is ever sent, so this ends when the last sender is dropped.
         let _ = self.0.running.clone().changed().await;
     }
+}
+
+fn create_role_error() -> ConnectionError {
+    let error = ErrorCode::INTERNAL_ERROR.with_reason("a server endpoint cannot connect");
+    error.into()
 }
 
 impl std::fmt::Debug for Endpoint {

@@ -95,7 +95,7 @@ fn start_server(
     };
     let workers: Vec<_> = (0..proto_config.worker_count)
         .map(|index| proto::Endpoint::new_server(proto_config.clone(), index, rand::random()))
-        .map(|endpoint| Worker::new(endpoint, epoch, Vec::new()))
+        .map(|endpoint| Worker::new(endpoint, epoch))
         .collect();
     let guard = Guard::new(settings, config.credentials, credentials, &workers)?;
     let (inboxes, commands): (Vec<_>, Vec<_>) = workers.iter().map(|_| create_inbox()).unzip();

@@ -1,14 +1,16 @@
 //! Whether one link can reach the gateways, and from which addresses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::{Duration, Instant};
 
-use nix::net::if_::{InterfaceFlags, if_nametoindex};
+use nix::net::if_::{InterfaceFlags, if_indextoname, if_nametoindex};
 use socket2::{Domain, Socket, Type};
 use tokio::io::unix::AsyncFd;
 use trenza_proto::Families;
 
+use super::source_port::PortSearch;
 use crate::io::{Backend, SocketOptions, UdpIo, register_reader};
 use crate::{LinkConfig, LinkSource};
 
@@ -23,12 +25,34 @@ pub struct InterfaceStatus {
     pub error: Option<String>,
 }
 
-/// What a socket depends on. When any of it changes, the link gets a new socket.
-#[derive(Eq, PartialEq)]
+/// What a socket depends on.
 struct Binding {
     /// `SO_BINDTODEVICE` stores the index, and an interface that is created again has a new one.
     device_index: Option<u32>,
-    sources: BTreeSet<IpAddr>,
+    /// The source address towards each gateway address that the link can reach.
+    sources: BTreeMap<SocketAddr, IpAddr>,
+    families: Families,
+}
+
+impl Binding {
+    /// Whether the socket can stay. A change of the gateway addresses alone must not interrupt the link.
+    fn can_serve(&self, new: &Self) -> bool {
+        let keeps_source =
+            |(gateway, source)| self.sources.get(gateway).is_none_or(|old| old == source);
+        self.device_index == new.device_index
+            && self.families.ipv4 >= new.families.ipv4
+            && self.families.ipv6 >= new.families.ipv6
+            && new.sources.iter().all(keeps_source)
+            && (new.sources.values()).any(|source| self.sources.values().any(|old| old == source))
+    }
+
+    fn list_local_addresses(&self, port: u16) -> Vec<SocketAddr> {
+        let sources = BTreeSet::from_iter(self.sources.values().copied());
+        sources
+            .into_iter()
+            .map(|ip| SocketAddr::new(ip, port))
+            .collect()
+    }
 }
 
 type OpenSocket = (AsyncFd<Backend>, Families);
@@ -36,6 +60,9 @@ type OpenSocket = (AsyncFd<Backend>, Families);
 pub(super) struct Interface {
     source: LinkSource,
     binding: Option<Binding>,
+    port_search: PortSearch,
+    /// The port to which the link changes at its next refresh.
+    new_port: Option<u16>,
     pub status: InterfaceStatus,
 }
 
@@ -48,16 +75,24 @@ impl Interface {
         Self {
             source: link.source,
             binding: None,
+            port_search: PortSearch::default(),
+            new_port: None,
             status,
         }
     }
 
     /// Returns the new socket, or `Some(None)` for none, if the driver's must be replaced.
     pub fn refresh(&mut self, gateways: &[SocketAddr]) -> Option<Option<OpenSocket>> {
-        let socket = match self.find_binding(gateways) {
-            Ok(binding) if self.binding.as_ref() == Some(&binding) => return None,
-            binding => binding.and_then(|binding| self.open_socket(binding)),
-        };
+        let (binding, new_port) = (self.find_binding(gateways), self.new_port.take());
+        if let (Some(current), Ok(binding), None) = (&mut self.binding, &binding, new_port)
+            && current.can_serve(binding)
+        {
+            current.sources.clone_from(&binding.sources);
+            let port = self.status.local_addresses.first()?.port();
+            self.status.local_addresses = current.list_local_addresses(port);
+            return None;
+        }
+        let socket = binding.and_then(|binding| self.open_socket(binding, new_port.unwrap_or(0)));
         let error = socket.as_ref().err().map(io::Error::to_string);
         let link = &self.status.name;
         match &error {
@@ -73,6 +108,21 @@ impl Interface {
         Some(socket.ok())
     }
 
+    /// Returns whether the link needs a refresh for a new port. See [`PortSearch::advance`].
+    pub fn search_port(&mut self, silent: &[SocketAddr], first_delay: Duration) -> bool {
+        let connect = |gateway| connect_socket(&self.source, gateway);
+        let link = &self.status.name;
+        match (self.port_search).advance(Instant::now(), silent, first_delay, connect) {
+            Ok(None) => {}
+            Ok(Some(port)) => {
+                tracing::warn!(link, port, "a gateway answers only to another source port");
+                self.new_port = Some(port);
+            }
+            Err(error) => tracing::debug!(link, %error, "cannot probe from another source port"),
+        }
+        self.new_port.is_some()
+    }
+
     fn device(&self) -> Option<&str> {
         match &self.source {
             LinkSource::Interface(name) => Some(name),
@@ -83,10 +133,11 @@ impl Interface {
     fn find_binding(&self, gateways: &[SocketAddr]) -> io::Result<Binding> {
         let (device_index, device_addresses) =
             self.device().map(inspect_device).transpose()?.unzip();
-        let mut sources = BTreeSet::new();
+        let mut sources = BTreeMap::new();
         let mut reason = "no gateway's name has been resolved".to_owned();
         for &gateway in gateways {
-            match self.find_source(gateway) {
+            let socket = connect_socket(&self.source, gateway);
+            match socket.and_then(|socket| Ok(socket.local_addr()?.ip())) {
                 // For an interface without an address, the kernel borrows another interface's.
                 Ok(source)
                     if device_addresses
@@ -95,7 +146,7 @@ impl Interface {
                 {
                     reason = format!("the interface has no address that can reach {gateway}");
                 }
-                Ok(source) => drop(sources.insert(source)),
+                Ok(source) => drop(sources.insert(gateway, source)),
                 Err(error) => reason = format!("cannot reach {gateway}: {error}"),
             }
         }
@@ -104,31 +155,16 @@ impl Interface {
         }
         Ok(Binding {
             device_index,
+            families: Families {
+                ipv4: sources.values().any(IpAddr::is_ipv4),
+                ipv6: sources.values().any(IpAddr::is_ipv6),
+            },
             sources,
         })
     }
 
-    /// Asks the routing table for the source address towards `gateway`. Sends nothing.
-    fn find_source(&self, gateway: SocketAddr) -> io::Result<IpAddr> {
-        let socket = Socket::new(Domain::for_address(gateway), Type::DGRAM, None)?;
-        match &self.source {
-            LinkSource::Any => {}
-            LinkSource::Address(ip) => {
-                socket
-                    .bind(&SocketAddr::new(ip.to_canonical(), 0).into())
-                    .map_err(|error| io::Error::other(format!("source address {ip}: {error}")))?
-            }
-            LinkSource::Interface(name) => socket.bind_device(Some(name.as_bytes()))?,
-        }
-        socket.connect(&gateway.into())?;
-        Ok(std::net::UdpSocket::from(socket).local_addr()?.ip())
-    }
-
-    fn open_socket(&mut self, binding: Binding) -> io::Result<OpenSocket> {
-        let families = Families {
-            ipv4: binding.sources.iter().any(IpAddr::is_ipv4),
-            ipv6: binding.sources.iter().any(IpAddr::is_ipv6),
-        };
+    fn open_socket(&mut self, binding: Binding, port: u16) -> io::Result<OpenSocket> {
+        let families = binding.families;
         let ip = match self.source {
             LinkSource::Address(ip) => ip.to_canonical(),
             _ if families.ipv6 => Ipv6Addr::UNSPECIFIED.into(),
@@ -138,25 +174,37 @@ impl Interface {
             device: self.device().map(str::to_owned),
             ..SocketOptions::default()
         };
-        let socket = UdpIo::bind(SocketAddr::new(ip, 0), &options)?;
+        let socket = UdpIo::bind(SocketAddr::new(ip, port), &options)?;
         let port = socket.local_address().port();
         let socket = register_reader(socket.into())?;
-        self.status.local_addresses = binding
-            .sources
-            .iter()
-            .map(|&ip| SocketAddr::new(ip, port))
-            .collect();
+        self.status.local_addresses = binding.list_local_addresses(port);
         self.binding = Some(binding);
         Ok((socket, families))
     }
+}
+
+/// A socket of the link with a new port, and the source address that the routing table gives for `gateway`.
+fn connect_socket(source: &LinkSource, gateway: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(gateway), Type::DGRAM, None)?;
+    match source {
+        LinkSource::Any => {}
+        LinkSource::Address(ip) => socket
+            .bind(&SocketAddr::new(ip.to_canonical(), 0).into())
+            .map_err(|error| io::Error::other(format!("source address {ip}: {error}")))?,
+        LinkSource::Interface(name) => socket.bind_device(Some(name.as_bytes()))?,
+    }
+    socket.connect(&gateway.into())?;
+    Ok(socket.into())
 }
 
 /// The index and the addresses of a running interface.
 fn inspect_device(name: &str) -> io::Result<(u32, Vec<IpAddr>)> {
     let index = if_nametoindex(name)
         .map_err(|error| io::Error::other(format!("interface {name:?}: {}", error.desc())))?;
+    // `name` may be an alternative name, and an address may have a label such as `eth0:1`.
+    let main_name = if_indextoname(index)?;
     let entries: Vec<_> = nix::ifaddrs::getifaddrs()?
-        .filter(|entry| entry.interface_name == name)
+        .filter(|entry| entry.interface_name.split(':').next() == main_name.to_str().ok())
         .collect();
     if !entries
         .iter()

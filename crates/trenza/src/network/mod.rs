@@ -2,6 +2,7 @@
 
 mod interface;
 mod resolver;
+mod source_port;
 
 use std::io;
 use std::net::SocketAddr;
@@ -16,27 +17,31 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::watch;
 use trenza_proto::InterfaceId;
 
-use crate::LinkConfig;
 use crate::io::register_reader;
-use crate::worker::{Command, Inbox};
+use crate::worker::{Command, Inbox, Worker};
+use crate::{LinkConfig, LinkHealth, LinkStats};
 
 use interface::Interface;
 pub use interface::InterfaceStatus;
-pub(crate) use resolver::{follow_host_name, parse_gateway};
+pub(crate) use resolver::{GatewayEntry, Resolver, parse_gateways};
+use source_port::PORT_SEARCH_INTERVAL;
 
 /// One change of an interface causes a burst of notifications, which are handled together.
 const SETTLE_DELAY: Duration = Duration::from_millis(20);
-/// Covers failures that end without a notification, such as a lack of file descriptors.
-const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a link must have failed before it tries another source port.
+const PORT_SEARCH_DELAY: Duration = Duration::from_secs(4);
+/// The same for a backup link that is not needed. It is probed rarely, and may be metered.
+const IDLE_BACKUP_PORT_SEARCH_DELAY: Duration = Duration::from_secs(60);
 
-/// Each gateway's addresses, best gateway first.
-pub(crate) type GatewayAddresses = Vec<Vec<SocketAddr>>;
+fn is_working(link: &LinkStats) -> bool {
+    matches!(link.health, LinkHealth::Healthy | LinkHealth::Suspect)
+}
 
-/// Gives the driver a new socket whenever a link's source address changes.
+/// Gives the driver a new socket whenever a link's source address changes, or its port is blocked.
 pub(crate) struct Monitor {
     netlink: AsyncFd<OwnedFd>,
     interfaces: Vec<Interface>,
-    gateways: Arc<watch::Sender<GatewayAddresses>>,
+    gateways: watch::Sender<Vec<SocketAddr>>,
     inbox: Inbox,
     pub statuses: watch::Sender<Vec<InterfaceStatus>>,
 }
@@ -44,7 +49,7 @@ pub(crate) struct Monitor {
 impl Monitor {
     pub fn new(
         links: Vec<LinkConfig>,
-        gateways: Arc<watch::Sender<GatewayAddresses>>,
+        gateways: watch::Sender<Vec<SocketAddr>>,
         inbox: Inbox,
     ) -> io::Result<Self> {
         let flags = SockFlag::SOCK_NONBLOCK | SockFlag::SOCK_CLOEXEC;
@@ -71,24 +76,50 @@ impl Monitor {
         Ok(monitor)
     }
 
-    pub async fn run(mut self) {
+    pub async fn run(mut self, worker: Arc<Worker>) {
         let mut gateways = self.gateways.subscribe();
+        let mut ticks = tokio::time::interval(PORT_SEARCH_INTERVAL);
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut needs_refresh = true;
         loop {
-            self.refresh_interfaces();
+            if needs_refresh {
+                self.refresh_interfaces();
+            }
+            // Some failures end without a notification, such as a lack of file descriptors.
             let has_failure = self
                 .interfaces
                 .iter()
                 .any(|interface| interface.status.error.is_some());
-            tokio::select! {
+            needs_refresh = tokio::select! {
                 Ok(mut guard) = self.netlink.readable() => {
                     tokio::time::sleep(SETTLE_DELAY).await;
                     guard.clear_ready();
                     self.discard_notifications();
+                    true
                 }
-                _ = gateways.changed() => {}
-                () = tokio::time::sleep(RETRY_INTERVAL), if has_failure => {}
-            }
+                _ = gateways.changed() => true,
+                _ = ticks.tick() => self.search_ports(&worker) || has_failure,
+            };
         }
+    }
+
+    /// Returns whether a link has found a better source port.
+    fn search_ports(&mut self, worker: &Worker) -> bool {
+        let links: Vec<_> = worker.lock_state().endpoint.link_stats().collect();
+        let is_in_use = |link: &LinkStats| is_working(link) && !link.standby;
+        let mut has_new_port = false;
+        for (id, interface) in (0..).map(InterfaceId).zip(&mut self.interfaces) {
+            let own = links.iter().filter(|link| link.route.interface == id);
+            let has_failed = !own.clone().any(is_in_use);
+            let delay = match own.clone().any(|link| link.backup) && links.iter().any(is_in_use) {
+                true => IDLE_BACKUP_PORT_SEARCH_DELAY,
+                false => PORT_SEARCH_DELAY,
+            };
+            let silent = own.filter(|link| has_failed && !is_working(link));
+            let silent: Vec<_> = silent.map(|link| link.route.remote).collect();
+            has_new_port |= interface.search_port(&silent, delay);
+        }
+        has_new_port
     }
 
     /// Their contents do not matter, nor does an overflow: the whole state is read again.
@@ -98,7 +129,7 @@ impl Monitor {
     }
 
     fn refresh_interfaces(&mut self) {
-        let gateways = self.gateways.borrow().concat();
+        let gateways = self.gateways.borrow().clone();
         for (id, interface) in (0..).map(InterfaceId).zip(&mut self.interfaces) {
             if let Ok(permit) = self.inbox.try_reserve()
                 && let Some(socket) = interface.refresh(&gateways)

@@ -1,20 +1,55 @@
-//! Gateway addresses from host names.
+//! Gives a client the addresses of its configured gateways.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use trenza_proto::rank_gateways;
 
-use super::GatewayAddresses;
+use super::is_working;
 use crate::EndpointError;
 use crate::worker::Worker;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// Applies after a failure, and while no gateway answers, since the DNS answer may have been wrong.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
+/// One entry of [`ClientConfig::gateways`](crate::ClientConfig::gateways).
+#[derive(Clone, Eq, PartialEq)]
+pub(crate) struct GatewayEntry {
+    pub index: usize,
+    pub name: String,
+    /// `None` for a host name.
+    address: Option<SocketAddr>,
+}
+
+pub(crate) fn parse_gateways(
+    gateways: impl IntoIterator<Item = impl ToString>,
+) -> Result<Vec<GatewayEntry>, EndpointError> {
+    let mut entries = Vec::new();
+    for (index, name) in gateways
+        .into_iter()
+        .map(|name| name.to_string())
+        .enumerate()
+    {
+        let address = parse_gateway(&name)?;
+        entries.push(GatewayEntry {
+            index,
+            name,
+            address,
+        });
+    }
+    if entries.is_empty() {
+        return Err(EndpointError::Config("gateways is empty".to_owned()));
+    }
+    Ok(entries)
+}
+
 /// The gateway's address, or `None` if it has a host name.
-pub(crate) fn parse_gateway(gateway: &str) -> Result<Option<SocketAddr>, EndpointError> {
+fn parse_gateway(gateway: &str) -> Result<Option<SocketAddr>, EndpointError> {
     let address = gateway.parse::<SocketAddr>().ok();
     let is_valid = gateway.rsplit_once(':').is_some_and(|(host, port)| {
         let is_name = rustls::pki_types::DnsName::try_from(host).is_ok();
@@ -33,75 +68,110 @@ fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
     address
 }
 
-/// One address of each family. A current address stays while the answer has it, so that rotating
-/// answers do not move connections.
-fn choose_addresses(current: &[SocketAddr], answer: &[SocketAddr]) -> Vec<SocketAddr> {
-    let candidates = current
-        .iter()
-        .filter(|address| answer.contains(address))
-        .chain(answer);
-    let find = |is_ipv4| {
-        candidates
-            .clone()
-            .find(|address| address.is_ipv4() == is_ipv4)
-    };
-    [true, false]
-        .into_iter()
-        .filter_map(find)
-        .copied()
-        .collect()
+#[derive(Clone)]
+pub(crate) struct Resolver {
+    pub worker: Arc<Worker>,
+    /// The client's name, if gateways and their addresses are ordered by rendezvous hashing.
+    pub ranking_key: Option<String>,
+    /// Every address that the endpoint may dial.
+    pub addresses: watch::Sender<Vec<SocketAddr>>,
 }
 
-/// Resolves the gateway of this `rank` for ever. A failure keeps its last addresses.
-pub(crate) async fn follow_host_name(
-    name: String,
-    rank: usize,
-    worker: Arc<Worker>,
-    gateways: Arc<watch::Sender<GatewayAddresses>>,
-) {
-    let mut has_failed = false;
-    loop {
-        match tokio::net::lookup_host(&name).await {
-            Ok(answer) => {
-                has_failed = false;
-                let answer: Vec<_> = answer.map(canonicalize_address).collect();
-                let current = gateways.borrow()[rank].clone();
-                let addresses = choose_addresses(&current, &answer);
-                if addresses != current {
-                    tracing::info!(gateway = name, ?addresses, "resolved a gateway");
-                    gateways.send_modify(|gateways| gateways[rank].clone_from(&addresses));
-                    worker.update(|state, now| {
-                        state.endpoint.set_gateway_addresses(now, rank, addresses)
+impl Resolver {
+    /// Applies the present list at once. The future applies the later ones, and resolves host names.
+    pub fn follow_list(
+        self,
+        mut list: watch::Receiver<Vec<GatewayEntry>>,
+    ) -> impl Future<Output = ()> {
+        let mut tasks = self.apply_list(list.borrow_and_update().clone());
+        async move {
+            while list.changed().await.is_ok() {
+                tasks.shutdown().await;
+                tasks = self.apply_list(list.borrow_and_update().clone());
+            }
+            tasks.join_all().await;
+        }
+    }
+
+    /// Returns the tasks that resolve the host names.
+    fn apply_list(&self, entries: Vec<GatewayEntry>) -> JoinSet<()> {
+        let entries = self.sort_by_rank(entries, |entry| entry.name.clone());
+        self.worker.update(|state, now| {
+            let known = state.endpoint.list_gateway_addresses();
+            let get_addresses = |entry: &GatewayEntry| {
+                let previous = state.gateways.iter().position(|old| old.name == entry.name);
+                previous.map_or(Vec::from_iter(entry.address), |rank| known[rank].clone())
+            };
+            let addresses = entries.iter().map(get_addresses).collect();
+            state.endpoint.set_gateways(now, addresses);
+            state.gateways.clone_from(&entries);
+            self.publish_addresses(&state.endpoint);
+        });
+        let names = entries.into_iter().enumerate();
+        names
+            .filter(|(_, entry)| entry.address.is_none())
+            .map(|(rank, entry)| self.clone().follow_host_name(entry.name, rank))
+            .collect()
+    }
+
+    fn sort_by_rank<T: Clone>(&self, items: Vec<T>, get_name: impl Fn(&T) -> String) -> Vec<T> {
+        let Some(key) = &self.ranking_key else {
+            return items;
+        };
+        let ranking = rank_gateways(key, &Vec::from_iter(items.iter().map(get_name)));
+        ranking
+            .into_iter()
+            .map(|index| items[index].clone())
+            .collect()
+    }
+
+    fn publish_addresses(&self, endpoint: &trenza_proto::Endpoint) {
+        self.addresses
+            .send_replace(endpoint.list_gateway_addresses().concat());
+    }
+
+    /// Resolves the gateway of this `rank` for ever. A failure keeps its last addresses.
+    async fn follow_host_name(self, name: String, rank: usize) {
+        let (mut previous, mut has_failed) = (Vec::new(), false);
+        loop {
+            let result = tokio::net::lookup_host(&name).await;
+            match (std::mem::replace(&mut has_failed, result.is_err()), result) {
+                (_, Ok(answer)) => {
+                    let mut addresses: Vec<_> = answer.map(canonicalize_address).collect();
+                    // A rotating answer must not change the ranks.
+                    addresses.sort_unstable();
+                    addresses.dedup();
+                    let addresses = self.sort_by_rank(addresses, SocketAddr::to_string);
+                    if addresses != std::mem::replace(&mut previous, addresses.clone()) {
+                        tracing::info!(gateway = name, ?addresses, "resolved a gateway");
+                    }
+                    self.worker.update(|state, now| {
+                        state.endpoint.set_gateway_addresses(now, rank, addresses);
+                        self.publish_addresses(&state.endpoint);
                     });
                 }
+                (false, Err(error)) => {
+                    tracing::warn!(gateway = name, %error, "cannot resolve a gateway")
+                }
+                (true, Err(_)) => {}
             }
-            Err(_) if has_failed => {}
-            Err(error) => {
-                has_failed = true;
-                tracing::warn!(gateway = name, %error, "cannot resolve a gateway");
+            let start = Instant::now();
+            sleep(RETRY_INTERVAL).await;
+            while !has_failed && self.has_working_link() && start.elapsed() < REFRESH_INTERVAL {
+                sleep(RETRY_INTERVAL).await;
             }
         }
-        tokio::time::sleep(if has_failed {
-            RETRY_INTERVAL
-        } else {
-            REFRESH_INTERVAL
-        })
-        .await;
+    }
+
+    fn has_working_link(&self) -> bool {
+        let state = self.worker.lock_state();
+        state.endpoint.link_stats().any(|link| is_working(&link))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn current_address_stays_while_the_answer_has_it() {
-        let [first, second, ipv6] =
-            ["127.0.0.1:1", "127.0.0.2:1", "[::1]:1"].map(|text| text.parse().unwrap());
-        assert_eq!(choose_addresses(&[], &[ipv6, first, second]), [first, ipv6]);
-        assert_eq!(choose_addresses(&[first], &[second, first]), [first]);
-        assert_eq!(choose_addresses(&[first, ipv6], &[second]), [second]);
-    }
 
     #[test]
     fn gateway_needs_a_host_and_a_port() {

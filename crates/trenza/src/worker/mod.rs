@@ -15,8 +15,9 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use trenza_proto::prefetch::prefetch_value;
-use trenza_proto::{self as proto, Class, ConnectionHandle, ConnectionRef, DialId, Event, Instant};
+use trenza_proto::{self as proto, ConnectionHandle, ConnectionRef, DialId, Event, Instant};
 
+use crate::network::GatewayEntry;
 use crate::{Connection, ConnectionError, PeerIdentity};
 
 pub(crate) use driver::{Command, Driver, Handler, Inbox, Server, create_inbox};
@@ -35,12 +36,12 @@ type DialResult = Result<Connection, ConnectionError>;
 pub(crate) struct Worker {
     state: Mutex<State>,
     epoch: std::time::Instant,
-    /// On a client, the configured index of each gateway, best first.
-    pub gateway_order: Vec<usize>,
 }
 
 pub(crate) struct State {
     pub endpoint: proto::Endpoint,
+    /// On a client, the configured gateways, best first.
+    pub gateways: Vec<GatewayEntry>,
     /// Indexed by [`ConnectionHandle::index`]; an entry exists while a [`Connection`] does.
     entries: Vec<Option<Entry>>,
     entry_count: usize,
@@ -73,13 +74,10 @@ enum Delivery {
 
 impl Worker {
     /// `epoch` is the time of the protocol's `Instant::ZERO`.
-    pub fn new(
-        endpoint: proto::Endpoint,
-        epoch: std::time::Instant,
-        gateway_order: Vec<usize>,
-    ) -> Arc<Self> {
+    pub fn new(endpoint: proto::Endpoint, epoch: std::time::Instant) -> Arc<Self> {
         let state = Mutex::new(State {
             endpoint,
+            gateways: Vec::new(),
             entries: Vec::new(),
             entry_count: 0,
             events: Vec::new(),
@@ -88,11 +86,7 @@ impl Worker {
             phase: Phase::Running,
             pauses: pause::PauseDetector::default(),
         });
-        Arc::new(Self {
-            state,
-            epoch,
-            gateway_order,
-        })
+        Arc::new(Self { state, epoch })
     }
 
     pub fn convert_instant(&self, instant: std::time::Instant) -> Instant {
@@ -126,11 +120,15 @@ impl Worker {
         result
     }
 
-    pub async fn connect(&self, class: Class) -> DialResult {
+    /// Waits for the result of the dial that `start` begins.
+    pub async fn dial(
+        &self,
+        start: impl FnOnce(&mut proto::Endpoint, Instant) -> DialId,
+    ) -> DialResult {
         let (sender, receiver) = oneshot::channel();
         let dial = self.update(|state, now| {
             (state.phase == Phase::Running).then(|| {
-                let dial = state.endpoint.connect(now, class);
+                let dial = start(&mut state.endpoint, now);
                 state.dials.insert(dial, sender);
                 dial
             })
@@ -237,6 +235,7 @@ impl State {
         for (dial, _) in self.dials.drain() {
             self.endpoint.cancel_connect(now, dial);
         }
+        self.endpoint.close_auxiliary_connections(now);
         for handle in self.endpoint.connection_handles().collect::<Vec<_>>() {
             if let Some(mut connection) = self.endpoint.connection(now, handle) {
                 connection.close(code, reason);

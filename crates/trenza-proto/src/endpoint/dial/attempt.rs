@@ -5,21 +5,21 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::{Dial, PROGRESS_MARGIN, Purpose, STAGE_DELAY};
+use super::{Attempt, Dial, PROGRESS_MARGIN, Purpose, STAGE_DELAY};
 use crate::connection::{Connection, Handshake, HandshakeIds};
 use crate::connection_id::LocalId;
 use crate::crypto::TlsSession;
 use crate::endpoint::Core;
-use crate::endpoint::client::{AVOIDANCE_PERIOD, Client};
+use crate::endpoint::client::Client;
 use crate::endpoint::handshake_queue::get_initial_id_length;
-use crate::link::PeerId;
+use crate::link::{Link, PeerId};
 use crate::wire::ConnectionId;
 use crate::{
     Class, ConnectionError, ConnectionHandle, ErrorCode, Event, Instant, PathId, PeerIdentity,
     Route, Side,
 };
 
-/// A modem without coverage may queue a witness's Initial packets in front of the data. With these
+/// A modem without coverage may queue a search's Initial packets in front of the data. With these
 /// probe timeouts, a dial of 3 s sends three, two or one.
 const FIRST_DIAL_TIMEOUT: Duration = Duration::from_millis(450);
 const LATER_DIAL_TIMEOUT: Duration = Duration::from_millis(1050);
@@ -71,8 +71,10 @@ impl Client {
             known_rtt.map(|rtt| rtt.smoothed()),
         );
         handshake.min_initial_timeout = match (purpose, known_rtt) {
-            (Purpose::Witness(silent), _) => {
-                self.select_witness_timeout(shared.now, position, silent, gateway)
+            (Purpose::Search, _) => self.select_search_timeout(shared.now, position, gateway),
+            // These dials are repeated for as long as their gateway is down.
+            (Purpose::Standby | Purpose::Notification | Purpose::AddressCheck(_), _) => {
+                LATER_DIAL_TIMEOUT
             }
             // The Initial packet may wait in the gateway's queue.
             (_, Some(rtt)) if class != Class::Realtime => rtt.smoothed() + PROGRESS_MARGIN,
@@ -87,6 +89,7 @@ impl Client {
             handshake.set_token(token);
         }
         let mut connection = Box::new(Connection::new(shared, handle, session, handshake, class));
+        connection.registration.gateway = Some(self.directory.get_node(gateway));
         connection.advance_tls(shared)?;
         core.connections.insert(connection);
         core.connections.join_peer(shared, handle, gateway);
@@ -96,23 +99,14 @@ impl Client {
         Ok(handle)
     }
 
-    fn select_witness_timeout(
-        &self,
-        now: Instant,
-        position: usize,
-        silent: PeerId,
-        gateway: PeerId,
-    ) -> Duration {
-        let (first, monitor) = (
-            self.dials.active[position].attempts.first(),
-            self.gateways[silent].monitor.as_ref(),
-        );
+    fn select_search_timeout(&self, now: Instant, position: usize, gateway: PeerId) -> Duration {
+        let first = self.dials.active[position].attempts.first();
         if first.is_some_and(|attempt| attempt.gateway != gateway) {
             LATER_GATEWAY_TIMEOUT
-        } else if monitor.is_some_and(|monitor| now < monitor.self_dial_time) {
-            FIRST_DIAL_TIMEOUT
-        } else {
+        } else if self.search.includes_connected_gateways(now) || self.standby.gateway().is_some() {
             LATER_DIAL_TIMEOUT
+        } else {
+            FIRST_DIAL_TIMEOUT
         }
     }
 
@@ -140,35 +134,45 @@ impl Client {
         for link in core.shared.links.peers[gateway].links.clone() {
             core.shared.links[link].overload.on_connection_admitted();
         }
-        // The next dials need not wait for the gateways that this one tried in vain.
-        for attempt in dial
-            .attempts
-            .iter()
-            .take_while(|attempt| attempt.gateway != gateway)
-        {
-            self.gateways[attempt.gateway].avoid_until = core.shared.now + AVOIDANCE_PERIOD;
-        }
-        let links = &core.shared.links;
-        if let Some(attempt) = dial
+        let Some(&winner) = dial
             .attempts
             .iter()
             .find(|attempt| attempt.handle == handle)
-            && let Some(link) = links.find(gateway, attempt.route)
+        else {
+            return;
+        };
+        let (now, links) = (core.shared.now, &core.shared.links);
+        self.directory.record_handshake(now, winner.route);
+        if let Some(link) = links
+            .find(gateway, winner.route)
+            .filter(|_| dial.follows_primary())
         {
             self.dials
                 .window
-                .on_completed(core.shared.now - attempt.start_time, &links[link]);
+                .on_completed(now - winner.start_time, &links[link]);
         }
-        self.request_advance();
+        if dial.follows_primary() {
+            self.update_primary(core, &dial, winner);
+        }
+        match dial.purpose {
+            Purpose::Standby | Purpose::Search => self.install_standby(core, handle, gateway),
+            Purpose::Notification | Purpose::AddressCheck(_) => {
+                self.temporary.add_notification(now, handle)
+            }
+            Purpose::Application if dial.class == Class::Realtime => {
+                self.standby.add_realtime_connection(handle)
+            }
+            Purpose::Application => {}
+        }
         let Some(connection) = core.connections.modify(handle) else {
             return;
         };
         match dial.purpose {
-            Purpose::StartNotice(_) => connection.keep_single_path(),
-            Purpose::Witness(silent) => self.on_witness_connected(core.shared.now, silent, handle),
+            Purpose::Standby | Purpose::Search => {}
+            Purpose::Notification | Purpose::AddressCheck(_) => connection.keep_single_path(),
             Purpose::Application => {
-                self.preferred = gateway;
                 connection.registration.is_held = true;
+                connection.registration.avoids_gateways = !dial.follows_primary();
                 core.shared.events.push_back(Event::Connected {
                     dial: dial.id,
                     connection: handle,
@@ -176,6 +180,37 @@ impl Client {
             }
         }
         connection.establish(&mut core.shared, identity);
+        if connection.has_exchanged_instances() {
+            self.complete_notification(core, gateway);
+        }
+        self.request_move(core, handle);
+        match (dial.purpose, self.directory.primary()) {
+            (Purpose::AddressCheck(_) | Purpose::Search, Some(primary)) => {
+                self.synchronize_links(core, primary, None)
+            }
+            _ => self.assign_probe_roles(core, gateway),
+        }
+    }
+
+    /// Makes the gateway of `winner` the primary, unless the present one can still take connections.
+    fn update_primary(&mut self, core: &mut Core, dial: &Dial, winner: Attempt) {
+        let (now, links) = (core.shared.now, &core.shared.links);
+        // The next dials need not wait for the gateways that this one tried in vain.
+        let tried = dial.attempts.iter().map(|attempt| attempt.gateway);
+        for gateway in tried.take_while(|gateway| *gateway != winner.gateway) {
+            if !links.list_peer_links(gateway).any(Link::is_working)
+                && !self.directory.is_same_node(gateway, winner.gateway)
+            {
+                self.directory.avoid_node(now, gateway);
+            }
+        }
+        let is_usable = self.find_answering_primary(core).is_some_and(|primary| {
+            primary == winner.gateway
+                || !(self.directory.is_avoided(now, primary) || dial.rejected.contains(&primary))
+        });
+        if !is_usable && !self.directory.has_primary_changed_after(winner.start_time) {
+            self.change_primary(core, winner.gateway);
+        }
     }
 
     pub(in crate::endpoint) fn on_attempt_closed(
@@ -218,13 +253,17 @@ impl Client {
         gateway: PeerId,
         error: ConnectionError,
     ) {
+        let gateways = self.order_gateways(core.shared.now);
         let dial = &mut self.dials.active[position];
         if !dial.rejected.contains(&gateway) {
             dial.rejected.push(gateway);
         }
         dial.error = error;
         dial.next_attempt_time = Instant::ZERO;
-        if !(0..self.gateways.len()).any(|gateway| dial.may_try(gateway)) {
+        if !gateways
+            .iter()
+            .any(|gateway| dial.may_try(&self.directory, *gateway))
+        {
             dial.deadline = core.shared.now;
         }
     }

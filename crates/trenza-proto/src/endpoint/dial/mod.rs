@@ -14,9 +14,13 @@ use smallvec::SmallVec;
 
 use self::window::DialWindow;
 use super::client::Client;
+use super::directory::{Directory, Gateways};
 use super::{Core, Endpoint, Role};
 use crate::link::{LinkHealth, PeerId};
-use crate::{Class, ConnectionError, ConnectionHandle, DialId, ErrorCode, Event, Instant, Route};
+use crate::{
+    Class, ConnectionError, ConnectionHandle, DialId, ErrorCode, Event, GatewayId, Instant,
+    InterfaceId, Route,
+};
 
 /// How long regular links are tried alone, and then one gateway, without any answer.
 const STAGE_DELAY: Duration = Duration::from_millis(400);
@@ -37,16 +41,28 @@ struct Attempt {
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(super) enum Purpose {
     Application,
-    /// Looks for any gateway that answers while this one is silent.
-    Witness(PeerId),
-    /// Tells this gateway that the process has started.
-    StartNotice(PeerId),
+    /// Gets a standby connection while the primary gateway answers.
+    Standby,
+    /// Looks for any gateway while none answers.
+    Search,
+    /// Tells a gateway this client's instance.
+    Notification,
+    /// Finds out whether this interface reaches a candidate, and which node that is.
+    AddressCheck(InterfaceId),
+}
+
+/// The gateways that a dial may try.
+pub(super) enum Targets {
+    All,
+    Except(Vec<GatewayId>),
+    Only(Gateways),
 }
 
 pub(super) struct Dial {
     id: DialId,
     class: Class,
     purpose: Purpose,
+    targets: Targets,
     deadline: Instant,
     attempts: SmallVec<[Attempt; 2]>,
     next_attempt_time: Instant,
@@ -64,24 +80,44 @@ pub(super) struct Dials {
 }
 
 impl Dials {
-    pub(super) fn is_empty(&self) -> bool {
-        self.active.is_empty() && self.waiting.iter().all(VecDeque::is_empty)
+    pub(super) fn is_active(&self, id: DialId) -> bool {
+        self.active.iter().any(|dial| dial.id == id)
     }
 
-    pub(super) fn add(&mut self, class: Class, deadline: Instant, purpose: Purpose) -> DialId {
-        let id = DialId(self.next_id);
+    /// Whether the application waits for a `realtime` connection to the primary gateway.
+    pub(super) fn has_realtime_dials(&self) -> bool {
+        let mut dials = self
+            .active
+            .iter()
+            .chain(&self.waiting[Class::Realtime.index()]);
+        dials.any(|dial| dial.follows_primary() && dial.class == Class::Realtime)
+    }
+
+    pub(super) fn create_id(&mut self) -> DialId {
         self.next_id += 1;
+        DialId(self.next_id - 1)
+    }
+
+    pub(super) fn add(
+        &mut self,
+        class: Class,
+        deadline: Instant,
+        purpose: Purpose,
+        targets: Targets,
+    ) -> DialId {
+        let id = self.create_id();
         let dial = Dial {
             id,
             class,
             purpose,
+            targets,
             deadline,
             attempts: SmallVec::new(),
             next_attempt_time: Instant::ZERO,
             rejected: SmallVec::new(),
             error: ConnectionError::ConnectTimeout,
         };
-        if purpose != Purpose::Application {
+        if !dial.follows_primary() {
             self.active.push(dial)
         } else {
             self.waiting[class.index()].push_back(dial)
@@ -95,6 +131,12 @@ impl Dials {
             .for_each(|queue| queue.retain(|dial| dial.id != id));
         self.active
             .extract_if(.., |dial| dial.id == id)
+            .for_each(|dial| dial.close_attempts(core, None));
+    }
+
+    pub(super) fn cancel_auxiliary(&mut self, core: &mut Core) {
+        self.active
+            .extract_if(.., |dial| dial.purpose != Purpose::Application)
             .for_each(|dial| dial.close_attempts(core, None));
     }
 
@@ -124,10 +166,24 @@ impl Dials {
     }
 }
 
+impl Targets {
+    fn contains(&self, directory: &Directory, gateway: PeerId) -> bool {
+        match self {
+            Self::All => true,
+            Self::Except(nodes) => !nodes.contains(&directory.get_node(gateway)),
+            Self::Only(gateways) => gateways.contains(&gateway),
+        }
+    }
+}
+
 impl Dial {
-    fn may_try(&self, gateway: PeerId) -> bool {
-        let is_excluded = matches!(self.purpose, Purpose::StartNotice(target) if target != gateway);
-        !is_excluded && !self.rejected.contains(&gateway)
+    fn may_try(&self, directory: &Directory, gateway: PeerId) -> bool {
+        self.targets.contains(directory, gateway) && !self.rejected.contains(&gateway)
+    }
+
+    /// Whether the dial is one of those that share the primary gateway, and wait for each other.
+    fn follows_primary(&self) -> bool {
+        self.purpose == Purpose::Application && matches!(self.targets, Targets::All)
     }
 
     fn close_attempts(&self, core: &mut Core, winner: Option<ConnectionHandle>) {
@@ -197,32 +253,34 @@ impl Client {
             .dials
             .active
             .iter_mut()
-            .filter(|dial| matches!(dial.purpose, Purpose::Witness(_)))
+            .filter(|dial| dial.purpose != Purpose::Application)
         {
             dial.deadline = dial.deadline.max(dial.get_progress_deadline(core));
         }
-        for dial in self
+        let expired = self
             .dials
             .active
-            .extract_if(.., |dial| dial.deadline <= now)
-        {
-            for attempt in dial
-                .attempts
-                .iter()
-                .filter(|_| !matches!(dial.purpose, Purpose::StartNotice(_)))
-            {
-                self.gateways[attempt.gateway].is_unanswered = true;
+            .extract_if(.., |dial| dial.deadline <= now);
+        for dial in Vec::from_iter(expired) {
+            if !matches!(
+                dial.purpose,
+                Purpose::Notification | Purpose::AddressCheck(_)
+            ) {
+                let mut targets = self.order_gateways(now);
+                targets.retain(|gateway| {
+                    dial.may_try(&self.directory, *gateway)
+                        && !core.has_established_member(*gateway)
+                });
+                let tried = dial.attempts.iter().map(|attempt| attempt.gateway);
+                self.directory.mark_unanswered(tried);
+                self.directory.restart_round(&targets);
             }
-            if self.gateways.iter().all(|gateway| gateway.is_unanswered) {
-                self.gateways
-                    .iter_mut()
-                    .for_each(|gateway| gateway.is_unanswered = false);
-            }
+            // The component that owns the dial has already run in this round.
+            deadline = now;
             dial.fail(core);
         }
         // Dials whose handshakes have all failed compete for the limit again.
-        let is_idle =
-            |dial: &mut Dial| dial.purpose == Purpose::Application && dial.attempts.is_empty();
+        let is_idle = |dial: &mut Dial| dial.follows_primary() && dial.attempts.is_empty();
         for dial in self.dials.active.extract_if(.., is_idle) {
             let queue = &mut self.dials.waiting[dial.class.index()];
             queue.insert(queue.partition_point(|other| other.id.0 < dial.id.0), dial);
@@ -233,13 +291,16 @@ impl Client {
             {
                 dial.fail(core);
             }
+            if self.dials.waiting[class.index()].is_empty() {
+                continue;
+            }
             // A dial competes only with those of its class and above, which may use links that it may not.
             let limit = self.get_dial_limit(core, class);
             let mut count = self
                 .dials
                 .active
                 .iter()
-                .filter(|dial| dial.purpose == Purpose::Application && dial.class <= class)
+                .filter(|dial| dial.follows_primary() && dial.class <= class)
                 .count();
             while count < limit
                 && let Some(dial) = self.dials.waiting[class.index()].pop_front()
@@ -284,10 +345,6 @@ impl Client {
                     .compute_limit(link, self.dials.waiting[class.index()].len())
             })
     }
-
-    pub(super) fn is_dialling(&self, id: DialId) -> bool {
-        self.dials.active.iter().any(|dial| dial.id == id)
-    }
 }
 
 impl Endpoint {
@@ -298,16 +355,38 @@ impl Endpoint {
     ///
     /// If the endpoint is a server.
     pub fn connect(&mut self, now: Instant, class: Class) -> DialId {
+        self.connect_avoiding(now, class, &[])
+    }
+
+    /// Client: like [`connect`](Self::connect), but never to the nodes `avoided`. The dial fails at
+    /// once if there is no other. It has no effect on where other connections go, and the connection
+    /// is not asked to return to a better-ranked gateway.
+    ///
+    /// # Panics
+    ///
+    /// If the endpoint is a server.
+    pub fn connect_avoiding(
+        &mut self,
+        now: Instant,
+        class: Class,
+        avoided: &[GatewayId],
+    ) -> DialId {
         self.core.shared.advance_time(now);
         let Role::Client(client) = &mut self.role else {
             panic!("connect was called on a server endpoint")
         };
         client.request_advance();
-        client.dials.add(
-            class,
-            self.core.shared.now + client.config.connect_timeout,
-            Purpose::Application,
-        )
+        let (now, directory) = (self.core.shared.now, &client.directory);
+        let targets = match avoided {
+            [] => Targets::All,
+            _ => Targets::Except(avoided.to_vec()),
+        };
+        let is_possible = avoided.is_empty()
+            || (client.order_gateways(now).into_iter()).any(|id| targets.contains(directory, id));
+        let deadline = now + client.config.connect_timeout * is_possible.into();
+        client
+            .dials
+            .add(class, deadline, Purpose::Application, targets)
     }
 
     /// Client: gives up a dial. Its result may already be waiting as an event.
@@ -315,6 +394,7 @@ impl Endpoint {
         self.core.shared.advance_time(now);
         if let Role::Client(client) = &mut self.role {
             client.dials.cancel(&mut self.core, dial);
+            client.standby.cancel_request(dial);
             client.request_advance();
         }
     }

@@ -7,11 +7,12 @@ use smallvec::SmallVec;
 use super::{Attempt, Dial, PROGRESS_MARGIN, Purpose, STAGE_DELAY};
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
+use crate::endpoint::directory::Gateways;
 use crate::link::{Link, LinkHealth, PeerId};
-use crate::{Instant, Route};
+use crate::{Instant, InterfaceId, Route};
 
-/// Gateways often fail together. If the first does not answer, a witness dials up to this many at once.
-const WITNESS_FAN_OUT: usize = 6;
+/// Gateways often fail together. If a second one does not answer, a search dials up to this many at once.
+const SEARCH_FAN_OUT: usize = 6;
 /// In bytes per second. A slower modem that queues those packets without coverage would delay the data behind them.
 const MIN_FAN_OUT_RATE: u64 = 200_000;
 
@@ -25,36 +26,32 @@ enum Stage {
 }
 
 impl Client {
-    pub(super) fn order_gateways(&self, now: Instant) -> SmallVec<[PeerId; 4]> {
-        let mut order: SmallVec<[PeerId; 4]> = (0..self.gateways.len()).collect();
-        order.sort_by_key(|gateway| {
-            (
-                self.gateways[*gateway].avoid_until > now,
-                *gateway != self.preferred,
-                self.gateways[*gateway].is_unanswered,
-            )
+    pub(super) fn order_gateways(&self, now: Instant) -> Gateways {
+        self.directory.order_gateways(now, self.standby.gateway())
+    }
+
+    /// The gateways that `dial` may try now, in order.
+    fn list_targets(&self, core: &Core, dial: &Dial) -> Gateways {
+        let now = core.shared.now;
+        let is_connected =
+            |id: PeerId| dial.purpose == Purpose::Search && core.has_established_member(id);
+        let mut gateways = self.order_gateways(now);
+        gateways.retain(|gateway| {
+            dial.may_try(&self.directory, *gateway)
+                && (!is_connected(*gateway) || self.search.includes_connected_gateways(now))
         });
-        order
+        gateways
     }
 
     /// Starts the next attempts of a dial. Returns how long to wait for them.
     pub(super) fn start_next_stage(&mut self, core: &mut Core, position: usize) -> Duration {
-        self.fan_out_witness(core, position);
-        let dial = &self.dials.active[position];
-        let gateways = self
-            .order_gateways(core.shared.now)
-            .into_iter()
-            .filter(|gateway| {
-                let monitor = self.gateways[*gateway].monitor.as_ref();
-                let is_deferred = dial.purpose == Purpose::Witness(*gateway)
-                    && monitor.is_none_or(|monitor| core.shared.now < monitor.self_dial_time);
-                dial.may_try(*gateway) && !is_deferred
-            });
+        self.fan_out_search(core, position);
+        let (dial, links) = (&self.dials.active[position], &core.shared.links);
+        let gateways = self.list_targets(core, dial).into_iter();
         let mut candidates =
             gateways.map(|gateway| (gateway, self.list_routes(core, dial, gateway)));
-        // A gateway that answers is not left for a lost Initial packet: connections to two gateways
-        // would not share the state of their links.
-        let links = &core.shared.links;
+        // A gateway that answers is not left for a lost Initial packet: connections to one gateway
+        // share what is known of their links.
         let is_answering = |gateway: PeerId| {
             dial.purpose == Purpose::Application
                 && links.list_peer_links(gateway).any(|link| link.is_working())
@@ -79,36 +76,32 @@ impl Client {
         }
     }
 
-    /// In a witness's second stage, dials the next gateways over the fastest regular link.
-    fn fan_out_witness(&mut self, core: &mut Core, position: usize) {
+    /// Once the standby's gateway or the first one of a search has not answered, dials the next
+    /// gateways over the fastest regular link.
+    fn fan_out_search(&mut self, core: &mut Core, position: usize) {
         let (dial, links) = (&self.dials.active[position], &core.shared.links);
-        let (Purpose::Witness(silent), Some(first)) = (dial.purpose, dial.attempts.first()) else {
+        let first = dial.attempts.first().map(|attempt| attempt.gateway);
+        let (Purpose::Search, Some(primary), Some(second)) = (
+            dial.purpose,
+            self.directory.primary(),
+            self.standby.gateway().or(first),
+        ) else {
             return;
         };
         let regular = links
-            .list_peer_links(silent)
+            .list_peer_links(primary)
             .filter(|link| !link.policy.backup && link.congestion.rate() >= MIN_FAN_OUT_RATE);
-        let is_second_stage = dial
+        let is_due = dial
             .attempts
             .iter()
-            .all(|attempt| attempt.gateway == first.gateway);
-        let Some(link) = regular
-            .min_by_key(|link| link.rtt.min())
-            .filter(|_| is_second_stage)
-        else {
+            .all(|attempt| attempt.gateway == second);
+        let Some(link) = regular.min_by_key(|link| link.rtt.min()).filter(|_| is_due) else {
             return;
         };
-        let targets: Vec<_> = self
-            .order_gateways(core.shared.now)
-            .into_iter()
-            .filter(|gateway| ![silent, first.gateway].contains(gateway) && dial.may_try(*gateway))
-            .filter_map(|gateway| {
-                Some((
-                    gateway,
-                    self.find_route(gateway, link.route.interface.0.into())?,
-                ))
-            })
-            .take(WITNESS_FAN_OUT)
+        let targets: Vec<_> = (self.list_targets(core, dial).into_iter())
+            .filter(|gateway| ![primary, second].contains(gateway))
+            .filter_map(|id| Some((id, self.find_route(links, id, link.route.interface)?)))
+            .take(SEARCH_FAN_OUT)
             .collect();
         for (gateway, route) in targets {
             self.add_attempt(core, position, gateway, route);
@@ -135,27 +128,29 @@ impl Client {
         gateway: PeerId,
     ) -> SmallVec<[(Stage, Route); 4]> {
         let links = &core.shared.links;
-        let find_link = |gateway: PeerId, interface: usize| -> Option<&Link> {
-            Some(&links[links.find(gateway, self.find_route(gateway, interface)?)?])
+        // A dial in the background takes the state of each interface from the primary gateway's link.
+        let is_background = matches!(dial.purpose, Purpose::Standby | Purpose::Notification);
+        let measured = (self.directory.primary())
+            .filter(|_| is_background)
+            .unwrap_or(gateway);
+        let find_link = |gateway: PeerId, interface: InterfaceId| -> Option<&Link> {
+            Some(&links[links.find_on_interface(gateway, interface)?])
         };
-        let interfaces = self.config.interfaces.iter().enumerate();
-        let mut routes: SmallVec<[_; 4]> = interfaces
+        let mut routes: SmallVec<[_; 4]> = self
+            .list_interfaces()
             .filter(|(interface, policy)| match dial.purpose {
-                // An interface over which the silent gateway may yet answer needs no witness.
-                Purpose::Witness(silent) => {
-                    find_link(silent, *interface).is_none_or(|link| !link.is_working())
-                }
-                Purpose::StartNotice(_) => {
-                    find_link(self.preferred, *interface).is_some_and(Link::is_working)
-                }
                 Purpose::Application => policy.classes.contains(dial.class),
+                Purpose::Standby | Purpose::Notification => {
+                    find_link(measured, *interface).is_none_or(Link::is_working)
+                        && !(policy.backup && core.has_regular_link(measured))
+                }
+                // A connected gateway may yet answer on an interface where its link has not failed.
+                Purpose::Search => !(self.directory.list_ids())
+                    .filter(|other| core.has_established_member(*other))
+                    .any(|other| find_link(other, *interface).is_some_and(Link::is_working)),
+                Purpose::AddressCheck(expected) => *interface == expected,
             })
             .filter_map(|(interface, policy)| {
-                let measured = if matches!(dial.purpose, Purpose::StartNotice(_)) {
-                    self.preferred
-                } else {
-                    gateway
-                };
                 let stage = match find_link(measured, interface) {
                     _ if policy.backup => Stage::Backup,
                     Some(link) if link.health.state() == LinkHealth::Healthy => {
@@ -163,7 +158,7 @@ impl Client {
                     }
                     _ => Stage::Regular,
                 };
-                Some((stage, self.find_route(gateway, interface)?))
+                Some((stage, self.find_route(links, gateway, interface)?))
             })
             .filter(|(_, route)| {
                 !dial

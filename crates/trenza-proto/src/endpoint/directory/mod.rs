@@ -1,0 +1,339 @@
+//! What a client knows of its gateways: their addresses, which of them are one node, and which one to dial.
+//!
+//! Each address is a candidate with a [`PeerId`] of its own, because the addresses of one name may be
+//! different nodes. Candidates are one node once authenticated connections to them have named the same
+//! instance.
+
+#[cfg(test)]
+mod tests;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use crate::link::PeerId;
+use crate::{Families, GatewayId, Instant, InterfaceId, Route};
+
+/// How long a gateway that failed or is draining is dialled last. It returns empty, so the next
+/// failure should not pass it over.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(5);
+
+/// The index of a configured gateway, and of an address within it. A lower rank is better.
+pub(super) type Rank = (usize, usize);
+const UNLISTED_RANK: Rank = (usize::MAX, 0);
+
+pub(super) type Gateways = SmallVec<[PeerId; 4]>;
+
+struct Candidate {
+    address: SocketAddr,
+    /// `None` once the address has left the configuration.
+    rank: Option<Rank>,
+    node: GatewayId,
+    /// The process that answers at the address, and when it first did.
+    instance: Option<(u64, Instant)>,
+    /// The time of the latest handshake with the address on each interface.
+    handshakes: SmallVec<[(InterfaceId, Instant); 2]>,
+    avoid_until: Instant,
+    /// A dial timed out after trying the address. The next one starts with those that it did not reach.
+    is_unanswered: bool,
+}
+
+/// The address that a link has now.
+#[derive(Clone, Copy)]
+pub(super) struct CurrentAddress {
+    pub(super) address: SocketAddr,
+    /// `None` while the link works.
+    pub(super) failure_time: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct Directory {
+    /// The addresses of each configured gateway, best first.
+    entries: Vec<Vec<SocketAddr>>,
+    /// Indexed by [`PeerId`].
+    candidates: Vec<Candidate>,
+    /// Where new connections go, and since when. Staying there lets them share links.
+    primary: Option<(PeerId, Instant)>,
+    node_count: u32,
+}
+
+impl Directory {
+    /// Replaces the configured gateways. Returns the new candidates, which may reuse the IDs of
+    /// unlisted ones that have no connections.
+    pub(super) fn set_entries(
+        &mut self,
+        entries: Vec<Vec<SocketAddr>>,
+        has_connections: impl Fn(PeerId) -> bool,
+    ) -> Gateways {
+        self.entries = entries;
+        for candidate in &mut self.candidates {
+            candidate.rank = None;
+        }
+        self.update_candidates(has_connections)
+    }
+
+    /// Like `set_entries`, for a DNS answer. Since that may be wrong, a verified address that it lacks
+    /// stays while it has connections, or no address of the answer is verified.
+    pub(super) fn set_addresses(
+        &mut self,
+        entry_index: usize,
+        addresses: Vec<SocketAddr>,
+        has_connections: impl Fn(PeerId) -> bool,
+    ) -> Gateways {
+        if let Some(entry) = self.entries.get_mut(entry_index) {
+            *entry = addresses;
+        }
+        self.update_candidates(has_connections)
+    }
+
+    fn update_candidates(&mut self, has_connections: impl Fn(PeerId) -> bool) -> Gateways {
+        let mut listed = Vec::new();
+        for (entry_index, addresses) in self.entries.iter().enumerate() {
+            let ranks = (0..).map(|index| (entry_index, index));
+            listed.extend(addresses.iter().copied().zip(ranks));
+        }
+        for gateway in self.list_ids() {
+            let Candidate { address, rank, .. } = self.candidates[gateway];
+            let is_retained = |(entry_index, _): &Rank| {
+                let mut answer = self.entries[*entry_index].iter();
+                self.is_verified(address)
+                    && (has_connections(gateway) || !answer.any(|other| self.is_verified(*other)))
+            };
+            let listing = listed.iter().find(|(other, _)| *other == address);
+            self.candidates[gateway].rank =
+                listing.map(|(_, rank)| *rank).or(rank.filter(is_retained));
+        }
+        let mut added = Gateways::new();
+        for (address, rank) in listed {
+            if self.find_candidate(address).is_some() {
+                continue;
+            }
+            let candidate = Candidate {
+                address,
+                rank: Some(rank),
+                node: self.create_node(),
+                instance: None,
+                handshakes: SmallVec::new(),
+                avoid_until: Instant::ZERO,
+                is_unanswered: false,
+            };
+            let is_free = |id: &PeerId| !self.is_dialable(*id) && !has_connections(*id);
+            let gateway = self.list_ids().find(is_free);
+            added.push(gateway.unwrap_or(self.candidates.len()));
+            match gateway {
+                Some(gateway) => self.candidates[gateway] = candidate,
+                None => self.candidates.push(candidate),
+            }
+        }
+        added
+    }
+
+    fn create_node(&mut self) -> GatewayId {
+        self.node_count = self.node_count.wrapping_add(1);
+        GatewayId(self.node_count)
+    }
+
+    fn find_candidate(&self, address: SocketAddr) -> Option<PeerId> {
+        self.list_ids()
+            .find(|gateway| self.candidates[*gateway].address == address)
+    }
+
+    fn is_verified(&self, address: SocketAddr) -> bool {
+        self.find_candidate(address)
+            .is_some_and(|gateway| !self.candidates[gateway].handshakes.is_empty())
+    }
+
+    fn is_dialable(&self, gateway: PeerId) -> bool {
+        self.candidates[gateway].rank.is_some() || self.primary() == Some(gateway)
+    }
+
+    /// The candidates of the node of `gateway`, itself first.
+    fn list_aliases(&self, gateway: PeerId) -> impl Iterator<Item = &Candidate> + Clone {
+        let others = self
+            .list_ids()
+            .filter(move |other| *other != gateway && self.is_same_node(*other, gateway));
+        std::iter::once(gateway)
+            .chain(others)
+            .map(|id| &self.candidates[id])
+    }
+
+    pub(super) fn list_ids(&self) -> std::ops::Range<PeerId> {
+        0..self.candidates.len()
+    }
+
+    /// The addresses of each configured gateway, followed by those that a DNS answer has not replaced.
+    pub(super) fn list_addresses(&self) -> Vec<Vec<SocketAddr>> {
+        let mut entries = self.entries.clone();
+        for candidate in &self.candidates {
+            if let Some((index, _)) = candidate.rank
+                && !entries[index].contains(&candidate.address)
+            {
+                entries[index].push(candidate.address);
+            }
+        }
+        entries
+    }
+
+    pub(super) fn get_node(&self, gateway: PeerId) -> GatewayId {
+        self.candidates[gateway].node
+    }
+
+    pub(super) fn is_same_node(&self, left: PeerId, right: PeerId) -> bool {
+        self.get_node(left) == self.get_node(right)
+    }
+
+    /// The rank of the node's best address.
+    pub(super) fn get_rank(&self, gateway: PeerId) -> Rank {
+        let ranks = self.list_aliases(gateway).filter_map(|alias| alias.rank);
+        ranks.min().unwrap_or(UNLISTED_RANK)
+    }
+
+    /// `None` if no configured gateway has an address of the node.
+    pub(super) fn find_entry_index(&self, gateway: PeerId) -> Option<usize> {
+        self.list_aliases(gateway)
+            .find_map(|alias| Some(alias.rank?.0))
+    }
+
+    pub(super) fn primary(&self) -> Option<PeerId> {
+        self.primary.map(|(gateway, _)| gateway)
+    }
+
+    pub(super) fn is_primary_node(&self, gateway: PeerId) -> bool {
+        self.primary()
+            .is_some_and(|primary| self.is_same_node(primary, gateway))
+    }
+
+    pub(super) fn set_primary(&mut self, now: Instant, gateway: PeerId) {
+        if self.primary() != Some(gateway) {
+            tracing::debug!(address = %self.candidates[gateway].address, "primary gateway changed");
+            self.primary = Some((gateway, now));
+        }
+    }
+
+    /// When the primary gateway, or its process, last changed.
+    pub(super) fn get_primary_change_time(&self) -> Instant {
+        self.primary.map_or(Instant::ZERO, |(gateway, time)| {
+            let instance = self.candidates[gateway].instance;
+            instance.map_or(time, |(_, start)| start.max(time))
+        })
+    }
+
+    pub(super) fn has_primary_changed_after(&self, time: Instant) -> bool {
+        self.primary.is_some_and(|(_, start)| start > time)
+    }
+
+    pub(super) fn avoid_node(&mut self, now: Instant, gateway: PeerId) {
+        self.candidates[gateway].avoid_until = now + AVOIDANCE_PERIOD;
+    }
+
+    pub(super) fn is_avoided(&self, now: Instant, gateway: PeerId) -> bool {
+        self.find_entry_index(gateway).is_none()
+            || self
+                .list_aliases(gateway)
+                .any(|alias| alias.avoid_until > now)
+    }
+
+    pub(super) fn mark_unanswered(&mut self, gateways: impl Iterator<Item = PeerId>) {
+        gateways.for_each(|gateway| self.candidates[gateway].is_unanswered = true);
+    }
+
+    /// Starts the next round once each of `gateways` is marked as unanswered.
+    pub(super) fn restart_round(&mut self, gateways: &[PeerId]) {
+        if gateways.iter().all(|id| self.candidates[*id].is_unanswered) {
+            for gateway in gateways {
+                self.candidates[*gateway].is_unanswered = false;
+            }
+        }
+    }
+
+    /// The order in which a dial tries the candidates. `standby` is known to be alive.
+    pub(super) fn order_gateways(&self, now: Instant, standby: Option<PeerId>) -> Gateways {
+        let mut order: Gateways = self.list_ids().filter(|id| self.is_dialable(*id)).collect();
+        order.sort_by_key(|&gateway| {
+            (
+                self.is_avoided(now, gateway),
+                Some(gateway) != self.primary(),
+                Some(gateway) != standby,
+                self.candidates[gateway].is_unanswered,
+                self.candidates[gateway].rank,
+            )
+        });
+        order
+    }
+
+    /// Records that a handshake over `route` has authenticated a gateway.
+    pub(super) fn record_handshake(&mut self, now: Instant, route: Route) {
+        if let Some(gateway) = self.find_candidate(route.remote) {
+            let candidate = &mut self.candidates[gateway];
+            candidate.is_unanswered = false;
+            let handshakes = &mut candidate.handshakes;
+            handshakes.retain(|(interface, _)| *interface != route.interface);
+            handshakes.push((route.interface, now));
+        }
+    }
+
+    pub(super) fn get_instance(&self, gateway: PeerId) -> Option<u64> {
+        Some(self.candidates[gateway].instance?.0)
+    }
+
+    /// Records the instance that a connection to `gateway` has named.
+    pub(super) fn identify_node(&mut self, now: Instant, gateway: PeerId, instance: u64) {
+        if self.get_instance(gateway) == Some(instance) {
+            return;
+        }
+        let alias = self
+            .list_ids()
+            .find(|other| self.get_instance(*other) == Some(instance));
+        self.candidates[gateway].node = match alias {
+            Some(alias) => self.get_node(alias),
+            // The node's other addresses have to name the new instance themselves.
+            None if self.list_aliases(gateway).count() > 1 => self.create_node(),
+            None => self.get_node(gateway),
+        };
+        self.candidates[gateway].instance = Some((instance, now));
+    }
+
+    /// The address at which `interface` reaches the node of `gateway`. A working address stays, and a
+    /// failed one is replaced only by one that the interface has verified since the failure.
+    pub(super) fn select_address(
+        &self,
+        gateway: PeerId,
+        interface: InterfaceId,
+        families: Families,
+        current: Option<CurrentAddress>,
+    ) -> Option<SocketAddr> {
+        let mut reachable = self
+            .list_aliases(gateway)
+            .filter(|alias| families.can_reach(alias.address));
+        let Some(current) = current.filter(|current| families.can_reach(current.address)) else {
+            return reachable.next().map(|alias| alias.address);
+        };
+        let replacement = current.failure_time.and_then(|failure_time| {
+            let is_recent = |&(other, time): &_| other == interface && time > failure_time;
+            reachable.find(|alias| alias.handshakes.iter().any(is_recent))
+        });
+        Some(replacement.map_or(current.address, |alias| alias.address))
+    }
+
+    /// The candidates in `families`, other than at `excluded`, that are or may be the node of `gateway`.
+    pub(super) fn list_possible_aliases(
+        &self,
+        gateway: PeerId,
+        families: Families,
+        excluded: Option<SocketAddr>,
+    ) -> Gateways {
+        let Some((_, start)) = self.candidates[gateway].instance else {
+            return Gateways::new();
+        };
+        let is_possible = |other: &PeerId| {
+            let candidate = &self.candidates[*other];
+            let is_identified = candidate.handshakes.iter().any(|(_, time)| *time >= start);
+            candidate.rank.is_some()
+                && families.can_reach(candidate.address)
+                && Some(candidate.address) != excluded
+                && (self.is_same_node(gateway, *other) || !is_identified)
+        };
+        self.list_ids().filter(is_possible).collect()
+    }
+}

@@ -1,0 +1,184 @@
+//! Telling a failed gateway from a loss of coverage.
+//!
+//! Both look like silence on every link. A gateway has failed only if another one keeps answering on
+//! an interface on which it does not. The standby connection gives that evidence about the primary
+//! gateway, and the primary gateway gives it about the standby.
+
+mod evidence;
+mod search;
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tracing::debug;
+
+use self::evidence::{Evidence, SLOT_DURATION};
+pub(super) use self::search::Search;
+use super::Core;
+use super::client::Client;
+use super::directory::Gateways;
+use crate::link::{Link, LinkId, Links, PeerId};
+use crate::{ConnectionError, Instant, InterfaceId};
+
+/// How long the other gateway must answer. It is longer than any pause that a live node may make.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A gateway answers if its latest round trip has started this recently, apart from two RTTs.
+const MAX_ANSWER_AGE: Duration = Duration::from_millis(700);
+/// For another gateway's failed link, on an interface that has probably lost coverage.
+const OUTAGE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Watches a gateway to which no regular link works.
+pub(super) struct FailoverMonitor {
+    start_time: Instant,
+    /// For each interface on which the gateway is compared with the others.
+    evidence: Vec<Option<Evidence>>,
+}
+
+/// What one comparison of a gateway with the others has found.
+#[derive(Default)]
+struct Comparison {
+    /// Another gateway's link works, so both are being probed in each slot.
+    is_probing: bool,
+    has_answer: bool,
+    /// The gateway whose answers are conclusive.
+    successor: Option<PeerId>,
+}
+
+impl FailoverMonitor {
+    /// Whether no backup link has received a packet since the regular ones failed.
+    pub(super) fn is_silent(&self, links: &Links, gateway: PeerId) -> bool {
+        !links
+            .list_peer_links(gateway)
+            .any(|link| link.is_working() && get_last_activity(link) > self.start_time)
+    }
+}
+
+/// When the gateway sent the latest packet that has arrived on `link`. A satellite link still delivers
+/// packets after the others have fallen silent.
+fn get_last_activity(link: &Link) -> Instant {
+    let last_answer = link.last_answer_time().unwrap_or_default();
+    link.health.last_received().max(last_answer) - link.rtt.min() / 2
+}
+
+/// Asks for a probe on `link` unless one was sent since `time`.
+fn request_probe(links: &mut Links, link: LinkId, time: Instant) {
+    links[link].health.request_probe(time);
+    links.mark_ready(link);
+}
+
+impl Client {
+    /// Returns when it is next needed.
+    pub(super) fn advance_monitors(&mut self, core: &mut Core) -> Instant {
+        let now = core.shared.now;
+        let (mut deadline, mut needs_search) = (Instant::NEVER, false);
+        for gateway in self.directory.list_ids() {
+            let monitor = self.gateways[gateway].monitor.take();
+            let is_in_use = core.list_members(gateway).any(|connection| {
+                connection.registration.is_held || connection.registration.is_standby
+            });
+            if !is_in_use || core.has_regular_link(gateway) {
+                continue;
+            }
+            let mut monitor = monitor.unwrap_or_else(|| FailoverMonitor {
+                start_time: now,
+                evidence: self.config.interfaces.iter().map(|_| None).collect(),
+            });
+            let comparison = self.compare_gateways(core, gateway, &mut monitor);
+            if let Some(successor) = comparison.successor {
+                self.leave_gateway(core, gateway, successor);
+                monitor.evidence.fill_with(|| None);
+            }
+            needs_search |=
+                !comparison.has_answer && monitor.is_silent(&core.shared.links, gateway);
+            deadline = deadline.min(match comparison.is_probing {
+                true => now + SLOT_DURATION / 4,
+                false => now + OUTAGE_PROBE_INTERVAL / 2,
+            });
+            self.gateways[gateway].monitor = Some(monitor);
+        }
+        deadline.min(self.advance_search(core, needs_search))
+    }
+
+    /// Probes `gateway` and the others on each interface on which it does not work, and records the answers.
+    fn compare_gateways(
+        &self,
+        core: &mut Core,
+        gateway: PeerId,
+        monitor: &mut FailoverMonitor,
+    ) -> Comparison {
+        let connected: Gateways = (self.directory.list_ids())
+            .filter(|other| !self.directory.is_same_node(*other, gateway))
+            .filter(|other| core.has_established_member(*other))
+            .collect();
+        let (now, links) = (core.shared.now, &mut core.shared.links);
+        let has_backup = links.list_peer_links(gateway).any(Link::is_working);
+        let last_activity = links.list_peer_links(gateway).map(get_last_activity).max();
+        let mut comparison = Comparison::default();
+        for (index, evidence) in monitor.evidence.iter_mut().enumerate() {
+            let interface = InterfaceId(index as u16);
+            let own = links.find_on_interface(gateway, interface);
+            if has_backup && self.config.interfaces[index].backup {
+                own.inspect(|own| request_probe(links, *own, monitor.start_time));
+                *evidence = None;
+                continue;
+            }
+            let evidence = evidence.get_or_insert_with(|| Evidence::new(now));
+            let others: SmallVec<[LinkId; 2]> = (connected.iter())
+                .filter_map(|other| links.find_on_interface(*other, interface))
+                .filter(|other| !links[*other].members.is_empty())
+                .collect();
+            for other in others {
+                if !links[other].is_working() {
+                    request_probe(links, other, now - OUTAGE_PROBE_INTERVAL);
+                    continue;
+                }
+                for link in own.into_iter().chain([other]) {
+                    request_probe(links, link, evidence.get_slot_start(now));
+                }
+                let other = &links[other];
+                let (answer, rtt) = (other.health.latest_round_trip(), other.rtt.smoothed());
+                evidence.record_answer(answer);
+                comparison.is_probing = true;
+                comparison.has_answer |=
+                    answer >= monitor.start_time && now - answer < MAX_ANSWER_AGE + 2 * rtt;
+                // A gateway whose packets arrive is alive, and may only be validating a new address.
+                let is_heard = last_activity > evidence.first_answer();
+                let timeout = FAILURE_TIMEOUT.max(FAILURE_TIMEOUT / 2 + 4 * rtt);
+                if evidence.is_conclusive(timeout * (1 + u32::from(is_heard))) {
+                    comparison.successor = Some(other.peer);
+                }
+            }
+        }
+        comparison
+    }
+
+    /// Fails the connections to `gateway`. One that a backup link still carries is asked to move instead.
+    fn leave_gateway(&mut self, core: &mut Core, gateway: PeerId, successor: PeerId) {
+        debug!(gateway, successor, "gateway failed");
+        let now = core.shared.now;
+        self.directory.avoid_node(now, gateway);
+        if self.directory.is_primary_node(gateway) {
+            self.change_primary(core, successor);
+        }
+        let mut abandoned = Vec::new();
+        for handle in core.list_member_handles(gateway) {
+            let Some(connection) = core.connections.modify(handle) else {
+                continue;
+            };
+            let class = connection.default_class();
+            let is_carried = (core.shared.links.list_peer_links(gateway))
+                .any(|link| link.is_working() && link.policy.classes.contains(class))
+                && (core.shared.links.list_peer_links(gateway))
+                    .any(|link| now - get_last_activity(link) < FAILURE_TIMEOUT);
+            if !connection.is_established() {
+                connection.close(&mut core.shared, ConnectionError::ConnectTimeout);
+            } else if is_carried && connection.registration.is_in_service() {
+                connection.report_draining(&mut core.shared);
+            } else {
+                connection.close(&mut core.shared, ConnectionError::GatewayFailed);
+                abandoned.push(handle);
+            }
+        }
+        self.notify_of_abandonment(core, gateway, &abandoned);
+    }
+}

@@ -1,0 +1,70 @@
+//! Looking for any gateway while none answers.
+//!
+//! The cause is nearly always a loss of coverage, and a modem without coverage may queue the Initial
+//! packets in front of the data. The search therefore sends few, in rounds.
+
+use std::time::Duration;
+
+use crate::endpoint::Core;
+use crate::endpoint::client::Client;
+use crate::endpoint::dial::{Purpose, Targets};
+use crate::{Class, DialId, Instant};
+
+/// How long the standby connection has to answer before the first round.
+const STANDBY_TIMEOUT: Duration = Duration::from_millis(400);
+const ROUND_DURATION: Duration = Duration::from_secs(3);
+const ROUND_DELAY: Duration = Duration::from_secs(4);
+/// A failed link that drains its queue ends a search with each packet, and each next one would dial.
+const RESTART_DELAY: Duration = Duration::from_millis(200);
+/// A gateway that has lost its secret cannot send stateless resets, and only a new connection to it
+/// reveals that. Shorter outages cost the connected gateways no handshakes.
+const CONNECTED_GATEWAY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(in crate::endpoint) struct Search {
+    /// `None` while a gateway answers.
+    start_time: Option<Instant>,
+    dial: Option<DialId>,
+    next_round_time: Instant,
+}
+
+impl Search {
+    /// Whether the gateways that have connections are dialled too.
+    pub(in crate::endpoint) fn includes_connected_gateways(&self, now: Instant) -> bool {
+        self.start_time
+            .is_some_and(|start| now - start >= CONNECTED_GATEWAY_DELAY)
+    }
+}
+
+impl Client {
+    /// Returns when it is next needed.
+    pub(super) fn advance_search(&mut self, core: &mut Core, is_needed: bool) -> Instant {
+        let (now, search) = (core.shared.now, &mut self.search);
+        search.dial.take_if(|dial| !self.dials.is_active(*dial));
+        if !is_needed {
+            if let Some(dial) = search.dial {
+                // What has answered may be the handshake of the gateway's replacement.
+                if search.includes_connected_gateways(now) && self.dials.is_answered(core, dial) {
+                    return now + RESTART_DELAY;
+                }
+                self.dials.cancel(core, dial);
+            }
+            if search.start_time.take().is_some() {
+                search.next_round_time = now + RESTART_DELAY;
+            }
+            return Instant::NEVER;
+        }
+        if search.start_time.is_none() && self.standby.gateway().is_some() {
+            search.next_round_time = now + STANDBY_TIMEOUT;
+        }
+        search.start_time.get_or_insert(now);
+        if search.dial.is_none() && search.next_round_time <= now {
+            let (end, purpose) = (now + ROUND_DURATION, Purpose::Search);
+            search.dial = Some(self.dials.add(Class::Realtime, end, purpose, Targets::All));
+        }
+        if search.dial.is_some() {
+            search.next_round_time = now + ROUND_DELAY;
+        }
+        search.next_round_time
+    }
+}

@@ -1,0 +1,173 @@
+//! The links between a client's interfaces and one gateway, and how often each is probed.
+
+use std::time::Duration;
+
+use super::Core;
+use super::client::Client;
+use super::directory::CurrentAddress;
+use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, Links, PeerId, ProbeRole};
+use crate::{ConnectionError, InterfaceConfig, InterfaceId, Route};
+
+/// A backup link that is this much faster than the regular ones is probed like them: their failure
+/// would be noticed too late for the bound that its own RTT sets.
+const STANDBY_RTT_MARGIN: Duration = Duration::from_millis(150);
+const FAST_BACKUP_RTT: Duration = Duration::from_millis(200);
+
+impl Client {
+    /// The route from `interface` to `gateway`, if the interface is up and has the family of one of the
+    /// node's addresses.
+    pub(super) fn find_route(
+        &self,
+        links: &Links,
+        gateway: PeerId,
+        interface: InterfaceId,
+    ) -> Option<Route> {
+        let families = self.interfaces[usize::from(interface.0)].families?;
+        let link = links.find_on_interface(gateway, interface);
+        let current = link.map(|link| &links[link]).map(|link| CurrentAddress {
+            address: link.route.remote,
+            failure_time: (!link.is_working()).then(|| link.health.unhealthy_since()),
+        });
+        Some(Route {
+            interface,
+            local_ip: None,
+            remote: (self.directory).select_address(gateway, interface, families, current)?,
+        })
+    }
+
+    pub(super) fn list_interfaces(&self) -> impl Iterator<Item = (InterfaceId, InterfaceConfig)> {
+        (0..)
+            .map(InterfaceId)
+            .zip(self.config.interfaces.iter().copied())
+    }
+
+    /// Gives a gateway that has connections one link for each interface that is up, and no others.
+    pub(super) fn synchronize_links(
+        &mut self,
+        core: &mut Core,
+        gateway: PeerId,
+        restarted: Option<InterfaceId>,
+    ) {
+        let members = core.list_member_handles(gateway);
+        let shared = &mut core.shared;
+        let routes: Vec<Route> = self
+            .list_interfaces()
+            .filter(|_| !members.is_empty())
+            .filter_map(|(interface, _)| self.find_route(&shared.links, gateway, interface))
+            .collect();
+        let is_obsolete =
+            |route: Route| !routes.contains(&route) || Some(route.interface) == restarted;
+        for link in shared.links.peers[gateway].links.clone() {
+            if is_obsolete(shared.links[link].route) {
+                shared.links.shut_down(link);
+            }
+        }
+        for route in routes.iter().copied() {
+            if shared.links.find(gateway, route).is_none() {
+                let mut link = Link::new(
+                    shared.now,
+                    gateway,
+                    route,
+                    shared.config.congestion,
+                    ProbeRole::Client,
+                );
+                link.policy = self.config.interfaces[usize::from(route.interface.0)];
+                let link = shared.links.insert(link);
+                shared.links.peers[gateway].links.push(link);
+                shared.links.mark_changed(link);
+            }
+        }
+        for handle in members {
+            let Some(connection) = core.connections.modify(handle) else {
+                continue;
+            };
+            connection.request_path_review();
+            connection.cancel_migrations(shared, is_obsolete);
+            if connection
+                .handshake()
+                .is_some_and(|handshake| is_obsolete(handshake.route))
+            {
+                connection.close(shared, ConnectionError::ConnectTimeout);
+            }
+        }
+        self.assign_probe_roles(core, gateway);
+    }
+
+    /// Follows a change of any of a gateway's links, or of its use.
+    pub(super) fn assign_probe_roles(&mut self, core: &mut Core, gateway: PeerId) {
+        self.request_advance();
+        if self.directory.primary() == Some(gateway) || core.has_member_in_service(gateway) {
+            assign_active_roles(core, gateway);
+        } else {
+            assign_standby_gateway_roles(core, gateway);
+        }
+    }
+}
+
+/// No flow waits for these links. The failover monitor asks for more probes when it needs them.
+fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
+    let has_regular_link = core.has_regular_link(gateway);
+    let links = &mut core.shared.links;
+    for id in links.peers[gateway].links.clone() {
+        let role = match (links[id].policy.backup, has_regular_link) {
+            (false, _) => ProbeRole::StandbyGateway,
+            (true, false) => ProbeRole::Standby,
+            (true, true) => ProbeRole::StandbyGatewayBackup,
+        };
+        if std::mem::replace(&mut links[id].probe_role, role) != role {
+            links.mark_ready(id);
+        }
+    }
+}
+
+fn assign_active_roles(core: &mut Core, gateway: PeerId) {
+    let shared = &mut core.shared;
+    let ids = shared.links.peers[gateway].links.clone();
+    let regular = ids.iter().map(|id| &shared.links[*id]).filter(|link| {
+        !link.policy.backup && link.is_working() && !link.is_slow_and_silent(shared.now)
+    });
+    // The minimum takes up to 20 s to follow a longer route.
+    let regular_rtt = regular.map(Link::get_current_rtt).min();
+    let is_primary = |link: &Link| {
+        link.policy == InterfaceConfig::default() && link.health.state() == LinkHealth::Healthy
+    };
+    let candidates = ids.iter().filter(|id| is_primary(&shared.links[**id]));
+    let primary = candidates
+        .map(|id| {
+            let link = &shared.links[*id];
+            let rtt = link.get_current_rtt().saturating_sub(STANDBY_RTT_MARGIN);
+            (rtt.max(link.rtt.min()), *id)
+        })
+        .min();
+    for id in ids {
+        let link = &mut shared.links[id];
+        let is_covered = |rtt: Duration| {
+            link.health.state() != LinkHealth::Unproven
+                && rtt <= link.rtt.min() + STANDBY_RTT_MARGIN
+        };
+        let role = if link.policy.backup && regular_rtt.is_some_and(is_covered) {
+            ProbeRole::Standby
+        } else if primary.is_some_and(|primary| primary.1 != id && primary < (link.rtt.min(), id)) {
+            ProbeRole::Secondary
+        } else if regular_rtt.is_none() {
+            ProbeRole::Stalled
+        } else {
+            ProbeRole::Client
+        };
+        // A fast backup sets a bound that leaves no time to find a rebinding after the decision.
+        if role == ProbeRole::Standby && primary.is_none() && link.rtt.min() < FAST_BACKUP_RTT {
+            link.health
+                .request_probe(shared.now - BACKUP_PROBE_INTERVAL);
+            shared.links.mark_ready(id);
+        }
+        let previous = std::mem::replace(&mut shared.links[id].probe_role, role);
+        if previous != role {
+            shared.links.mark_ready(id);
+        }
+        if previous != role && previous == ProbeRole::Standby {
+            shared.links[id].health.start_verification(shared.now);
+            // Its paths may have announcements to catch up on.
+            shared.links.mark_changed(id);
+        }
+    }
+}

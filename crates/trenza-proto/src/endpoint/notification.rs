@@ -1,0 +1,141 @@
+//! Telling a gateway that its connections from this client have ended, by connecting to it once.
+//!
+//! They would otherwise stay open until their idle timeout, since silence closes nothing. That concerns
+//! the connections of an earlier process, on any gateway, and those that the client has abandoned on
+//! a gateway that it could not reach. In both cases the new connection names a new instance, and the
+//! gateway fails the connections that no longer answer.
+
+use std::time::Duration;
+
+use super::Core;
+use super::client::Client;
+use super::dial::{Purpose, Targets};
+use crate::link::{BASE_MTU, PeerId};
+use crate::{Class, ConnectionHandle, Instant, InterfaceId, Route};
+
+/// Lets the application's first dials go ahead. It adds to the time until a crash is reported.
+const FIRST_DELAY: Duration = Duration::from_secs(1);
+const ATTEMPT_DURATION: Duration = Duration::from_secs(3);
+/// A gateway that stays silent while another answers is probably down, and has no connections to fail.
+const START_ATTEMPT_COUNT: u32 = 5;
+
+/// Present until the gateway has acknowledged INSTANCE.
+pub(super) struct Notification {
+    remaining_count: u32,
+    /// `None` while no gateway answers.
+    next_time: Option<Instant>,
+    /// The CONNECTION_CLOSE packets of abandoned connections, which may be repeated unchanged
+    /// (RFC 9000 section 10.2.1). They end the connections seconds before the new instance does.
+    close_packets: Vec<(Route, Vec<u8>)>,
+}
+
+impl Notification {
+    pub(super) fn for_start() -> Self {
+        Self {
+            remaining_count: START_ATTEMPT_COUNT,
+            next_time: None,
+            close_packets: Vec::new(),
+        }
+    }
+
+    /// `interface` has a new address, from which the packets' IDs must not be used (RFC 9000 section 9.5).
+    pub(super) fn remove_close_packets(&mut self, interface: InterfaceId) {
+        self.close_packets
+            .retain(|(route, _)| route.interface != interface);
+    }
+
+    pub(super) fn send_close_packets(&self, core: &mut Core, is_usable: impl Fn(Route) -> bool) {
+        for (route, packet) in &self.close_packets {
+            if is_usable(*route) {
+                core.responses.push(*route, |buffer| {
+                    buffer[..packet.len()].copy_from_slice(packet);
+                    packet.len()
+                });
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Returns when it is next needed.
+    pub(super) fn advance_notifications(&mut self, core: &Core) -> Instant {
+        let (now, is_online) = (core.shared.now, self.find_answering_primary(core).is_some());
+        let mut deadline = Instant::NEVER;
+        for (id, gateway) in self.gateways.iter_mut().enumerate() {
+            let Some(notification) = &mut gateway.notification else {
+                continue;
+            };
+            // A connection that exists for another reason names the instance too.
+            if !is_online || core.has_established_member(id) {
+                notification.next_time = None;
+                continue;
+            }
+            let next_time = notification.next_time.get_or_insert(now + FIRST_DELAY);
+            if *next_time <= now {
+                if notification.remaining_count == 0 {
+                    gateway.notification = None;
+                    continue;
+                }
+                notification.remaining_count -= 1;
+                *next_time = now + ATTEMPT_DURATION;
+                let (purpose, targets) = (Purpose::Notification, Targets::Only([id][..].into()));
+                (self.dials).add(Class::Standard, *next_time, purpose, targets);
+            }
+            deadline = deadline.min(*next_time);
+        }
+        deadline
+    }
+
+    /// Sends the closes of the connections `abandoned`, and keeps notifying `gateway` for as long as
+    /// it may keep them.
+    pub(super) fn notify_of_abandonment(
+        &mut self,
+        core: &mut Core,
+        gateway: PeerId,
+        abandoned: &[ConnectionHandle],
+    ) {
+        if abandoned.is_empty() {
+            return;
+        }
+        if !core.has_established_member(gateway) {
+            core.shared.links.peers[gateway].abandonment_count += 1;
+        }
+        let idle_timeout = core.shared.config.idle_timeout;
+        let mut notification = Notification {
+            remaining_count: idle_timeout.div_duration_f32(ATTEMPT_DURATION).ceil() as u32,
+            ..Notification::for_start()
+        };
+        let mut buffer = [0; BASE_MTU as usize];
+        for handle in abandoned {
+            while let Some(transmit) = (core.connections.modify(*handle))
+                .and_then(|connection| connection.write_urgent(&mut core.shared, &mut buffer))
+            {
+                let packet = buffer[..transmit.length].to_vec();
+                notification.close_packets.push((transmit.route, packet));
+            }
+        }
+        self.send_close_packets(core, &notification);
+        let earlier = self.gateways[gateway].notification.take();
+        (notification.close_packets).extend(earlier.into_iter().flat_map(|old| old.close_packets));
+        self.gateways[gateway].notification = Some(notification);
+    }
+
+    /// `gateway` has acknowledged INSTANCE.
+    pub(super) fn complete_notification(&mut self, core: &mut Core, gateway: PeerId) {
+        if let Some(notification) = self.gateways[gateway].notification.take() {
+            self.send_close_packets(core, &notification);
+            self.standby.reset_backoff();
+        }
+    }
+
+    /// A backup link carries the packets only if no regular link works.
+    fn send_close_packets(&self, core: &mut Core, notification: &Notification) {
+        let has_regular_link = self
+            .directory
+            .list_ids()
+            .any(|id| core.has_regular_link(id));
+        notification.send_close_packets(core, |route| {
+            !has_regular_link || !self.config.interfaces[usize::from(route.interface.0)].backup
+        });
+    }
+}

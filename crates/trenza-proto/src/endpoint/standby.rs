@@ -1,0 +1,225 @@
+//! The standby connection: one established `realtime` connection to the best gateway but the primary.
+//!
+//! The application may send on it. It is also the evidence that tells a failed gateway from a loss of
+//! coverage, and the first step of a move to a better-ranked gateway. A client without `realtime`
+//! connections has one only for these two uses, which saves the gateways its memory.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use super::client::Client;
+use super::dial::{Purpose, Targets};
+use super::directory::Gateways;
+use super::{Core, Endpoint, Role};
+use crate::link::PeerId;
+use crate::{Class, ConnectionHandle, DialId, Instant};
+
+pub(super) const STANDBY_DIAL_DURATION: Duration = Duration::from_secs(3);
+/// The delay between two dials is this fraction of the time without a lasting standby, within the range.
+const REDIAL_DIVISOR: u32 = 16;
+const REDIAL_DELAY: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(60);
+/// The delay is this many times longer if the Initial packets would use a backup link.
+const BACKUP_REDIAL_FACTOR: u32 = 16;
+/// A standby connection that has lasted this long resets the delay.
+const STABLE_DURATION: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+struct Established {
+    handle: ConnectionHandle,
+    gateway: PeerId,
+    start_time: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Standby {
+    current: Option<Established>,
+    dial: Option<DialId>,
+    last_dial_end: Instant,
+    /// When the first dial since the last stable standby connection started.
+    first_dial_time: Option<Instant>,
+    /// The calls of [`Endpoint::connect_standby`] that wait for their result.
+    requests: VecDeque<DialId>,
+    /// The open connections that the application has dialled as `realtime`.
+    realtime_connections: Vec<ConnectionHandle>,
+}
+
+impl Standby {
+    pub(super) fn gateway(&self) -> Option<PeerId> {
+        self.current.map(|current| current.gateway)
+    }
+
+    pub(super) fn cancel_request(&mut self, id: DialId) {
+        self.requests.retain(|request| *request != id);
+    }
+
+    pub(super) fn add_realtime_connection(&mut self, handle: ConnectionHandle) {
+        self.realtime_connections.push(handle);
+    }
+
+    pub(super) fn on_connection_closed(&mut self, handle: ConnectionHandle) {
+        self.realtime_connections.retain(|other| *other != handle);
+    }
+
+    /// Another gateway may be reachable now.
+    pub(super) fn reset_backoff(&mut self) {
+        self.first_dial_time = None;
+    }
+
+    fn get_next_dial_time(&self, has_regular_link: bool) -> Instant {
+        let Some(first_dial_time) = self.first_dial_time else {
+            return Instant::ZERO;
+        };
+        let delay = ((self.last_dial_end - first_dial_time) / REDIAL_DIVISOR)
+            .clamp(*REDIAL_DELAY.start(), *REDIAL_DELAY.end());
+        match has_regular_link {
+            true => self.last_dial_end + delay,
+            false => self.last_dial_end + delay * BACKUP_REDIAL_FACTOR,
+        }
+    }
+}
+
+impl Client {
+    /// Returns when it is next needed.
+    pub(super) fn advance_standby(&mut self, core: &mut Core) -> Instant {
+        let (now, standby) = (core.shared.now, &mut self.standby);
+        if (standby.dial.take_if(|dial| !self.dials.is_active(*dial))).is_some() {
+            standby.last_dial_end = now;
+        }
+        let is_required = !standby.requests.is_empty() || !standby.realtime_connections.is_empty();
+        if !self.is_standby_useful(core, is_required) {
+            self.retire_standby(core);
+        }
+        if let Some(current) = self.standby.current {
+            if let Some(&request) = self.standby.requests.front()
+                && let Some(connection) = core.connections.modify(current.handle)
+                && !connection.registration.is_held
+            {
+                self.standby.requests.pop_front();
+                connection.pass_to_application(&mut core.shared, request);
+            }
+            return Instant::NEVER;
+        }
+        // The application's own `realtime` handshakes go first.
+        let may_dial =
+            is_required && self.standby.dial.is_none() && !self.dials.has_realtime_dials();
+        let Some(primary) = self.find_answering_primary(core).filter(|_| may_dial) else {
+            return Instant::NEVER;
+        };
+        let dial_time = (self.standby).get_next_dial_time(core.has_regular_link(primary));
+        if dial_time > now {
+            return dial_time;
+        }
+        self.dial_standby(now, self.list_standby_candidates(now));
+        Instant::NEVER
+    }
+
+    fn is_standby_useful(&self, core: &Core, is_required: bool) -> bool {
+        self.standby.current.is_some_and(|current| {
+            core.connections.get(current.handle).is_some_and(|standby| {
+                let is_needed = is_required
+                    || standby.registration.is_held
+                    || self.rebalancing.is_deciding()
+                    || self.needs_failover_evidence(current.gateway);
+                is_needed
+                    && standby.is_established()
+                    && !standby.is_draining()
+                    && !standby.registration.is_outdated
+                    && !self.directory.is_primary_node(current.gateway)
+                    && self.directory.find_entry_index(current.gateway).is_some()
+            })
+        })
+    }
+
+    /// Whether a gateway other than `source` is suspected.
+    pub(super) fn needs_failover_evidence(&self, source: PeerId) -> bool {
+        self.directory.list_ids().any(|gateway| {
+            self.gateways[gateway].monitor.is_some()
+                && !self.directory.is_same_node(gateway, source)
+        })
+    }
+
+    pub(super) fn list_standby_candidates(&self, now: Instant) -> Gateways {
+        let mut gateways = self.directory.order_gateways(now, None);
+        gateways.retain(|gateway| !self.directory.is_primary_node(*gateway));
+        gateways
+    }
+
+    /// The first of `gateways` that answers replaces the present standby.
+    pub(super) fn dial_standby(&mut self, now: Instant, gateways: Gateways) {
+        if self.standby.dial.is_none() && !gateways.is_empty() {
+            let (end, targets) = (now + STANDBY_DIAL_DURATION, Targets::Only(gateways));
+            let dial = (self.dials).add(Class::Realtime, end, Purpose::Standby, targets);
+            self.standby.dial = Some(dial);
+            self.standby.first_dial_time.get_or_insert(now);
+        }
+    }
+
+    pub(super) fn install_standby(
+        &mut self,
+        core: &mut Core,
+        handle: ConnectionHandle,
+        gateway: PeerId,
+    ) {
+        // A search may end at the primary gateway, and the standby on another one is then still good.
+        if self.directory.is_primary_node(gateway) {
+            return self.temporary.add_spare(core.shared.now, handle);
+        }
+        self.retire_standby(core);
+        if let Some(connection) = core.connections.modify(handle) {
+            connection.registration.is_standby = true;
+        }
+        self.standby.current = Some(Established {
+            handle,
+            gateway,
+            start_time: core.shared.now,
+        });
+    }
+
+    fn retire_standby(&mut self, core: &mut Core) {
+        let (now, Some(current)) = (core.shared.now, self.standby.current.take()) else {
+            return;
+        };
+        if now - current.start_time >= STABLE_DURATION {
+            self.standby.reset_backoff();
+        }
+        let connection = core.connections.modify(current.handle);
+        let Some(connection) = connection.filter(|connection| connection.is_established()) else {
+            return;
+        };
+        let is_promoted = self.directory.primary() == Some(current.gateway);
+        if is_promoted {
+            connection.leave_standby();
+        }
+        if connection.registration.is_held {
+            connection.report_draining(&mut core.shared);
+        } else if is_promoted {
+            self.temporary.add_spare(now, current.handle);
+        } else {
+            connection.close_by_application(&mut core.shared, 0, "");
+        }
+    }
+}
+
+impl Endpoint {
+    /// Client: asks for the standby connection, a `realtime` connection to another gateway than
+    /// [`connect`](Self::connect) uses. The result is an [`Event::Connected`](crate::Event::Connected),
+    /// once there is one that the application does not hold yet. The request has no timeout.
+    ///
+    /// The connection reports [`Draining`](crate::ConnectionEvent::Draining) when it stops being the
+    /// standby. The application then asks again, and releases it once its streams have moved.
+    ///
+    /// # Panics
+    ///
+    /// If the endpoint is a server.
+    pub fn connect_standby(&mut self, now: Instant) -> DialId {
+        self.core.shared.advance_time(now);
+        let Role::Client(client) = &mut self.role else {
+            panic!("connect_standby was called on a server endpoint")
+        };
+        let id = client.dials.create_id();
+        client.standby.requests.push_back(id);
+        client.request_advance();
+        id
+    }
+}

@@ -1,0 +1,138 @@
+//! Nodes with several addresses, names with several nodes, and lists that change.
+
+use std::time::Duration;
+
+use trenza_emulator::Direction;
+use trenza_proto::{Class, Families, InterfaceId};
+
+use crate::feed::{Feed, get_recovery_bound, run_feeds};
+use crate::network::{
+    Network, Setup, build_link, get_node_address, get_node_ipv6_address, milliseconds,
+};
+use crate::standby::{build_cluster, is_draining};
+
+/// Each node is listed twice, with an IPv4 and an IPv6 address. The last link has `families`.
+fn start_dual_stack_cluster(node_count: u8, link_count: u16, families: Families) -> Network {
+    let links = (0..link_count).map(|_| build_link(10_000, 40, 0.0));
+    let mut setup = Setup::new(links, node_count, 2);
+    let addresses = (0..node_count.into()).map(|node| vec![get_node_ipv6_address(node)]);
+    setup.client.gateways.extend(addresses);
+    let mut network = setup.start();
+    (network.client).set_interface(
+        network.instant(),
+        InterfaceId(link_count - 1),
+        Some(families),
+    );
+    network
+}
+
+#[test]
+fn links_of_different_families_reach_one_node() {
+    for (node_count, outage_s) in [(1, 0), (3, 0), (3, 40)] {
+        let families = Families {
+            ipv4: false,
+            ipv6: true,
+        };
+        let mut network = start_dual_stack_cluster(node_count, 2, families);
+        // The second round has to recognize the addresses of the restarted node anew.
+        for _ in 0..2 {
+            network.set_black_hole(1, true);
+            network.set_black_hole(0, false);
+            network.run_for(Duration::from_secs(10));
+            let pair = network.connect(Class::Realtime);
+            network.run_for(Duration::from_secs(outage_s));
+            network.set_black_hole(1, false);
+            network.run_for(Duration::from_secs(3 + outage_s));
+            network.set_black_hole(0, true);
+            let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+            let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(10));
+            assert!(
+                age < get_recovery_bound(40),
+                "{node_count} nodes, {outage_s} s: {age:?}"
+            );
+            network.restart_node(pair.server.node);
+        }
+    }
+}
+
+#[test]
+fn only_link_changes_to_the_node_s_other_address() {
+    let mut network = start_dual_stack_cluster(
+        1,
+        1,
+        Families {
+            ipv4: true,
+            ipv6: true,
+        },
+    );
+    let pair = network.connect(Class::Realtime);
+    network.run_for(Duration::from_secs(10));
+    network
+        .blocked_routes
+        .push((0, get_node_address(0), Direction::Uplink));
+    let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(10)) < get_recovery_bound(40));
+}
+
+#[test]
+fn every_address_of_one_name_is_a_candidate() {
+    let mut setup = build_cluster(3);
+    setup.client.gateways = vec![setup.client.gateways.concat()];
+    let mut network = setup.start();
+    for node in 0..3 {
+        let pair = network.connect(Class::Realtime);
+        assert_eq!(pair.server.node, node);
+        assert_eq!(network.borrow_client(pair.client).gateway_index(), Some(0));
+        network.run_for(Duration::from_secs(2));
+        network.nodes[node].workers.clear();
+        network.run_for(Duration::from_secs(3));
+        assert_eq!(
+            network.borrow_client(pair.client).close_reason().is_some(),
+            node < 2
+        );
+    }
+}
+
+#[test]
+fn wrong_dns_answer_disturbs_neither_old_nor_new_connections() {
+    let mut network = build_cluster(1).start();
+    let pair = network.connect(Class::Realtime);
+    network.run_for(Duration::from_secs(2));
+    (network.client).set_gateway_addresses(network.instant(), 0, vec![get_node_address(9)]);
+    let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(70)) < milliseconds(20));
+    network.restart_node(0);
+    network.run_for(Duration::from_secs(10));
+    (network.client).set_gateway_addresses(network.instant(), 0, vec![get_node_address(8)]);
+    let start = network.now;
+    network.connect(Class::Realtime);
+    assert!(network.now - start < milliseconds(100));
+}
+
+#[test]
+fn movable_connections_spread_to_an_added_gateway_and_leave_a_removed_one() {
+    let mut setup = build_cluster(3);
+    let all = setup.client.gateways.clone();
+    setup.client.gateways.remove(0);
+    let mut network = setup.start();
+    let [pinned, mut movable] = [Class::Realtime; 2].map(|class| network.connect(class));
+    for (gateways, expected_node) in [(&all[..], 0), (&all[2..], 2)] {
+        network.borrow_client(movable.client).set_movable(true);
+        network
+            .client
+            .set_gateways(network.instant(), gateways.to_vec());
+        assert!(
+            network.run_until(Duration::from_secs(14), |network| is_draining(
+                network, movable
+            ))
+        );
+        network
+            .client
+            .release_connection(network.instant(), movable.client);
+        movable = network.connect(Class::Realtime);
+        assert_eq!(movable.server.node, expected_node);
+    }
+    assert!(!is_draining(&network, pinned));
+    let mut feeds = [Feed::start_monitor(&mut network, pinned, true)];
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(2)) < milliseconds(20));
+}
