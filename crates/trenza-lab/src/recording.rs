@@ -51,6 +51,10 @@ pub enum EventKind {
     /// The receiver saw the reset of a frame's stream. One that precedes the stream's header counts for
     /// each video flow of the connection.
     FrameReset,
+    /// A service behind a connector accepted the connection, which no gateway's fault may end.
+    ConnectedThroughConnector,
+    /// The upload store held a file with these bytes.
+    Stored(Range<u64>),
 }
 
 /// Counters of one vehicle's links between two window boundaries.

@@ -23,7 +23,8 @@ const CLOCK_MARGIN: Time = SECOND / 10;
 /// One connection, as its two applications saw it.
 #[derive(Default)]
 pub struct Connection<'a> {
-    pub node: usize,
+    /// `None` behind a connector.
+    pub node: Option<usize>,
     pub opened: Time,
     accepted: Option<Time>,
     vehicle_close: Option<(Time, &'a str)>,
@@ -61,16 +62,19 @@ pub fn list_connections<'a>(
 ) -> BTreeMap<u32, Connection<'a>> {
     let mut connections = BTreeMap::new();
     for event in events {
-        if let EventKind::Connected(node) = event.kind {
-            connections.insert(
-                event.attempt,
-                Connection {
-                    node: node.into(),
-                    opened: event.time,
-                    ..Connection::default()
-                },
-            );
-        }
+        let node = match event.kind {
+            EventKind::Connected(node) => Some(node.into()),
+            EventKind::ConnectedThroughConnector => None,
+            _ => continue,
+        };
+        connections.insert(
+            event.attempt,
+            Connection {
+                node,
+                opened: event.time,
+                ..Connection::default()
+            },
+        );
     }
     for event in events {
         match (connections.get_mut(&event.attempt), &event.kind) {
@@ -111,7 +115,9 @@ pub fn list_connections<'a>(
         };
         let is_rejected =
             connection.accepted.is_none() && connection.vehicle_close.is_some_and(is_crash_error);
-        let downtimes = &plan.nodes[connection.node].downtimes;
+        let downtimes = connection
+            .node
+            .map_or(&[][..], |node| &plan.nodes[node].downtimes);
         let during_handshake = downtimes.iter().find(|downtime| {
             is_rejected
                 && (downtime.start..downtime.start + HANDSHAKE_TRANSIT).contains(&connection.opened)

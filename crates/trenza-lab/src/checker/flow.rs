@@ -9,17 +9,20 @@ use super::connection::{Connection, measure_delay};
 use super::history::History;
 use super::ideal::IdealSender;
 use super::tally::Selection;
+use crate::plan::{MIN_UPLINK_RATE, PART_BYTES, Route};
 use crate::recording::EventKind;
 use crate::scenario::{FlowClass, Metric};
 use crate::time::{
-    NEVER, Period, SECOND, Time, find_current_or_next, intersect, measure, merge_periods,
-    subtract_periods, to_milliseconds, to_seconds,
+    NEVER, Period, SECOND, Time, find_current_or_next, intersect, measure, subtract_periods,
+    to_milliseconds, to_seconds,
 };
 
 /// Payload counts for `goodput_percent` if it is read within this time after the window.
 const GOODPUT_MARGIN: Time = 2 * SECOND;
 /// A shorter stall takes less than half of any recovery bound.
 const MIN_STALL: Time = SECOND / 2;
+/// A store shows no progress until a part is complete, which takes this long on the slowest usable link.
+const MAX_PART_DURATION: Time = PART_BYTES * 8 * SECOND / MIN_UPLINK_RATE;
 
 /// A flow with the connections that carried it.
 pub struct FlowChecker<'a, 'b, 'c> {
@@ -73,58 +76,22 @@ impl FlowChecker<'_, '_, '_> {
         self.vehicle.tallies.select_flow(metric, self.history.flow)
     }
 
-    /// Warm-up, and the time with a paused reader, a paused node, or a crashed peer that no new
-    /// connection has replaced.
-    fn list_excluded_periods(&self) -> Vec<Period> {
-        let (plan, flow) = (self.vehicle.plan, self.history.flow);
-        let mut excluded = flow.reader_pauses.to_vec();
-        excluded.push(0..plan.steady_period.start);
-        let first_opened = self
-            .connections
-            .values()
-            .next()
-            .map_or(NEVER, |first| first.opened);
-        excluded.extend(self.vehicle.previous_crash.map(|crash| crash..first_opened));
-        let successors = self
-            .connections
-            .values()
-            .skip(1)
-            .map(|next| next.opened)
-            .chain([NEVER]);
-        for (connection, replaced) in self.connections.values().zip(successors) {
-            let pauses = plan.nodes[connection.node].pauses.iter();
-            excluded.extend(pauses.map(|pause| intersect(pause, &connection.period())));
-            excluded.extend(connection.node_crash.map(|crash| crash..replaced));
-            // What a node wrote without a schedule is lost in its crash, and not generated again.
-            // What its replacement wrote still waits.
-            if let Some(crash) = connection
-                .node_crash
-                .filter(|_| flow.is_unlimited() && !flow.is_uplink())
-            {
-                let inactive = subtract_periods(crash..NEVER, &flow.active_periods);
-                excluded.extend(inactive.into_iter().map(|period| {
-                    let read = self.history.find_completion_time(&(crash..period.end));
-                    period.start.max(read)..period.end
-                }));
-            }
-        }
-        // Without a connection, the flow may be dialing any node.
-        let connected = merge_periods(self.connections.values().map(Connection::period));
-        for outage in plan
-            .nodes
-            .iter()
-            .flat_map(|node| node.downtimes.iter().chain(&node.pauses))
-        {
-            excluded.extend(subtract_periods(outage.clone(), &connected));
-        }
-        merge_periods(excluded.into_iter().filter(|period| !period.is_empty()))
-    }
-
     fn check_recovery(&mut self, stalls: &[Period]) {
         let flow = self.history.flow;
-        let uses_metered = matches!(flow.class(), FlowClass::Monitor | FlowClass::Command);
-        for stall in stalls.iter().filter(|stall| measure(stall) >= MIN_STALL) {
-            let parts = subtract_periods(stall.clone(), &self.list_excluded_periods());
+        let uses_metered = self.uses_metered_links();
+        let silence = if flow.route == Route::Store {
+            MAX_PART_DURATION
+        } else {
+            0
+        };
+        for stall in stalls
+            .iter()
+            .filter(|stall| measure(stall) >= MIN_STALL + silence)
+        {
+            let mut parts = subtract_periods(stall.clone(), &self.list_excluded_periods());
+            if silence > 0 {
+                parts = self.skip_usable_time(parts, silence);
+            }
             let links = self
                 .vehicle
                 .links
@@ -193,6 +160,15 @@ impl FlowChecker<'_, '_, '_> {
     fn check_receipts(&mut self) -> RangeSet<u64> {
         let history = self.history;
         let (mut saved, mut saved_unread) = (RangeSet::new(), RangeSet::new());
+        // The reads of a stored upload are the gateway's own reports, so only its files are evidence.
+        let list_stored_files = || {
+            RangeSet::from_iter(history.events.iter().filter_map(|event| match &event.kind {
+                EventKind::Stored(range) => Some(range.clone()),
+                _ => None,
+            }))
+        };
+        let stored = (history.flow.route == Route::Store).then(list_stored_files);
+        let received = stored.as_ref().unwrap_or(&history.read);
         for event in history.events {
             let EventKind::Saved(range) = &event.kind else {
                 continue;
@@ -205,7 +181,7 @@ impl FlowChecker<'_, '_, '_> {
             };
             let unread: Vec<_> = saved
                 .gaps(range)
-                .flat_map(|new| history.read.gaps(&new).collect::<Vec<_>>())
+                .flat_map(|new| received.gaps(&new).collect::<Vec<_>>())
                 .collect();
             for gap in unread {
                 let metric =
@@ -221,6 +197,7 @@ impl FlowChecker<'_, '_, '_> {
         }
         // A flow that ended in the vehicle's crash has no sender or no receiver at the end.
         let has_both_ends = self.vehicle_crash.is_none();
+        saved.extend(stored.iter().flat_map(|_| history.read.iter().cloned()));
         for mut selection in self.select(Metric::SavedPercent).filter(|_| has_both_ends) {
             let window = selection.window.clone();
             for (_, range) in history
@@ -318,8 +295,9 @@ impl FlowChecker<'_, '_, '_> {
         }
         for mut selection in self.select(Metric::GoodputPercent) {
             let Period { start, end } = selection.window;
-            let scheduled =
-                history.count_generated_bytes(start)..history.count_generated_bytes(end);
+            let count_scheduled_bytes =
+                |time| flow.round_to_part(history.count_generated_bytes(time));
+            let scheduled = count_scheduled_bytes(start)..count_scheduled_bytes(end);
             selection.add_share(
                 count_read_bytes(&(0..end + GOODPUT_MARGIN + 1), &scheduled),
                 measure(&scheduled),
@@ -345,24 +323,15 @@ impl FlowChecker<'_, '_, '_> {
                 .partition_point(|(read, _)| *read < time);
             history.first_reads.get(index).map(|(read, _)| *read)
         };
-        let successors = self
-            .connections
-            .values()
-            .skip(1)
-            .map(|next| next.opened)
-            .chain([NEVER]);
-        let node_crashes = self
-            .connections
-            .values()
-            .zip(successors)
-            .filter_map(|(connection, replaced)| Some((connection.node_crash?, replaced)));
         // Unread frames are no stall, but a flow that delivers none of them has not reconnected.
         let read_bytes = history.read.last().map_or(0, |range| range.end);
         let has_unread_frames =
             history.flow.deadline().is_some() && history.find_generation_time(read_bytes) != NEVER;
         let is_waiting = (is_stalled_at_end || has_unread_frames) && self.vehicle_crash.is_none();
-        for (crash, replaced) in
-            node_crashes.chain(self.vehicle.previous_crash.map(|crash| (crash, 0)))
+        for Period {
+            start: crash,
+            end: replaced,
+        } in self.list_replacements()
         {
             let Some(delivery) = find_delivery(replaced).or(is_waiting.then_some(NEVER)) else {
                 continue;

@@ -192,6 +192,14 @@ impl<'a> History<'a> {
         periods
     }
 
+    /// When data that was generated after `time` was first read, or [`NEVER`].
+    pub fn find_first_read_after(&self, time: Time) -> Time {
+        let generated = self.count_generated_bytes(time + 1);
+        let mut reads = self.first_reads.iter();
+        let read = reads.find(|(_, range)| range.end > generated);
+        read.map_or(NEVER, |(time, _)| *time)
+    }
+
     /// When a connection first delivered data that was generated after `time`.
     pub fn find_late_read(&self, attempt: u32, time: Time) -> Option<Time> {
         let generated = self.count_generated_bytes(time + 1);

@@ -7,7 +7,7 @@ use rand::RngExt;
 use smallvec::SmallVec;
 use trenza_proto::Class;
 
-use super::{Concern, Plan};
+use super::{Concern, PART_BYTES, Plan, Route};
 use crate::scenario::{FaultKind, FlowClass, FlowDirection, Pattern, TrafficProfile, is_selected};
 use crate::time::{
     Period, Time, from_milliseconds, from_seconds, intersect, measure, merge_periods,
@@ -32,6 +32,8 @@ pub struct Flow {
     pub seed: u64,
     /// What the flow generates.
     pub profile: Arc<TrafficProfile>,
+    /// What carries it.
+    pub route: Route,
     /// The periods in which it generates.
     pub active_periods: SmallVec<[Period; 1]>,
     /// The periods in which its receiver does not read.
@@ -147,6 +149,7 @@ impl Plan {
             phase: generator.random_range(0..cycle.interval),
             first_index: generator.random_range(0..cycle.unit_count),
             cycle,
+            route: self.select_route(&profile),
             profile,
         }
     }
@@ -226,6 +229,17 @@ impl Flow {
         self.cycle
             .find_unit(offset + self.cycle.get_offset(self.first_index))
             - self.first_index
+    }
+
+    /// The largest offset, up to `offset`, to which a receiver can report its progress. A store saves
+    /// whole parts of a file.
+    pub fn round_to_part(&self, offset: u64) -> u64 {
+        match (self.route, self.profile.pattern) {
+            (Route::Store, Pattern::Upload(upload)) => {
+                offset - offset % upload.file_bytes % PART_BYTES
+            }
+            _ => offset,
+        }
     }
 
     /// The offset at which the stream that carries the byte at `offset` ends.

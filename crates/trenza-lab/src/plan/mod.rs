@@ -4,6 +4,7 @@ mod address;
 mod flow;
 mod link;
 mod partition;
+mod route;
 mod usability;
 
 use std::collections::BTreeMap;
@@ -21,11 +22,12 @@ pub use address::{find_sink_owner, get_sink_address};
 pub use flow::{Flow, FlowId};
 pub use link::{CellPlan, LinkPlan, LinkState};
 pub use partition::Swap;
-pub use usability::Usability;
+pub use route::{PART_BYTES, Protocol, Route};
+pub use usability::{MIN_UPLINK_RATE, Usability};
 
 use crate::scenario::{
-    Check, ConnectionLayout, FaultKind, Level, MAX_VEHICLE_COUNT, Scenario, TrafficProfile,
-    VehicleGroup, is_selected,
+    Check, ConnectionLayout, FaultKind, FlowClass, Level, MAX_VEHICLE_COUNT, Scenario,
+    TrafficProfile, VehicleGroup, is_selected,
 };
 use crate::time::{NEVER, Period, Time, from_seconds, merge_periods, subtract_periods};
 
@@ -60,6 +62,8 @@ pub struct Plan {
     pub nodes: Vec<NodePlan>,
     /// Whether an operator may have drained nodes. No scenario fault does.
     pub has_operator: bool,
+    /// The classes whose services are behind a connector, if the shipped programs carry the flows.
+    pub connector_classes: Option<Vec<FlowClass>>,
     /// Shared cells by link profile.
     pub cells: BTreeMap<String, CellPlan>,
     /// Every start and end of a check's window, in order.
@@ -151,6 +155,7 @@ impl Plan {
             window_boundaries: Vec::new(),
             flow_count: 0,
             has_operator: false,
+            connector_classes: None,
             group_flows: scenario.vehicle_groups.iter().map(copy_flows).collect(),
             fault_shifts: Vec::new(),
             traces: load_traces(&scenario, trace_directory)?,

@@ -11,7 +11,8 @@ use crate::time::{
 };
 
 const MAX_LOSS_PROBABILITY: f64 = 0.05;
-const MIN_UPLINK_RATE: u64 = 200_000;
+/// A usable link offers at least this many bits a second.
+pub const MIN_UPLINK_RATE: u64 = 200_000;
 const TRACE_SLOT: Time = 250 * MILLISECOND;
 const MIN_USABLE_PERIOD: Time = SECOND;
 

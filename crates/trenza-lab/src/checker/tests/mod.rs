@@ -1,6 +1,7 @@
 //! Each test plants a violation, or a known outcome, and expects the checker to report it.
 
 mod addresses;
+mod crashes;
 mod delivery;
 mod ideal;
 mod integrity;

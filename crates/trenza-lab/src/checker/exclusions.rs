@@ -1,0 +1,125 @@
+//! The time in which a flow's stall is no violation of the recovery bound.
+
+use super::connection::Connection;
+use super::flow::FlowChecker;
+use crate::scenario::FlowClass;
+use crate::time::{
+    NEVER, Period, SECOND, Time, intersect, measure, merge_periods, subtract_periods,
+};
+
+/// A crashed peer excuses a stall until the vehicle has had a usable link and a running node for this long.
+const REPLACEMENT_TIMEOUT: Time = 30 * SECOND;
+
+impl FlowChecker<'_, '_, '_> {
+    /// Whether a metered link counts as usable for the flow.
+    pub(super) fn uses_metered_links(&self) -> bool {
+        let class = self.history.flow.class();
+        matches!(class, FlowClass::Monitor | FlowClass::Command)
+    }
+
+    /// Warm-up, and the time with a paused reader, a paused node, or a crashed peer that no new
+    /// connection has replaced.
+    pub(super) fn list_excluded_periods(&self) -> Vec<Period> {
+        let (plan, flow) = (self.vehicle.plan, self.history.flow);
+        let mut excluded = flow.reader_pauses.to_vec();
+        excluded.push(0..plan.steady_period.start);
+        let mut overdue = Vec::new();
+        for replacement in self.list_replacements() {
+            let deadline = self.find_replacement_deadline(replacement.start);
+            excluded.push(replacement.start..replacement.end.min(deadline));
+            overdue.extend((deadline < replacement.end).then_some(deadline..replacement.end));
+        }
+        let mut connected = Vec::new();
+        for connection in self.connections.values() {
+            let Some(node) = connection.node else {
+                continue;
+            };
+            let pauses = plan.nodes[node].pauses.iter();
+            excluded.extend(pauses.map(|pause| intersect(pause, &connection.period())));
+            excluded.extend(self.list_periods_of_lost_writes(connection));
+            connected.push(connection.period());
+        }
+        // Without a connection to a known node, the flow may be using or dialing any node.
+        let unaffected = merge_periods(connected.into_iter().chain(overdue));
+        for node in &plan.nodes {
+            let downtimes = node.downtimes.iter().map(|downtime| {
+                let deadline = self.find_replacement_deadline(downtime.start);
+                downtime.start..downtime.end.min(deadline)
+            });
+            for outage in downtimes.chain(node.pauses.iter().cloned()) {
+                excluded.extend(subtract_periods(outage, &unaffected));
+            }
+        }
+        merge_periods(excluded.into_iter().filter(|period| !period.is_empty()))
+    }
+
+    /// The periods from each crash of a peer until the flow has a new connection.
+    ///
+    /// Where the applications cannot tell which node carries the flow, every node's crash counts, and
+    /// the first read of data that was generated after it shows the new connection.
+    pub(super) fn list_replacements(&self) -> Vec<Period> {
+        let (vehicle, history) = (&*self.vehicle, self.history);
+        if !history.flow.route.has_known_node() {
+            let active_periods = &history.flow.active_periods;
+            let downtimes = vehicle.plan.nodes.iter().flat_map(|node| &node.downtimes);
+            return (downtimes.map(|downtime| downtime.start))
+                .filter(|crash| active_periods.iter().any(|period| period.contains(crash)))
+                .chain(vehicle.previous_crash)
+                .map(|crash| {
+                    crash..history.find_first_read_after(crash + vehicle.recording.crash_delay)
+                })
+                .collect();
+        }
+        let crashes = self.connections.values().map(|each| each.node_crash);
+        let openings = self.connections.values().map(|each| each.opened);
+        (std::iter::once(vehicle.previous_crash).chain(crashes))
+            .zip(openings.chain([NEVER]))
+            .filter_map(|(crash, opened)| Some(crash?..opened))
+            .collect()
+    }
+
+    /// When the time since `crash` with both a usable link and a running node adds up to
+    /// [`REPLACEMENT_TIMEOUT`].
+    fn find_replacement_deadline(&self, crash: Time) -> Time {
+        let uptimes = merge_periods(self.vehicle.plan.nodes.iter().flat_map(|node| {
+            let outages = merge_periods(node.downtimes.iter().chain(&node.pauses).cloned());
+            subtract_periods(crash..NEVER, &outages)
+        }));
+        let remaining = self.skip_usable_time(uptimes, REPLACEMENT_TIMEOUT);
+        remaining.first().map_or(NEVER, |period| period.start)
+    }
+
+    /// The parts of `periods` in which the flow has a usable link, without their first `duration`.
+    pub(super) fn skip_usable_time(&self, periods: Vec<Period>, mut duration: Time) -> Vec<Period> {
+        let links = self.vehicle.links.iter();
+        let links = links.filter(|link| self.uses_metered_links() || !link.link.is_metered);
+        let coverage = merge_periods(links.flat_map(|link| link.periods.iter().cloned()));
+        let holes = subtract_periods(0..NEVER, &coverage);
+        let usable = periods
+            .into_iter()
+            .flat_map(|period| subtract_periods(period, &holes));
+        usable
+            .filter_map(|period| {
+                let skipped = duration.min(measure(&period));
+                duration -= skipped;
+                (skipped < measure(&period)).then_some(period.start + skipped..period.end)
+            })
+            .collect()
+    }
+
+    /// What a node wrote without a schedule is lost in its crash, and not generated again. What its
+    /// replacement wrote still waits.
+    fn list_periods_of_lost_writes(&self, connection: &Connection) -> Vec<Period> {
+        let flow = self.history.flow;
+        let is_written_by_node = flow.is_unlimited() && !flow.is_uplink();
+        let Some(crash) = connection.node_crash.filter(|_| is_written_by_node) else {
+            return Vec::new();
+        };
+        let mut inactive = subtract_periods(crash..NEVER, &flow.active_periods);
+        for period in &mut inactive {
+            let read = self.history.find_completion_time(&(crash..period.end));
+            period.start = period.start.max(read);
+        }
+        inactive
+    }
+}

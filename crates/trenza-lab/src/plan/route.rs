@@ -1,0 +1,75 @@
+//! How each flow travels when the shipped programs carry it.
+
+use super::Plan;
+use crate::scenario::{FaultKind, FlowClass, FlowDirection, TrafficProfile, is_selected};
+
+/// A gateway saves and confirms an upload in parts of this many bytes (docs/stored-formats.md).
+pub const PART_BYTES: u64 = 1 << 20;
+const BULK_PRIORITY: u8 = 3;
+
+/// What carries a flow.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Route {
+    /// Streams of the library.
+    Library,
+    /// A forward to a service that each gateway connects to.
+    Direct(Protocol),
+    /// A forward to a service behind a connector.
+    Connector(Protocol),
+    /// The agent's uploads, which end in the gateways' store.
+    Store,
+}
+
+/// The protocol of a forward, as in the programs' configuration keys.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum Protocol {
+    /// One connection for each flow.
+    Tcp,
+    /// One source port for each flow.
+    Udp,
+}
+
+impl Route {
+    /// The protocol of the flow's forward, if it has one.
+    pub fn protocol(self) -> Option<Protocol> {
+        match self {
+            Self::Direct(protocol) | Self::Connector(protocol) => Some(protocol),
+            Self::Library | Self::Store => None,
+        }
+    }
+
+    /// Whether the applications know which node carries the flow, and see that node's crash as an error.
+    pub fn has_known_node(self) -> bool {
+        matches!(self, Self::Library | Self::Direct(Protocol::Tcp))
+    }
+}
+
+impl Plan {
+    /// The route of the flows of `profile`.
+    pub fn select_route(&self, profile: &TrafficProfile) -> Route {
+        let Some(connector_classes) = &self.connector_classes else {
+            return Route::Library;
+        };
+        let class = profile.pattern.class();
+        let protocol = match class {
+            FlowClass::Video => Protocol::Udp,
+            _ => Protocol::Tcp,
+        };
+        let has_paused_reader = self.scenario.faults.iter().any(|fault| {
+            matches!(&fault.kind, FaultKind::ReaderPause { classes } if is_selected(classes, &class))
+        });
+        // The agent uploads only in the `bulk` class, and nothing can pause a store.
+        let is_stored = class == FlowClass::Upload
+            && profile.direction == FlowDirection::Uplink
+            && profile.priority == BULK_PRIORITY
+            && !has_paused_reader;
+        if connector_classes.contains(&class) {
+            Route::Connector(protocol)
+        } else if is_stored {
+            Route::Store
+        } else {
+            Route::Direct(protocol)
+        }
+    }
+}
