@@ -46,7 +46,8 @@ impl Forward {
                 tokio::spawn(Arc::clone(&forward).serve_tcp(listener));
             }
             Protocol::Udp => {
-                let socket = Arc::new(udp::bind_socket(config.listen).with_context(describe)?);
+                let socket =
+                    Arc::new(udp::DatagramSocket::bind(config.listen).with_context(describe)?);
                 forward = create(socket.local_addr()?);
                 tokio::spawn(Arc::clone(&forward).serve_udp(socket));
             }
@@ -85,7 +86,13 @@ impl Forward {
         // Boxed so that the task of an idle connection does not keep room for these futures.
         let lease = Box::pin(self.dialer.acquire()).await?;
         let mut stream = Box::pin(Stream::open(&lease.connection, &request)).await?;
-        tcp::relay(socket, &mut stream, &self.counters).await
+        tcp::relay(
+            socket,
+            &mut stream.send,
+            &mut stream.receive,
+            &self.counters,
+        )
+        .await
     }
 
     fn record_close(&self, client: SocketAddr, result: Result<()>) {

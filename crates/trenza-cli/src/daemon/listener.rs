@@ -4,11 +4,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::net::TcpListener;
 use tracing::warn;
 
-const LISTEN_BACKLOG: u32 = 4096;
+const LISTEN_BACKLOG: i32 = 4096;
 /// Pause after a failed `accept`, whose usual cause (no free descriptor) persists for a while.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -27,17 +27,19 @@ pub fn bind_address(socket: SockRef<'_>, address: SocketAddr) -> io::Result<()> 
     socket.bind(&address.into())
 }
 
-pub fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4(),
-        SocketAddr::V6(_) => TcpSocket::new_v6(),
-    }
+pub fn create_tcp_socket(address: SocketAddr) -> io::Result<Socket> {
+    Socket::new(
+        Domain::for_address(address),
+        Type::STREAM.nonblocking(),
+        None,
+    )
 }
 
-pub fn bind_tcp_listener(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpListener> {
-    socket.set_reuseaddr(true)?;
+pub fn bind_tcp_listener(socket: Socket, address: SocketAddr) -> io::Result<TcpListener> {
+    socket.set_reuse_address(true)?;
     bind_address((&socket).into(), address)?;
-    socket.listen(LISTEN_BACKLOG)
+    socket.listen(LISTEN_BACKLOG)?;
+    TcpListener::from_std(socket.into())
 }
 
 /// Repeats `accept` until it succeeds.

@@ -120,9 +120,18 @@ impl Session {
     async fn serve_tcp(&self, name: &Name, stream: &mut Stream) -> Result<()> {
         let service = self.find_service(name, Protocol::Tcp)?;
         let _permit = self.vehicle.reserve_socket()?;
+        Box::pin(self.connection.confirm_peer()).await?;
         service.counters.record_open();
         let result = match Box::pin(self.connect_tcp(&service)).await {
-            Ok(socket) => tcp::relay(socket, stream, &service.counters).await,
+            Ok(socket) => {
+                tcp::relay(
+                    socket,
+                    &mut stream.send,
+                    &mut stream.receive,
+                    &service.counters,
+                )
+                .await
+            }
             Err(error) => Err(describe_unreachable(&service, error)),
         };
         service.counters.record_close(&result);
@@ -130,7 +139,7 @@ impl Session {
     }
 
     async fn connect_tcp(&self, service: &Service) -> Result<TcpStream> {
-        let mut socket = service.connect_tcp().await?;
+        let mut socket = service.dialer.connect_tcp().await?;
         let header = self.build_proxy_header(service, socket.peer_addr()?)?;
         socket.write_all(&header).await?;
         Ok(socket)
@@ -163,10 +172,12 @@ impl Session {
         let key = (request.service.clone(), request.flow_id);
         // Held during the lookup, so that two streams of a new flow get the same socket.
         let mut flows = self.udp_flows.lock().await;
-        if let Some(flow) = flows.get(&key).and_then(Weak::upgrade) {
+        if let Some(flow) = flows.get(&key).and_then(Weak::upgrade)
+            && !flow.socket.is_obsolete()
+        {
             return Ok(flow);
         }
-        let socket = (service.connect_udp().await)
+        let socket = (service.dialer.connect_udp().await)
             .map_err(|error| describe_unreachable(service, error.into()))?;
         let flow = Arc::new(UdpFlow::new(
             socket,

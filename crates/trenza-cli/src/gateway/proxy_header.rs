@@ -11,6 +11,8 @@ use crate::config::Protocol;
 const CLIENT_FLAGS: u8 = 0x01 | 0x02;
 /// The `verify` field: zero means that the certificate was verified.
 const VERIFIED: [u8; 4] = [0; 4];
+/// `PP2_CLIENT_SSL` requires a version, and rustls offers no other for QUIC.
+const TLS_VERSION: &[u8] = b"TLSv1.3";
 
 /// Encodes a header with `vehicle_name` as the client certificate's common name
 /// (`PP2_SUBTYPE_SSL_CN`), where HAProxy and nginx expect it.
@@ -36,6 +38,9 @@ pub fn encode_proxy_header(
         &[Type::SSLCommonName.into()],
         &name_length.to_be_bytes(),
         vehicle_name.as_bytes(),
+        &[Type::SSLVersion.into()],
+        &(TLS_VERSION.len() as u16).to_be_bytes(),
+        TLS_VERSION,
     ];
     Builder::with_addresses(Version::Two | Command::Proxy, transport, addresses)
         .write_tlv(Type::SSL, &ssl.concat())?

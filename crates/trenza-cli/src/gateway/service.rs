@@ -1,51 +1,16 @@
 //! The backend services that vehicles may reach.
 
-use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, RwLock};
-use std::time::Duration;
-
-use tokio::net::{TcpStream, UdpSocket, lookup_host};
 
 use crate::config::{Name, Protocol, ServiceConfig};
-use crate::relay::{TrafficCounters, tcp, udp};
+use crate::relay::TrafficCounters;
+use crate::relay::dialer::ServiceDialer;
 use crate::status::ServiceStatus;
-
-/// For each address of a service.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Service {
     pub config: ServiceConfig,
+    pub dialer: ServiceDialer,
     pub counters: Arc<TrafficCounters>,
-}
-
-impl Service {
-    /// Connects to the first address of the service that accepts.
-    pub async fn connect_tcp(&self) -> io::Result<TcpStream> {
-        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-        for address in lookup_host(self.config.address.as_str()).await? {
-            let connect = async { tcp::create_socket(address)?.connect(address).await };
-            match tokio::time::timeout(CONNECT_TIMEOUT, connect).await {
-                Ok(Ok(socket)) => return Ok(socket),
-                Ok(Err(error)) => last_error = error,
-                Err(elapsed) => last_error = elapsed.into(),
-            }
-        }
-        Err(last_error)
-    }
-
-    /// Returns a socket that exchanges datagrams with the service's first address only.
-    pub async fn connect_udp(&self) -> io::Result<UdpSocket> {
-        let mut addresses = lookup_host(self.config.address.as_str()).await?;
-        let address = addresses.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let unspecified = match address {
-            SocketAddr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
-            SocketAddr::V6(_) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
-        };
-        let socket = udp::bind_socket((unspecified, 0).into())?;
-        socket.connect(address).await?;
-        Ok(socket)
-    }
 }
 
 /// The current `[[services]]` list.
@@ -65,6 +30,7 @@ impl Services {
             let previous = self.find(&config.name, config.protocol);
             Arc::new(Service {
                 config: config.clone(),
+                dialer: ServiceDialer::new(&config.address, &[]),
                 counters: previous.map_or_else(Arc::default, |old| Arc::clone(&old.counters)),
             })
         });

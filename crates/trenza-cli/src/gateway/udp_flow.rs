@@ -5,7 +5,6 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tokio::net::UdpSocket;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio_util::sync::CancellationToken;
@@ -15,11 +14,11 @@ use trenza::{Connection, RecvStream, SendStream, StreamId};
 use super::fleet::Vehicle;
 use crate::protocol::{Stream, UdpRequest};
 use crate::relay::TrafficCounters;
-use crate::relay::udp::{self, Backlog, DeadlineExceeded, Flow};
+use crate::relay::udp::{self, Backlog, DatagramSocket, DeadlineExceeded, Flow};
 
 pub struct UdpFlow {
     /// Connected to the service.
-    pub socket: Arc<UdpSocket>,
+    pub socket: Arc<DatagramSocket>,
     connection: Connection,
     counters: Arc<TrafficCounters>,
     /// The index after that of the agent's last delivered datagram.
@@ -37,7 +36,7 @@ pub struct UdpFlow {
 
 impl UdpFlow {
     pub fn new(
-        socket: UdpSocket,
+        socket: DatagramSocket,
         connection: &Connection,
         vehicle: &Arc<Vehicle>,
         counters: &Arc<TrafficCounters>,
@@ -64,7 +63,7 @@ impl UdpFlow {
             _permit: vehicle.reserve_socket()?,
             _reply_task: AbortOnDropHandle::new(tokio::spawn(async move {
                 loop {
-                    let (payload, _) = udp::receive_datagram(&socket).await;
+                    let (payload, _) = socket.receive().await;
                     vehicle.datagram_budget.enqueue(&sender, payload, &counters);
                     // Without a stream, nothing else drops the late replies.
                     if let Ok(mut backlog) = replies.try_lock() {
@@ -86,7 +85,7 @@ impl UdpFlow {
         let flow = Flow {
             request,
             socket: &self.socket,
-            destination: self.socket.peer_addr()?,
+            peer: None,
             prefix,
             counters: &self.counters,
             is_active: AtomicBool::new(false),

@@ -6,41 +6,45 @@ use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use socket2::SockRef;
+use socket2::{SockRef, Socket};
 use tokio::io::{Interest, ReadBuf};
-use tokio::net::{TcpSocket, TcpStream};
-use trenza::{RecvStream, SendStream};
+use tokio::net::TcpStream;
 
+use super::stream::{ByteReceiver, ByteSender, PauseGuard};
 use super::{TrafficCounters, add_to_counter};
+use crate::backoff::Backoff;
 use crate::daemon::listener::create_tcp_socket;
-use crate::protocol::Stream;
 
 const CHUNK_LENGTH: usize = 32 << 10;
+/// Longest delay between two checks of a socket whose last bytes wait for their reader.
+const MAX_CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Creates a socket whose peer gets a reset if the process dies or drops it, until [`relay`] has
 /// finished. Accepted sockets inherit these options from a listening one.
 ///
 /// Keepalive stays off: a probe to a program that has written and closed draws a reset, which
 /// would discard its data while that still waits for coverage.
-pub fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = create_tcp_socket(address)?;
-    socket.set_zero_linger()?;
-    socket.set_nodelay(true)?;
+    socket.set_linger(Some(Duration::ZERO))?;
+    socket.set_tcp_nodelay(true)?;
     Ok(socket)
 }
 
-/// Relays both directions to their ends. After an error the caller drops `stream`, which aborts it.
+/// Relays both directions to their ends. After an error the caller drops the stream, which aborts it.
 pub async fn relay(
     socket: TcpStream,
-    stream: &mut Stream,
+    send: &mut impl ByteSender,
+    receive: &mut impl ByteReceiver,
     counters: &TrafficCounters,
 ) -> Result<()> {
     let both_directions = async {
         tokio::try_join!(
-            copy_to_stream(&socket, &mut stream.send, counters),
-            copy_to_socket(&mut stream.receive, &socket, counters),
+            copy_to_stream(&socket, send, counters),
+            copy_to_socket(receive, &socket, counters),
         )
     };
     tokio::select! {
@@ -52,12 +56,24 @@ pub async fn relay(
             return Err(error.unwrap_or(ErrorKind::ConnectionReset.into()).into());
         }
     };
-    Ok(SockRef::from(&socket).set_linger(None)?)
+    SockRef::from(&socket).set_linger(None)?;
+    Ok(wait_for_close(&socket).await?)
+}
+
+/// Waits until the program's kernel has acknowledged every byte. Linux discards the unsent bytes of
+/// a closed descriptor once its reader has paused for a few minutes (`tcp_orphan_retries`).
+async fn wait_for_close(socket: &TcpStream) -> io::Result<()> {
+    // After both shutdowns the socket is always ready, so there is no event to wait for.
+    let mut backoff = Backoff::new(MAX_CLOSE_CHECK_INTERVAL);
+    while socket.peer_addr().is_ok() {
+        backoff.sleep().await;
+    }
+    socket.take_error()?.map_or(Ok(()), Err)
 }
 
 async fn copy_to_stream(
     socket: &TcpStream,
-    send: &mut SendStream,
+    send: &mut impl ByteSender,
     counters: &TrafficCounters,
 ) -> Result<()> {
     loop {
@@ -66,7 +82,7 @@ async fn copy_to_stream(
             result = socket.readable() => result?,
             // The stream is not finished yet, so this reports only its failure.
             result = send.finished() => {
-                return Err(result.map_or_else(Into::into, |()| anyhow!("stream ended early")));
+                return result.and(Err(anyhow!("stream ended early")));
             }
         }
         match poll_fn(|context| poll_transfer(context, socket, send)).await? {
@@ -77,7 +93,7 @@ async fn copy_to_stream(
         tokio::task::consume_budget().await;
     }
     send.finish()?;
-    Ok(send.finished().await?)
+    send.finished().await
 }
 
 /// Moves as many bytes as `send` accepts, and returns their number, or `None` if there were none to
@@ -85,7 +101,7 @@ async fn copy_to_stream(
 fn poll_transfer(
     context: &mut Context<'_>,
     socket: &TcpStream,
-    send: &mut SendStream,
+    send: &mut impl ByteSender,
 ) -> Poll<Result<Option<usize>>> {
     let mut storage = [MaybeUninit::uninit(); CHUNK_LENGTH];
     let mut chunk = ReadBuf::uninit(&mut storage);
@@ -106,26 +122,56 @@ fn poll_transfer(
 }
 
 async fn copy_to_socket(
-    receive: &mut RecvStream,
+    receive: &mut impl ByteReceiver,
     socket: &TcpStream,
     counters: &TrafficCounters,
 ) -> Result<()> {
-    while let Some(chunk) = receive.read_with(<[u8]>::to_vec).await? {
+    let guard = receive.create_pause_guard();
+    // Returns the bytes that have to wait.
+    let write_directly = |chunk: &[u8]| {
         add_to_counter(&counters.received_bytes, chunk.len());
-        let mut remaining = &chunk[..];
-        while !remaining.is_empty() {
-            tokio::select! {
-                biased;
-                result = socket.writable() => result?,
-                error = receive.failed() => return Err(error.into()),
-            }
-            match socket.try_write(remaining) {
-                Ok(length) => remaining = &remaining[length..],
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(error) => return Err(error.into()),
-            }
+        let length = match guard.allows_delivery() {
+            true => try_write(socket, chunk)?,
+            false => 0,
+        };
+        io::Result::Ok(chunk[length..].to_vec())
+    };
+    while let Some(remainder) = receive.read_with(write_directly).await?.transpose()? {
+        if !remainder.is_empty() {
+            // Boxed so that the task of an idle connection keeps no room for it.
+            Box::pin(write_remainder(socket, &remainder, receive, &guard)).await?;
         }
         tokio::task::consume_budget().await;
     }
+    guard.wait_for_confirmation().await?;
     Ok(SockRef::from(socket).shutdown(Shutdown::Write)?)
+}
+
+async fn write_remainder(
+    socket: &TcpStream,
+    mut chunk: &[u8],
+    receive: &impl ByteReceiver,
+    guard: &PauseGuard,
+) -> Result<()> {
+    let write = async {
+        while !chunk.is_empty() {
+            socket.writable().await?;
+            guard.wait_for_confirmation().await?;
+            chunk = &chunk[try_write(socket, chunk)?..];
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        error = receive.failed() => Err(error),
+        result = write => result,
+    }
+}
+
+/// Returns how many bytes the socket has accepted, which may be none.
+fn try_write(socket: &TcpStream, chunk: &[u8]) -> io::Result<usize> {
+    match socket.try_write(chunk) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+        result => result,
+    }
 }

@@ -3,39 +3,30 @@
 
 mod backlog;
 mod deadline;
+mod socket;
+mod writer;
 
-use std::io;
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::{Buf, BufMut, BytesMut};
-use socket2::{Domain, Socket, Type};
-use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use trenza::{Connection, ReadExactError, RecvStream, SendStream};
 
 pub use self::backlog::{Backlog, QueueBudget, QueueReceiver, QueueSender};
 use self::deadline::estimate_rtt;
+pub use self::socket::{DatagramSocket, Peer, create_socket};
+pub use self::writer::DatagramWriter;
+use super::stream::ByteReceiver;
 use super::{TrafficCounters, add_to_counter};
-use crate::config::ClassName;
-use crate::daemon::listener::bind_address;
 use crate::protocol::{EXPIRY_CODE, UdpRequest};
 
 /// A flow ends after this long without a datagram in either direction.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-const RECEIVE_BUFFER_LENGTH: usize = 4 << 20;
 /// Payload length and microseconds since the previous datagram, both 16-bit big-endian.
 const HEADER_LENGTH: usize = 4;
-/// A backlog is delivered at this multiple of its original rate. UDP has no flow control, so
-/// delivering it at once would overflow the receiver's socket buffer.
-const CATCH_UP_FACTOR: u32 = 4;
-/// Keeps the backlog of a slow `realtime` feed from delaying its newest sample.
-const MAX_REALTIME_SPACING: Duration = Duration::from_micros(500);
-/// Shorter pacing delays are carried over to the next datagram.
-const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// How often the acknowledged offset is read, which is cheaper than a wake-up for each change.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -47,31 +38,6 @@ const MIN_STREAM_ROUND_TRIPS: u32 = 3;
 #[error("a datagram was not delivered within deadline_ms = {0}")]
 pub struct DeadlineExceeded(u32);
 
-/// Binds a socket whose buffer holds a burst such as a video key frame.
-pub fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = Socket::new(
-        Domain::for_address(address),
-        Type::DGRAM.nonblocking(),
-        None,
-    )?;
-    socket.set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
-    bind_address((&socket).into(), address)?;
-    UdpSocket::from_std(socket.into())
-}
-
-/// Receives the next datagram without holding a buffer in the meantime.
-pub async fn receive_datagram(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
-    loop {
-        let _ = socket.readable().await;
-        tokio::task::consume_budget().await;
-        let mut buffer = Vec::with_capacity(u16::MAX.into());
-        // An error reports an empty socket, or an ICMP message about an earlier datagram.
-        if let Ok((_, source)) = socket.try_recv_buf_from(&mut buffer) {
-            return (buffer.as_slice().to_vec(), source);
-        }
-    }
-}
-
 /// Waits for the end of a stream's half that carries no datagrams.
 pub async fn wait_for_end(receive: &mut RecvStream) -> Result<()> {
     receive.read_to_end(0).await?;
@@ -81,9 +47,10 @@ pub async fn wait_for_end(receive: &mut RecvStream) -> Result<()> {
 /// One end of a flow.
 pub struct Flow<'a> {
     pub request: &'a UdpRequest,
-    pub socket: &'a UdpSocket,
-    pub destination: SocketAddr,
-    /// Bytes to put before each payload that is sent to `destination`.
+    pub socket: &'a DatagramSocket,
+    /// `None` if `socket` is connected.
+    pub peer: Option<Peer>,
+    /// Bytes to put before each payload that is sent on `socket`.
     pub prefix: &'a [u8],
     pub counters: &'a TrafficCounters,
     /// Set at each datagram; the owner clears it to detect an idle flow.
@@ -163,7 +130,10 @@ impl Flow<'_> {
     ) -> Result<()> {
         let mut duplicate_count = next_index.saturating_sub(first_index);
         *next_index = first_index + duplicate_count;
-        let mut due = Instant::now();
+        let class = self.request.class;
+        let mut writer =
+            DatagramWriter::new(self.socket, self.peer, self.prefix, class, self.counters);
+        writer.pause_guard = receive.create_pause_guard();
         loop {
             let mut header = [0; HEADER_LENGTH];
             match receive.read_exact(&mut header).await {
@@ -173,37 +143,27 @@ impl Flow<'_> {
             let mut header = &header[..];
             let length = usize::from(header.get_u16());
             let interval = Duration::from_micros(header.get_u16().into());
-            let mut datagram = self.prefix.to_vec();
-            datagram.resize(self.prefix.len() + length, 0);
-            let payload = &mut datagram[self.prefix.len()..];
-            receive.read_exact(payload).await?;
+            let mut payload = vec![0; length];
+            receive.read_exact(&mut payload).await?;
             if duplicate_count > 0 {
                 duplicate_count -= 1;
                 continue;
             }
             self.is_active.store(true, Relaxed);
-            add_to_counter(&self.counters.received_bytes, length);
-
-            let now = Instant::now();
-            let spacing = match self.request.class {
-                ClassName::Realtime => (interval / CATCH_UP_FACTOR).min(MAX_REALTIME_SPACING),
-                _ => interval / CATCH_UP_FACTOR,
-            };
-            due = (due + spacing).max(now - 2 * TIMER_RESOLUTION);
-            if due > now + TIMER_RESOLUTION {
-                sleep_until(due).await;
+            writer.write(interval, &payload).await?;
+            tokio::select! {
+                biased;
+                error = receive.failed(), if !writer.pause_guard.allows_delivery() => bail!(error),
+                result = writer.flush() => result?,
             }
-            let result = self.socket.send_to(&datagram, self.destination).await;
             *next_index = next_index.saturating_add(1);
-            self.counters
-                .record_dropped_datagrams(result.is_err().into());
         }
     }
 }
 
 fn encode_frame(payload: &[u8], interval: Duration) -> BytesMut {
     let mut frame = BytesMut::with_capacity(HEADER_LENGTH + payload.len());
-    // `receive_datagram` returns at most `u16::MAX` bytes.
+    // `DatagramSocket::receive` returns at most `u16::MAX` bytes.
     frame.put_u16(payload.len() as u16);
     frame.put_u16(interval.as_micros().try_into().unwrap_or(u16::MAX));
     frame.put_slice(payload);

@@ -11,10 +11,12 @@ mod monitoring;
 #[path = "../../../trenza/tests/endpoints/namespace.rs"]
 mod namespace;
 mod operations;
+mod pauses;
 mod power_loss;
 mod qlog;
 mod resources;
 mod s3;
+mod socket_addresses;
 mod spool;
 mod stored_formats;
 mod support;

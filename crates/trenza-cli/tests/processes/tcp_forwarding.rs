@@ -39,7 +39,7 @@ fn connect(address: SocketAddr) -> TcpStream {
     socket
 }
 
-fn read_to_end(mut socket: &TcpStream) -> Vec<u8> {
+pub fn read_to_end(mut socket: &TcpStream) -> Vec<u8> {
     let mut received = Vec::new();
     socket.read_to_end(&mut received).unwrap();
     received
@@ -129,14 +129,14 @@ fn the_proxy_header_names_the_vehicle_before_the_client_speaks() {
 
     let client = connect(forward);
     let (mut server, _) = listener.accept().unwrap();
-    let mut header = [0; 52];
+    let mut header = [0; 62];
     server.read_exact(&mut header).unwrap();
-    assert_eq!(&header[..16], b"\r\n\r\n\0\r\nQUIT\n\x21\x11\x00\x24");
+    assert_eq!(&header[..16], b"\r\n\r\n\0\r\nQUIT\n\x21\x11\x00\x2e");
     assert_eq!(header[20..24], testbed.ip().octets());
     assert_eq!(header[26..28], 30001_u16.to_be_bytes());
     assert_eq!(
         &header[28..],
-        b"\x20\x00\x15\x03\0\0\0\0\x22\x00\x0dambulance-001"
+        b"\x20\x00\x1f\x03\0\0\0\0\x22\x00\x0dambulance-001\x21\x00\x07TLSv1.3"
     );
     assert_delivery(&client, &server);
 }

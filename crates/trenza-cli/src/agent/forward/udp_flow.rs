@@ -2,13 +2,11 @@
 //! neither delays nor drops the other's datagrams.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -18,7 +16,8 @@ use super::Forward;
 use crate::backoff::Backoff;
 use crate::protocol::{EXPIRY_CODE, Request, ResumePoint, Stream, UdpRequest, find_error_code};
 use crate::relay::udp::{
-    self, Backlog, DeadlineExceeded, Flow, QueueBudget, QueueReceiver, QueueSender,
+    self, Backlog, DatagramSocket, DeadlineExceeded, Flow, Peer, QueueBudget, QueueReceiver,
+    QueueSender,
 };
 
 /// UDP sources that one forward serves at once; datagrams of further ones are dropped.
@@ -34,12 +33,12 @@ struct FlowState {
 }
 
 impl Forward {
-    pub(super) async fn serve_udp(self: Arc<Self>, socket: Arc<UdpSocket>) {
+    pub(super) async fn serve_udp(self: Arc<Self>, socket: Arc<DatagramSocket>) {
         let budget = QueueBudget::default();
-        let mut queues = HashMap::<SocketAddr, QueueSender>::new();
+        let mut queues = HashMap::<Peer, QueueSender>::new();
         let mut next_flow_id = 0;
         loop {
-            let (payload, source) = udp::receive_datagram(&socket).await;
+            let (payload, source) = socket.receive().await;
             if queues.get(&source).is_none_or(QueueSender::is_closed) {
                 queues.retain(|_, queue| !queue.is_closed());
                 if queues.len() >= MAX_FLOW_COUNT {
@@ -60,8 +59,8 @@ impl Forward {
     async fn serve_flow(
         self: Arc<Self>,
         flow_id: u64,
-        socket: Arc<UdpSocket>,
-        source: SocketAddr,
+        socket: Arc<DatagramSocket>,
+        source: Peer,
         queue: QueueReceiver,
     ) {
         let flow = Flow {
@@ -74,7 +73,7 @@ impl Forward {
                 resume: None,
             },
             socket: &socket,
-            destination: source,
+            peer: Some(source),
             prefix: &[],
             counters: &self.counters,
             is_active: AtomicBool::new(false),
@@ -99,7 +98,7 @@ impl Forward {
                 let start = Instant::now();
                 self.counters.record_open();
                 let result = self.relay_udp(&flow, &mut state, idle.child_token()).await;
-                self.record_close(source, result);
+                self.record_close(source.remote, result);
                 if start.elapsed() >= MAX_REOPEN_DELAY {
                     backoff.reset();
                 } else {
@@ -164,7 +163,8 @@ impl Forward {
             let copy = flow.copy_to_stream(backlog, connection, &mut stream.send, stop);
             match copy.await {
                 Err(error) if error.is::<DeadlineExceeded>() => {
-                    self.record_close(flow.destination, Err(error));
+                    let peer = flow.peer.expect("a forward's socket is not connected");
+                    self.record_close(peer.remote, Err(error));
                     self.counters.record_open();
                 }
                 Err(error) => return Err(error),

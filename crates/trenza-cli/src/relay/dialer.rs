@@ -1,0 +1,109 @@
+//! Connects to a service without delaying the caller's thread (journal/service-connections.md).
+
+mod addresses;
+mod sources;
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use socket2::Socket;
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use self::addresses::AddressCache;
+use self::sources::Sources;
+use super::udp::DatagramSocket;
+use crate::config::{HostPort, Protocol};
+
+/// For a name's first lookup, and for each of its addresses.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The next address is tried too after this long (RFC 8305 section 5).
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
+/// Threads that search for one service's source ports at a time.
+const THREAD_COUNT: usize = 2;
+
+/// Clones share the service's resolved addresses and source ports.
+#[derive(Clone)]
+pub struct ServiceDialer {
+    addresses: Arc<AddressCache>,
+    sources: Arc<Sources>,
+    threads: Arc<Semaphore>,
+}
+
+impl ServiceDialer {
+    /// With no `source_addresses` of the service's address family, the kernel chooses the source.
+    pub fn new(address: &HostPort, source_addresses: &[IpAddr]) -> Self {
+        Self {
+            addresses: Arc::new(AddressCache::new(address.clone())),
+            sources: Arc::new(Sources::new(source_addresses)),
+            threads: Arc::new(Semaphore::new(THREAD_COUNT)),
+        }
+    }
+
+    /// Connects to the first address of the service that accepts.
+    pub async fn connect_tcp(&self) -> io::Result<TcpStream> {
+        let mut addresses = self.resolve_addresses().await?.into_iter();
+        let mut attempts = FuturesUnordered::new();
+        let mut last_error = ErrorKind::AddrNotAvailable.into();
+        loop {
+            attempts.extend(addresses.next().map(|address| self.attempt_tcp(address)));
+            tokio::select! {
+                biased;
+                result = attempts.next() => match result {
+                    Some(Ok(socket)) => return Ok(socket),
+                    Some(Err(error)) => last_error = error,
+                    None => return Err(last_error),
+                },
+                () = sleep(ATTEMPT_DELAY), if addresses.len() > 0 => {}
+            }
+        }
+    }
+
+    /// Returns a socket that exchanges datagrams with one address of the service. An address that
+    /// refuses them makes the socket [obsolete](DatagramSocket::is_obsolete).
+    pub async fn connect_udp(&self) -> io::Result<DatagramSocket> {
+        let mut last_error = ErrorKind::AddrNotAvailable.into();
+        for address in self.resolve_addresses().await? {
+            match self.open_socket(Protocol::Udp, address).await {
+                Ok(socket) => return DatagramSocket::new(socket, Some(self.clone())),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+
+    /// Makes `address` the last to be tried, and returns whether the service has another.
+    pub(super) fn demote_address(&self, address: SocketAddr) -> bool {
+        self.addresses.demote_address(address)
+    }
+
+    async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
+        timeout(CONNECT_TIMEOUT, self.addresses.resolve()).await?
+    }
+
+    async fn attempt_tcp(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        let socket = TcpStream::from_std(self.open_socket(Protocol::Tcp, address).await?.into())?;
+        timeout(CONNECT_TIMEOUT, socket.writable()).await??;
+        if let Some(error) = socket.take_error()? {
+            return Err(error);
+        }
+        self.addresses.promote_address(address);
+        Ok(socket)
+    }
+
+    /// Uses another thread, because the kernel's search for a free port can take milliseconds.
+    async fn open_socket(&self, protocol: Protocol, address: SocketAddr) -> io::Result<Socket> {
+        let permit = Arc::clone(&self.threads).acquire_owned().await;
+        let sources = Arc::clone(&self.sources);
+        tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            sources.start_connection(protocol, address)
+        })
+        .await?
+    }
+}

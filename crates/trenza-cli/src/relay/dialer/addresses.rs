@@ -1,0 +1,105 @@
+//! The addresses of a service's name, in the order in which to try them.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use tracing::warn;
+
+use crate::config::HostPort;
+
+/// How long the result of a lookup is used without another.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+/// After this long, connections use the previous addresses while a lookup continues.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// One lookup runs at a time, and a failed one keeps the previous addresses.
+pub struct AddressCache {
+    name: HostPort,
+    state: watch::Sender<State>,
+}
+
+#[derive(Default)]
+struct State {
+    addresses: Vec<SocketAddr>,
+    error: String,
+    /// Present while a lookup runs.
+    lookup_start: Option<Instant>,
+    last_lookup_end: Option<Instant>,
+}
+
+impl AddressCache {
+    pub fn new(name: HostPort) -> Self {
+        let state = watch::Sender::default();
+        Self { name, state }
+    }
+
+    pub async fn resolve(self: &Arc<Self>) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(address) = self.name.as_str().parse() {
+            return Ok(vec![address]);
+        }
+        let mut refresh_start = None;
+        self.state.send_if_modified(|state| {
+            let is_due = state.lookup_start.is_none()
+                && (state.last_lookup_end).is_none_or(|end| end.elapsed() >= LOOKUP_INTERVAL);
+            if is_due {
+                state.lookup_start = Some(Instant::now());
+                tokio::spawn(Arc::clone(self).run_lookup());
+            }
+            refresh_start = state.lookup_start.filter(|_| !state.addresses.is_empty());
+            false
+        });
+        let mut receiver = self.state.subscribe();
+        let lookup_end = receiver.wait_for(|state| state.lookup_start.is_none());
+        match refresh_start.map(|start| start + REFRESH_TIMEOUT) {
+            Some(deadline) => drop(tokio::time::timeout_at(deadline.into(), lookup_end).await),
+            None => drop(lookup_end.await),
+        }
+        let state = self.state.borrow();
+        match state.addresses.is_empty() {
+            true => Err(io::Error::other(state.error.clone())),
+            false => Ok(state.addresses.clone()),
+        }
+    }
+
+    pub fn promote_address(&self, address: SocketAddr) {
+        (self.state).send_modify(|state| state.addresses.sort_by_key(|other| *other != address));
+    }
+
+    /// Returns whether there is another address.
+    pub fn demote_address(&self, address: SocketAddr) -> bool {
+        self.state.send_if_modified(|state| {
+            state.addresses.sort_by_key(|other| *other == address);
+            (state.addresses.first()).is_some_and(|first| *first != address)
+        })
+    }
+
+    async fn run_lookup(self: Arc<Self>) {
+        let result = tokio::net::lookup_host(self.name.as_str()).await;
+        self.state.send_modify(|state| {
+            match result {
+                Ok(addresses) => state.replace_addresses(addresses.collect()),
+                Err(error) => {
+                    warn!(name = %self.name, %error, "cannot resolve a service's name");
+                    state.error = error.to_string();
+                }
+            }
+            state.lookup_start = None;
+            state.last_lookup_end = Some(Instant::now());
+        });
+    }
+}
+
+impl State {
+    /// Known addresses keep their order, and new ones follow them.
+    fn replace_addresses(&mut self, addresses: Vec<SocketAddr>) {
+        self.addresses.retain(|address| addresses.contains(address));
+        for address in addresses {
+            if !self.addresses.contains(&address) {
+                self.addresses.push(address);
+            }
+        }
+    }
+}

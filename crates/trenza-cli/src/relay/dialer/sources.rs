@@ -1,0 +1,192 @@
+//! Chooses the source address and port of a connection to a service.
+//!
+//! One source address has only the kernel's ephemeral range of ports for each destination, by
+//! default 28,232, and a closed connection keeps its port for 60 s. A node needs several times that.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use nix::sys::socket::{setsockopt, sockopt};
+use socket2::Socket;
+
+use crate::config::Protocol;
+use crate::relay::{tcp, udp};
+
+/// A search that fails is the most expensive one, so a full pool is skipped for this long.
+const FULL_POOL_DELAY: Duration = Duration::from_secs(1);
+/// The last byte of the further sources in 127.0.0.0/8, for a service on an IPv4 loopback address.
+const LOOPBACK_HOSTS: RangeInclusive<u8> = 2..=33;
+/// Servers listen mostly on lower ports.
+const FIRST_SPARE_PORT: u16 = 10_000;
+/// The spare ports that one connection tries.
+const MAX_SPARE_PORT_ATTEMPTS: usize = 1024;
+/// From linux/in.h.
+const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
+
+pub struct Sources {
+    configured_addresses: Vec<IpAddr>,
+    /// When the ephemeral range was last found full, by source and destination.
+    full_pools: Mutex<HashMap<(IpAddr, SocketAddr), Instant>>,
+    /// The ports that are neither ephemeral nor reserved.
+    spare_ports: OnceLock<Vec<u16>>,
+    next_spare_index: AtomicUsize,
+}
+
+impl Sources {
+    pub fn new(configured_addresses: &[IpAddr]) -> Self {
+        Self {
+            configured_addresses: configured_addresses.to_vec(),
+            full_pools: Mutex::default(),
+            spare_ports: OnceLock::new(),
+            next_spare_index: AtomicUsize::new(0),
+        }
+    }
+
+    /// Returns a non-blocking socket that is connected or connecting to `destination`.
+    pub fn start_connection(
+        &self,
+        protocol: Protocol,
+        destination: SocketAddr,
+    ) -> io::Result<Socket> {
+        let sources = self.list_addresses(destination);
+        let (full, available): (Vec<_>, Vec<_>) = (sources.iter())
+            .map(|&source| SocketAddr::new(source, 0))
+            .partition(|source| self.is_pool_full(source.ip(), destination));
+        // A UDP socket on a spare port would keep a server from binding that port.
+        let spare = (0..MAX_SPARE_PORT_ATTEMPTS)
+            .take_while(|_| protocol == Protocol::Tcp)
+            .map_while(|_| self.select_spare_source(&sources));
+        for source in available.into_iter().chain(spare).chain(full) {
+            match connect_from(protocol, source, destination)? {
+                Some(socket) => return Ok(socket),
+                None if source.port() == 0 => self.record_full_pool(source.ip(), destination),
+                None => {}
+            }
+        }
+        let message = format!("no free source port for {destination}; add source_addresses");
+        Err(io::Error::new(ErrorKind::AddrNotAvailable, message))
+    }
+
+    fn list_addresses(&self, destination: SocketAddr) -> Vec<IpAddr> {
+        let mut sources = self.configured_addresses.clone();
+        sources.retain(|source| source.is_ipv4() == destination.is_ipv4());
+        match destination.ip() {
+            _ if !sources.is_empty() => {}
+            IpAddr::V6(_) => sources.push(Ipv6Addr::UNSPECIFIED.into()),
+            IpAddr::V4(ip) => {
+                sources.push(Ipv4Addr::UNSPECIFIED.into());
+                let hosts = LOOPBACK_HOSTS.filter(|_| ip.is_loopback());
+                sources.extend(hosts.map(|host| IpAddr::from([127, 0, 0, host])));
+            }
+        }
+        sources
+    }
+
+    fn is_pool_full(&self, source: IpAddr, destination: SocketAddr) -> bool {
+        let pools = self.full_pools.lock().unwrap();
+        (pools.get(&(source, destination))).is_some_and(|time| time.elapsed() < FULL_POOL_DELAY)
+    }
+
+    fn record_full_pool(&self, source: IpAddr, destination: SocketAddr) {
+        let mut pools = self.full_pools.lock().unwrap();
+        pools.retain(|_, time| time.elapsed() < FULL_POOL_DELAY);
+        pools.insert((source, destination), Instant::now());
+    }
+
+    fn select_spare_source(&self, sources: &[IpAddr]) -> Option<SocketAddr> {
+        let ports = (self.spare_ports).get_or_init(|| list_spare_ports().unwrap_or_default());
+        let index = self.next_spare_index.fetch_add(1, Relaxed);
+        let port = ports[(index / sources.len()).checked_rem(ports.len())?];
+        Some(SocketAddr::new(sources[index % sources.len()], port))
+    }
+}
+
+/// Returns `None` if the port of `source` is in use, or for port 0, if every ephemeral port is.
+fn connect_from(
+    protocol: Protocol,
+    source: SocketAddr,
+    destination: SocketAddr,
+) -> io::Result<Option<Socket>> {
+    // On the service's own host, such a socket could connect to itself.
+    if source.port() == destination.port() {
+        return Ok(None);
+    }
+    let socket = match protocol {
+        Protocol::Udp => udp::create_socket(destination)?,
+        Protocol::Tcp => create_tcp_socket(source)?,
+    };
+    match socket.bind(&source.into()) {
+        Err(error) if error.kind() == ErrorKind::AddrInUse => return Ok(None),
+        result => result.map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("source address {}: {error}", source.ip()),
+            )
+        })?,
+    }
+    match socket.connect(&destination.into()) {
+        Err(error) if error.kind() == ErrorKind::AddrNotAvailable => Ok(None),
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(Some(socket)),
+    }
+}
+
+fn create_tcp_socket(source: SocketAddr) -> io::Result<Socket> {
+    let socket = tcp::create_socket(source)?;
+    if source.port() == 0 {
+        // Leaves the choice of the port to `connect`, which shares ports between destinations.
+        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+        request_sequential_port_search(&socket);
+    } else {
+        // Linux lets a socket that names its port take over a connection in TIME_WAIT, provided
+        // that it had TCP timestamps (`tcp_twsk_unique`).
+        socket.set_reuse_address(true)?;
+    }
+    Ok(socket)
+}
+
+/// By default Linux tries every even port before any odd one, which is slow once half are in use.
+/// With this option, Linux 6.8 and later tries them in sequence (`__inet_hash_connect`).
+fn request_sequential_port_search(socket: &Socket) {
+    // An upper bound of 65,535 leaves the system's range unchanged.
+    let range = u32::from(u16::MAX) << 16;
+    let (pointer, length) = ((&raw const range).cast(), size_of_val(&range) as _);
+    // SAFETY: `pointer` is valid for `length` bytes. A kernel that lacks the option is only slower.
+    unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_IP,
+            IP_LOCAL_PORT_RANGE,
+            pointer,
+            length,
+        )
+    };
+}
+
+fn list_spare_ports() -> Option<Vec<u16>> {
+    let read_setting = |name| std::fs::read_to_string(format!("/proc/sys/net/ipv4/{name}")).ok();
+    let settings = [
+        read_setting("ip_local_port_range")?,
+        read_setting("ip_local_reserved_ports")?,
+    ];
+    let excluded: Vec<_> = settings
+        .join(",")
+        .split(',')
+        .filter_map(parse_port_range)
+        .collect();
+    let is_spare = |port: &u16| !excluded.iter().any(|range| range.contains(port));
+    Some((FIRST_SPARE_PORT..=u16::MAX).filter(is_spare).collect())
+}
+
+/// Parses one port, or two with a hyphen or a tab between them.
+fn parse_port_range(text: &str) -> Option<RangeInclusive<u16>> {
+    let text = text.trim();
+    let (first, last) = text.split_once(['-', '\t']).unwrap_or((text, text));
+    Some(first.parse().ok()?..=last.parse().ok()?)
+}

@@ -1,0 +1,191 @@
+//! The UDP socket of a forward, or of one flow to a service.
+
+use std::cell::RefCell;
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
+    sockopt,
+};
+use socket2::{Domain, Socket, Type};
+use tokio::io::Interest;
+use tokio::net::UdpSocket;
+
+use crate::daemon::listener::bind_address;
+use crate::relay::dialer::ServiceDialer;
+
+/// Holds a burst such as a video key frame.
+const RECEIVE_BUFFER_LENGTH: usize = 4 << 20;
+/// Room for both `in_pktinfo` and `in6_pktinfo`, which a dual-stack socket reports together.
+const CONTROL_BUFFER_LENGTH: usize = 128;
+
+thread_local! {
+    static PAYLOAD_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]);
+}
+
+/// The two addresses that identify a flow on a listening socket.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct Peer {
+    pub remote: SocketAddr,
+    /// On a wildcard socket, the address that the peer used, from which its replies must come.
+    pub local_ip: Option<IpAddr>,
+}
+
+pub struct DatagramSocket {
+    socket: UdpSocket,
+    /// Present if the socket is connected to a service.
+    dialer: Option<ServiceDialer>,
+    is_obsolete: AtomicBool,
+}
+
+pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
+    let domain = Domain::for_address(address);
+    let socket = Socket::new(domain, Type::DGRAM.nonblocking(), None)?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
+    Ok(socket)
+}
+
+impl DatagramSocket {
+    pub fn new(socket: Socket, dialer: Option<ServiceDialer>) -> io::Result<Self> {
+        Ok(Self {
+            socket: UdpSocket::from_std(socket.into())?,
+            dialer,
+            is_obsolete: AtomicBool::new(false),
+        })
+    }
+
+    /// Creates a listening socket.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = create_socket(address)?;
+        if address.ip().to_canonical().is_unspecified() {
+            setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
+            if address.is_ipv6() {
+                setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?;
+            }
+        }
+        bind_address((&socket).into(), address)?;
+        Self::new(socket, None)
+    }
+
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    pub fn peer_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.peer_addr()
+    }
+
+    /// Whether the service's address has refused a datagram, and a new socket would try another.
+    pub fn is_obsolete(&self) -> bool {
+        self.is_obsolete.load(Relaxed)
+    }
+
+    /// Receives the next datagram without holding a buffer in the meantime. Cancel-safe.
+    pub async fn receive(&self) -> (Vec<u8>, Peer) {
+        loop {
+            let attempt = || PAYLOAD_BUFFER.with_borrow_mut(|buffer| self.try_receive(buffer));
+            match self.socket.async_io(Interest::READABLE, attempt).await {
+                Ok(datagram) => return datagram,
+                Err(error) => drop(self.handle_icmp_error(&error)),
+            }
+        }
+    }
+
+    fn try_receive(&self, buffer: &mut [u8]) -> io::Result<(Vec<u8>, Peer)> {
+        let (mut slices, mut controls) =
+            ([IoSliceMut::new(buffer)], vec![0; CONTROL_BUFFER_LENGTH]);
+        let (descriptor, flags) = (self.socket.as_raw_fd(), MsgFlags::empty());
+        let message = recvmsg(descriptor, &mut slices, Some(&mut controls), flags)?;
+        let peer = Peer {
+            remote: (message.address.and_then(convert_address)).ok_or(ErrorKind::InvalidData)?,
+            local_ip: message.cmsgs()?.find_map(find_reply_source),
+        };
+        let length = message.bytes;
+        Ok((buffer[..length].to_vec(), peer))
+    }
+
+    pub(super) async fn writable(&self) -> io::Result<()> {
+        self.socket.writable().await
+    }
+
+    /// Sends a datagram to `peer`, or else to the connected address.
+    pub(super) fn try_send(&self, data: &[u8], peer: Option<Peer>) -> io::Result<()> {
+        let attempt = || match self.send_message(data, peer) {
+            // The call has reported an earlier datagram's error instead of sending this one.
+            Err(error) if self.handle_icmp_error(&error) => self.send_message(data, peer),
+            result => result,
+        };
+        self.socket.try_io(Interest::WRITABLE, attempt)
+    }
+
+    fn send_message(&self, data: &[u8], peer: Option<Peer>) -> io::Result<()> {
+        let (ipv4_info, ipv6_info);
+        let source = match peer.and_then(|peer| peer.local_ip) {
+            None => None,
+            Some(IpAddr::V4(ip)) => {
+                let s_addr = ip.to_bits().to_be();
+                ipv4_info = libc::in_pktinfo {
+                    ipi_ifindex: 0,
+                    ipi_spec_dst: libc::in_addr { s_addr },
+                    ipi_addr: libc::in_addr { s_addr },
+                };
+                Some(ControlMessage::Ipv4PacketInfo(&ipv4_info))
+            }
+            Some(IpAddr::V6(ip)) => {
+                let s6_addr = ip.octets();
+                ipv6_info = libc::in6_pktinfo {
+                    ipi6_ifindex: 0,
+                    ipi6_addr: libc::in6_addr { s6_addr },
+                };
+                Some(ControlMessage::Ipv6PacketInfo(&ipv6_info))
+            }
+        };
+        let destination = peer.map(|peer| SockaddrStorage::from(peer.remote));
+        sendmsg(
+            self.socket.as_raw_fd(),
+            &[IoSlice::new(data)],
+            source.as_slice(),
+            MsgFlags::empty(),
+            destination.as_ref(),
+        )?;
+        Ok(())
+    }
+
+    /// Returns whether `error` reports an ICMP message about an earlier datagram.
+    fn handle_icmp_error(&self, error: &io::Error) -> bool {
+        use ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
+        let is_icmp_error = matches!(
+            error.kind(),
+            ConnectionRefused | HostUnreachable | NetworkUnreachable
+        );
+        if is_icmp_error
+            && let (Some(dialer), Ok(address)) = (&self.dialer, self.peer_addr())
+            && dialer.demote_address(address)
+        {
+            self.is_obsolete.store(true, Relaxed);
+        }
+        is_icmp_error
+    }
+}
+
+fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {
+    let ipv4 = address.as_sockaddr_in().copied().map(SocketAddr::from);
+    ipv4.or(address.as_sockaddr_in6().copied().map(SocketAddr::from))
+}
+
+fn find_reply_source(control: ControlMessageOwned) -> Option<IpAddr> {
+    match control {
+        // Unlike `ipi_addr`, this is a local address for a broadcast too (ip(7)).
+        ControlMessageOwned::Ipv4PacketInfo(info) => {
+            Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into())
+        }
+        ControlMessageOwned::Ipv6PacketInfo(info) => {
+            let ip = Ipv6Addr::from(info.ipi6_addr.s6_addr);
+            (!ip.is_multicast() && ip.to_ipv4_mapped().is_none()).then_some(ip.into())
+        }
+        _ => None,
+    }
+}

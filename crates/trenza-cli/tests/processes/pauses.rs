@@ -1,0 +1,128 @@
+//! Gateways and readers that pause.
+
+use std::io::Write;
+use std::net::{Shutdown, TcpStream, UdpSocket};
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use socket2::SockRef;
+use trenza_cli::testbed::{Connection, Service, Testbed};
+
+use crate::operations::*;
+use crate::tcp_forwarding::read_to_end;
+use crate::udp_forwarding::{add_udp_forward, bind_socket};
+
+/// Starts a testbed with one UDP flow, and returns the client's socket and the service's.
+fn start_udp_flow(testbed: &mut Testbed, deadline_ms: Option<u32>) -> (UdpSocket, UdpSocket) {
+    let [forward, service] = add_udp_forward(testbed, 0, deadline_ms);
+    let (client, service) = (bind_socket((testbed.ip(), 0).into()), bind_socket(service));
+    client.connect(forward).unwrap();
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
+    assert_next_datagram(&client, &service, "first");
+    (client, service)
+}
+
+#[track_caller]
+fn assert_next_datagram(client: &UdpSocket, service: &UdpSocket, payload: &str) {
+    client.send(payload.as_bytes()).unwrap();
+    let mut buffer = [0; 64];
+    let length = service.recv(&mut buffer).unwrap();
+    assert_eq!(String::from_utf8_lossy(&buffer[..length]), payload);
+}
+
+#[test]
+fn a_gateway_that_resumes_delivers_nothing_that_the_vehicle_has_abandoned() {
+    let mut testbed = create_clean_testbed(2, 1, 200);
+    let (udp_client, udp_service) = start_udp_flow(&mut testbed, None);
+    let open = testbed.connect(0, Service::Records).unwrap();
+    let gateway = &testbed.gateways[open.gateway_index];
+    gateway.send_signal(Signal::STOP).unwrap();
+    sleep(Duration::from_millis(100));
+
+    let new_client = testbed.dial(0, Service::Records).unwrap();
+    udp_client.send(b"abandoned").unwrap();
+    for mut client in [&open.client, &new_client] {
+        client.write_all(b"abandoned").unwrap();
+        client.shutdown(Shutdown::Write).unwrap();
+    }
+    assert_read_reset(&open.client);
+    assert_read_reset(&new_client);
+    let retry = testbed.connect(0, Service::Records).unwrap();
+    assert_ne!(retry.gateway_index, open.gateway_index);
+    assert_next_datagram(&udp_client, &udp_service, "second");
+
+    gateway.send_signal(Signal::CONT).unwrap();
+    assert_read_reset(&open.server);
+    wait_for_status(gateway, "/services/4/active_count", 0);
+    wait_for_status(gateway, "/services/1/active_count", 0);
+    assert_eq!(get_status(gateway)["services"][1]["opened_count"], 1);
+    assert_next_datagram(&udp_client, &udp_service, "third");
+}
+
+#[test]
+fn a_gateway_that_resumes_delivers_what_is_still_valid_but_no_expired_datagram() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let (udp_client, udp_service) = start_udp_flow(&mut testbed, Some(1000));
+    let Connection { client, server, .. } = testbed.connect(0, Service::Records).unwrap();
+    testbed.gateways[0].send_signal(Signal::STOP).unwrap();
+    sleep(Duration::from_millis(100));
+    udp_client.send(b"expired").unwrap();
+    (&client).write_all(b"request").unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    sleep(Duration::from_secs(3));
+
+    testbed.gateways[0].send_signal(Signal::CONT).unwrap();
+    assert_eq!(read_to_end(&server), b"request");
+    assert_delivery(&server, &client);
+    assert_next_datagram(&udp_client, &udp_service, "second");
+}
+
+/// Ends both directions of two connections while one end of each has not read its data, calls
+/// `pause` with those ends, and then reads them.
+fn assert_delivery_after_both_ends(pause: impl FnOnce([&TcpStream; 2])) {
+    let testbed = start_direct_testbed(|_| {});
+    let [uplink, downlink] = [0; 2].map(|_| testbed.connect(0, Service::Records).unwrap());
+    let readers = [&uplink.server, &downlink.client];
+    let data = generate_bytes(500_000);
+    for (mut writer, reader) in [&uplink.client, &downlink.server].into_iter().zip(readers) {
+        SockRef::from(reader).set_recv_buffer_size(65_536).unwrap();
+        reader.shutdown(Shutdown::Write).unwrap();
+        writer.write_all(&data).unwrap();
+        writer.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(read_to_end(writer), b"");
+        wait_until("the relay's shutdown", || {
+            describe_peer(reader).contains("LAST-ACK")
+        });
+    }
+    pause(readers);
+    for reader in readers {
+        assert!(read_to_end(reader) == data);
+    }
+    wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
+    wait_for_status(&testbed.gateways[0], "/services/1/active_count", 0);
+}
+
+/// The state of the other end of `socket`, and the process that has it open.
+fn describe_peer(socket: &TcpStream) -> String {
+    let (peer, local) = (socket.peer_addr().unwrap(), socket.local_addr().unwrap());
+    run_successfully(Command::new("ss").args(["-Htnp", &format!("src {peer} dst {local}")]))
+}
+
+#[test]
+fn a_socket_with_unread_data_stays_open_so_that_the_kernel_does_not_discard_it() {
+    assert_delivery_after_both_ends(|readers| {
+        sleep(Duration::from_millis(500));
+        for description in readers.map(describe_peer) {
+            assert!(description.contains("trenza"), "{description}");
+        }
+    });
+}
+
+#[test]
+#[ignore = "takes 400 s"]
+fn a_reader_that_pauses_for_minutes_after_both_ends_gets_every_byte() {
+    assert_delivery_after_both_ends(|_| sleep(Duration::from_secs(400)));
+}
