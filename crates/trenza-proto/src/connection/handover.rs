@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use super::{Connection, Shared};
 use crate::link::LinkId;
-use crate::{Instant, InterfaceConfig};
+use crate::stream::Chunk;
+use crate::{Class, Instant, InterfaceConfig};
 
 /// With a shorter probe timeout, packets become overdue in time anyway.
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
@@ -21,7 +22,11 @@ impl Connection {
             return;
         };
         let sent_time = oldest.info.time;
-        if !self.streams.has_unacknowledged_data()
+        // What a mirror has sent is still pending for the regular links.
+        let is_mirrored = |chunk: Chunk| self.is_mirror_path(index, chunk.class);
+        if path.sent.list_pending_chunks().all(is_mirrored)
+            && self.is_mirror_path(index, Class::Realtime)
+            || !self.streams.has_unacknowledged_data()
             || !self.has_new_faster_link(shared, link_id, sent_time)
         {
             return;

@@ -225,7 +225,7 @@ impl Connection {
                 SentFrame::Stream(frame) => {
                     self.streams.on_lost(frame);
                     if let SentStreamFrame::Data(chunk) = frame
-                        && self.mirror.is_on_path(self.paths[index].id)
+                        && self.is_mirror_path(index, crate::Class::Realtime)
                     {
                         self.streams.on_mirrored_lost(chunk);
                     }

@@ -1,4 +1,4 @@
-//! Sending `realtime` data on a backup link too, while the regular links answer but are too late.
+//! Sending `realtime` streams on a backup link, while the regular links are dead or too late.
 //!
 //! The regular links continue as if they were alone. The feed itself therefore tests them, and their
 //! acknowledgments show when the backup can be released.
@@ -8,6 +8,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::packet::Packet;
+use super::redundancy::has_room_for_repetition;
 use super::{Connection, Shared};
 use crate::link::{BACKUP_PROBE_INTERVAL, Link};
 use crate::recovery::SentFrame;
@@ -17,12 +18,16 @@ use crate::{Class, ConnectionStats, Instant, PathId, RealtimeStatus};
 
 /// An older RTT sample says nothing about the backup's present queue.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
+/// Writes within this fraction of the backup's RTT share a packet. That saves metered bytes, and makes
+/// it rarer that a packet and its repetition are both lost.
+const PACKETS_PER_RTT: u32 = 16;
 
 pub(super) struct MirrorState {
     /// The backup path that mirrors the data now.
     path: Option<PathId>,
     demand: BackupDemand,
-    /// When the oldest byte passes the age limit.
+    next_packet_time: Instant,
+    /// When the oldest byte passes the age limit, or the next packet is due.
     deadline: Instant,
 }
 
@@ -31,6 +36,7 @@ impl Default for MirrorState {
         Self {
             path: None,
             demand: BackupDemand::default(),
+            next_packet_time: Instant::ZERO,
             deadline: Instant::NEVER,
         }
     }
@@ -39,10 +45,6 @@ impl Default for MirrorState {
 impl MirrorState {
     pub(super) fn deadline(&self) -> Instant {
         self.deadline
-    }
-
-    pub(super) fn is_on_path(&self, id: PathId) -> bool {
-        self.path == Some(id)
     }
 }
 
@@ -66,8 +68,10 @@ impl Connection {
         let index = (self.streams.oldest_realtime_write())
             .and_then(|write_time| self.select_mirror_path(shared, write_time));
         let path = index.map(|index| self.paths[index].id);
-        let previous = std::mem::replace(&mut self.mirror.path, path);
-        if previous == path {
+        if self.mirror.next_packet_time > shared.now && path.is_some() {
+            self.mirror.deadline = self.mirror.deadline.min(self.mirror.next_packet_time);
+        }
+        if std::mem::replace(&mut self.mirror.path, path) == path {
             return;
         }
         debug!(connection = self.handle.slot, side = ?shared.side, ?path, "mirror changed");
@@ -75,7 +79,7 @@ impl Connection {
             Some(index) => self
                 .streams
                 .start_mirror(self.paths[index].sent.list_pending_chunks()),
-            None => self.stop_mirror(shared, previous.and_then(|id| self.find_path(id))),
+            None => self.streams.stop_mirror(),
         }
     }
 
@@ -86,6 +90,10 @@ impl Connection {
             return None;
         }
         let ranking = Ranking::for_data(now, &self.paths, &shared.links, Class::Realtime);
+        let mut indices = ranking.choices().iter().map(|choice| choice.path_index);
+        if let Some(index) = indices.find(|index| self.paths[*index].policy.backup) {
+            return Some(index);
+        }
         let Some(backup) = ranking.spare_backup() else {
             if now - write_time > AGE_MARGIN {
                 self.probe_spare_backups(shared);
@@ -122,30 +130,33 @@ impl Connection {
         }
     }
 
-    /// A backup that becomes the best path must not send again what it has mirrored.
-    fn stop_mirror(&mut self, shared: &Shared, index: Option<usize>) {
-        self.streams.stop_mirror();
-        let best =
-            Ranking::for_data(shared.now, &self.paths, &shared.links, Class::Realtime).best();
-        if let Some(best) = best.filter(|best| Some(best.path_index) == index) {
-            for chunk in self.paths[best.path_index].sent.list_pending_chunks() {
-                self.streams.cancel_retransmission(chunk);
-            }
-        }
+    /// Whether the path at `index` takes stream data of `class` only from the mirror.
+    pub(super) fn is_mirror_path(&self, index: usize, class: Class) -> bool {
+        class == Class::Realtime && self.mirror.path == Some(self.paths[index].id)
     }
 
-    /// The index of the mirror's path, if it has anything to send.
-    pub(super) fn find_waiting_mirror(&mut self) -> Option<usize> {
+    /// The index of the mirror's path, if it has a packet to send.
+    pub(super) fn find_waiting_mirror(&mut self, now: Instant) -> Option<usize> {
         let index = self.find_path(self.mirror.path?)?;
-        self.streams.has_mirror_backlog().then_some(index)
+        (self.mirror.next_packet_time <= now && self.streams.has_mirror_backlog()).then_some(index)
     }
 
-    pub(super) fn write_mirrored(&mut self, packet: &mut Packet<'_>) -> ConnectionStats {
+    pub(super) fn write_mirrored(
+        &mut self,
+        now: Instant,
+        link: &Link,
+        packet: &mut Packet<'_>,
+    ) -> ConnectionStats {
         let mut stats = ConnectionStats::default();
-        while let Some(written) = self.streams.write_mirrored(&mut packet.writer) {
-            stats.add(written.count_bytes());
-            let frame = SentStreamFrame::Data(written.chunk);
-            packet.frames.push(SentFrame::Stream(frame));
+        let may_repeat = has_room_for_repetition(now, link);
+        self.streams
+            .write_mirrored(&mut packet.writer, may_repeat, |written| {
+                stats.add(written.count_bytes());
+                let frame = SentStreamFrame::Data(written.chunk);
+                packet.frames.push(SentFrame::Stream(frame));
+            });
+        if !self.streams.has_mirror_backlog() {
+            self.mirror.next_packet_time = now + link.rtt.min() / PACKETS_PER_RTT;
         }
         stats
     }

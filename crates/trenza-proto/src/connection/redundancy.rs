@@ -72,6 +72,20 @@ impl Redundancy {
     }
 }
 
+/// Whether `link` can repeat `realtime` bytes without delaying data that matters more.
+pub(super) fn has_room_for_repetition(now: Instant, link: &Link) -> bool {
+    let Link {
+        congestion, queue, ..
+    } = link;
+    let displaces_video =
+        congestion.loss_rate() < LOSSY_LINK_LOSS && queue.waiter_count(Class::Video) > 0;
+    // The repetition would take a quarter of a slow link from the handshakes and messages that wait.
+    let displaces_messages = congestion.rate() < DOUBLE_REPEAT_RATE
+        && queue.waiter_count(Class::Standard) >= CROWDED_WAITER_COUNT;
+    let _ = now;
+    !displaces_video && !displaces_messages
+}
+
 impl Connection {
     /// How many earlier chunks the next realtime frame repeats.
     pub(super) fn select_repeat_count(
@@ -86,18 +100,10 @@ impl Connection {
         else {
             return 0;
         };
-        let Link {
-            congestion, queue, ..
-        } = &shared.links[best.link];
-        if congestion.loss_rate() < LOSSY_LINK_LOSS && queue.waiter_count(Class::Video) > 0 {
+        if !has_room_for_repetition(shared.now, &shared.links[best.link]) {
             return 0;
         }
-        // The repetition would take a quarter of a slow link from the handshakes and messages that wait.
-        if congestion.rate() < DOUBLE_REPEAT_RATE
-            && queue.waiter_count(Class::Standard) >= CROWDED_WAITER_COUNT
-        {
-            return 0;
-        }
+        let congestion = &shared.links[best.link].congestion;
         // A copy that arrives much later than the next packet would does not replace the repetition.
         match ranking
             .find_alternative(best.link)
@@ -138,6 +144,7 @@ impl Connection {
         let link = ranking.choices()[rank].link;
         let second = ranking
             .find_alternative(link)
+            .filter(|second| !self.is_mirror_path(second.path_index, chunk.class))
             .map(|second| self.paths[second.path_index].id);
         if let Some(path) = second.or_else(|| self.find_failed_path(shared, link, chunk.class)) {
             byte_count += u64::from(chunk.length);

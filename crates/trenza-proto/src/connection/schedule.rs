@@ -33,7 +33,11 @@ impl Connection {
         } else {
             ranking.compute_skip(shared.now, &shared.links, rank)
         };
-        (self.get_backlog(class) > skip).then_some(skip)
+        let backlog = match self.is_mirror_path(ranking.choices()[rank].path_index, class) {
+            true => self.datagrams.backlog(class),
+            false => self.get_backlog(class),
+        };
+        (backlog > skip).then_some(skip)
     }
 
     pub(super) fn find_control_path(&self, shared: &Shared) -> Option<usize> {
@@ -62,6 +66,9 @@ impl Connection {
             });
             for (rank, choice) in ranking.choices().iter().enumerate() {
                 let Some(skip) = self.find_skip(shared, &ranking, rank, class) else {
+                    if self.is_mirror_path(choice.path_index, class) {
+                        continue;
+                    }
                     break;
                 };
                 self.enqueue(
@@ -83,7 +90,7 @@ impl Connection {
                 }
             }
         }
-        if let Some(index) = self.find_waiting_mirror() {
+        if let Some(index) = self.find_waiting_mirror(shared.now) {
             self.enqueue(shared, index, Class::Realtime, 0);
         }
         let control_path = self.find_control_path(shared);

@@ -172,7 +172,8 @@ impl Connection {
         let size = usize::from(link.mtu.next_probe_size(shared.now, limit)?);
         let is_worthwhile = self.get_backlog(turn.class) + STREAM_PACKET_OVERHEAD
             > link.mtu.current().into()
-            && turn.ranking.find_rank(turn.index).is_some();
+            && turn.ranking.find_rank(turn.index).is_some()
+            && !self.is_mirror_path(turn.index, turn.class);
         if !is_worthwhile
             || link.is_throttled()
             || size > buffer.len()
@@ -203,7 +204,8 @@ impl Connection {
             .copies()
             .iter()
             .any(|(path, chunk)| *path == id && chunk.class == class);
-        let has_mirrored = class == Class::Realtime && self.find_waiting_mirror() == Some(index);
+        let has_mirrored =
+            class == Class::Realtime && self.find_waiting_mirror(shared.now) == Some(index);
         if skip.is_none()
             && !has_mirrored
             && !has_control
@@ -230,7 +232,7 @@ impl Connection {
             ConnectionStats::default()
         };
         if has_mirrored {
-            stats.add(self.write_mirrored(packet));
+            stats.add(self.write_mirrored(shared.now, &shared.links[turn.link], packet));
         }
         if let (Some(rank), Some(skip)) = (rank, skip) {
             while self
@@ -240,7 +242,9 @@ impl Connection {
             {
                 packet.is_ack_eliciting = true;
             }
-            stats.add(self.write_chunks(shared, turn, rank, skip, packet));
+            if !self.is_mirror_path(index, class) {
+                stats.add(self.write_chunks(shared, turn, rank, skip, packet));
+            }
         }
         if packet.writer.remaining() < MAX_BATCH_PADDING {
             packet.pad();

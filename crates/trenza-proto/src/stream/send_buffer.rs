@@ -168,7 +168,8 @@ impl SendBuffer {
         new_count
     }
 
-    fn end(&self) -> u64 {
+    /// The offset after the last byte, or after the FIN.
+    pub(super) fn end(&self) -> u64 {
         self.length + u64::from(self.has_fin)
     }
 

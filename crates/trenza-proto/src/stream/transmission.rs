@@ -120,6 +120,7 @@ impl Streams {
             buffer
                 .first_pending()
                 .is_some_and(|pending| pending.start == buffer.acknowledged_offset())
+                && !self.is_mirrored(id, buffer.acknowledged_offset())
         })
     }
 

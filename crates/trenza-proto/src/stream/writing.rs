@@ -109,8 +109,12 @@ impl Streams {
         if half.class != class && self.budget.remove_waiter(id, half) {
             self.events.push_back(StreamEvent::Writable(id));
         }
-        half.class = class;
+        let previous = std::mem::replace(&mut half.class, class);
         self.queue.update(id, half);
+        if class == Class::Realtime && previous != class && half.is_waiting() {
+            let (time, end) = (half.progress_time, half.buffer.end());
+            self.record_realtime_write(time, id, 0..end);
+        }
         self.write_log.remove_delivered(&self.table);
     }
 
