@@ -29,6 +29,7 @@ mod qlog;
 mod range_set;
 mod rate_limit;
 mod recovery;
+pub mod resumable;
 mod route;
 mod scheduler;
 mod stats;

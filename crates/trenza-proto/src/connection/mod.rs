@@ -16,6 +16,7 @@ mod handover;
 mod handshake;
 mod handshake_pacing;
 mod headroom;
+mod hop_status;
 mod lifecycle;
 mod load;
 mod loss;

@@ -1,0 +1,31 @@
+//! What a resumable stream needs to know about the connection of one attachment.
+
+use super::ConnectionRef;
+use crate::StreamId;
+use crate::resumable::HopStatus;
+use crate::scheduler::Ranking;
+
+impl ConnectionRef<'_> {
+    /// The progress of stream `id`, and the link that carries it. `None` once the sending half or
+    /// the connection is gone.
+    pub fn hop_status(&self, id: StreamId) -> Option<HopStatus> {
+        let (now, paths, links) = (self.shared.now, &self.connection.paths, &self.shared.links);
+        let class = self.connection.streams.get_class(id)?;
+        let (latest_path, latest_link) = paths
+            .iter()
+            .filter_map(|path| Some((path, &links[path.link_id()?])))
+            .max_by_key(|(_, link)| link.health.last_progress())?;
+        let (path, link) = Ranking::for_data(now, paths, links, class)
+            .best()
+            .map_or((latest_path, latest_link), |best| {
+                (&paths[best.path_index], &links[best.link])
+            });
+        Some(HopStatus {
+            acknowledged_offset: self.acknowledged_offset(id)?,
+            silence: now - latest_link.health.last_progress(),
+            rtt: link.rtt.smoothed(),
+            min_rtt: link.rtt.min(),
+            is_metered: path.policy.backup,
+        })
+    }
+}

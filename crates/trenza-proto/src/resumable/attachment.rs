@@ -1,0 +1,241 @@
+//! One pipe of a stream, and how far each direction has come on it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::detector::Detector;
+use super::receive_buffer::{RETAINED_CAPACITY, ReceiveBuffer};
+use super::send_buffer::SendBuffer;
+use super::{Counters, Decoder, Frame, HopStatus, PipeError, Pipes, RouteId};
+use crate::Instant;
+
+/// The most payload in one frame, which is all that waits here for a blocked pipe.
+const MAX_FRAME_PAYLOAD: u64 = 16 << 10;
+/// A due report request waits this long for a write whose packet it can share.
+const REQUEST_DELAY: Duration = Duration::from_millis(30);
+
+pub(super) struct Attachment<P> {
+    pub pipe: P,
+    /// `None` at the accepting end.
+    pub route: Option<RouteId>,
+    pub sequence: u64,
+    /// See [`Frame::Role`].
+    pub epoch: u64,
+    /// The epoch and the metered flag that the peer has been told.
+    pub announced_role: (u64, bool),
+    /// Whether a frame of the peer has arrived on it.
+    pub is_established: bool,
+    /// Whether a request was answered in time since it last became the primary or was overdue.
+    pub is_verified: bool,
+    /// Whether a reset or close has arrived on it.
+    pub has_peer_ended: bool,
+    pub detector: Detector,
+    pub decoder: Decoder,
+    /// The offset of the next byte that arrives.
+    pub receive_offset: u64,
+    /// The peer accepts the bytes before this offset.
+    pub send_limit: u64,
+    /// When a report is due.
+    pub report_time: Instant,
+    /// A report is also due once this position is confirmed.
+    pub report_position: Option<u64>,
+    pub owes_answer: bool,
+    /// Whether to ask for a report even if nothing is unconfirmed.
+    pub needs_probe: bool,
+    sent_position: u64,
+    requested_position: u64,
+    blocked_limit: u64,
+    last_request: Instant,
+    last_data: Instant,
+    pub last_sent_report: Instant,
+    /// Frames that the pipe has not accepted yet.
+    output: Vec<u8>,
+    /// The bytes that the pipe has accepted.
+    written_length: u64,
+    _count: AttachmentCount,
+}
+
+struct AttachmentCount(Arc<Counters>);
+
+impl Drop for AttachmentCount {
+    fn drop(&mut self) {
+        self.0.attachment_count.fetch_sub(1, Relaxed);
+    }
+}
+
+impl<P> Attachment<P> {
+    pub fn new(
+        pipe: P,
+        hop: Option<HopStatus>,
+        sequence: u64,
+        send_offset: u64,
+        counters: &Arc<Counters>,
+    ) -> Self {
+        counters.attachment_count.fetch_add(1, Relaxed);
+        Self {
+            pipe,
+            route: None,
+            sequence,
+            epoch: 0,
+            announced_role: (0, false),
+            is_established: false,
+            is_verified: false,
+            has_peer_ended: false,
+            detector: Detector::new(hop),
+            decoder: Decoder::default(),
+            receive_offset: 0,
+            send_limit: 0,
+            report_time: Instant::ZERO,
+            report_position: None,
+            owes_answer: false,
+            needs_probe: true,
+            sent_position: send_offset,
+            requested_position: send_offset,
+            blocked_limit: 0,
+            last_request: Instant::ZERO,
+            last_data: Instant::ZERO,
+            last_sent_report: Instant::ZERO,
+            output: Vec::new(),
+            written_length: 0,
+            _count: AttachmentCount(Arc::clone(counters)),
+        }
+    }
+
+    pub fn sent_position(&self) -> u64 {
+        self.sent_position
+    }
+
+    /// Whether the pipe has not accepted all frames. No more are queued until it has.
+    pub fn is_blocked(&self) -> bool {
+        !self.output.is_empty()
+    }
+
+    pub fn queue_prefix(&mut self, prefix: &[u8]) {
+        self.output.extend_from_slice(prefix);
+    }
+
+    pub fn queue_frame(&mut self, frame: &Frame) {
+        frame.encode(&mut self.output);
+    }
+
+    /// Queues a report if one is due.
+    pub fn queue_report(&mut self, now: Instant, buffer: &mut ReceiveBuffer) {
+        let position = buffer.get_confirmed_position();
+        let is_reached = self
+            .report_position
+            .take_if(|awaited| *awaited <= position)
+            .is_some();
+        if is_reached || self.report_time <= now {
+            let credit = buffer.grant_limit(now).saturating_sub(position);
+            let is_answer = std::mem::take(&mut self.owes_answer);
+            self.queue_frame(&Frame::Report {
+                position,
+                credit,
+                is_answer,
+                has_fin: position > buffer.received_offset(),
+            });
+            (self.report_time, self.last_sent_report) = (Instant::NEVER, now);
+        }
+    }
+
+    /// Whether `buffer` has something that neither the peer nor this attachment has.
+    pub fn has_unsent(&self, buffer: &SendBuffer) -> bool {
+        self.sent_position.max(buffer.confirmed_position()) < buffer.end_position()
+    }
+
+    /// Queues the next frame of data, and returns the length of its payload. A jump to a later
+    /// offset comes with `skip_credit` bytes of credit.
+    pub fn queue_data(&mut self, now: Instant, buffer: &mut SendBuffer, skip_credit: u64) -> u64 {
+        if !self.has_unsent(buffer) {
+            return 0;
+        }
+        let previous_position = self.sent_position;
+        if self.sent_position < buffer.start() {
+            self.sent_position = buffer.start();
+            self.send_limit = self.send_limit.max(buffer.start() + skip_credit);
+            self.queue_frame(&Frame::Offset(buffer.start()));
+        }
+        let start = self.sent_position;
+        let length = buffer
+            .end()
+            .min(self.send_limit)
+            .saturating_sub(start)
+            .min(MAX_FRAME_PAYLOAD);
+        if length > 0 {
+            self.sent_position += length;
+            self.queue_frame(&Frame::Data(length));
+            buffer.copy_range(start..self.sent_position, &mut self.output);
+        }
+        if self.sent_position == buffer.end() {
+            if buffer.is_finished() {
+                self.sent_position += 1;
+                self.needs_probe = true;
+                self.queue_frame(&Frame::Fin);
+            }
+        } else if self.sent_position >= self.send_limit && self.blocked_limit < self.send_limit {
+            self.blocked_limit = self.send_limit;
+            self.queue_frame(&Frame::Blocked(self.send_limit));
+        }
+        if self.sent_position > previous_position {
+            self.last_data = now;
+            buffer.record_sent(self.sent_position);
+        }
+        length
+    }
+
+    /// When to ask for a report, if that is done once in `interval`.
+    pub fn compute_request_time(&self, buffer: &SendBuffer, interval: Duration) -> Instant {
+        if self.detector.has_request() {
+            return Instant::NEVER;
+        }
+        if self.needs_probe {
+            return Instant::ZERO;
+        }
+        if self.sent_position <= self.requested_position.max(buffer.confirmed_position()) {
+            return Instant::NEVER;
+        }
+        let due_time = self.last_request + interval;
+        match self.last_data >= due_time {
+            true => due_time,
+            false => due_time.max(self.last_data + REQUEST_DELAY.min(interval)),
+        }
+    }
+
+    pub fn queue_request(&mut self, now: Instant) {
+        self.queue_frame(&Frame::ReportRequest);
+        (self.requested_position, self.last_request) = (self.sent_position, now);
+        self.needs_probe = false;
+        self.detector.record_request(now, self.get_queued_offset());
+    }
+
+    /// The offset in the pipe at which the queued frames end.
+    pub fn get_queued_offset(&self) -> u64 {
+        self.written_length + self.output.len() as u64
+    }
+
+    /// Writes queued frames until the pipe blocks.
+    pub fn flush(&mut self, pipes: &mut impl Pipes<P>) -> Result<(), PipeError> {
+        while self.is_blocked() {
+            let length = pipes.write(&mut self.pipe, &self.output)?;
+            if length == 0 {
+                break;
+            }
+            self.output.drain(..length);
+            self.written_length += length as u64;
+        }
+        Ok(())
+    }
+
+    pub fn release_spare_capacity(&mut self) {
+        if self.output.capacity() > RETAINED_CAPACITY {
+            self.output.shrink_to_fit();
+        }
+    }
+}
+
+/// The index of the attachment with the highest epoch, or else of the newest.
+pub(super) fn find_primary<P>(attachments: &[Attachment<P>]) -> Option<usize> {
+    (0..attachments.len())
+        .max_by_key(|&index| (attachments[index].epoch, attachments[index].sequence))
+}

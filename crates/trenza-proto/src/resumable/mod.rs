@@ -1,0 +1,32 @@
+//! Streams that outlive connections and gateways (docs/resumable-streams.md).
+//!
+//! A [`Stream`] is one end. It is *attached* to the other end by one or more reliable byte pipes,
+//! which the caller provides through [`Pipes`]. A [`SessionTable`] tells the accepting process which
+//! stream a new pipe belongs to.
+
+mod attachment;
+mod backlog;
+mod budget;
+mod deadline;
+mod detector;
+mod frame;
+mod hedging;
+mod pipes;
+mod receive_buffer;
+mod routing;
+mod send_buffer;
+mod sessions;
+mod stream;
+mod types;
+
+pub use budget::{Budget, BudgetLimits, Counters, Stats};
+pub use deadline::Deadline;
+pub use frame::{Attach, Decoder, Frame, MAX_LABEL_LENGTH, MalformedFrame};
+pub use pipes::{HopStatus, PipeError, Pipes, RouteId, Routes};
+pub use sessions::{Admission, SessionLimits, SessionTable};
+pub use stream::Stream;
+pub use types::{
+    CODE_PEER_GONE, CODE_PEER_UNREACHABLE, CODE_PROTOCOL_VIOLATION, DETACHED_TIMEOUT, Expiry,
+    Hedging, LINGER_TIMEOUT, MAX_DATAGRAM_LENGTH, Rejection, ResumableId, SessionId, StreamError,
+    StreamKind,
+};

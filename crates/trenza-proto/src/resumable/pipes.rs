@@ -1,0 +1,68 @@
+//! What a stream needs from the code that does its I/O.
+
+use std::time::Duration;
+
+/// The caller's name for a connection on which a client can open pipes.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct RouteId(pub u64);
+
+/// The connections through which a client's stream should be attached.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Routes {
+    /// The connection for new bytes.
+    pub primary: Option<RouteId>,
+    /// A connection to another gateway.
+    pub standby: Option<RouteId>,
+}
+
+/// Why a pipe carries nothing more.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum PipeError {
+    /// It ended or failed. The stream continues on another.
+    Closed,
+    /// A relay reset it with [`CODE_PEER_GONE`](super::CODE_PEER_GONE).
+    PeerGone,
+    /// A relay reset it with [`CODE_PEER_UNREACHABLE`](super::CODE_PEER_UNREACHABLE).
+    PeerUnreachable,
+}
+
+/// What QUIC knows about the first hop of a pipe.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct HopStatus {
+    /// The next hop's transport has all of the pipe's bytes before this offset.
+    pub acknowledged_offset: u64,
+    /// The time since the next hop last acknowledged a packet of any connection, on any link.
+    pub silence: Duration,
+    /// The smoothed RTT of the link that carries the pipe.
+    pub rtt: Duration,
+    /// The RTT of that link without a queue.
+    pub min_rtt: Duration,
+    /// Whether that link is a backup, which may be billed by volume.
+    pub is_metered: bool,
+}
+
+/// Calls on reliable byte pipes of type `P`, none of which waits. After a call has moved no bytes,
+/// the caller polls the stream again once it can.
+pub trait Pipes<P> {
+    /// Reads into `buffer`, and returns the length, which is 0 if nothing has arrived.
+    fn read(&mut self, pipe: &mut P, buffer: &mut [u8]) -> Result<usize, PipeError>;
+
+    /// Writes a prefix of `data`, and returns its length, which is 0 if there is no room.
+    fn write(&mut self, pipe: &mut P, data: &[u8]) -> Result<usize, PipeError>;
+
+    /// Aborts both directions.
+    fn close(&mut self, pipe: P);
+
+    /// `None` if the pipe is not a QUIC stream. The stream then asks for more frequent reports.
+    fn get_hop_status(&mut self, pipe: &P) -> Option<HopStatus>;
+
+    /// Client: opens a pipe on `route`. After `None`, the stream tries again later.
+    fn open(&mut self, _route: RouteId) -> Option<P> {
+        None
+    }
+
+    /// Client: whether no link of `route` works.
+    fn is_stalled(&mut self, _route: RouteId) -> bool {
+        false
+    }
+}

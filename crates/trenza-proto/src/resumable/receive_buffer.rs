@@ -1,0 +1,247 @@
+//! The receiving direction: the merge of all attachments, and its flow control.
+//!
+//! A sender starts each attachment at an offset that the receiver has confirmed, so the attachments
+//! overlap without gaps, and the merge only has to discard what it already has.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::StreamError::{self, ProtocolViolation};
+use super::{Budget, MAX_DATAGRAM_LENGTH, StreamKind};
+use crate::Instant;
+
+/// The credit of each direction before any report.
+pub(super) const INITIAL_WINDOW: u64 = 64 << 10;
+/// Each datagram follows its length, a big-endian integer of this many bytes.
+pub(super) const DATAGRAM_HEADER_LENGTH: usize = 3;
+const MAX_WINDOW: u64 = 4 << 20;
+const WINDOW_GROWTH_FACTOR: u64 = 4;
+/// A window shrinks if reading one window of bytes takes longer than this.
+const WINDOW_DECAY_PERIOD: Duration = Duration::from_secs(8);
+/// A queue keeps up to this capacity, so that a feed does not allocate for each sample.
+pub(super) const RETAINED_CAPACITY: usize = 4 << 10;
+
+pub(super) struct ReceiveBuffer {
+    budget: Arc<Budget>,
+    kind: StreamKind,
+    /// The unread bytes, which end at `received_offset`.
+    bytes: VecDeque<u8>,
+    /// All of `bytes` but an incomplete datagram.
+    readable_length: usize,
+    received_offset: u64,
+    has_fin: bool,
+    /// The highest limit that the peer may know.
+    granted_limit: u64,
+    window: u64,
+    /// The limit when the window last grew. A sender that is blocked below it has not seen that yet.
+    growth_limit: u64,
+    is_sender_blocked: bool,
+    /// The time and the read offset at the start of the current window of bytes.
+    decay_start: (Instant, u64),
+}
+
+impl ReceiveBuffer {
+    pub fn new(now: Instant, budget: Arc<Budget>, kind: StreamKind) -> Self {
+        Self {
+            budget,
+            kind,
+            bytes: VecDeque::new(),
+            readable_length: 0,
+            received_offset: 0,
+            has_fin: false,
+            granted_limit: INITIAL_WINDOW,
+            window: INITIAL_WINDOW,
+            growth_limit: 0,
+            is_sender_blocked: false,
+            decay_start: (now, 0),
+        }
+    }
+
+    pub fn received_offset(&self) -> u64 {
+        self.received_offset
+    }
+
+    pub fn received_position(&self) -> u64 {
+        self.received_offset + u64::from(self.has_fin)
+    }
+
+    pub fn read_offset(&self) -> u64 {
+        self.received_offset - self.readable_length as u64
+    }
+
+    pub fn has_fin(&self) -> bool {
+        self.has_fin
+    }
+
+    pub fn has_readable_bytes(&self) -> bool {
+        self.readable_length > 0
+    }
+
+    /// The position to report. A node's buffer is lost in a crash that a distributed stream
+    /// survives, so there only the bytes that the application has read count.
+    pub fn get_confirmed_position(&self) -> u64 {
+        match self.kind {
+            StreamKind::Distributed if self.has_readable_bytes() => self.read_offset(),
+            _ => self.received_position(),
+        }
+    }
+
+    /// An attachment continues at `offset`.
+    pub fn skip_to(&mut self, offset: u64) -> Result<(), StreamError> {
+        if offset <= self.received_offset {
+            return Ok(());
+        }
+        match self.kind {
+            _ if self.has_fin => return Err(ProtocolViolation("offset past the end")),
+            StreamKind::Bytes => return Err(ProtocolViolation("offset leaves a gap")),
+            // The datagrams before `offset` have expired.
+            StreamKind::Datagrams(_) => self.bytes.truncate(self.readable_length),
+            // Other nodes have read the bytes before `offset`.
+            StreamKind::Distributed => {
+                self.consume(self.readable_length);
+                self.granted_limit = self.granted_limit.max(offset + INITIAL_WINDOW);
+            }
+        }
+        self.received_offset = offset;
+        Ok(())
+    }
+
+    /// Merges `data`, whose `offset` is at most the received offset.
+    pub fn insert(&mut self, offset: u64, data: &[u8]) -> Result<(), StreamError> {
+        let duplicate_length = (self.received_offset - offset).min(data.len() as u64);
+        if duplicate_length > 0 {
+            self.budget
+                .counters
+                .duplicate_bytes
+                .fetch_add(duplicate_length, Relaxed);
+        }
+        let data = &data[duplicate_length as usize..];
+        if data.is_empty() {
+            return Ok(());
+        }
+        if self.has_fin || self.received_offset + data.len() as u64 > self.granted_limit {
+            return Err(ProtocolViolation("data past the end or the window limit"));
+        }
+        self.received_offset += data.len() as u64;
+        self.bytes.extend(data);
+        if !matches!(self.kind, StreamKind::Datagrams(_)) {
+            self.readable_length = self.bytes.len();
+        }
+        while let Some(payload) = self.find_datagram(self.readable_length) {
+            if payload.len() > MAX_DATAGRAM_LENGTH {
+                return Err(ProtocolViolation("datagram over the length limit"));
+            }
+            if payload.end > self.bytes.len() {
+                break;
+            }
+            self.readable_length = payload.end;
+        }
+        Ok(())
+    }
+
+    pub fn insert_fin(&mut self, offset: u64) -> Result<(), StreamError> {
+        if offset != self.received_offset || self.readable_length < self.bytes.len() {
+            return Err(ProtocolViolation(
+                "end before received data or within a datagram",
+            ));
+        }
+        self.has_fin = true;
+        Ok(())
+    }
+
+    pub fn read(&mut self, buffer: &mut [u8]) -> usize {
+        let length = buffer.len().min(self.readable_length);
+        let [front, back] = slice_queue(&self.bytes, 0..length);
+        buffer[..front.len()].copy_from_slice(front);
+        buffer[front.len()..length].copy_from_slice(back);
+        self.consume(length);
+        length
+    }
+
+    pub fn read_datagram(&mut self) -> Option<Vec<u8>> {
+        let payload = self
+            .find_datagram(0)
+            .filter(|_| self.has_readable_bytes())?;
+        let datagram = slice_queue(&self.bytes, payload.clone()).concat();
+        self.consume(payload.end);
+        Some(datagram)
+    }
+
+    pub fn discard_unread(&mut self) {
+        (self.bytes, self.readable_length) = (VecDeque::new(), 0);
+        self.has_fin = false;
+    }
+
+    pub fn record_blocked(&mut self, limit: u64) {
+        self.is_sender_blocked |= limit >= self.growth_limit;
+    }
+
+    /// Grows the window if the reader has caught up with a blocked sender. Returns whether the
+    /// limit has advanced enough for a report.
+    pub fn update_window(&mut self, now: Instant) -> bool {
+        if !self.has_readable_bytes() && std::mem::take(&mut self.is_sender_blocked) {
+            let target = MAX_WINDOW.min(self.window * WINDOW_GROWTH_FACTOR);
+            self.window += self.budget.reserve_window(target - self.window);
+            self.growth_limit = self.read_offset() + self.window;
+            self.decay_start = (now, self.read_offset());
+        }
+        !self.has_fin && self.read_offset() + self.window >= self.granted_limit + self.window / 4
+    }
+
+    /// The limit for a report.
+    pub fn grant_limit(&mut self, now: Instant) -> u64 {
+        let (start_time, start_offset) = self.decay_start;
+        let read_offset = self.read_offset();
+        if now - start_time > WINDOW_DECAY_PERIOD {
+            // Granted credit stays reserved, so the window shrinks only as the sender uses it.
+            let window = INITIAL_WINDOW
+                .max(self.granted_limit.saturating_sub(read_offset))
+                .min(self.window);
+            self.budget.release_window(self.window - window);
+            self.window = window;
+        }
+        if read_offset >= start_offset + self.window {
+            self.decay_start = (now, read_offset);
+        }
+        self.granted_limit = self.granted_limit.max(read_offset + self.window);
+        self.granted_limit
+    }
+
+    /// The indices of the payload of the datagram at `index`, if its header has arrived.
+    fn find_datagram(&self, index: usize) -> Option<Range<usize>> {
+        let start = index + DATAGRAM_HEADER_LENGTH;
+        let header = (start <= self.bytes.len()).then(|| self.bytes.range(index..start))?;
+        Some(start..start + header.fold(0, |length, byte| length << 8 | usize::from(*byte)))
+    }
+
+    fn consume(&mut self, length: usize) {
+        self.bytes.drain(..length);
+        self.readable_length -= length;
+        release_spare_capacity(&mut self.bytes);
+    }
+}
+
+impl Drop for ReceiveBuffer {
+    fn drop(&mut self) {
+        self.budget.release_window(self.window - INITIAL_WINDOW);
+    }
+}
+
+/// The two contiguous parts of `queue[indices]`.
+pub(super) fn slice_queue(queue: &VecDeque<u8>, indices: Range<usize>) -> [&[u8]; 2] {
+    let (front, back) = queue.as_slices();
+    let split = front.len();
+    [
+        &front[indices.start.min(split)..indices.end.min(split)],
+        &back[indices.start.saturating_sub(split)..indices.end.saturating_sub(split)],
+    ]
+}
+
+pub(super) fn release_spare_capacity(queue: &mut VecDeque<u8>) {
+    if queue.capacity() > RETAINED_CAPACITY.max(8 * queue.len()) {
+        queue.shrink_to(2 * queue.len());
+    }
+}

@@ -1,0 +1,155 @@
+//! A client's choice of where a stream is attached, and of the primary attachment.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::attachment::{Attachment, find_primary};
+use super::{RouteId, Routes};
+use crate::Instant;
+
+/// The wait after a pipe could not be opened, or ended before the peer answered on it.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(super) struct Router {
+    /// The application's bytes at the start of each attachment.
+    pub prefix: Bytes,
+    /// The primary and the standby route.
+    targets: [Option<Target>; 2],
+    uses_standby: bool,
+    next_sequence: u64,
+    epoch: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Target {
+    route: RouteId,
+    retry_time: Instant,
+    retry_delay: Duration,
+}
+
+impl Router {
+    pub fn new(prefix: Bytes, uses_standby: bool) -> Self {
+        Self {
+            prefix,
+            targets: [None; 2],
+            uses_standby,
+            next_sequence: 0,
+            epoch: 0,
+        }
+    }
+
+    pub fn set_routes(&mut self, routes: Routes) {
+        self.targets = [routes.primary, routes.standby].map(|route| {
+            let route = route?;
+            let new_target = Target {
+                route,
+                retry_time: Instant::ZERO,
+                retry_delay: MIN_RETRY_DELAY,
+            };
+            Some(self.find_target(route).map_or(new_target, |target| *target))
+        });
+    }
+
+    pub fn take_sequence(&mut self) -> u64 {
+        self.next_sequence += 1;
+        self.next_sequence - 1
+    }
+
+    /// The next route that needs an attachment, and when to open it.
+    pub fn find_missing_route<P>(
+        &self,
+        attachments: &[Attachment<P>],
+    ) -> Option<(Instant, RouteId)> {
+        // Any stream uses the standby while there is no primary, or the primary refuses it.
+        let is_primary_failing =
+            self.targets[0].is_none_or(|target| target.retry_delay > MIN_RETRY_DELAY);
+        let needs_standby = self.uses_standby || is_primary_failing && attachments.is_empty();
+        let targets = self.targets[..1 + usize::from(needs_standby)]
+            .iter()
+            .flatten();
+        targets
+            .filter(|target| {
+                attachments
+                    .iter()
+                    .all(|attachment| attachment.route != Some(target.route))
+            })
+            .map(|target| (target.retry_time, target.route))
+            .min_by_key(|(time, _)| *time)
+    }
+
+    /// Delays the next attempt on `route` without counting a failure.
+    pub fn postpone_route(&mut self, now: Instant, route: RouteId) {
+        if let Some(target) = self.find_target(route) {
+            target.retry_time = now + MIN_RETRY_DELAY;
+        }
+    }
+
+    /// An attempt on `route` has ended. One that the peer had answered is repeated at once.
+    pub fn record_loss(&mut self, now: Instant, route: RouteId, was_established: bool) {
+        match self.find_target(route) {
+            Some(target) if was_established => target.retry_delay = MIN_RETRY_DELAY,
+            Some(target) => {
+                target.retry_time = now + target.retry_delay;
+                target.retry_delay = MAX_RETRY_DELAY.min(2 * target.retry_delay);
+            }
+            None => {}
+        }
+    }
+
+    /// Gives the highest epoch to the best attachment, and returns whether the stream has moved. A
+    /// working attachment stays the primary until the peer has answered on its replacement.
+    pub fn update_primary<P>(&mut self, attachments: &mut [Attachment<P>]) -> bool {
+        let is_current = |attachment: &Attachment<P>| attachment.epoch > 0;
+        let rank = |attachment: &Attachment<P>| {
+            let is_preferred = self.find_rank(attachment) == Some(0);
+            let is_usable = attachment.is_established || is_preferred && is_current(attachment);
+            (
+                is_usable,
+                is_preferred,
+                is_current(attachment),
+                attachment.sequence,
+            )
+        };
+        let best = (0..attachments.len()).max_by_key(|&index| rank(&attachments[index]));
+        let Some(best) = best.filter(|&index| !is_current(&attachments[index])) else {
+            return false;
+        };
+        attachments
+            .iter_mut()
+            .for_each(|attachment| attachment.epoch = 0);
+        self.epoch += 1;
+        let primary = &mut attachments[best];
+        (primary.epoch, primary.is_verified, primary.needs_probe) = (self.epoch, false, true);
+        self.epoch > 1
+    }
+
+    /// The index of an attachment that the primary has replaced in both directions.
+    pub fn find_obsolete<P>(&self, attachments: &[Attachment<P>]) -> Option<usize> {
+        let primary = &attachments[find_primary(attachments)?];
+        if !primary.is_verified || self.find_rank(primary).is_none() {
+            return None;
+        }
+        attachments.iter().position(|attachment| {
+            let is_needed = self
+                .find_rank(attachment)
+                .is_some_and(|rank| rank == 0 || self.uses_standby);
+            attachment.epoch == 0 && !is_needed
+        })
+    }
+
+    /// 0 on the primary route, and 1 on the standby.
+    fn find_rank<P>(&self, attachment: &Attachment<P>) -> Option<usize> {
+        self.targets
+            .iter()
+            .position(|target| target.map(|target| target.route) == attachment.route)
+    }
+
+    fn find_target(&mut self, route: RouteId) -> Option<&mut Target> {
+        self.targets
+            .iter_mut()
+            .flatten()
+            .find(|target| target.route == route)
+    }
+}

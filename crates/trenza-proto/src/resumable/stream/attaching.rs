@@ -1,0 +1,223 @@
+//! Adding and removing a stream's attachments.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::{Phase, Stream};
+use crate::Instant;
+use crate::resumable::attachment::Attachment;
+use crate::resumable::backlog::Backlog;
+use crate::resumable::receive_buffer::INITIAL_WINDOW;
+use crate::resumable::{
+    Attach, DETACHED_TIMEOUT, Frame, PipeError, Pipes, RouteId, Routes, StreamError,
+};
+
+/// Beyond this number the oldest attachment is closed. Those through a paused gateway accumulate.
+const MAX_ATTACHMENTS: usize = 8;
+/// Within this time of a client's restart, the gateways have closed its old connections.
+const SUPERSEDED_PERIOD: Duration = Duration::from_secs(30);
+/// In that period, a process that is still alive has this long to attach again.
+const SUPERSEDED_TIMEOUT: Duration = Duration::from_secs(2);
+/// A stream fails if relays cannot reach its peer for this long, so that a new one can go elsewhere.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+impl<P> Stream<P> {
+    /// Client: sets the connections to attach through. An attachment on any other connection is
+    /// closed once its replacement works.
+    pub fn set_routes(&mut self, routes: Routes) {
+        if let Some(router) = &mut self.router {
+            router.set_routes(routes);
+        }
+    }
+
+    /// Accepting end: adds `pipe`, from which `attach` and nothing more has been read.
+    pub fn attach(&mut self, now: Instant, pipes: &mut impl Pipes<P>, attach: &Attach, pipe: P) {
+        let mut attachment = self.create_attachment(pipes, pipe, attach.sequence, 0);
+        attachment.is_established = true;
+        attachment.receive_offset = attach.send_offset;
+        self.add_attachment(now, pipes, attachment);
+        if self.phase == Phase::Open {
+            let result = match attach.kind == self.kind {
+                true => self.receive.skip_to(attach.send_offset),
+                false => Err(StreamError::ProtocolViolation("attachment of another kind")),
+            };
+            self.reset_on_violation(result);
+        }
+    }
+
+    /// Accepting end: another process of the same owner has appeared, so this stream's client has
+    /// probably crashed. The stream fails soon if it has no attachment.
+    pub fn mark_superseded(&mut self, now: Instant) {
+        self.superseded_time = Some(now);
+    }
+
+    /// Fails the stream without telling the peer, which sees only the loss of the attachments.
+    pub fn detach(&mut self) {
+        self.fail(StreamError::Detached, Phase::Drained);
+    }
+
+    /// Client: opens missing attachments, chooses the primary, and closes those that it replaces.
+    pub(super) fn update_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
+        while let Some((_, route)) = self.find_missing_route().filter(|(time, _)| *time <= now) {
+            self.open_attachment(now, pipes, route);
+        }
+        if self
+            .router
+            .as_mut()
+            .is_some_and(|router| router.update_primary(&mut self.attachments))
+        {
+            self.budget.counters.move_count.fetch_add(1, Relaxed);
+        }
+        while let Some(index) = self
+            .router
+            .as_ref()
+            .and_then(|router| router.find_obsolete(&self.attachments))
+        {
+            self.close_attachment(now, pipes, index);
+        }
+    }
+
+    pub(super) fn find_missing_route(&self) -> Option<(Instant, RouteId)> {
+        let needs_peer = matches!(self.phase, Phase::Open | Phase::Ending(_));
+        self.router
+            .as_ref()
+            .filter(|_| needs_peer)?
+            .find_missing_route(&self.attachments)
+    }
+
+    pub(super) fn close_attachment(
+        &mut self,
+        now: Instant,
+        pipes: &mut impl Pipes<P>,
+        index: usize,
+    ) {
+        let attachment = self.attachments.remove(index);
+        if let (Some(router), Some(route)) = (&mut self.router, attachment.route) {
+            router.record_loss(now, route, attachment.is_established);
+        }
+        pipes.close(attachment.pipe);
+        // The latest report may have been lost with the pipe.
+        self.request_reports(now);
+    }
+
+    pub(super) fn handle_pipe_error(
+        &mut self,
+        now: Instant,
+        pipes: &mut impl Pipes<P>,
+        index: usize,
+        error: PipeError,
+    ) {
+        self.close_attachment(now, pipes, index);
+        // One relay's word does not outweigh an attachment that works.
+        let is_peer_gone = !self.is_attached()
+            && match error {
+                PipeError::Closed => false,
+                PipeError::PeerGone => true,
+                PipeError::PeerUnreachable => {
+                    now >= *self.unreachable_since.get_or_insert(now) + UNREACHABLE_TIMEOUT
+                }
+            };
+        if is_peer_gone {
+            self.fail(StreamError::PeerGone, Phase::Drained);
+        }
+    }
+
+    /// Makes a report due on every attachment.
+    pub(super) fn request_reports(&mut self, now: Instant) {
+        self.attachments
+            .iter_mut()
+            .for_each(|attachment| attachment.report_time = now);
+    }
+
+    /// Drains the stream if it has waited long enough for its peer. Returns when to call again.
+    pub(super) fn update_lifetime(&mut self, now: Instant) -> Instant {
+        let is_attached = self.is_attached();
+        self.unreachable_since.take_if(|_| is_attached);
+        self.detached_since = (!is_attached).then(|| self.detached_since.unwrap_or(now));
+        let (deadline, error) = match (&self.phase, self.detached_since, self.superseded_time) {
+            (Phase::Lingering(end), None, _) => (*end, StreamError::Detached),
+            (_, None, _) => return Instant::NEVER,
+            (Phase::Lingering(_), ..) => (now, StreamError::Detached),
+            _ if self.is_node() => (now, StreamError::Detached),
+            (_, Some(since), Some(time)) if since < time + SUPERSEDED_PERIOD => {
+                (since + SUPERSEDED_TIMEOUT, StreamError::PeerGone)
+            }
+            (_, Some(since), _) => (since + DETACHED_TIMEOUT, StreamError::Detached),
+        };
+        if now >= deadline {
+            self.fail(error, Phase::Drained);
+        }
+        deadline
+    }
+
+    fn is_attached(&self) -> bool {
+        self.attachments
+            .iter()
+            .any(|attachment| attachment.is_established)
+    }
+
+    fn open_attachment(&mut self, now: Instant, pipes: &mut impl Pipes<P>, route: RouteId) {
+        let Some(router) = &mut self.router else {
+            return;
+        };
+        // Datagrams wait here until a link works, where the late ones can still be dropped.
+        if self.backlog.as_ref().is_some_and(Backlog::is_suspended) && pipes.is_stalled(route) {
+            return router.postpone_route(now, route);
+        }
+        let Some(pipe) = pipes.open(route) else {
+            return router.record_loss(now, route, false);
+        };
+        let (sequence, prefix) = (router.take_sequence(), router.prefix.clone());
+        let send_offset = self.send.start();
+        let mut attachment = self.create_attachment(pipes, pipe, sequence, send_offset);
+        attachment.route = Some(route);
+        attachment.queue_prefix(&prefix);
+        attachment.queue_frame(&Frame::Attach(Attach {
+            id: self.id,
+            kind: self.kind,
+            hedging: self.hedger.mode(),
+            sequence,
+            // A failed stream has discarded its bytes, which the peer must not take for a gap.
+            send_offset: if self.error.is_some() { 0 } else { send_offset },
+            received_offset: self.receive.received_offset(),
+        }));
+        self.send.record_sent(send_offset);
+        self.add_attachment(now, pipes, attachment);
+    }
+
+    fn create_attachment(
+        &self,
+        pipes: &mut impl Pipes<P>,
+        pipe: P,
+        sequence: u64,
+        send_offset: u64,
+    ) -> Attachment<P> {
+        let hop = pipes.get_hop_status(&pipe);
+        let mut attachment =
+            Attachment::new(pipe, hop, sequence, send_offset, &self.budget.counters);
+        attachment.send_limit = match self.is_peer_distributed() {
+            true => send_offset + INITIAL_WINDOW,
+            false => self.send_limit,
+        };
+        attachment
+    }
+
+    fn add_attachment(
+        &mut self,
+        now: Instant,
+        pipes: &mut impl Pipes<P>,
+        mut attachment: Attachment<P>,
+    ) {
+        if let Phase::Ending(frame) = &self.phase {
+            attachment.queue_frame(frame);
+        }
+        let rank = |index: &usize| self.attachments[*index].sequence;
+        if self.attachments.len() == MAX_ATTACHMENTS
+            && let Some(oldest) = (0..MAX_ATTACHMENTS).min_by_key(rank)
+        {
+            self.close_attachment(now, pipes, oldest);
+        }
+        self.attachments.reserve_exact(1);
+        self.attachments.push(attachment);
+    }
+}

@@ -1,0 +1,274 @@
+//! Writing a stream's frames, and its timers.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::{Phase, Stream};
+use crate::Instant;
+use crate::resumable::attachment::find_primary;
+use crate::resumable::hedging::{STANDBY_REPORT_INTERVAL, Selection};
+use crate::resumable::receive_buffer::INITIAL_WINDOW;
+use crate::resumable::{Frame, Hedging, PipeError, Pipes, StreamKind};
+
+/// The interval of reports that are the only evidence of a gateway's failure.
+const DETECTION_REPORT_INTERVAL: Duration = Duration::from_millis(30);
+/// Keeps the gaps between the reports of datagrams below what their deadline takes for a stall.
+const DATAGRAM_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the bytes that a hedge repeats, and the time to notice a fault behind the gateway.
+const HEDGED_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval of reports that only free the sender's buffer.
+const DEFAULT_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// The RTT that an expiry allows for before there is a sample. It covers a satellite link.
+const INITIAL_EXPIRY_RTT: Duration = Duration::from_millis(700);
+
+impl<P> Stream<P> {
+    /// Handles timeouts, and writes to every pipe until it blocks. Returns when to call again.
+    /// Follow it with [`receive`](Self::receive) if it has opened a pipe.
+    pub fn transmit(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> Instant {
+        let is_received = self.receive.get_confirmed_position() > self.receive.received_offset();
+        if self.phase == Phase::Open && is_received && self.send.is_complete() {
+            self.enter_phase(Phase::Ending(Frame::Close));
+        }
+        let output_timeout = loop {
+            self.expire_datagrams(now, pipes);
+            self.update_attachments(now, pipes);
+            match self.write_attachments(now, pipes) {
+                Ok(timeout) => break timeout,
+                Err((index, error)) => self.handle_pipe_error(now, pipes, index, error),
+            }
+        };
+        let lifetime_timeout = self.update_lifetime(now);
+        if self.phase == Phase::Drained {
+            self.attachments
+                .drain(..)
+                .for_each(|attachment| pipes.close(attachment.pipe));
+            return Instant::NEVER;
+        }
+        let retry_time = self
+            .find_missing_route()
+            .map_or(Instant::NEVER, |(time, _)| time);
+        output_timeout.min(lifetime_timeout).min(retry_time)
+    }
+
+    /// Returns the next timeout, or the index of an attachment whose pipe has failed.
+    fn write_attachments(
+        &mut self,
+        now: Instant,
+        pipes: &mut impl Pipes<P>,
+    ) -> Result<Instant, (usize, PipeError)> {
+        if self.phase != Phase::Open {
+            for (index, attachment) in self.attachments.iter_mut().enumerate() {
+                attachment.flush(pipes).map_err(|error| (index, error))?;
+            }
+            return Ok(Instant::NEVER);
+        }
+        if self.receive.update_window(now) {
+            self.request_reports(now);
+        }
+        let selection = self.select_attachments(now, pipes);
+        for index in 0..self.attachments.len() {
+            self.write_attachment(now, pipes, index, selection)
+                .map_err(|error| (index, error))?;
+        }
+        Ok(self.compute_output_timeout(now, selection))
+    }
+
+    fn select_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> Selection {
+        if self.hedger.mode() != Hedging::Off {
+            for attachment in &mut self.attachments {
+                attachment.detector.update(now, self.is_metered, || {
+                    pipes.get_hop_status(&attachment.pipe)
+                });
+                attachment.is_verified &= !attachment.detector.is_overdue();
+            }
+            self.update_metered();
+        }
+        match self.compute_standby_deadline() {
+            Some(deadline) => self
+                .hedger
+                .select_on_standby_node(now, deadline, self.is_metered),
+            None => self
+                .hedger
+                .select_attachments(now, &self.attachments, self.is_metered),
+        }
+    }
+
+    /// Client: follows the link of the attachment that was acknowledged last, since an idle one's is stale.
+    fn update_metered(&mut self) {
+        let detectors = self
+            .attachments
+            .iter()
+            .map(|attachment| &attachment.detector);
+        if self.router.is_some()
+            && let Some(hop) = detectors
+                .max_by_key(|detector| detector.hop_time())
+                .and_then(|detector| detector.hop())
+        {
+            self.is_metered = hop.is_metered;
+        }
+    }
+
+    /// On the standby node of a distributed stream, the time at which the primary node is overdue.
+    fn compute_standby_deadline(&self) -> Option<Instant> {
+        let attachment = self
+            .attachments
+            .first()
+            .filter(|attachment| self.is_node() && attachment.epoch == 0)?;
+        let oldest_write = self
+            .node_writes
+            .front()
+            .filter(|_| self.hedger.mode() == Hedging::Delayed);
+        let delay = STANDBY_REPORT_INTERVAL + attachment.detector.compute_report_timeout();
+        Some(oldest_write.map_or(Instant::NEVER, |(_, time)| *time + delay))
+    }
+
+    fn write_attachment(
+        &mut self,
+        now: Instant,
+        pipes: &mut impl Pipes<P>,
+        index: usize,
+        selection: Selection,
+    ) -> Result<(), PipeError> {
+        loop {
+            self.attachments[index].flush(pipes)?;
+            if self.attachments[index].is_blocked() {
+                return Ok(());
+            }
+            self.queue_frames(now, index, selection);
+            let attachment = &mut self.attachments[index];
+            if !attachment.is_blocked() {
+                attachment.release_spare_capacity();
+                return Ok(());
+            }
+            if self.hedger.mode() != Hedging::Off {
+                attachment
+                    .detector
+                    .record_write(now, attachment.get_queued_offset());
+            }
+        }
+    }
+
+    fn queue_frames(&mut self, now: Instant, index: usize, selection: Selection) {
+        let attachment = &mut self.attachments[index];
+        let role @ (epoch, is_metered) = (attachment.epoch, self.is_metered);
+        if self.router.is_some() && std::mem::replace(&mut attachment.announced_role, role) != role
+        {
+            attachment.queue_frame(&Frame::Role { epoch, is_metered });
+        }
+        attachment.queue_report(now, &mut self.receive);
+        if selection.primary == Some(index) {
+            self.queue_data(now, index);
+        } else if selection.hedge == Some(index) && self.budget.get_hedge_time() <= now {
+            let length = self.queue_data(now, index);
+            self.budget.spend_hedged_bytes(now, length);
+            if length > 0 && self.hedger.record_write() {
+                self.budget.counters.hedge_count.fetch_add(1, Relaxed);
+                self.attachments[index].needs_probe = true;
+            }
+        }
+        if self.compute_request_time(index) <= now {
+            self.attachments[index].queue_request(now);
+        }
+    }
+
+    fn queue_data(&mut self, now: Instant, index: usize) -> u64 {
+        let skip_credit = if self.is_peer_distributed() {
+            INITIAL_WINDOW
+        } else {
+            0
+        };
+        let attachment = &mut self.attachments[index];
+        if let Some(backlog) = &mut self.backlog {
+            backlog.resume(now);
+            if attachment.sent_position().max(self.send.start()) < self.send.sent_position() {
+                backlog.drop_expired(now, &mut self.send);
+            }
+        }
+        attachment.queue_data(now, &mut self.send, skip_credit)
+    }
+
+    /// Drops late datagrams. Those in a pipe can be dropped only by closing it.
+    fn expire_datagrams(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
+        let report_delay = 2 * self.get_datagram_report_interval();
+        let Some(backlog) = self.backlog.as_mut().filter(|_| self.phase == Phase::Open) else {
+            return;
+        };
+        if !backlog.is_suspended() && now < backlog.compute_expiry(now) {
+            return;
+        }
+        if let Some(index) = find_primary(&self.attachments) {
+            let primary = &self.attachments[index];
+            let hop_rtt = pipes.get_hop_status(&primary.pipe).map(|hop| hop.min_rtt);
+            backlog.rtt = hop_rtt
+                .or(primary.detector.get_min_rtt())
+                .unwrap_or(INITIAL_EXPIRY_RTT);
+        }
+        let has_expired = backlog.detect_expiry(now, report_delay);
+        let previous_start = self.send.start();
+        if backlog.is_suspended() {
+            backlog.drop_late(now, &mut self.send);
+        }
+        if has_expired {
+            while let Some(index) = self
+                .attachments
+                .iter()
+                .position(|attachment| attachment.sent_position() > previous_start)
+            {
+                // The route has not failed, so it is used again at once.
+                self.attachments[index].is_established = true;
+                self.close_attachment(now, pipes, index);
+            }
+        }
+    }
+
+    pub(super) fn get_datagram_report_interval(&self) -> Duration {
+        match self.kind {
+            StreamKind::Datagrams(expiry) => DATAGRAM_REPORT_INTERVAL.min(expiry.deadline / 8),
+            _ => DEFAULT_REPORT_INTERVAL,
+        }
+    }
+
+    fn compute_request_time(&self, index: usize) -> Instant {
+        let attachment = &self.attachments[index];
+        let interval = match self.hedger.mode() {
+            Hedging::Off => DEFAULT_REPORT_INTERVAL,
+            Hedging::Delayed if attachment.detector.hop().is_none() && !self.is_node() => {
+                DETECTION_REPORT_INTERVAL
+            }
+            _ => HEDGED_REPORT_INTERVAL,
+        };
+        attachment.compute_request_time(
+            &self.send,
+            interval.min(self.get_datagram_report_interval()),
+        )
+    }
+
+    fn compute_output_timeout(&self, now: Instant, selection: Selection) -> Instant {
+        let mut timeout = self
+            .backlog
+            .as_ref()
+            .map_or(Instant::NEVER, |backlog| backlog.next_timeout(now));
+        for (index, attachment) in self.attachments.iter().enumerate() {
+            if !attachment.is_blocked() {
+                timeout = timeout
+                    .min(attachment.report_time)
+                    .min(self.compute_request_time(index));
+            }
+            if self.hedger.mode() != Hedging::Off && self.attachments.len() > 1 {
+                timeout = timeout.min(attachment.detector.next_timeout(self.is_metered));
+            }
+        }
+        let waiting_hedge = selection
+            .hedge
+            .filter(|&index| self.attachments[index].has_unsent(&self.send));
+        let hedge_times = [
+            waiting_hedge.map(|_| self.budget.get_hedge_time()),
+            self.compute_standby_deadline(),
+        ];
+        hedge_times
+            .into_iter()
+            .flatten()
+            .filter(|time| *time > now)
+            .fold(timeout, Instant::min)
+    }
+}

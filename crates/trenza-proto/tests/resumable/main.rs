@@ -1,0 +1,10 @@
+//! Resumable streams over model gateways, in virtual time.
+
+mod application;
+mod frames;
+mod hedging;
+mod merge;
+mod network;
+mod schedules;
+mod sessions;
+mod testbed;

@@ -1,0 +1,278 @@
+//! Pipes through gateways that can pause, crash and lose their backend.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use trenza_proto::Instant;
+use trenza_proto::resumable::{HopStatus, PipeError, Pipes, RouteId};
+
+pub const CLIENT: usize = 0;
+pub const ACCEPTOR: usize = 1;
+pub const GATEWAY_COUNT: usize = 3;
+
+pub type PipeId = u64;
+
+/// The bytes on their way to one end.
+#[derive(Clone, Default)]
+pub struct Direction {
+    chunks: VecDeque<(Instant, Vec<u8>)>,
+    pub written_length: u64,
+    read_length: u64,
+    /// When that end sees the pipe fail.
+    pub failure_time: Option<Instant>,
+    /// Whether that end has closed the pipe.
+    pub is_closed: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Pipe {
+    pub gateway: usize,
+    pub owner: &'static str,
+    /// By receiving end.
+    pub directions: [Direction; 2],
+    /// The gateway has crashed, or has lost its backend.
+    pub is_silent: bool,
+    /// The gateway acknowledges the client's bytes even though it is silent.
+    pub is_acknowledging: bool,
+    /// The client's first write, which a test can deliver again.
+    pub first_write: Vec<u8>,
+    acknowledgments: VecDeque<(Instant, u64)>,
+    last_acknowledgment: (Instant, u64),
+}
+
+pub struct Network {
+    pub now: Instant,
+    pub random: SmallRng,
+    pub pipes: BTreeMap<PipeId, Pipe>,
+    pub pipe_count: u64,
+    pub pause_ends: [Instant; GATEWAY_COUNT],
+    pub one_way_delay: Duration,
+    /// The bytes that a direction holds before writes block.
+    pub capacity: u64,
+    /// Whether calls move a random part of what they could.
+    pub splits_calls: bool,
+    pub is_metered: bool,
+    /// By gateway and sending end.
+    pub sent_bytes: [[u64; 2]; GATEWAY_COUNT],
+    /// By sending end.
+    pub write_counts: [u64; 2],
+}
+
+/// A busy worker acknowledges at multiples of this.
+const ACK_INTERVAL: Duration = Duration::from_millis(75);
+
+impl Network {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            now: Instant::ZERO + Duration::from_secs(1),
+            random: SmallRng::seed_from_u64(seed),
+            pipes: BTreeMap::new(),
+            pipe_count: 0,
+            pause_ends: Default::default(),
+            one_way_delay: Duration::from_millis(15),
+            capacity: 256 << 10,
+            splits_calls: false,
+            is_metered: false,
+            sent_bytes: Default::default(),
+            write_counts: [0; 2],
+        }
+    }
+
+    pub fn add_pipe(&mut self, gateway: usize, owner: &'static str) -> PipeId {
+        self.pipe_count += 1;
+        self.pipes.insert(
+            self.pipe_count,
+            Pipe {
+                gateway,
+                owner,
+                ..Pipe::default()
+            },
+        );
+        self.pipe_count
+    }
+
+    pub fn get_end(&mut self, side: usize) -> End<'_> {
+        End {
+            network: self,
+            side,
+        }
+    }
+
+    /// The gateway sends its pending acknowledgments no earlier than `time`.
+    pub fn postpone_acknowledgments(&mut self, gateway: usize, time: Instant) {
+        let pipes = self
+            .pipes
+            .values_mut()
+            .filter(|pipe| pipe.gateway == gateway);
+        for (arrival, _) in pipes.flat_map(|pipe| &mut pipe.acknowledgments) {
+            if *arrival > self.now + self.one_way_delay {
+                *arrival = (time + self.one_way_delay).max(*arrival);
+            }
+        }
+    }
+
+    /// The next time at which a pipe delivers bytes or fails.
+    pub fn find_next_event(&self) -> Instant {
+        let times = self
+            .pipes
+            .values()
+            .flat_map(|pipe| &pipe.directions)
+            .flat_map(|direction| {
+                direction
+                    .chunks
+                    .front()
+                    .map(|(time, _)| *time)
+                    .into_iter()
+                    .chain(direction.failure_time)
+            });
+        times
+            .chain(self.pause_ends)
+            .filter(|time| *time > self.now)
+            .min()
+            .unwrap_or(Instant::NEVER)
+    }
+
+    /// Changes whenever an end moves bytes or closes a pipe.
+    pub fn measure_activity(&self) -> (usize, u64) {
+        let directions = self.pipes.values().flat_map(|pipe| &pipe.directions);
+        (
+            self.pipes.len(),
+            directions
+                .map(|direction| direction.written_length + direction.read_length)
+                .sum(),
+        )
+    }
+
+    fn limit_length(&mut self, length: usize) -> usize {
+        match self.splits_calls && length > 0 && self.random.random_bool(0.3) {
+            true => self.random.random_range(1..=length),
+            false => length,
+        }
+    }
+
+    fn compute_acknowledgment_time(&self, arrival: Instant) -> Instant {
+        Instant::from_nanos(
+            arrival
+                .as_nanos()
+                .next_multiple_of(ACK_INTERVAL.as_nanos() as u64),
+        ) + self.one_way_delay
+    }
+}
+
+/// The network as one end sees it.
+pub struct End<'a> {
+    network: &'a mut Network,
+    side: usize,
+}
+
+impl Pipes<PipeId> for End<'_> {
+    fn read(&mut self, id: &mut PipeId, buffer: &mut [u8]) -> Result<usize, PipeError> {
+        let network = &mut *self.network;
+        let (now, pipe) = (network.now, &network.pipes[id]);
+        let direction = &pipe.directions[self.side];
+        if direction.failure_time.is_some_and(|time| time <= now) {
+            return Err(PipeError::Closed);
+        }
+        let is_passing = !pipe.is_silent && network.pause_ends[pipe.gateway] <= now;
+        let Some((_, chunk)) = direction
+            .chunks
+            .front()
+            .filter(|(time, _)| is_passing && *time <= now)
+        else {
+            return Ok(0);
+        };
+        let length = network.limit_length(chunk.len().min(buffer.len()));
+        let acknowledgment_time = network.compute_acknowledgment_time(now);
+        let pipe = network.pipes.get_mut(id).unwrap();
+        let direction = &mut pipe.directions[self.side];
+        buffer[..length].copy_from_slice(direction.chunks[0].1.drain(..length).as_slice());
+        direction.chunks.pop_front_if(|(_, chunk)| chunk.is_empty());
+        direction.read_length += length as u64;
+        if self.side == ACCEPTOR {
+            pipe.acknowledgments
+                .push_back((acknowledgment_time, direction.read_length));
+        }
+        Ok(length)
+    }
+
+    fn write(&mut self, id: &mut PipeId, data: &[u8]) -> Result<usize, PipeError> {
+        let network = &mut *self.network;
+        let directions = &network.pipes[id].directions;
+        if directions[self.side]
+            .failure_time
+            .is_some_and(|time| time <= network.now)
+        {
+            return Err(PipeError::Closed);
+        }
+        let direction = &directions[1 - self.side];
+        let room = network.capacity - (direction.written_length - direction.read_length);
+        let length = network.limit_length(data.len().min(room as usize));
+        if length > 0 {
+            let arrival = network.now + network.one_way_delay;
+            let acknowledgment_time = network.compute_acknowledgment_time(arrival);
+            let pipe = network.pipes.get_mut(id).unwrap();
+            let direction = &mut pipe.directions[1 - self.side];
+            if self.side == CLIENT && direction.written_length == 0 {
+                pipe.first_write = data.to_vec();
+            }
+            direction
+                .chunks
+                .push_back((arrival, data[..length].to_vec()));
+            direction.written_length += length as u64;
+            if self.side == CLIENT && pipe.is_acknowledging {
+                pipe.acknowledgments
+                    .push_back((acknowledgment_time, direction.written_length));
+            }
+            network.sent_bytes[pipe.gateway][self.side] += length as u64;
+            network.write_counts[self.side] += 1;
+        }
+        Ok(length)
+    }
+
+    /// Like a QUIC reset, this can overtake bytes. A paused gateway first delivers what it holds.
+    fn close(&mut self, id: PipeId) {
+        let network = &mut *self.network;
+        let pipe = network.pipes.get_mut(&id).unwrap();
+        pipe.directions[self.side].is_closed = true;
+        let start = network.now.max(network.pause_ends[pipe.gateway]);
+        let delay = network
+            .one_way_delay
+            .mul_f64(network.random.random_range(0.1..1.5));
+        let peer = &mut pipe.directions[1 - self.side];
+        peer.failure_time.get_or_insert(start + delay);
+        if peer.is_closed {
+            network.pipes.remove(&id);
+        }
+    }
+
+    fn get_hop_status(&mut self, id: &PipeId) -> Option<HopStatus> {
+        let network = &mut *self.network;
+        let pipe = network.pipes.get_mut(id).filter(|_| self.side == CLIENT)?;
+        while let Some(acknowledgment) = pipe
+            .acknowledgments
+            .pop_front_if(|(time, _)| *time <= network.now)
+        {
+            pipe.last_acknowledgment = acknowledgment;
+        }
+        Some(HopStatus {
+            acknowledged_offset: pipe.last_acknowledgment.1,
+            silence: network.now - pipe.last_acknowledgment.0,
+            rtt: 2 * network.one_way_delay,
+            min_rtt: 2 * network.one_way_delay,
+            is_metered: network.is_metered,
+        })
+    }
+
+    fn open(&mut self, route: RouteId) -> Option<PipeId> {
+        Some(
+            self.network
+                .add_pipe(get_gateway(route), crate::testbed::OWNER),
+        )
+    }
+}
+
+pub fn get_gateway(route: RouteId) -> usize {
+    route.0 as usize % GATEWAY_COUNT
+}
