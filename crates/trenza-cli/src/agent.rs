@@ -23,9 +23,9 @@ use crate::status::{
 };
 use crate::upload::{Manifest, Spool};
 
-struct Agent {
+pub struct Agent {
     config: AgentConfig,
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
     forwards: Vec<Arc<Forward>>,
     uploads: UploadRelay,
     spool: Option<Arc<Spool>>,
@@ -33,45 +33,13 @@ struct Agent {
 
 /// Runs the agent until SIGTERM or SIGINT.
 pub async fn run(arguments: &DaemonArguments) -> Result<()> {
-    let mut config = AgentConfig::load(&arguments.file.config)?;
+    let config = AgentConfig::load(&arguments.file.config)?;
     arguments.prepare_process()?;
     // The allocator's huge pages pay off on a gateway, but only cost an agent memory.
     rustix::thread::disable_transparent_huge_pages(true)?;
     let mut signals = Signals::register()?;
-    let control = ControlListener::bind(&config.state_directory)?;
-    let http_listener = http::bind_listener(&mut config.metrics_listen)?;
-    let endpoint = Endpoint::client(build_client_config(&config, arguments.key_log)?)?;
-    warn_about_credentials(&config.tls, Role::Vehicle);
-    let dial = |purpose, class| Dialer::spawn(&endpoint, purpose, class);
-
-    // One connection for each forward: a service that stops reading can exhaust only its own
-    // connection's flow control window.
-    let mut forwards = Vec::new();
-    for forward in &config.forwards {
-        let dialer = dial(forward.service.as_str(), forward.class.into());
-        forwards.push(Forward::spawn(forward, dialer)?);
-    }
-    let carries_bulk = config.carries_class(ClassName::Bulk);
-    let uploads = UploadRelay::new(carries_bulk.then(|| dial("uploads", Class::Bulk)));
-    let spool = (config.spool_directory.as_deref())
-        .map(|directory| {
-            Spool::spawn(
-                directory,
-                &config.state_directory,
-                &config.spool_ignore_patterns,
-            )
-        })
-        .transpose()?;
-
-    let agent = Arc::new(Agent {
-        config,
-        endpoint: endpoint.clone(),
-        forwards,
-        uploads,
-        spool,
-    });
-    http::spawn_server(http_listener, agent.clone());
-    tokio::spawn(control.serve(agent));
+    let agent = Agent::start(config, |client| client.key_log = arguments.key_log)?;
+    let endpoint = &agent.endpoint;
     info!("agent started");
     notify_readiness()?;
 
@@ -87,12 +55,58 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     Ok(())
 }
 
-fn build_client_config(config: &AgentConfig, key_log: bool) -> Result<ClientConfig> {
+impl Agent {
+    /// Starts the agent's tasks on the current runtime. It changes nothing that belongs to the whole
+    /// process, so that a load generator can run many agents.
+    pub fn start(
+        mut config: AgentConfig,
+        configure_client: impl FnOnce(&mut ClientConfig),
+    ) -> Result<Arc<Self>> {
+        let control = ControlListener::bind(&config.state_directory)?;
+        let http_listener = http::bind_listener(&mut config.metrics_listen)?;
+        let mut client_config = build_client_config(&config)?;
+        configure_client(&mut client_config);
+        let endpoint = Endpoint::client(client_config)?;
+        warn_about_credentials(&config.tls, Role::Vehicle);
+        let dial = |purpose, class| Dialer::spawn(&endpoint, purpose, class);
+
+        // One connection for each forward: a service that stops reading can exhaust only its own
+        // connection's flow control window.
+        let mut forwards = Vec::new();
+        for forward in &config.forwards {
+            let dialer = dial(forward.service.as_str(), forward.class.into());
+            forwards.push(Forward::spawn(forward, dialer)?);
+        }
+        let carries_bulk = config.carries_class(ClassName::Bulk);
+        let uploads = UploadRelay::new(carries_bulk.then(|| dial("uploads", Class::Bulk)));
+        let spool = (config.spool_directory.as_deref())
+            .map(|directory| {
+                Spool::spawn(
+                    directory,
+                    &config.state_directory,
+                    &config.spool_ignore_patterns,
+                )
+            })
+            .transpose()?;
+
+        let agent = Arc::new(Agent {
+            config,
+            endpoint,
+            forwards,
+            uploads,
+            spool,
+        });
+        http::spawn_server(http_listener, agent.clone());
+        tokio::spawn(control.serve(agent.clone()));
+        Ok(agent)
+    }
+}
+
+fn build_client_config(config: &AgentConfig) -> Result<ClientConfig> {
     let credentials = config.tls.to_credential_files();
     Ok(ClientConfig {
         links: config.links.iter().map(build_link_config).collect(),
         state_directory: Some(config.state_directory.clone()),
-        key_log,
         transport: build_transport_config(config.qlog_directory.as_deref())?,
         ..ClientConfig::new(&config.gateways, &config.server_name, credentials)
     })

@@ -10,6 +10,7 @@ mod config;
 mod control;
 mod daemon;
 mod demo;
+pub mod embedded;
 mod emulate;
 mod gateway;
 mod protocol;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trenza_proto::tls::PeerRoles;
 
-use crate::{ClassSet, CredentialSource, ServerLimits, TransportConfig};
+use crate::{ClassSet, CredentialSource, CustomLink, ServerLimits, TransportConfig};
 
 /// What a link sends from.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -18,6 +18,8 @@ pub enum LinkSource {
     /// A network interface, such as `wwan0`. The link is down while the interface is absent, has no
     /// carrier or has no address.
     Interface(String),
+    /// A link whose datagrams the application carries.
+    Custom(CustomLink),
 }
 
 /// One of a client's ways to reach the gateways.

@@ -37,7 +37,7 @@ pub use credentials::{CLOSE_CODE_UNAUTHORIZED, CredentialFiles, CredentialSource
 pub use endpoint::Endpoint;
 pub use error::EndpointError;
 pub use events::{ConnectionEvent, Events};
-pub use network::InterfaceStatus;
+pub use network::{CustomLink, InterfaceStatus};
 pub use qlog::{QlogDirectory, QlogLimits};
 pub use receipt::ReceiptError;
 pub use stream::{

@@ -15,6 +15,14 @@ pub(crate) struct Backend {
 }
 
 impl Backend {
+    /// Only a server needs to know the capacity, to pause between reads.
+    pub fn for_client(io: impl DatagramIo + Send + Sync + 'static) -> Self {
+        Self {
+            io: Box::new(io),
+            packet_capacity: 0,
+        }
+    }
+
     /// Adds AF_XDP on the interface `name` to the sockets of a server's workers.
     #[cfg(feature = "xdp")]
     pub fn attach_xdp(

@@ -82,7 +82,7 @@ impl ReceiveBatch {
     }
 
     /// Empties the batch, and allows as many messages of the last batch's size as the cache holds.
-    pub(super) fn prepare_receive(&mut self) {
+    pub fn prepare_receive(&mut self) {
         let length: usize = self.messages.iter().map(|message| message.length).sum();
         let count = (RECEIVE_BATCH_LENGTH * self.messages.len())
             .checked_div(length)
@@ -97,8 +97,10 @@ impl ReceiveBatch {
     }
 
     /// Copies `datagram` into the next free slot.
-    #[cfg(feature = "xdp")]
-    pub(super) fn push(&mut self, addresses: Addresses, datagram: &[u8]) {
+    ///
+    /// # Panics
+    /// May panic if the batch is full, or if `datagram` is longer than 65,507 bytes.
+    pub fn push(&mut self, addresses: Addresses, datagram: &[u8]) {
         let (offset, length) = (self.messages.len() * RECEIVE_SLOT_LENGTH, datagram.len());
         self.buffer[offset..][..length].copy_from_slice(datagram);
         self.messages.push(Message {
@@ -204,6 +206,21 @@ impl SendBatch {
     pub fn push(&mut self, addresses: Addresses, datagram: &[u8]) {
         self.spare_buffer()[..datagram.len()].copy_from_slice(datagram);
         self.commit(addresses, datagram.len(), datagram.len());
+    }
+
+    /// Every datagram, in order.
+    pub fn datagrams(&self) -> impl Iterator<Item = (Addresses, &[u8])> {
+        let segments = self
+            .messages
+            .iter()
+            .copied()
+            .flat_map(Message::split_segments);
+        segments.map(|segment| {
+            (
+                segment.addresses,
+                &self.buffer[segment.offset..][..segment.length],
+            )
+        })
     }
 
     /// Drops every message.

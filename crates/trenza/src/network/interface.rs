@@ -12,7 +12,7 @@ use trenza_proto::Families;
 
 use super::source_port::PortSearch;
 use crate::io::{Backend, SocketOptions, UdpIo, register_reader};
-use crate::{LinkConfig, LinkSource};
+use crate::{CustomLink, LinkConfig, LinkSource};
 
 /// The local state of one configured link. Whether packets pass is in [`LinkStats`](crate::LinkStats).
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
@@ -83,6 +83,11 @@ impl Interface {
 
     /// Returns the new socket, or `Some(None)` for none, if the driver's must be replaced.
     pub fn refresh(&mut self, gateways: &[SocketAddr]) -> Option<Option<OpenSocket>> {
+        if let LinkSource::Custom(link) = &mut self.source
+            && link.take_change()
+        {
+            self.new_port = Some(0);
+        }
         let (binding, new_port) = (self.find_binding(gateways), self.new_port.take());
         if let (Some(current), Ok(binding), None) = (&mut self.binding, &binding, new_port)
             && current.can_serve(binding)
@@ -123,6 +128,21 @@ impl Interface {
         self.new_port.is_some()
     }
 
+    pub fn custom_link(&self) -> Option<&CustomLink> {
+        match &self.source {
+            LinkSource::Custom(link) => Some(link),
+            _ => None,
+        }
+    }
+
+    /// The source address towards `gateway`.
+    fn find_source(&self, gateway: SocketAddr) -> io::Result<IpAddr> {
+        match self.custom_link() {
+            Some(link) => link.get_address(),
+            None => Ok(connect_socket(&self.source, gateway)?.local_addr()?.ip()),
+        }
+    }
+
     fn device(&self) -> Option<&str> {
         match &self.source {
             LinkSource::Interface(name) => Some(name),
@@ -136,8 +156,7 @@ impl Interface {
         let mut sources = BTreeMap::new();
         let mut reason = "no gateway's name has been resolved".to_owned();
         for &gateway in gateways {
-            let socket = connect_socket(&self.source, gateway);
-            match socket.and_then(|socket| Ok(socket.local_addr()?.ip())) {
+            match self.find_source(gateway) {
                 // For an interface without an address, the kernel borrows another interface's.
                 Ok(source)
                     if device_addresses
@@ -174,9 +193,14 @@ impl Interface {
             device: self.device().map(str::to_owned),
             ..SocketOptions::default()
         };
-        let socket = UdpIo::bind(SocketAddr::new(ip, port), &options)?;
-        let port = socket.local_address().port();
-        let socket = register_reader(socket.into())?;
+        let (port, socket) = match self.custom_link() {
+            Some(link) => (0, link.open_socket()?),
+            None => {
+                let socket = UdpIo::bind(SocketAddr::new(ip, port), &options)?;
+                (socket.local_address().port(), socket.into())
+            }
+        };
+        let socket = register_reader(socket)?;
         self.status.local_addresses = binding.list_local_addresses(port);
         self.binding = Some(binding);
         Ok((socket, families))
@@ -188,6 +212,7 @@ fn connect_socket(source: &LinkSource, gateway: SocketAddr) -> io::Result<UdpSoc
     let socket = Socket::new(Domain::for_address(gateway), Type::DGRAM, None)?;
     match source {
         LinkSource::Any => {}
+        LinkSource::Custom(_) => return Err(io::ErrorKind::Unsupported.into()),
         LinkSource::Address(ip) => socket
             .bind(&SocketAddr::new(ip.to_canonical(), 0).into())
             .map_err(|error| io::Error::other(format!("source address {ip}: {error}")))?,

@@ -1,5 +1,6 @@
 //! Keeps a client's sockets and gateway addresses in step with the host's network.
 
+mod custom;
 mod interface;
 mod resolver;
 mod source_port;
@@ -14,13 +15,15 @@ use nix::sys::socket::{
     self, AddressFamily, MsgFlags, NetlinkAddr, SockFlag, SockProtocol, SockType,
 };
 use tokio::io::unix::AsyncFd;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
 use trenza_proto::InterfaceId;
 
 use crate::io::register_reader;
 use crate::worker::{Command, Inbox, Worker};
 use crate::{LinkConfig, LinkHealth, LinkStats};
 
+pub use custom::CustomLink;
 use interface::Interface;
 pub use interface::InterfaceStatus;
 pub(crate) use resolver::{GatewayEntry, Resolver, parse_gateways};
@@ -80,6 +83,10 @@ impl Monitor {
         let mut gateways = self.gateways.subscribe();
         let mut ticks = tokio::time::interval(PORT_SEARCH_INTERVAL);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let custom_changes = Arc::new(Notify::new());
+        let _forwarders: JoinSet<()> = (self.interfaces.iter().filter_map(Interface::custom_link))
+            .map(|link| link.clone().forward_changes(Arc::clone(&custom_changes)))
+            .collect();
         let mut needs_refresh = true;
         loop {
             if needs_refresh {
@@ -97,6 +104,7 @@ impl Monitor {
                     self.discard_notifications();
                     true
                 }
+                () = custom_changes.notified() => true,
                 _ = gateways.changed() => true,
                 _ = ticks.tick() => self.search_ports(&worker) || has_failure,
             };
