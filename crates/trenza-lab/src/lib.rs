@@ -16,6 +16,7 @@ mod host;
 mod id_loss;
 mod percentile;
 pub mod plan;
+pub mod program_usage;
 pub mod real;
 pub mod recording;
 pub mod report;

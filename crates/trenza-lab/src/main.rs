@@ -28,7 +28,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Runs a scenario. Exits with 0 only if the run is valid and every promise held.
-    Run(RunArguments),
+    Run(Box<RunArguments>),
     #[command(hide = true)]
     Node,
     /// Runs a scenario on several hosts, one process at a time.
@@ -85,7 +85,7 @@ struct RunArguments {
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
     /// Runs in virtual time, reproducibly from the seed.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "programs")]
     simulate: bool,
     /// The directory of the files that uplink_trace names.
     #[arg(long)]
@@ -104,8 +104,15 @@ struct RunArguments {
     #[arg(long, conflicts_with = "simulate")]
     threads: Option<usize>,
     /// Sends through TUN devices in a private network namespace, which takes less CPU time. Needs root.
-    #[arg(long, conflicts_with = "simulate")]
+    #[arg(long, conflicts_with_all = ["simulate", "programs"])]
     tun: bool,
+    /// Replaces the scenario's backend_node_count.
+    #[arg(long)]
+    node_count: Option<u16>,
+    #[command(flatten)]
+    programs: real::ProgramOptions,
+    #[command(flatten)]
+    directories: real::hosts::LocalDirectories,
 }
 
 fn main() -> Result<ExitCode> {
@@ -136,11 +143,13 @@ fn main() -> Result<ExitCode> {
 fn run_scenario(arguments: &RunArguments) -> Result<bool> {
     let mut scenario = Scenario::load(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
-    let plan = Plan::new(
+    scenario.backend_node_count = arguments.node_count.unwrap_or(scenario.backend_node_count);
+    let mut plan = Plan::new(
         scenario,
         arguments.scale,
         arguments.trace_directory.as_deref(),
     )?;
+    arguments.programs.check_support(&plan)?;
     // A path that cannot be written fails before the run, and no earlier report outlives a failure.
     let create_file = |path: &PathBuf| {
         std::fs::File::create(path).with_context(|| format!("cannot create {}", path.display()))
@@ -164,7 +173,15 @@ fn run_scenario(arguments: &RunArguments) -> Result<bool> {
             thread_count: arguments.threads.unwrap_or(core_count * 3 / 4).max(1),
             uses_tun: arguments.tun,
         };
-        let (recording, generator) = real::run_processes(&plan, &options)?;
+        let (recording, generator) = match arguments.programs.is_enabled {
+            true => real::hosts::run_locally(
+                &mut plan,
+                &options,
+                &arguments.programs,
+                &arguments.directories,
+            )?,
+            false => real::run_processes(&plan, &options)?,
+        };
         (recording, Some(generator))
     };
     if let Some(path) = &arguments.plot {

@@ -162,6 +162,8 @@ pub struct Recording {
     pub wires: Vec<WireRecord>,
     /// Samples in order of time.
     pub resources: Vec<ResourceSample>,
+    /// The same for each kind of process, in a run with the shipped programs.
+    pub program_resources: Vec<(&'static str, Vec<ResourceSample>)>,
     /// The longest time that a killed node took to exit.
     pub crash_delay: Time,
     /// The sum of the counters that the vehicles' transports keep. No check relies on them.
@@ -175,6 +177,7 @@ impl Recording {
             events: vec![Vec::new(); plan.flow_count as usize],
             wires: vec![WireRecord::default(); plan.vehicles.len()],
             resources: Vec::new(),
+            program_resources: Vec::new(),
             crash_delay: 0,
             vehicle_stats: EndpointStats::default(),
         }

@@ -10,6 +10,7 @@ use strum::VariantArray;
 use crate::checker::resources::{measure_cores, measure_memory};
 use crate::checker::{Incident, Measurement, measure_checks};
 use crate::plan::Plan;
+use crate::program_usage::ProgramUsage;
 use crate::recording::{Recording, WireCounters};
 use crate::scenario::{Check, Level, Metric};
 use crate::throughput::RebindRecovery;
@@ -39,6 +40,9 @@ pub struct Report {
     pub generator: Option<GeneratorStats>,
     /// The backend's load, without warm-up and drain.
     pub backend: BackendStats,
+    /// The load of each kind of process, in a run with the shipped programs.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub programs: Vec<ProgramUsage>,
     /// The share of copies and repetitions in the stream payload that the vehicles sent in the whole
     /// run, by their transports' own count.
     pub redundant_payload_percent: f64,
@@ -173,6 +177,9 @@ impl Report {
             }),
             generator,
             backend: BackendStats::new(plan, &recording),
+            programs: (recording.program_resources.iter())
+                .map(|(name, samples)| ProgramUsage::new(plan, name, samples))
+                .collect(),
             redundant_payload_percent: 100.0 * payload.redundant_bytes as f64
                 / payload_bytes.max(1) as f64,
             rebind_recovery: RebindRecovery::measure(plan, &recording),
@@ -332,6 +339,9 @@ impl fmt::Display for Report {
                 recovery.median_rtts,
                 recovery.p99_rtts
             )?;
+        }
+        for usage in &self.programs {
+            write!(formatter, "{usage}")?;
         }
         if let Some(stats) = &self.generator {
             let [user, kernel, generator, machine] = [

@@ -7,6 +7,7 @@
 mod addressee;
 mod client;
 mod edge;
+mod external;
 mod transit;
 mod vehicle;
 pub(crate) mod wire;
@@ -23,7 +24,9 @@ use trenza_proto::tls::build_client_tls;
 
 use self::addressee::Addressees;
 use self::client::Settings;
+pub use self::client::draw_secret;
 use self::edge::Edge;
+pub use self::external::LinkDatagram;
 use self::transit::{Arrival, Transit};
 use self::vehicle::Vehicle;
 use crate::plan::{Plan, Swap, find_sink_owner};
@@ -43,7 +46,7 @@ pub type Datagram = Packet<Vec<u8>>;
 /// A vehicle's index in the plan, and a link's index in the vehicle.
 type LinkIndex = (usize, usize);
 
-fn get_vehicle_name(vehicle: usize) -> String {
+pub fn get_vehicle_name(vehicle: usize) -> String {
     format!("vehicle-{vehicle:06}")
 }
 

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use trenza_emulator::{Delivery, Direction};
 use trenza_proto::prefetch::prefetch_value;
 
+use super::LinkDatagram;
 use crate::scenario::Interface;
 use crate::time::{NEVER, Time, from_duration};
 
@@ -59,6 +60,8 @@ pub struct Transit {
     sequence: u64,
     /// Buffers of packets that have been sent. The last is likely to be in the CPU cache.
     pub spare_buffers: Vec<Vec<u8>>,
+    /// What the downlinks have delivered, if the vehicles' processes are external.
+    pub external_downlink: Option<Vec<LinkDatagram>>,
 }
 
 impl Transit {

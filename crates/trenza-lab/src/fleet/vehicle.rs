@@ -10,11 +10,11 @@ use trenza_emulator::{Delivery, Direction, Link, Packet};
 use trenza_proto::prefetch::prefetch_value;
 use trenza_proto::{EndpointStats, Families, Instant, InterfaceId, Route};
 
-use super::Backend;
 use super::client::{Client, Settings};
 use super::edge::Edge;
 use super::transit::{Payload, Transit};
 use super::wire::WireObserver;
+use super::{Backend, Datagram, LinkDatagram};
 use crate::plan::{LinkPlan, Plan};
 use crate::time::{NEVER, Time, from_duration};
 use crate::workload::Context;
@@ -56,6 +56,21 @@ impl VehicleLink {
             Direction::Uplink => self.has_uplink_packets = true,
             Direction::Downlink => self.update_timeout(),
         }
+    }
+
+    fn send_uplink(&mut self, plan: &Plan, now: Time, wire: &mut WireObserver, datagram: Datagram) {
+        let payload = Payload {
+            bytes: datagram.payload,
+            sent_time: now,
+            external_address: None,
+        };
+        let packet = Packet {
+            source: datagram.source,
+            destination: datagram.destination,
+            payload,
+        };
+        wire.count_packet(plan, now, &packet, self.plan.is_metered);
+        self.send(now, Direction::Uplink, packet);
     }
 
     /// Passes the packets that have left the uplink's queue to `depart`, and returns when the next will.
@@ -153,6 +168,23 @@ impl Vehicle {
         }
     }
 
+    /// Leaves the links to an external process.
+    pub fn disable_process(&mut self) {
+        self.next_transition = NEVER;
+    }
+
+    /// Sends an external process's datagram on the link with `index`.
+    pub fn send_external(
+        &mut self,
+        plan: &Plan,
+        now: Time,
+        index: usize,
+        wire: &mut WireObserver,
+        datagram: Datagram,
+    ) {
+        self.links[index].send_uplink(plan, now, wire, datagram);
+    }
+
     /// The counters of all the vehicle's processes.
     pub fn sum_stats(&self) -> EndpointStats {
         let mut stats = self.past_stats;
@@ -237,8 +269,7 @@ impl Vehicle {
         let mut has_input = false;
         for index in 0..self.links.len() {
             if self.links[index].timeout <= context.now {
-                let depart = |delivery| transit.push((position, index), delivery);
-                has_input |= self.advance_link(context.now, index, wire, depart);
+                has_input |= self.advance_link(context.now, index, wire, (transit, position));
             }
         }
         while self.next_transition <= context.now {
@@ -254,18 +285,12 @@ impl Vehicle {
         let (plan, now) = (context.plan, context.now);
         let mut send = |route: Route, bytes: &[u8]| {
             let link = &mut self.links[usize::from(route.interface.0)];
-            let payload = Payload {
-                bytes: transit.copy_to_buffer(bytes),
-                sent_time: now,
-                external_address: None,
-            };
-            let packet = Packet {
+            let datagram = Datagram {
                 source: link.local_address,
                 destination: route.remote,
-                payload,
+                payload: transit.copy_to_buffer(bytes),
             };
-            wire.count_packet(plan, now, &packet, link.plan.is_metered);
-            link.send(now, Direction::Uplink, packet);
+            link.send_uplink(plan, now, wire, datagram);
         };
         client.poll(context);
         while client.host.transmit(context, &mut send) {
@@ -279,8 +304,9 @@ impl Vehicle {
         now: Time,
         index: usize,
         wire: &mut WireObserver,
-        mut depart: impl FnMut(Delivery<Payload>),
+        (transit, position): (&mut Transit, usize),
     ) -> bool {
+        let mut depart = |delivery| transit.push((position, index), delivery);
         let mut has_input = false;
         while let Some(has_changed) = self.links[index].apply_next_state(now, &mut depart) {
             if let Some(client) = self.client.as_mut().filter(|_| has_changed) {
@@ -292,19 +318,45 @@ impl Vehicle {
             .model
             .poll_downlink(Duration::from_nanos(now))
         {
-            has_input |= self.deliver_downlink(now, index, wire, delivery.packet);
+            let external = transit.external_downlink.as_mut();
+            let Some(mut datagram) =
+                self.receive_downlink(now, index, wire, delivery.packet, external.is_some())
+            else {
+                continue;
+            };
+            if let Some(datagrams) = external {
+                datagrams.push(LinkDatagram {
+                    position,
+                    link: index,
+                    datagram,
+                });
+            } else if let Some(client) = &mut self.client {
+                let route = Route {
+                    interface: InterfaceId(index as u16),
+                    local_ip: None,
+                    remote: datagram.source,
+                };
+                (client.host.endpoint).handle_datagram(
+                    Instant::from_nanos(now),
+                    route,
+                    &mut datagram.payload,
+                );
+                has_input = true;
+            }
         }
         self.links[index].update_timeout();
         has_input
     }
 
-    fn deliver_downlink(
-        &mut self,
+    /// Records the arrival of `packet`, and returns its datagram unless no socket can take it.
+    fn receive_downlink(
+        &self,
         now: Time,
         index: usize,
         wire: &mut WireObserver,
-        mut packet: Packet<Payload>,
-    ) -> bool {
+        packet: Packet<Payload>,
+        is_external: bool,
+    ) -> Option<Datagram> {
         packet.payload.trace_arrival(
             now,
             self.links[index].plan.interface,
@@ -317,23 +369,17 @@ impl Vehicle {
             packet.payload.sent_time..now,
         );
         let has_socket = packet.destination == self.links[index].local_address;
-        let Some(client) = self.client.as_mut().filter(|_| has_socket) else {
-            return false;
-        };
+        if !(is_external || has_socket && self.client.is_some()) {
+            return None;
+        }
         if let Some(address) = packet.payload.external_address {
             wire.on_downlink_arrival(now, (address, packet.source));
         }
-        let route = Route {
-            interface: InterfaceId(index as u16),
-            local_ip: None,
-            remote: packet.source,
-        };
-        client.host.endpoint.handle_datagram(
-            Instant::from_nanos(now),
-            route,
-            &mut packet.payload.bytes,
-        );
-        true
+        Some(Datagram {
+            source: packet.source,
+            destination: packet.destination,
+            payload: packet.payload.bytes,
+        })
     }
 
     fn start_or_crash(&mut self, context: &Context, backend: &Backend) {

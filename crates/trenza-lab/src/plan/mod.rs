@@ -88,11 +88,14 @@ pub struct VehiclePlan {
 }
 
 /// One backend node's schedule.
+#[derive(Clone)]
 pub struct NodePlan {
     /// The periods from each crash to the restart.
     pub downtimes: Vec<Period>,
     /// The periods in which it is suspended.
     pub pauses: Vec<Period>,
+    /// The periods from each SIGTERM to the timeout of its drain.
+    pub upgrades: Vec<Period>,
 }
 
 impl NodePlan {
@@ -296,6 +299,8 @@ impl Plan {
         NodePlan {
             downtimes: self.list_periods(None, |kind| *kind == FaultKind::NodeCrash { node_index }),
             pauses: self.list_periods(None, |kind| *kind == FaultKind::NodePause { node_index }),
+            upgrades: self
+                .list_periods(None, |kind| *kind == FaultKind::NodeUpgrade { node_index }),
         }
     }
 

@@ -52,18 +52,18 @@ impl Plan {
             return Route::Library;
         };
         let class = profile.pattern.class();
-        let protocol = match class {
-            FlowClass::Video => Protocol::Udp,
-            _ => Protocol::Tcp,
-        };
         let has_paused_reader = self.scenario.faults.iter().any(|fault| {
             matches!(&fault.kind, FaultKind::ReaderPause { classes } if is_selected(classes, &class))
         });
-        // The agent uploads only in the `bulk` class, and nothing can pause a store.
-        let is_stored = class == FlowClass::Upload
-            && profile.direction == FlowDirection::Uplink
-            && profile.priority == BULK_PRIORITY
-            && !has_paused_reader;
+        // Only TCP lets a service send first, or stop reading one vehicle's flow.
+        let needs_tcp = profile.direction == FlowDirection::Downlink || has_paused_reader;
+        let protocol = match class {
+            FlowClass::Video if !needs_tcp => Protocol::Udp,
+            _ => Protocol::Tcp,
+        };
+        // The agent uploads only in the `bulk` class.
+        let is_stored =
+            class == FlowClass::Upload && profile.priority == BULK_PRIORITY && !needs_tcp;
         if connector_classes.contains(&class) {
             Route::Connector(protocol)
         } else if is_stored {

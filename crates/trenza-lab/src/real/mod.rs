@@ -9,6 +9,7 @@ mod loopback;
 mod node;
 mod pool;
 mod prefault;
+mod programs;
 mod supervisor;
 pub(crate) mod system;
 mod tun;
@@ -25,6 +26,7 @@ use rayon::prelude::*;
 use trenza_proto::pki::{Authority, Role};
 
 pub use node::run_node;
+pub use programs::ProgramOptions;
 
 use self::clock::Clock;
 use self::event_log::read_events;

@@ -21,6 +21,7 @@ use trenza::{Connection, ConnectionEvent, Endpoint, PathEvent, ServerConfig};
 use super::clock::Clock;
 use super::event_log::{Block, EventLog};
 use super::library::{LibraryTransport, PendingCalls};
+use super::system::abort_on_panic;
 use crate::credentials::locate_credentials;
 use crate::fleet::GATEWAY_NAME;
 use crate::plan::Plan;
@@ -68,12 +69,7 @@ pub struct Node {
 impl Node {
     /// The process's node, which appends its events to `events_path`.
     pub fn new(plan: Plan, events_path: &Path) -> Result<&'static Self> {
-        // A worker that has panicked must not leave a node that half works.
-        let print_panic = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |information| {
-            print_panic(information);
-            std::process::abort();
-        }));
+        abort_on_panic();
         Ok(Box::leak(Box::new(Self {
             plan,
             clock: OnceLock::new(),

@@ -5,6 +5,7 @@ use std::ops::Add;
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use procfs::{CurrentSI, KernelStats, WithCurrentSystemInfo};
+use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
 use crate::time::{MILLISECOND, Time};
@@ -23,6 +24,37 @@ pub fn raise_file_limit() -> Result<()> {
     let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, file_limit, file_limit)?;
     Ok(())
+}
+
+/// The hard limit on open files.
+pub fn get_file_limit() -> Result<usize> {
+    let (_, file_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(file_limit.try_into().unwrap_or(usize::MAX))
+}
+
+/// Makes a panic on any thread end the process, which must not go on half working.
+pub fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        print_panic(information);
+        std::process::abort();
+    }));
+}
+
+/// One line of a backend's `usage` file. CPU times and drops count from the start of the file.
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+pub struct UsageSample {
+    pub time_s: u64,
+    pub user_s: f64,
+    pub kernel_s: f64,
+    pub machine_s: f64,
+    pub resident_bytes: u64,
+    pub connection_count: usize,
+    pub dropped_packets: u64,
+    /// The CPU time of the services behind a gateway or connector.
+    pub services_user_s: f64,
+    pub services_kernel_s: f64,
+    pub services_dropped_packets: u64,
 }
 
 fn convert_ticks(ticks: u64) -> f64 {

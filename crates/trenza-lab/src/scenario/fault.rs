@@ -1,6 +1,6 @@
 //! `faults`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::link::MAX_RATE_KBIT_S;
@@ -88,6 +88,11 @@ pub enum FaultKind {
     VehicleCrash {},
     /// Kills a node and restarts it at the end.
     NodeCrash {
+        /// The node, counted from 0.
+        node_index: u16,
+    },
+    /// Sends SIGTERM to a gateway, and starts it again when it has exited. The duration is its drain timeout.
+    NodeUpgrade {
         /// The node, counted from 0.
         node_index: u16,
     },
@@ -186,13 +191,16 @@ impl Fault {
                 check_range("copy_percent", *copy_percent, 0.0..=100.0)?;
                 check_range("copy_offset_ms", *copy_offset_ms, -600_000.0..=600_000.0)
             }
-            FaultKind::NodeCrash { node_index } | FaultKind::NodePause { node_index } => {
-                check_range(
-                    "node_index",
-                    *node_index,
-                    0..=scenario.backend_node_count - 1,
-                )
+            FaultKind::NodeUpgrade { .. } if self.duration_s.is_none() => {
+                bail!("node_upgrade needs duration_s, which is the drain timeout")
             }
+            FaultKind::NodeCrash { node_index }
+            | FaultKind::NodeUpgrade { node_index }
+            | FaultKind::NodePause { node_index } => check_range(
+                "node_index",
+                *node_index,
+                0..=scenario.backend_node_count - 1,
+            ),
             _ => Ok(()),
         }
     }

@@ -8,18 +8,17 @@ use clap::Args;
 use comfy_table::{Table, presets};
 use hdrhistogram::Histogram;
 
-use super::RunDirectory;
 use super::fleet::ShareRecord;
-use super::node::UsageSample;
 use super::outages::locate_outage;
-use crate::plan::{NodePlan, Plan};
-use crate::real::event_log::read_events;
-use crate::recording::{CpuTimes, EventKind, Recording, ResourceSample};
+use super::records::{BackendRecords, CLOCK_TOLERANCE, add_known_events};
+use super::{RunDirectory, Settings};
+use crate::plan::Plan;
+use crate::recording::{CpuTimes, Recording, ResourceSample};
 use crate::report::{GeneratorStats, Report};
-use crate::time::{MILLISECOND, SECOND, Time, to_seconds};
+use crate::time::{MILLISECOND, Period, SECOND, Time, merge_periods, to_seconds};
 
-/// How far two hosts' clocks may differ.
-const CLOCK_TOLERANCE: Time = 200 * MILLISECOND;
+/// How long after its scheduled time a process that the lab itself kills may still deliver.
+const KILL_TOLERANCE: Time = 50 * MILLISECOND;
 const TABLE_INTERVAL_S: usize = 10;
 
 /// The arguments of `hosts check`.
@@ -37,37 +36,9 @@ pub struct CheckArguments {
 
 pub fn check_records(arguments: CheckArguments) -> Result<bool> {
     let (settings, mut plan) = arguments.directory.load_plan()?;
-    let create_sample = |time_s| ResourceSample {
-        time: time_s * SECOND,
-        memory_bytes: 0,
-        cpu: Some(CpuTimes::default()),
-    };
-    let mut recording = Recording {
-        crash_delay: CLOCK_TOLERANCE,
-        resources: (0..=plan.duration / SECOND).map(create_sample).collect(),
-        ..Recording::new(&plan)
-    };
-    let paths =
-        (0..settings.share_count).map(|index| arguments.directory.locate_share_record(index));
-    let mut stats = merge_shares(paths, &mut recording)?;
-    let mut table = Table::new();
-    let times_s = (0..recording.resources.len()).step_by(TABLE_INTERVAL_S);
-    table.load_style(presets::NOTHING);
-    table.set_header(
-        ["Node".to_owned()]
-            .into_iter()
-            .chain(times_s.map(|time_s| format!("{time_s} s"))),
-    );
-    for index in 0..plan.nodes.len() {
-        let path = arguments.directory.locate_node_records(index);
-        let node = add_node(&path, &plan, &mut recording, &mut stats)
-            .with_context(|| format!("cannot load the records in {}", path.display()))?;
-        let tolerance = Time::from(arguments.fault_tolerance_s) * SECOND;
-        align_outages(index, &mut plan.nodes[index], &node.activity, tolerance);
-        let counts = node.connection_counts.into_iter().step_by(TABLE_INTERVAL_S);
-        table.add_row([index].into_iter().chain(counts));
-    }
-    println!("\nConnections:\n{table}\n");
+    let tolerance =
+        (!settings.is_local).then_some(Time::from(arguments.fault_tolerance_s) * SECOND);
+    let (recording, stats) = merge_records(&arguments.directory, &settings, &mut plan, tolerance)?;
     let report = Report::new(&plan, recording, Some(stats));
     print!("{report}");
     if let Some(path) = arguments.report {
@@ -75,6 +46,108 @@ pub fn check_records(arguments: CheckArguments) -> Result<bool> {
             .with_context(|| format!("cannot write report {}", path.display()))?;
     }
     Ok(report.is_success())
+}
+
+/// Merges the records in `directory`, and prints each node's connections over time.
+///
+/// With a `fault_tolerance`, each outage in `plan` moves to the time at which the operator caused it.
+/// A drain that timed out has reset its connections like a crash, and becomes a downtime.
+pub(super) fn merge_records(
+    directory: &RunDirectory,
+    settings: &Settings,
+    plan: &mut Plan,
+    fault_tolerance: Option<Time>,
+) -> Result<(Recording, GeneratorStats)> {
+    let create_sample = |time_s| ResourceSample {
+        time: time_s * SECOND,
+        memory_bytes: 0,
+        cpu: Some(CpuTimes::default()),
+    };
+    let resources = Vec::from_iter((0..=plan.duration / SECOND).map(create_sample));
+    let [mut gateways, mut connectors, mut services] = [(); 3].map(|()| resources.clone());
+    let crash_delay = if settings.is_local {
+        KILL_TOLERANCE
+    } else {
+        CLOCK_TOLERANCE
+    };
+    let mut recording = Recording {
+        crash_delay,
+        resources,
+        ..Recording::new(plan)
+    };
+    let paths = (0..settings.share_count).map(|index| directory.locate_share_record(index));
+    let mut stats = merge_shares(paths, &mut recording)?;
+    let duration = plan.duration;
+    let mut add_backend = |path: PathBuf, totals: &mut [ResourceSample]| {
+        let records = BackendRecords::load(&path, duration, &mut recording)
+            .with_context(|| format!("cannot load the records in {}", path.display()))?;
+        records.add_usage(&mut recording.resources);
+        records.add_usage(totals);
+        for (total, sample) in services.iter_mut().zip(&records.samples) {
+            total.cpu.get_or_insert_default().user += sample.services_user_s;
+            total.cpu.get_or_insert_default().kernel += sample.services_kernel_s;
+        }
+        let last = records.samples.last().copied().unwrap_or_default();
+        stats.backend_dropped_packets += last.dropped_packets;
+        stats.dropped_packets += last.services_dropped_packets;
+        anyhow::Ok(records)
+    };
+    let mut table = Table::new();
+    let times_s = (0..gateways.len()).step_by(TABLE_INTERVAL_S);
+    table.load_style(presets::NOTHING);
+    table.set_header(
+        ["Node".to_owned()]
+            .into_iter()
+            .chain(times_s.map(|time_s| format!("{time_s} s"))),
+    );
+    for (index, node) in plan.nodes.iter_mut().enumerate() {
+        let records = add_backend(directory.locate_node_records(index), &mut gateways)?;
+        if let Some(tolerance) = fault_tolerance {
+            // The lab itself pauses the shipped programs, on schedule.
+            let pauses = node
+                .pauses
+                .iter_mut()
+                .filter(|_| !settings.programs.is_enabled);
+            align_outages(
+                index,
+                node.downtimes.iter_mut().chain(pauses),
+                &records.activity,
+                tolerance,
+            );
+        }
+        node.downtimes = merge_periods(node.downtimes.drain(..).chain(records.drain_timeouts));
+        let samples = records.samples.iter().step_by(TABLE_INTERVAL_S);
+        table.add_row(
+            [index]
+                .into_iter()
+                .chain(samples.map(|sample| sample.connection_count)),
+        );
+    }
+    let connector_count = settings.connector_addresses.len();
+    for index in 0..connector_count {
+        add_backend(directory.locate_connector_records(index), &mut connectors)?;
+    }
+    println!("\nConnections:\n{table}\n");
+    if settings.is_local {
+        // Every backend has sampled the same machine.
+        for cpu in recording
+            .resources
+            .iter_mut()
+            .flat_map(|sample| &mut sample.cpu)
+        {
+            cpu.machine /= (plan.nodes.len() + connector_count) as f64;
+        }
+    }
+    if settings.programs.is_enabled {
+        let connectors = (connector_count > 0).then_some(("connectors", connectors));
+        let kinds = [
+            Some(("gateways", gateways)),
+            connectors,
+            Some(("services", services)),
+        ];
+        recording.program_resources = kinds.into_iter().flatten().collect();
+    }
+    Ok((recording, stats))
 }
 
 fn merge_shares(
@@ -97,8 +170,7 @@ fn add_share(
     lag: &mut Histogram<u64>,
 ) -> Result<()> {
     let share: ShareRecord = postcard::from_bytes(&fs::read(path)?)?;
-    check_flows(recording, &share.events)?;
-    recording.add_events(share.events);
+    add_known_events(recording, share.events)?;
     for (vehicle, wire) in share.wires {
         *recording
             .wires
@@ -124,76 +196,14 @@ fn add_share(
     Ok(())
 }
 
-fn check_flows(recording: &Recording, events: &[crate::recording::Event]) -> Result<()> {
-    let is_known = events
-        .iter()
-        .all(|event| (event.flow as usize) < recording.events.len());
-    is_known.then_some(()).context("it belongs to another run")
-}
-
-struct NodeHistory {
-    /// When it read or accepted anything, in order.
-    activity: Vec<Time>,
-    /// At each full second.
-    connection_counts: Vec<usize>,
-}
-
-/// Adds the records of each of a node's processes.
-fn add_node(
-    directory: &Path,
-    plan: &Plan,
-    recording: &mut Recording,
-    stats: &mut GeneratorStats,
-) -> Result<NodeHistory> {
-    let mut node = NodeHistory {
-        activity: Vec::new(),
-        connection_counts: vec![0; recording.resources.len()],
-    };
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.extension() != Some("events".as_ref()) {
-            continue;
-        }
-        let mut events = Vec::new();
-        read_events(&path, |event| events.push(event))?;
-        // By a faster clock, a read whose receipt has reached the vehicle may lie after the end.
-        events.retain(|event| match event.kind {
-            EventKind::Read(_) => event.time < plan.duration + CLOCK_TOLERANCE,
-            _ => event.time < plan.duration,
-        });
-        let inputs = events
-            .iter()
-            .filter(|event| matches!(event.kind, EventKind::Read(_) | EventKind::Accepted));
-        node.activity.extend(inputs.map(|event| event.time));
-        check_flows(recording, &events)?;
-        recording.add_events(events);
-
-        let text = fs::read_to_string(path.with_extension("usage"))?;
-        let mut samples = text
-            .lines()
-            .map_while(|line| serde_json::from_str::<UsageSample>(line).ok())
-            .peekable();
-        let mut latest = UsageSample::default();
-        for (time_s, total) in recording.resources.iter_mut().enumerate() {
-            if let Some(sample) = samples.next_if(|sample| sample.time_s == time_s as u64) {
-                latest = sample;
-                total.memory_bytes += sample.resident_bytes;
-                node.connection_counts[time_s] += sample.connection_count;
-            }
-            let cpu = total.cpu.get_or_insert_default();
-            cpu.user += latest.user_s;
-            cpu.kernel += latest.kernel_s;
-            cpu.machine += latest.machine_s;
-        }
-        stats.backend_dropped_packets += latest.dropped_packets;
-    }
-    node.activity.sort_unstable();
-    Ok(node)
-}
-
 /// Prints each outage, since the verdict depends on its times.
-fn align_outages(index: usize, node: &mut NodePlan, activity: &[Time], tolerance: Time) {
-    for outage in node.downtimes.iter_mut().chain(&mut node.pauses) {
+fn align_outages<'a>(
+    index: usize,
+    outages: impl Iterator<Item = &'a mut Period>,
+    activity: &[Time],
+    tolerance: Time,
+) {
+    for outage in outages {
         let scheduled_s = to_seconds(outage.start);
         let observed = locate_outage(outage, activity, tolerance);
         let description =

@@ -8,17 +8,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, sleep_until, timeout};
 use trenza::{Endpoint, ServerConfig};
 
 use super::RunDirectory;
+use super::backend::run_gateway;
 use crate::credentials::locate_credentials;
 use crate::fleet::GATEWAY_NAME;
 use crate::real::clock::Clock;
 use crate::real::node::Node;
-use crate::real::system::{ProcessUsage, count_socket_drops, read_machine_time};
+use crate::real::system::{ProcessUsage, UsageSample, count_socket_drops, read_machine_time};
 use crate::time::{SECOND, Time, to_seconds};
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,37 +29,31 @@ const END_MARGIN: Time = SECOND;
 #[derive(Args)]
 pub struct NodeArguments {
     #[command(flatten)]
-    directory: RunDirectory,
+    pub(super) directory: RunDirectory,
     /// The node's position in --nodes, counted from 0.
     #[arg(long)]
-    index: u16,
+    pub(super) index: u16,
     /// The address to bind [default: the node's address in --nodes].
     #[arg(long)]
-    listen: Option<SocketAddr>,
+    pub(super) listen: Option<SocketAddr>,
     /// Holds the stateless reset secret across restarts [default: in the run directory].
     #[arg(long)]
-    state_directory: Option<PathBuf>,
+    pub(super) state_directory: Option<PathBuf>,
     /// Worker threads [default: one for each core].
     #[arg(long)]
-    workers: Option<usize>,
+    pub(super) workers: Option<usize>,
     /// Uses AF_XDP on this interface. It needs the cargo feature `trenza/xdp`.
     #[arg(long)]
-    xdp_interface: Option<String>,
+    pub(super) xdp_interface: Option<String>,
     /// After SIGTERM, how long it waits for the vehicles to leave.
     #[arg(long, default_value_t = 30)]
-    drain_timeout_s: u32,
-}
-
-/// One line of a `usage` file. CPU times and drops count from the start of the process.
-#[derive(Clone, Copy, Default, Deserialize, Serialize)]
-pub struct UsageSample {
-    pub time_s: u64,
-    pub user_s: f64,
-    pub kernel_s: f64,
-    pub machine_s: f64,
-    pub resident_bytes: u64,
-    pub connection_count: usize,
-    pub dropped_packets: u64,
+    pub(super) drain_timeout_s: u32,
+    /// With --programs: the directory in which the run's upload store is created [default: the run directory].
+    #[arg(long)]
+    pub(super) store_directory: Option<PathBuf>,
+    /// With --programs: kills and restarts the gateway for each node_crash, instead of the operator.
+    #[arg(long)]
+    pub(super) cause_crashes: bool,
 }
 
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
@@ -69,6 +63,9 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         index < node_count,
         "--index is {index}, expected less than {node_count}"
     );
+    if settings.programs.is_enabled {
+        return run_gateway(arguments, settings, plan);
+    }
     let clock = Clock::new(settings.start);
     ensure!(clock.now() < plan.duration, "the run has ended");
     let records = arguments.directory.locate_node_records(index);
@@ -144,6 +141,7 @@ async fn sample_usage(endpoint: &Endpoint, clock: Clock, end: Time, mut file: Fi
             resident_bytes: usage.resident_bytes,
             connection_count: endpoint.stats().connection_count,
             dropped_packets: count_socket_drops(&[address.port()])?,
+            ..UsageSample::default()
         };
         file.write_all((serde_json::to_string(&sample)? + "\n").as_bytes())?;
     }

@@ -26,7 +26,7 @@ pub struct Ports {
     events: Events,
     buffer: Vec<u8>,
     /// Datagrams that the kernel did not accept.
-    pub failed_send_count: u64,
+    failed_send_count: u64,
 }
 
 impl Ports {
@@ -78,7 +78,8 @@ impl Sockets for Ports {
     fn count_drops(shards: &[&Self]) -> Result<u64> {
         let sockets = shards.iter().flat_map(|shard| &shard.sockets);
         let ports = sockets.filter_map(|(socket, _)| Some(socket.local_addr().ok()?.port()));
-        count_socket_drops(&Vec::from_iter(ports))
+        let failed_send_count: u64 = shards.iter().map(|shard| shard.failed_send_count).sum();
+        Ok(failed_send_count + count_socket_drops(&Vec::from_iter(ports))?)
     }
 
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()> {

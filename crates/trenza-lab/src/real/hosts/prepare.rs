@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +11,7 @@ use clap::Args;
 
 use super::{RunDirectory, SETTINGS_FILE, Settings, TRACE_DIRECTORY};
 use crate::plan::Plan;
+use crate::real::programs::{ProgramOptions, needs_connector};
 use crate::real::{check_real_time_support, create_authority};
 use crate::scenario::{FaultKind, Scenario};
 
@@ -21,12 +22,8 @@ pub struct PrepareArguments {
     scenario: PathBuf,
     #[command(flatten)]
     directory: RunDirectory,
-    /// The IP address and UDP port of each node. Their number replaces backend_node_count.
-    #[arg(long, required = true, value_delimiter = ',')]
-    nodes: Vec<SocketAddr>,
-    /// The number of `hosts fleet` processes.
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    share_count: u16,
+    #[command(flatten)]
+    topology: Topology,
     /// Seconds from now until the run starts.
     #[arg(long, default_value_t = 60)]
     start_delay_s: u32,
@@ -36,44 +33,92 @@ pub struct PrepareArguments {
     /// The directory of the files that uplink_trace names.
     #[arg(long)]
     trace_directory: Option<PathBuf>,
+    #[command(flatten)]
+    programs: ProgramOptions,
+}
+
+/// The processes of a run.
+#[derive(Args)]
+pub struct Topology {
+    /// The IP address and UDP port of each node. Their number replaces backend_node_count.
+    #[arg(long, required = true, value_delimiter = ',')]
+    pub nodes: Vec<SocketAddr>,
+    /// The IP address and port of each connector.
+    #[arg(long, value_delimiter = ',', requires = "programs")]
+    pub connectors: Vec<SocketAddr>,
+    /// The number of `hosts fleet` processes.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub share_count: u16,
 }
 
 /// Writes the settings, credentials and traces, and prints the start as Unix time in seconds.
 pub fn prepare_run(arguments: PrepareArguments) -> Result<()> {
     let mut scenario = Scenario::load(&arguments.scenario)?;
-    scenario.backend_node_count = arguments.nodes.len().try_into()?;
+    let (topology, programs) = (arguments.topology, &arguments.programs);
+    scenario.backend_node_count = topology.nodes.len().try_into()?;
     let trace_directory = arguments.trace_directory.as_deref();
-    let plan = Plan::new(scenario, arguments.scale, trace_directory)?;
-    check_support(&plan, &arguments.nodes)?;
-
-    let path = &arguments.directory.path;
-    // Only the owner may read the keys, and an earlier run's records must not be merged in.
-    (DirBuilder::new().mode(0o700).create(path))
-        .with_context(|| format!("cannot create {}", path.display()))?;
-    fs::create_dir(path.join(TRACE_DIRECTORY))?;
-    for (directory, name) in trace_directory.iter().cycle().zip(plan.list_trace_names()) {
-        fs::copy(directory.join(name), path.join(TRACE_DIRECTORY).join(name))?;
-    }
+    let mut plan = Plan::new(scenario, arguments.scale, trace_directory)?;
+    programs.apply_to_plan(&mut plan);
+    programs.check_support(&plan)?;
+    check_support(&plan, &topology.nodes)?;
+    ensure!(
+        !needs_connector(&plan) || !topology.connectors.is_empty(),
+        "--connector-classes selects flows of the scenario, so --connectors is required"
+    );
     let start_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64().ceil() as u64
         + u64::from(arguments.start_delay_s);
-    let authority = create_authority(path)?;
-    let settings = Settings {
-        scenario: plan.scenario,
-        scale: plan.scale,
-        start: SystemTime::UNIX_EPOCH + Duration::from_secs(start_s),
-        node_addresses: arguments.nodes,
-        share_count: arguments.share_count.into(),
-        authority_certificate_pem: authority.certificate_pem().to_owned(),
-        authority_key_pem: authority.private_key_pem(),
-        ticket_secret: rand::random(),
-    };
-    fs::write(path.join(SETTINGS_FILE), serde_json::to_vec(&settings)?)?;
+    let start = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s);
+    let settings =
+        (arguments.directory).create(&plan, topology, programs, trace_directory, start)?;
+    arguments.directory.write_settings(&settings)?;
     println!("{start_s}");
     Ok(())
 }
 
+impl RunDirectory {
+    /// Creates the directory with the credentials and traces, and returns the run's settings.
+    pub(super) fn create(
+        &self,
+        plan: &Plan,
+        topology: Topology,
+        programs: &ProgramOptions,
+        trace_directory: Option<&Path>,
+        start: SystemTime,
+    ) -> Result<Settings> {
+        check_real_time_support(plan)?;
+        let path = &self.path;
+        // Only the owner may read the keys, and an earlier run's records must not be merged in.
+        (DirBuilder::new().mode(0o700).create(path))
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        fs::create_dir(path.join(TRACE_DIRECTORY))?;
+        for (directory, name) in trace_directory.iter().cycle().zip(plan.list_trace_names()) {
+            fs::copy(directory.join(name), path.join(TRACE_DIRECTORY).join(name))?;
+        }
+        let authority = create_authority(path)?;
+        Ok(Settings {
+            scenario: plan.scenario.clone(),
+            scale: plan.scale,
+            start,
+            node_addresses: topology.nodes,
+            connector_addresses: topology.connectors,
+            share_count: topology.share_count.into(),
+            programs: programs.clone(),
+            is_local: false,
+            authority_certificate_pem: authority.certificate_pem().to_owned(),
+            authority_key_pem: authority.private_key_pem(),
+            ticket_secret: rand::random(),
+        })
+    }
+
+    pub(super) fn write_settings(&self, settings: &Settings) -> Result<()> {
+        Ok(fs::write(
+            self.path.join(SETTINGS_FILE),
+            serde_json::to_vec(settings)?,
+        )?)
+    }
+}
+
 fn check_support(plan: &Plan, nodes: &[SocketAddr]) -> Result<()> {
-    check_real_time_support(plan)?;
     for (index, address) in nodes.iter().enumerate() {
         ensure!(
             address.is_ipv4() && !address.ip().is_unspecified() && address.port() != 0,

@@ -1,0 +1,143 @@
+//! The host of one `trenza gateway` or `trenza connector`: the program, and the services behind it.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+
+use super::node::NodeArguments;
+use super::{RunDirectory, Settings};
+use crate::plan::{NodePlan, NodeTransition, Plan};
+use crate::real::clock::Clock;
+use crate::real::programs::{Application, BackendProgram, GatewayOptions, Services, StoreConsumer};
+use crate::real::system::raise_file_limit;
+use crate::time::{SECOND, measure};
+
+/// Enough for the TCP connections that one process can hold.
+const SERVICE_THREAD_COUNT: usize = 2;
+
+/// The arguments of `hosts connector`.
+#[derive(Args)]
+pub struct ConnectorArguments {
+    #[command(flatten)]
+    directory: RunDirectory,
+    /// The connector's position in --connectors, counted from 0.
+    #[arg(long)]
+    index: usize,
+    /// The address to bind [default: the connector's address in --connectors].
+    #[arg(long)]
+    listen: Option<SocketAddr>,
+}
+
+/// Starts the services, and returns them with the new file in `records` to which they log.
+fn start_services(
+    settings: &Settings,
+    plan: Plan,
+    records: &Path,
+    node_index: Option<u16>,
+) -> Result<(&'static Application, Services, PathBuf)> {
+    raise_file_limit()?;
+    let clock = Clock::new(settings.start);
+    ensure!(clock.now() < plan.duration, "the run has ended");
+    fs::create_dir_all(records)?;
+    let events_path = records.join(format!("{:016x}.events", rand::random::<u64>()));
+    let application = Application::new(plan, clock, &events_path)?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(SERVICE_THREAD_COUNT)
+        .enable_all()
+        .build()?;
+    // The services run until the process exits.
+    let _context = Box::leak(Box::new(runtime)).enter();
+    Ok((
+        application,
+        Services::start(application, node_index)?,
+        events_path,
+    ))
+}
+
+/// Runs a gateway, and causes its scheduled pauses and upgrades.
+pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> Result<()> {
+    let (directory, index) = (&arguments.directory, usize::from(arguments.index));
+    let records = directory.locate_node_records(index);
+    let (application, services, events_path) =
+        start_services(&settings, plan, &records, Some(arguments.index))?;
+    let installation = directory.create_installation(&settings, &format!("node-{index}"))?;
+    // The consumer removes every file, so the store is always a new directory of this run.
+    let start_ns = settings
+        .start
+        .duration_since(SystemTime::UNIX_EPOCH)?
+        .as_nanos();
+    let store_parent = arguments
+        .store_directory
+        .as_ref()
+        .unwrap_or(&directory.path);
+    let store_directory = store_parent.join(format!("store-{start_ns}"));
+    let consumer = StoreConsumer::new(application, &store_directory, arguments.index)?;
+    let options = GatewayOptions {
+        node_index: arguments.index,
+        listen: arguments.listen.unwrap_or(settings.node_addresses[index]),
+        worker_count: arguments.workers,
+        xdp_interface: arguments.xdp_interface.as_deref(),
+        state_directory: arguments.state_directory.as_deref(),
+        store_directory: &store_directory,
+        ticket_secret: settings.ticket_secret,
+        connectors: &settings.connector_addresses,
+    };
+    let node = installation.configure_gateway(&application.plan, &options, &services)?;
+
+    let (scheduled, now) = (&application.plan.nodes[index], application.clock.now());
+    let mut own_faults: NodePlan = scheduled.clone();
+    own_faults.downtimes.retain(|_| arguments.cause_crashes);
+    let drain_timeouts_s = scheduled
+        .upgrades
+        .iter()
+        .map(|upgrade| measure(upgrade).div_ceil(SECOND) as u32);
+    let upgrade_times = scheduled.upgrades.iter().map(|upgrade| upgrade.start);
+    let consumer = std::thread::spawn(move || consumer.run());
+    BackendProgram {
+        application,
+        services,
+        node,
+        subcommand: "gateway",
+        port: options.listen.port(),
+        initial_program: settings.programs.upgrade_from,
+        transitions: own_faults.list_transitions().into(),
+        upgrade_times: upgrade_times.filter(|time| *time >= now).collect(),
+        drain_timeout_s: drain_timeouts_s.min().or(Some(arguments.drain_timeout_s)),
+        events_path,
+    }
+    .supervise()?;
+    // After a SIGTERM, the next process consumes the store.
+    match application.clock.now() < application.plan.duration {
+        true => Ok(()),
+        false => consumer.join().expect("a panic ends the process"),
+    }
+}
+
+pub fn run_connector(arguments: ConnectorArguments) -> Result<()> {
+    let (directory, index) = (&arguments.directory, arguments.index);
+    let (settings, plan) = directory.load_plan()?;
+    let count = settings.connector_addresses.len();
+    let address = (settings.connector_addresses.get(index))
+        .with_context(|| format!("--index is {index}, expected less than {count}"))?;
+    let listen = arguments.listen.unwrap_or(*address);
+    let records = directory.locate_connector_records(index);
+    let (application, services, events_path) = start_services(&settings, plan, &records, None)?;
+    let installation = directory.create_installation(&settings, &format!("connector-{index}"))?;
+    BackendProgram {
+        application,
+        node: installation.configure_connector(listen, &services)?,
+        services,
+        subcommand: "connector",
+        port: listen.port(),
+        initial_program: None,
+        transitions: [(0, NodeTransition::Start)].into(),
+        upgrade_times: [].into(),
+        drain_timeout_s: None,
+        events_path,
+    }
+    .supervise()
+}

@@ -1,0 +1,195 @@
+//! The programs' configuration files and credentials. Every key that is not set here has its default.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use toml::{Table, toml};
+use trenza_cli::testbed::Node;
+use trenza_proto::pki::{Authority, Role};
+
+use super::ProgramOptions;
+use super::links::get_link_address;
+use super::services::{Services, list_services};
+use crate::credentials::{locate_credentials, write_credentials};
+use crate::fleet::{GATEWAY_NAME, draw_secret, get_vehicle_name};
+use crate::plan::{Flow, Plan, Protocol, Route};
+use crate::real::CERTIFICATE_VALIDITY;
+use crate::scenario::FlowClass;
+use crate::time::MILLISECOND;
+
+const CONNECTOR_NAME: &str = "connector.test";
+/// By a traffic profile's `priority`.
+const CLASS_NAMES: [&str; 4] = ["realtime", "standard", "video", "bulk"];
+
+pub fn format_service_name(class: FlowClass, protocol: Protocol) -> String {
+    format!("{class}-{protocol}")
+}
+
+fn format_addresses(addresses: &[SocketAddr]) -> Vec<String> {
+    addresses.iter().map(ToString::to_string).collect()
+}
+
+fn format_path(path: &Path) -> Result<String> {
+    Ok(std::path::absolute(path)?.display().to_string())
+}
+
+/// A gateway's settings.
+pub struct GatewayOptions<'a> {
+    pub node_index: u16,
+    pub listen: SocketAddr,
+    pub worker_count: Option<usize>,
+    pub xdp_interface: Option<&'a str>,
+    pub state_directory: Option<&'a Path>,
+    pub store_directory: &'a Path,
+    pub ticket_secret: [u8; 32],
+    pub connectors: &'a [SocketAddr],
+}
+
+/// Where one process of the lab keeps the files of the programs that it runs.
+pub struct Installation {
+    pub directory: PathBuf,
+    pub options: ProgramOptions,
+    pub authority: Authority,
+}
+
+impl Installation {
+    pub fn configure_gateway(
+        &self,
+        plan: &Plan,
+        options: &GatewayOptions,
+        services: &Services,
+    ) -> Result<Node> {
+        let mut node = self.create_node("gateway", Role::Gateway, GATEWAY_NAME, &None)?;
+        fs::write(self.directory.join("ticket-secret"), options.ticket_secret)?;
+        let mut config = toml! {
+            listen = (options.listen.to_string())
+            node_id = (i64::from(options.node_index))
+            upload_store = (format_path(options.store_directory)?)
+            ticket_secret_file = "ticket-secret"
+        };
+        if let Some(count) = options.worker_count {
+            config.insert("workers".into(), i64::try_from(count)?.into());
+        }
+        if let Some(name) = options.xdp_interface {
+            config.insert("xdp_interface".into(), name.into());
+        }
+        if let Some(path) = options.state_directory {
+            config.insert("state_directory".into(), format_path(path)?.into());
+        }
+        node.merge_config(config)?;
+        add_services(&mut node, services)?;
+        for (name, route) in list_services(plan) {
+            if let Route::Connector(_) = route {
+                node.merge_config(toml! {
+                    [[services]]
+                    name = name
+                    connectors = (format_addresses(options.connectors))
+                })?;
+            }
+        }
+        Ok(node)
+    }
+
+    pub fn configure_connector(&self, listen: SocketAddr, services: &Services) -> Result<Node> {
+        let mut node = self.create_node("connector", Role::Connector, CONNECTOR_NAME, &None)?;
+        node.merge_config(toml! { listen = (listen.to_string()) })?;
+        add_services(&mut node, services)?;
+        Ok(node)
+    }
+
+    /// Each of `forwards` is a listening address, and a flow like those that use it.
+    pub fn configure_agent(
+        &self,
+        plan: &Plan,
+        vehicle: usize,
+        gateways: &[SocketAddr],
+        forwards: &[(SocketAddr, Flow)],
+    ) -> Result<Node> {
+        let name = get_vehicle_name(vehicle);
+        let mut node =
+            self.create_node("agent", Role::Vehicle, &name, &self.options.agent_program)?;
+        let links = plan
+            .plan_links(vehicle)
+            .into_iter()
+            .enumerate()
+            .map(|(index, link)| {
+                let class_count = if link.is_metered {
+                    1
+                } else {
+                    CLASS_NAMES.len()
+                };
+                toml! {
+                    name = (link.interface.to_string())
+                    address = (get_link_address(index).to_string())
+                    backup = (link.is_backup)
+                    classes = (CLASS_NAMES[..class_count].to_vec())
+                }
+            });
+        node.merge_config(toml! {
+            gateways = (format_addresses(gateways))
+            server_name = GATEWAY_NAME
+            links = (Vec::from_iter(links))
+            forwards = (Vec::from_iter(forwards.iter().filter_map(describe_forward)))
+        })?;
+        // The emulator needs this secret to tell whose connection ID a packet has (docs/stored-formats.md).
+        fs::create_dir_all(node.state_directory())?;
+        let secret = [b"trenza secret 1\n".as_slice(), &draw_secret(plan, vehicle)].concat();
+        fs::write(node.state_directory().join("endpoint-secret"), secret)?;
+        Ok(node)
+    }
+
+    fn create_node(
+        &self,
+        subcommand: &'static str,
+        role: Role,
+        name: &str,
+        program: &Option<PathBuf>,
+    ) -> Result<Node> {
+        let pki_directory = self.directory.join("pki");
+        fs::create_dir_all(&pki_directory)?;
+        let files = locate_credentials(&pki_directory, name);
+        // A node that is started again keeps its key.
+        if !files.private_key.exists() {
+            let issued = self.authority.issue(role, name, CERTIFICATE_VALIDITY)?;
+            write_credentials(&files, &self.authority, &issued)?;
+        }
+        let program = self.options.locate_program(program)?;
+        Ok(Node::new(
+            &program,
+            &self.directory,
+            subcommand,
+            name.to_owned(),
+            name,
+        ))
+    }
+}
+
+fn add_services(node: &mut Node, services: &Services) -> Result<()> {
+    let entries = services
+        .addresses
+        .iter()
+        .map(|(name, (protocol, address))| {
+            let mut entry = toml! { name = (name.as_str()) };
+            entry.insert(protocol.to_string(), address.to_string().into());
+            entry
+        });
+    node.merge_config(toml! { services = (Vec::from_iter(entries)) })
+}
+
+fn describe_forward((address, flow): &(SocketAddr, Flow)) -> Option<Table> {
+    let protocol = flow.route.protocol()?;
+    let mut forward = toml! {
+        service = (format_service_name(flow.class(), protocol))
+        class = (CLASS_NAMES[usize::from(flow.profile.priority)])
+    };
+    forward.insert(format!("{protocol}_listen"), address.to_string().into());
+    if let (Protocol::Udp, Some(deadline)) = (protocol, flow.deadline()) {
+        forward.insert(
+            "deadline_ms".into(),
+            (deadline.div_ceil(MILLISECOND) as i64).into(),
+        );
+    }
+    Some(forward)
+}

@@ -1,0 +1,217 @@
+//! A flow on forwarded TCP connections.
+//!
+//! The vehicle connects and writes a header. The payload then goes one way, and receipts, each the
+//! 64-bit offset up to which the flow was read, go the other way. No application ends a connection.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
+use std::net::SocketAddr;
+use std::pin::{Pin, pin};
+use std::task::{Poll, ready};
+
+use anyhow::{Context, Result};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::application::{Application, Header};
+use crate::plan::Flow;
+use crate::recording::EventKind;
+use crate::time::{MILLISECOND, SECOND, Time, find_current_or_next};
+use crate::workload::content::fill_content;
+
+/// The least time between two connections of one flow.
+const REDIAL_DELAY: Time = 100 * MILLISECOND;
+const CHUNK_BYTES: usize = 64 << 10;
+/// A receipt follows the first read after this time, or after this many reads.
+const RECEIPT_INTERVAL: Time = 3 * SECOND;
+const READS_PER_RECEIPT: u32 = 64;
+
+/// One end of a flow. The vehicle keeps its end from one connection to the next.
+struct FlowEnd {
+    application: &'static Application,
+    flow: Flow,
+    attempt: u32,
+    /// The bytes with a receipt at the sender, and the bytes read at the receiver.
+    offset: u64,
+    /// The end of what an upload without a rate limit has written.
+    written_bytes: u64,
+}
+
+/// Carries `flow` through the agent's forward at `address`, and resumes it after each reset.
+pub async fn run_client(
+    application: &'static Application,
+    flow: Flow,
+    address: SocketAddr,
+) -> Result<()> {
+    let mut end = FlowEnd {
+        application,
+        flow,
+        attempt: 0,
+        offset: 0,
+        written_bytes: 0,
+    };
+    loop {
+        let next_dial = application.clock.now() + REDIAL_DELAY;
+        let Err(error) = match TcpStream::connect(address).await {
+            Ok(socket) => end.run_at_vehicle(socket).await,
+            Err(error) if error.kind() == ErrorKind::ConnectionReset => Err(error),
+            Err(error) => {
+                return Err(error).context(format!("cannot connect to the forward at {address}"));
+            }
+        };
+        end.record_event(EventKind::ClosedAtVehicle(error.to_string().into()));
+        end.attempt += 1;
+        application.sleep_until(next_dial).await;
+    }
+}
+
+/// Serves one connection to a service, and records `connected` once its header has arrived.
+pub async fn serve_connection(
+    application: &'static Application,
+    mut socket: TcpStream,
+    connected: EventKind,
+) {
+    let mut bytes = [0; Header::LENGTH];
+    if socket.read_exact(&mut bytes).await.is_err() {
+        return;
+    }
+    let Header {
+        flow,
+        attempt,
+        offset,
+    } = Header::decode(bytes);
+    let Some(flow) = application.find_flow(flow) else {
+        return;
+    };
+    let is_sender = !flow.is_uplink();
+    let mut end = FlowEnd {
+        application,
+        flow,
+        attempt,
+        offset,
+        written_bytes: offset,
+    };
+    end.record_event(connected);
+    end.record_event(EventKind::Accepted);
+    let Err(error) = end.transfer_payload(socket, is_sender).await;
+    end.record_event(EventKind::ClosedAtBackend(error.to_string().into()));
+}
+
+impl FlowEnd {
+    fn record_event(&self, kind: EventKind) {
+        self.application
+            .record_event(self.flow.id, self.attempt, kind);
+    }
+
+    async fn run_at_vehicle(&mut self, mut socket: TcpStream) -> io::Result<Infallible> {
+        let header = Header {
+            flow: self.flow.id,
+            attempt: self.attempt,
+            offset: self.offset,
+        };
+        socket.write_all(&header.encode()).await?;
+        self.transfer_payload(socket, self.flow.is_uplink()).await
+    }
+
+    async fn transfer_payload(
+        &mut self,
+        mut socket: TcpStream,
+        is_sender: bool,
+    ) -> io::Result<Infallible> {
+        socket.set_nodelay(true)?;
+        // The end of this process must reach the peer as a reset too.
+        socket.set_zero_linger()?;
+        let Err(error) = match is_sender {
+            true => self.send_payload(&mut socket).await,
+            false => self.receive_payload(&mut socket).await,
+        };
+        if error.kind() == ErrorKind::UnexpectedEof {
+            let description = "clean end of a connection that no application ended";
+            self.application
+                .record_integrity_error(self.flow.id, description.into());
+        }
+        Err(error)
+    }
+
+    async fn send_payload(&mut self, socket: &mut TcpStream) -> io::Result<Infallible> {
+        let (application, flow, attempt) = (self.application, &self.flow, self.attempt);
+        let (reader, mut writer) = socket.split();
+        let mut offset = self.offset;
+        let read_receipts = async {
+            // A read that does not fill this buffer saves the call that would find the socket empty.
+            let mut reader = BufReader::with_capacity(2 * size_of::<u64>(), reader);
+            loop {
+                self.offset = reader.read_u64().await?;
+                application.record_event(flow.id, attempt, EventKind::Saved(0..self.offset));
+            }
+        };
+        let write_payload = async {
+            loop {
+                let bytes = application
+                    .wait_for_data(flow, offset, self.written_bytes)
+                    .await;
+                let mut chunk = vec![0; (bytes.end - offset).min(CHUNK_BYTES as u64) as usize];
+                fill_content(flow.seed, offset, &mut chunk);
+                offset += writer.write(&chunk).await? as u64;
+                application.record_write(flow, attempt, offset, &mut self.written_bytes);
+            }
+        };
+        tokio::select! {
+            result = read_receipts => result,
+            result = write_payload => result,
+        }
+    }
+
+    async fn receive_payload(&mut self, socket: &mut TcpStream) -> io::Result<Infallible> {
+        let (application, plan) = (self.application, &self.application.plan);
+        // From this time every read gets a receipt. The spread keeps the last ones from leaving at once.
+        let final_period_start = (plan.duration.saturating_sub(RECEIPT_INTERVAL))
+            .min(plan.steady_period.end)
+            + self.flow.seed % SECOND;
+        let mut final_period = pin!(application.sleep_until(final_period_start));
+        let (mut is_final_period, mut is_intact, mut next_receipt) = (false, true, 0);
+        // The sender may lack the receipt for what the previous connection delivered.
+        let mut read_count = u32::from(self.offset > 0);
+        loop {
+            tokio::select! {
+                result = socket.readable() => result?,
+                () = &mut final_period, if !is_final_period => is_final_period = true,
+            }
+            let now = application.clock.now();
+            let pause = find_current_or_next(&self.flow.reader_pauses, now);
+            if let Some(pause) = pause.filter(|pause| pause.start <= now) {
+                application.sleep_until(pause.end).await;
+            }
+            read_count += u32::from(self.read_available(socket, &mut is_intact).await?);
+            let is_due = is_final_period || now >= next_receipt || read_count >= READS_PER_RECEIPT;
+            if is_due && read_count > 0 {
+                socket.write_u64(self.offset).await?;
+                (read_count, next_receipt) = (0, now + RECEIPT_INTERVAL);
+            }
+        }
+    }
+
+    /// Reads and verifies without waiting, and returns whether there were any bytes.
+    async fn read_available(
+        &mut self,
+        socket: &mut TcpStream,
+        is_intact: &mut bool,
+    ) -> io::Result<bool> {
+        let mut poll_read = |context: &mut std::task::Context| {
+            let mut storage = [MaybeUninit::uninit(); CHUNK_BYTES];
+            let mut buffer = ReadBuf::uninit(&mut storage);
+            ready!(Pin::new(&mut *socket).poll_read(context, &mut buffer))?;
+            let (start, data) = (self.offset, buffer.filled());
+            if data.is_empty() {
+                return Poll::Ready(Err(ErrorKind::UnexpectedEof.into()));
+            }
+            *is_intact = *is_intact && self.application.verify_content(&self.flow, start, data);
+            self.offset += data.len() as u64;
+            self.record_event(EventKind::Read(start..self.offset));
+            Poll::Ready(io::Result::Ok(()))
+        };
+        poll_fn(|context| Poll::Ready(Ok(poll_read(context)?.is_ready()))).await
+    }
+}
