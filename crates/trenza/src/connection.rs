@@ -203,9 +203,12 @@ impl Connection {
         Some(self.find_gateway_entry()?.index)
     }
 
-    /// On a client, the entry of [`ClientConfig::gateways`](crate::ClientConfig::gateways) at that index.
+    /// On a client, the entry of [`ClientConfig::gateways`](crate::ClientConfig::gateways) at that index,
+    /// or the peer's address if no entry has it any more.
     pub fn gateway_name(&self) -> Option<String> {
-        Some(self.find_gateway_entry()?.name)
+        self.gateway()?;
+        let name = self.find_gateway_entry().map(|entry| entry.name);
+        name.or_else(|| Some(self.paths().first()?.link.route.remote.to_string()))
     }
 
     /// On a client, the node at the other end. One entry may have several nodes, and one node several entries.

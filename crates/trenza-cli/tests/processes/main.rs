@@ -3,6 +3,7 @@
 mod crash;
 mod demo;
 mod emulate;
+mod gateway_choice;
 mod identity;
 mod interfaces;
 mod link_faults;

@@ -349,6 +349,11 @@ impl Connection {
         }
     }
 
+    /// The peer's identity, until the connection closes.
+    pub(crate) fn get_open_identity(&self) -> Option<&Arc<PeerIdentity>> {
+        self.identity.as_ref().filter(|_| self.is_established())
+    }
+
     pub(crate) fn is_draining(&self) -> bool {
         self.peer.is_draining
     }

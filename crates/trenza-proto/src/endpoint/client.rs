@@ -361,6 +361,12 @@ impl Endpoint {
         });
     }
 
+    /// Client: completes one more handshake with each connected gateway, so that both ends learn each
+    /// other's present certificate.
+    pub fn exchange_certificates(&mut self, now: Instant) {
+        self.update_client(now, |client, core| client.exchange_certificates(core));
+    }
+
     /// Client: closes the connections that it has opened for itself, and opens no more. Call it before
     /// waiting for [`is_idle`](Self::is_idle).
     pub fn close_auxiliary_connections(&mut self, now: Instant) {

@@ -10,6 +10,7 @@ mod drain;
 mod failover;
 mod gateway_links;
 mod handshake_queue;
+mod identities;
 mod notification;
 mod prefetch;
 mod rebalance;

@@ -21,6 +21,8 @@ const START_ATTEMPT_COUNT: u32 = 5;
 
 /// Present until the gateway has acknowledged INSTANCE.
 pub(super) struct Notification {
+    /// An existing connection does not serve, because the notification exchanges certificates.
+    needs_handshake: bool,
     remaining_count: u32,
     /// `None` while no gateway answers.
     next_time: Option<Instant>,
@@ -32,6 +34,7 @@ pub(super) struct Notification {
 impl Notification {
     pub(super) fn for_start() -> Self {
         Self {
+            needs_handshake: false,
             remaining_count: START_ATTEMPT_COUNT,
             next_time: None,
             close_packets: Vec::new(),
@@ -56,6 +59,12 @@ impl Notification {
     }
 }
 
+/// The attempts that cover the time for which a gateway keeps a silent connection.
+fn count_attempts(core: &Core) -> u32 {
+    let idle_timeout = core.shared.config.idle_timeout;
+    idle_timeout.div_duration_f32(ATTEMPT_DURATION).ceil() as u32
+}
+
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_notifications(&mut self, core: &Core) -> Instant {
@@ -66,11 +75,17 @@ impl Client {
                 continue;
             };
             // A connection that exists for another reason names the instance too.
-            if !is_online || core.has_established_member(id) {
+            if !is_online || (core.has_established_member(id) && !notification.needs_handshake) {
                 notification.next_time = None;
                 continue;
             }
-            let next_time = notification.next_time.get_or_insert(now + FIRST_DELAY);
+            let next_time =
+                notification
+                    .next_time
+                    .get_or_insert(match notification.needs_handshake {
+                        true => now,
+                        false => now + FIRST_DELAY,
+                    });
             if *next_time <= now {
                 if notification.remaining_count == 0 {
                     gateway.notification = None;
@@ -100,9 +115,8 @@ impl Client {
         if !core.has_established_member(gateway) {
             core.shared.links.peers[gateway].abandonment_count += 1;
         }
-        let idle_timeout = core.shared.config.idle_timeout;
         let mut notification = Notification {
-            remaining_count: idle_timeout.div_duration_f32(ATTEMPT_DURATION).ceil() as u32,
+            remaining_count: count_attempts(core),
             ..Notification::for_start()
         };
         let mut buffer = [0; BASE_MTU as usize];
@@ -118,6 +132,19 @@ impl Client {
         let earlier = self.gateways[gateway].notification.take();
         (notification.close_packets).extend(earlier.into_iter().flat_map(|old| old.close_packets));
         self.gateways[gateway].notification = Some(notification);
+    }
+
+    /// Connects once more to each gateway that has a connection.
+    pub(super) fn exchange_certificates(&mut self, core: &Core) {
+        for (id, gateway) in self.gateways.iter_mut().enumerate() {
+            if core.has_established_member(id) {
+                let notification = gateway
+                    .notification
+                    .get_or_insert_with(Notification::for_start);
+                notification.needs_handshake = true;
+                notification.remaining_count = count_attempts(core);
+            }
+        }
     }
 
     /// `gateway` has acknowledged INSTANCE.

@@ -1,14 +1,15 @@
 //! An endpoint's connections, and which of them have work pending.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use rand::RngExt;
 use slab::Slab;
 
-use crate::ConnectionHandle;
 use crate::connection::{Connection, Shared};
 use crate::connection_id::{MAX_SLOT, SERIAL_MASK};
 use crate::link::PeerId;
+use crate::{ConnectionHandle, PeerIdentity, Side};
 
 #[derive(Default)]
 pub(super) struct ConnectionTable {
@@ -18,6 +19,8 @@ pub(super) struct ConnectionTable {
     pub(super) dirty: VecDeque<ConnectionHandle>,
     /// Connections with a packet that waits for no link.
     pub(super) urgent: VecDeque<ConnectionHandle>,
+    /// See [`Endpoint::take_presented_identities`](super::Endpoint::take_presented_identities).
+    pub(super) presented_identities: Option<Vec<(Arc<PeerIdentity>, u64)>>,
     last_serial: Option<u64>,
 }
 
@@ -141,7 +144,15 @@ impl ConnectionTable {
         if registration.instance.replace(instance).unwrap_or(instance) != instance {
             connection.check_peer_alive(shared);
         }
-        if !shared.links.peers[peer].add_instance(instance) {
+        let identity = connection.get_open_identity().cloned();
+        let is_new = shared.links.peers[peer].add_instance(instance);
+        // A server has one peer for each certificate, and a client one for each address.
+        if let Some(presented) = &mut self.presented_identities
+            && (is_new || shared.side == Side::Client)
+        {
+            presented.extend(identity.map(|identity| (identity, instance)));
+        }
+        if !is_new {
             return;
         }
         for (_, member) in &shared.links.peers[peer].members {

@@ -1,6 +1,6 @@
 //! Applies changed credentials to running workers, and disconnects peers that no longer qualify.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,7 +12,9 @@ use tokio::sync::watch;
 use trenza_proto::tls::{
     PeerRoles, PeerVerifier, ServerTls, build_client_with_roles, build_server_with_roles,
 };
+use trenza_proto::{Endpoint, Instant};
 
+use super::renewals::Renewals;
 use crate::worker::Worker;
 use crate::{CredentialFiles, CredentialSource, Credentials, EndpointError, PeerIdentity};
 
@@ -69,6 +71,9 @@ struct GuardState {
     files: Option<(CredentialFiles, Credentials)>,
     /// The chains of current peers that the current verifier has accepted.
     verified: HashSet<Vec<CertificateDer<'static>>>,
+    /// Those in use, which need not come from the files.
+    credentials: Credentials,
+    renewals: Renewals,
 }
 
 fn are_equal(left: &Credentials, right: &Credentials) -> bool {
@@ -87,13 +92,18 @@ impl Guard {
         workers: &[Arc<Worker>],
     ) -> Result<Arc<Self>, EndpointError> {
         let verifier = PeerVerifier::new(&credentials).map_err(EndpointError::Credentials)?;
+        for worker in workers {
+            worker.lock().0.endpoint.take_presented_identities();
+        }
         let files = match source {
-            CredentialSource::Files(files) => Some((files, credentials)),
+            CredentialSource::Files(files) => Some((files, credentials.clone())),
             CredentialSource::Memory(_) => None,
         };
         let state = Mutex::new(GuardState {
             files,
             verified: HashSet::new(),
+            credentials,
+            renewals: Renewals::default(),
         });
         Ok(Arc::new(Self {
             verifier: watch::Sender::new(verifier.with_roles(settings.roles)),
@@ -143,8 +153,10 @@ impl Guard {
         self.verifier.subscribe()
     }
 
-    fn workers(&self) -> impl Iterator<Item = Arc<Worker>> {
-        self.workers.iter().filter_map(Weak::upgrade)
+    fn update_endpoints(&self, mut change: impl FnMut(&mut Endpoint, Instant)) {
+        for worker in self.workers.iter().filter_map(Weak::upgrade) {
+            worker.update(|state, now| change(&mut state.endpoint, now));
+        }
     }
 
     fn apply_changed_files(&self, state: &mut GuardState) -> Result<(), EndpointError> {
@@ -168,16 +180,22 @@ impl Guard {
         let verifier = PeerVerifier::new(credentials).map_err(EndpointError::Credentials)?;
         if self.settings.server_name.is_some() {
             let tls = self.settings.build_client(credentials)?;
-            self.workers()
-                .for_each(|worker| worker.lock().0.endpoint.set_client_tls(tls.clone()));
+            let is_renewed = credentials.certificates != state.credentials.certificates;
+            self.update_endpoints(|endpoint, now| {
+                endpoint.set_client_tls(tls.clone());
+                if is_renewed {
+                    endpoint.renew_connections(now);
+                    endpoint.exchange_certificates(now);
+                }
+            });
         } else {
             let tls = self.settings.build_server(credentials)?;
-            self.workers()
-                .for_each(|worker| worker.lock().0.endpoint.set_server_tls(tls.clone()));
+            self.update_endpoints(|endpoint, _| endpoint.set_server_tls(tls.clone()));
         }
         self.verifier
             .send_replace(verifier.with_roles(self.settings.roles));
         state.verified.clear();
+        state.credentials = credentials.clone();
         Ok(())
     }
 
@@ -185,32 +203,69 @@ impl Guard {
     /// handshake may have started under the previous set.
     fn close_unauthorized_peers(&self, state: &mut GuardState) {
         let now = UnixTime::now();
+        let (mut peers, mut presented) = (Vec::new(), Vec::new());
+        self.update_endpoints(|endpoint, _| {
+            peers.extend(endpoint.list_peer_identities());
+            presented.extend(endpoint.take_presented_identities());
+        });
+        let has_renewal = state.renewals.update(&peers, presented);
+        if self.settings.server_name.is_some() {
+            self.follow_gateway_renewals(state, now, &peers, has_renewal);
+        }
         let mut previous = std::mem::take(&mut state.verified);
-        for worker in self.workers() {
-            let mut rejected = HashMap::new();
-            for peer in worker.list_peers() {
-                let chain = previous
-                    .take(&peer.certificates)
-                    .filter(|_| now <= peer.not_after);
-                match chain.map_or_else(|| self.verify_peer(&peer, now), Ok) {
-                    Ok(chain) => drop(state.verified.insert(chain)),
-                    Err(error) => {
-                        tracing::warn!(peer = ?peer.name(), %error, "closing a peer's connections");
-                        rejected.insert(peer.certificates.clone(), error.to_string());
-                    }
+        // Checks all but the expiry.
+        let mut verify = |peer: &PeerIdentity| {
+            let chain = previous.take(&peer.certificates);
+            let chain = chain.or_else(|| state.verified.take(&peer.certificates));
+            let chain = chain.map_or_else(|| self.verify_peer(peer, now.min(peer.not_after)), Ok);
+            chain.map(|chain| state.verified.insert(chain))
+        };
+        for (peer, _) in &peers {
+            let (error, spared) = match verify(peer) {
+                Ok(_) if now <= peer.not_after => continue,
+                Ok(_) => {
+                    let is_valid = |new: &PeerIdentity| now <= new.not_after && verify(new).is_ok();
+                    let error = rustls::CertificateError::ExpiredContext {
+                        time: now,
+                        not_after: peer.not_after,
+                    };
+                    (
+                        error.into(),
+                        state.renewals.list_processes(peer.name(), is_valid),
+                    )
                 }
+                Err(error) => (error, Vec::new()),
+            };
+            let (reason, mut count) = (error.to_string(), 0);
+            self.update_endpoints(|endpoint, now| {
+                let close = (CLOSE_CODE_UNAUTHORIZED, reason.as_str());
+                count += endpoint.close_peer_connections(now, peer, &spared, close);
+            });
+            if count > 0 {
+                tracing::warn!(peer = ?peer.name(), %error, "closing a peer's connections");
             }
-            if rejected.is_empty() {
-                continue;
-            }
-            for connection in worker.list_connections() {
-                if let Some(reason) = connection
-                    .peer_identity()
-                    .and_then(|peer| rejected.get(&peer.certificates))
-                {
-                    connection.close(CLOSE_CODE_UNAUTHORIZED, reason);
+        }
+    }
+
+    /// Client: looks for renewed certificates of its `gateways`, and moves its connections to them.
+    fn follow_gateway_renewals(
+        &self,
+        state: &mut GuardState,
+        now: UnixTime,
+        gateways: &[(Arc<PeerIdentity>, Option<u64>)],
+        has_renewal: bool,
+    ) {
+        // A new configuration has no session tickets, which would repeat the old certificate.
+        if (has_renewal || state.renewals.start_query(now, gateways))
+            && let Ok(tls) = self.settings.build_client(&state.credentials)
+        {
+            self.update_endpoints(|endpoint, now| {
+                endpoint.set_client_tls(tls.clone());
+                match has_renewal {
+                    true => endpoint.renew_connections(now),
+                    false => endpoint.exchange_certificates(now),
                 }
-            }
+            });
         }
     }
 

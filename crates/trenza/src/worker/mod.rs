@@ -18,7 +18,7 @@ use trenza_proto::prefetch::prefetch_value;
 use trenza_proto::{self as proto, ConnectionHandle, ConnectionRef, DialId, Event, Instant};
 
 use crate::network::GatewayEntry;
-use crate::{Connection, ConnectionError, PeerIdentity};
+use crate::{Connection, ConnectionError};
 
 pub(crate) use driver::{Command, Driver, Handler, Inbox, Server, create_inbox};
 pub(crate) use table::{Entry, SendEnd, Topic};
@@ -154,20 +154,6 @@ impl Worker {
             .flatten()
             .filter_map(Entry::upgrade)
             .collect()
-    }
-
-    /// Each authenticated peer that has a link, once.
-    pub fn list_peers(&self) -> Vec<Arc<PeerIdentity>> {
-        let mut peers: Vec<_> = self
-            .state
-            .lock()
-            .endpoint
-            .link_stats()
-            .filter_map(|link| link.identity)
-            .collect();
-        peers.sort_unstable_by_key(Arc::as_ptr);
-        peers.dedup_by_key(|peer| Arc::as_ptr(peer));
-        peers
     }
 
     pub fn detach(&self) {

@@ -156,3 +156,80 @@ fn rotation_keeps_connections_and_a_failed_reload_keeps_the_credentials() {
         old.open_stream().await;
     });
 }
+
+fn issue_short_lived(authority: &Authority, role: Role, name: &str) -> CredentialSource {
+    let issued = authority.issue(role, name, Duration::from_secs(5)).unwrap();
+    authority.build_credentials(&issued).unwrap().into()
+}
+
+#[test]
+fn renewed_certificates_take_over_without_closing_a_connection() {
+    run_test(async {
+        let authority = Authority::generate().unwrap();
+        let server = Endpoint::server(ServerConfig {
+            credentials: issue_short_lived(&authority, Role::Gateway, SERVER_NAME),
+            ..build_server_config(&authority)
+        })
+        .unwrap();
+        let [client, other_process] = [(); 2].map(|()| {
+            Endpoint::client(ClientConfig {
+                credentials: issue_short_lived(&authority, Role::Vehicle, "vehicle"),
+                ..build_client_config(&authority, "vehicle", &server)
+            })
+            .unwrap()
+        });
+        let pinned = Pair::connect(&client, &server).await;
+        let movable = Pair::connect(&client, &server).await;
+        let expiring = Pair::connect(&other_process, &server).await;
+        movable.client.set_movable(true);
+        let mut gateway = authority
+            .issue_credentials(Role::Gateway, SERVER_NAME)
+            .unwrap();
+        server.set_credentials(gateway.clone()).unwrap();
+        client
+            .set_credentials(
+                authority
+                    .issue_credentials(Role::Vehicle, "vehicle")
+                    .unwrap(),
+            )
+            .unwrap();
+        movable.client.draining().await;
+        assert_eq!(movable.client.close_reason(), None);
+
+        expect_unauthorized(&expiring.client).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        pinned.open_stream().await;
+
+        // The expired certificate can still be revoked.
+        let old = &pinned.server.peer_identity().unwrap().certificates;
+        let list = authority.sign_revocation_list(None, old).unwrap();
+        gateway.revocation_lists =
+            vec![rustls::pki_types::pem::PemObject::from_pem_slice(list.as_bytes()).unwrap()];
+        server.set_credentials(gateway).unwrap();
+        expect_unauthorized(&pinned.client).await;
+    });
+}
+
+#[test]
+fn revocation_closes_a_standby_connection_that_the_server_has_not_accepted() {
+    run_test(async {
+        let (authority, directory) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let primary = Endpoint::server(build_server_config(&authority)).unwrap();
+        let (server, files) = start_file_server(directory.path(), &authority);
+        let credentials = authority
+            .issue_credentials(Role::Vehicle, "vehicle")
+            .unwrap();
+        let list = authority.sign_revocation_list(None, &credentials.certificates);
+        let gateways = [&primary, &server].map(|gateway| gateway.local_address().unwrap());
+        let client = Endpoint::client(ClientConfig {
+            rank_gateways: false,
+            ..ClientConfig::new(gateways, SERVER_NAME, credentials)
+        })
+        .unwrap();
+        let _pair = Pair::connect(&client, &primary).await;
+        let standby = client.standby().await.unwrap();
+        assert_eq!(standby.id(), client.standby().await.unwrap().id());
+        fs::write(files.revocation_list.unwrap(), list.unwrap()).unwrap();
+        expect_unauthorized(&standby).await;
+    });
+}

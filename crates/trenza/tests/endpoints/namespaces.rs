@@ -199,3 +199,21 @@ fn send_errors_on_one_link_leave_the_other_working() {
         assert!(client.stats().sent_datagrams < 20_000, "{:?}", client.stats());
     });
 }
+
+#[test]
+fn link_may_name_an_interface_by_an_alternative_name() {
+    let Some(network) = Network::new() else {
+        return;
+    };
+    network.add_modem(1);
+    network
+        .vehicle
+        .run_script("ip link property add dev wwan1 altname modem-a");
+    network.run_endpoints(
+        &[LinkSource::Interface("modem-a".into())],
+        async |client, server| {
+            assert_eq!(client.interfaces()[0].error, None);
+            Pair::connect(&client, &server).await.open_stream().await;
+        },
+    );
+}

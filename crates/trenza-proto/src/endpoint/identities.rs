@@ -1,0 +1,74 @@
+//! The certificates of an endpoint's peers, for an owner that checks them again while connections last.
+
+use std::sync::Arc;
+
+use super::Endpoint;
+use crate::{Instant, PeerIdentity, Side};
+
+impl Endpoint {
+    /// Each identity with which an open connection was authenticated, also one that no application holds.
+    /// A client also gives the random number of the gateway's process.
+    pub fn list_peer_identities(&self) -> Vec<(Arc<PeerIdentity>, Option<u64>)> {
+        let (shared, connections) = (&self.core.shared, self.core.connections.iter());
+        if shared.side == Side::Server {
+            let peers = shared.links.peers.iter();
+            return peers
+                .filter_map(|(_, peer)| Some((peer.identity.clone()?, None)))
+                .collect();
+        }
+        let mut identities: Vec<_> = connections
+            .filter_map(|connection| {
+                Some((
+                    connection.get_open_identity()?.clone(),
+                    connection.registration.instance,
+                ))
+            })
+            .collect();
+        identities.sort_unstable_by_key(|(identity, process)| (Arc::as_ptr(identity), *process));
+        identities.dedup_by_key(|(identity, process)| (Arc::as_ptr(identity), *process));
+        identities
+    }
+
+    /// The identities that peers have presented since the previous call, each with the random number
+    /// of the peer's process. The first call starts the recording.
+    pub fn take_presented_identities(&mut self) -> Vec<(Arc<PeerIdentity>, u64)> {
+        let presented = &mut self.core.connections.presented_identities;
+        presented.replace(Vec::new()).unwrap_or_default()
+    }
+
+    /// Closes the connections with an `identity` from [`list_peer_identities`](Self::list_peer_identities),
+    /// except those to the processes `spared`. Returns their count.
+    pub fn close_peer_connections(
+        &mut self,
+        now: Instant,
+        identity: &Arc<PeerIdentity>,
+        spared: &[u64],
+        (code, reason): (u64, &str),
+    ) -> usize {
+        let core = &mut self.core;
+        core.shared.advance_time(now);
+        let is_match =
+            |other: Option<&Arc<_>>| other.is_some_and(|other| Arc::ptr_eq(other, identity));
+        let handles: Vec<_> = (core.shared.links.peers.iter())
+            .filter(|(_, peer)| {
+                core.shared.side == Side::Client || is_match(peer.identity.as_ref())
+            })
+            .flat_map(|(peer, _)| core.list_members(peer))
+            .filter(|connection| {
+                let registration = &connection.registration;
+                let instance = registration
+                    .instance
+                    .filter(|_| registration.is_instance_named);
+                is_match(connection.get_open_identity())
+                    && instance.is_none_or(|instance| !spared.contains(&instance))
+            })
+            .map(|connection| connection.handle)
+            .collect();
+        for handle in &handles {
+            if let Some(connection) = core.connections.modify(*handle) {
+                connection.close_by_application(&mut core.shared, code, reason);
+            }
+        }
+        handles.len()
+    }
+}
