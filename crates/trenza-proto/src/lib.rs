@@ -32,6 +32,7 @@ mod recovery;
 pub mod resumable;
 mod route;
 mod scheduler;
+mod stall;
 mod stats;
 mod stream;
 mod time;

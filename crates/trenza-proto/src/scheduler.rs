@@ -51,7 +51,12 @@ impl Ranking {
     }
 
     /// For the few bytes that hold up a stream, which backup links may carry at any time.
-    pub(crate) fn for_rescue(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
+    pub(crate) fn for_stall_probe(
+        now: Instant,
+        paths: &[Path],
+        links: &Links,
+        class: Class,
+    ) -> Self {
         Self::new(now, paths, links, class, true, |path| {
             path.policy.classes.contains(class)
         })
@@ -72,7 +77,7 @@ impl Ranking {
         paths: &[Path],
         links: &Links,
         class: Class,
-        is_rescue: bool,
+        is_stall_probe: bool,
         is_allowed: impl Fn(&Path) -> bool,
     ) -> Self {
         let mut choices = SmallVec::<[Choice; 4]>::new();
@@ -96,7 +101,7 @@ impl Ranking {
             }
             // An unresponsive path gets one packet for each timeout.
             let is_backing_off =
-                !is_rescue && path.is_unresponsive() && path.sent.oldest_pending().is_some();
+                !is_stall_probe && path.is_unresponsive() && path.sent.oldest_pending().is_some();
             if path.get_working_link(links).is_some() && !is_backing_off {
                 has_regular |= !path.policy.backup && !path.is_unresponsive();
                 choices.push(Choice {
@@ -108,7 +113,7 @@ impl Ranking {
         }
         choices.sort_unstable_by_key(|choice| (choice.arrival, choice.path_index));
         let mut spare_backup = None;
-        if has_regular && !is_rescue {
+        if has_regular && !is_stall_probe {
             choices.retain(|choice| {
                 let is_spare = paths[choice.path_index].policy.backup
                     && links[choice.link].rtt.min() >= backup_rtt_limit;

@@ -108,7 +108,7 @@ impl Connection {
             && link.bytes_since_immediate_ack >= window / 4;
         let is_saturated = now - link.get_saturation_start() >= MAX_ACK_DELAY;
         let needs_feedback = if self.peer.max_ack_delay > MAX_ACK_DELAY {
-            // A client takes the request for a rescue and probes its link, which a lone message does not justify.
+            // A client takes the request for a stall probe and probes its link, which a lone message does not justify.
             let is_lone_message =
                 shared.side == Side::Server && link.congestion.bytes_in_flight() == 0;
             (self.has_single_link && !is_lone_message || fills_window || is_saturated)

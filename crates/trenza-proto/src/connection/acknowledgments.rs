@@ -128,7 +128,7 @@ impl Connection {
         index: usize,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        if self.queue_ack(shared, index) {
+        if self.peer.fleet_extension && self.borrow_stall_recovery(shared).queue_ack(index) {
             return None;
         }
         self.write_due_ack(shared, index, buffer)
@@ -152,7 +152,8 @@ impl Connection {
         }
         let carrier = self.select_ack_carrier(shared, index);
         if carrier == Some(index)
-            && let Some(transmit) = self.write_rescue_with_ack(shared, index, buffer)
+            && let Some(turn) = self.borrow_stall_recovery(shared).take_turn_with_ack(index)
+            && let Some(transmit) = self.write_probe_turn(shared, turn, buffer)
         {
             return Some(transmit);
         }

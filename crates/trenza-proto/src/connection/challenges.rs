@@ -12,7 +12,7 @@ use crate::wire::Frame;
 use crate::{Instant, Route, Side, Transmit};
 
 const PADDED_LENGTH: usize = BASE_MTU as usize;
-/// With many connections, their rescues need the capacity that each padded response takes.
+/// With many connections, their stall probes need the capacity that each padded response takes.
 const CROWDED_SPACING: Duration = Duration::from_millis(150);
 
 /// Least time between the challenges that arriving packets cause. Repeating within a round trip
@@ -178,7 +178,7 @@ impl Connection {
                             && challenge.is_some()
                             && connection.paths[index].state == PathState::Open
                         {
-                            connection.write_rescue_copies(shared, index, packet);
+                            connection.write_stalled_copies(shared, index, packet);
                         }
                     } else if shared.side == Side::Client {
                         connection.write_issued_ids(shared, path_id, packet);

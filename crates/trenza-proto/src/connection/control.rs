@@ -79,9 +79,12 @@ impl Connection {
     }
 
     pub(super) fn has_control_frames(&self) -> bool {
-        !self.control.0.is_empty()
-            || self.streams.has_control_frames()
-            || self.tls.as_ref().is_some_and(|tls| tls.send.has_pending())
+        self.has_connection_control() || self.streams.has_control_frames()
+    }
+
+    /// Whether frames that concern no stream are unsent.
+    pub(super) fn has_connection_control(&self) -> bool {
+        !self.control.0.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.send.has_pending())
     }
 
     pub(super) fn write_stream_controls(&mut self, max_count: usize, packet: &mut Packet<'_>) {

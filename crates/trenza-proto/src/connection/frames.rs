@@ -45,8 +45,8 @@ impl Connection {
                         .acknowledged_offset(id)
                         .is_some_and(|known| known < offset)
                 {
-                    // The latest rescue has missed the bytes that the reader waits for.
-                    self.rescue.restart_attempts(shared.now);
+                    // The latest stall probe has missed the bytes that the reader waits for.
+                    self.stall_detector.restart_attempts(shared.now);
                 }
                 let accepted = self.streams.handle_frame(frame)?;
                 arrival.is_stored &= accepted != Accepted::No;

@@ -278,7 +278,7 @@ impl Connection {
     /// Takes the path off its link. What it had in flight is sent again, and is no sign of congestion.
     pub(super) fn detach_path(&mut self, shared: &mut Shared, index: usize) {
         self.discard_flight(shared, index);
-        self.dequeue_rescue(shared, index);
+        self.borrow_stall_recovery(shared).dequeue_path(index);
         let path = &mut self.paths[index];
         path.received.rearm_repeats();
         path.first_overtaken = None;
@@ -310,7 +310,7 @@ impl Connection {
     pub(super) fn mark_path_open(&mut self, shared: &mut Shared, index: usize) {
         let path = &mut self.paths[index];
         self.needs_path_review = true;
-        self.rescue.restart_attempts(shared.now);
+        self.stall_detector.restart_attempts(shared.now);
         if path.state == PathState::Opening {
             path.state = PathState::Open;
             let event = PathEvent::Opened {

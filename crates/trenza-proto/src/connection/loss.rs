@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use tracing::trace;
 
-use super::rescue::is_awaited_control;
 use super::{Connection, Shared};
 use crate::link::{Link, LinkHealth, LinkId};
 use crate::path::Path;
 use crate::recovery::{SentFrame, SentPacket};
+use crate::stall::is_awaited_control;
 use crate::stream::SentStreamFrame;
 use crate::wire::Ack;
 use crate::{ErrorCode, Instant, Route, Side, TransportError};
@@ -197,10 +197,10 @@ impl Connection {
         let expected_time = now.min(packet.info.time + link.rtt.min());
         for frame in packet.frames {
             if is_awaited_control(&frame) {
-                self.rescue.control_wait_start = Instant::NEVER;
+                self.stall_detector.end_control_wait();
             }
             match frame {
-                // Doubtful progress is dated one RTT earlier, which leaves time for more rescues.
+                // Doubtful progress is dated one RTT earlier, which leaves time for more stall probes.
                 SentFrame::Stream(frame) if self.streams.is_within_stall(frame) => {
                     self.streams.on_acknowledged(packet.info.time, frame)
                 }

@@ -29,11 +29,11 @@ mod prefetch;
 mod receive;
 mod redundancy;
 mod remote_ids;
-mod rescue;
 mod responses;
 mod revalidation;
 mod schedule;
 mod shared;
+mod stall_probes;
 mod timers;
 mod transmit;
 mod validated_links;
@@ -56,6 +56,7 @@ use crate::link::PeerId;
 use crate::path::{IdTable, Path, PathState};
 use crate::qlog::Trace;
 use crate::recovery::{AckPolicy, MAX_ACK_DELAY};
+use crate::stall::StallDetector;
 use crate::stream::{ReceiveBuffer, SendBuffer, Streams};
 use crate::timer::Armed;
 use crate::wire::ConnectionId;
@@ -188,7 +189,7 @@ pub(crate) struct Connection {
     datagrams: Datagrams,
     redundancy: Redundancy,
     mirror: mirror::MirrorState,
-    rescue: rescue::Rescue,
+    stall_detector: StallDetector,
     /// The largest RTT of the links that carry data, which flow control windows have to cover.
     window_rtt: Duration,
     timers: timers::Timers,
@@ -235,7 +236,7 @@ impl Connection {
             datagrams: Datagrams::default(),
             redundancy: Redundancy::default(),
             mirror: Default::default(),
-            rescue: rescue::Rescue::default(),
+            stall_detector: StallDetector::default(),
             window_rtt: Duration::ZERO,
             timers: timers::Timers::new(shared.now),
             needs_path_review: false,
@@ -282,12 +283,14 @@ impl Connection {
             if self.close_without_ids(shared) {
                 return;
             }
-            self.review_rescues(shared);
+            self.borrow_stall_recovery(shared).on_paths_changed();
         }
         if self.is_batching(shared) && self.is_established() {
             self.request_long_ack_delay();
         }
-        self.watch_streams(shared);
+        if self.borrow_stall_recovery(shared).detect_stalls() {
+            self.search_peer(shared);
+        }
         self.schedule(shared);
         self.update_receiver(shared);
     }

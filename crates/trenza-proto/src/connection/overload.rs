@@ -1,6 +1,6 @@
 //! The OVERLOAD frame, by which a gateway limits uploads and says how much of a delay is its own.
 //!
-//! Both ends would otherwise take that for a failing link. Their probes, rescues and retransmissions
+//! Both ends would otherwise take that for a failing link. Their probes and retransmissions
 //! are ten times the usual packets, which keeps the gateway overloaded after the cause has gone.
 
 use std::time::Duration;

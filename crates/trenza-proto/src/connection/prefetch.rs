@@ -81,7 +81,7 @@ impl Connection {
                     prefetch_value(&link.rtt);
                     if path.id == id {
                         prefetch_value(&link.health);
-                        prefetch_value(&link.rescues);
+                        prefetch_value(&link.stall_probes);
                         prefetch_value(&link.sent_bytes);
                     }
                 }

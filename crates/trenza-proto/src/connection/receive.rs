@@ -19,7 +19,7 @@ pub(super) struct Arrival {
     pub(super) is_duplicate: bool,
     /// From a RECEIVE_TIME frame, for the next ACK frame.
     pub(super) receive_time: Option<u32>,
-    /// An IMMEDIATE_ACK frame has been handled. A rescue starts with one.
+    /// An IMMEDIATE_ACK frame has been handled. A stall probe starts with one.
     pub(super) requests_immediate_ack: bool,
 }
 

@@ -9,10 +9,10 @@ use super::packet::Packet;
 use super::{Connection, Shared};
 use crate::link::{Link, LinkHealth, LinkId};
 use crate::rate_limit::RateLimit;
-use crate::recovery::{MAX_ACK_DELAY, SentFrame};
-use crate::scheduler::{Choice, Ranking};
+use crate::recovery::SentFrame;
+use crate::scheduler::Ranking;
 use crate::stream::{Chunk, SentStreamFrame, WrittenChunk};
-use crate::{Class, ConnectionStats, Instant, PathId, StreamId};
+use crate::{Class, ConnectionStats, Instant, PathId};
 
 /// Redundant realtime bytes that a connection may send, so that a mislabelled upload is not doubled.
 const BUDGET_BYTES_PER_SECOND: u64 = 64 << 10;
@@ -27,13 +27,8 @@ const REPEAT_PROBABILITY: f32 = 1.5e-4;
 /// A single link with this loss and rate repeats two chunks. With less loss, video that waits for
 /// the link takes precedence over any repetition.
 const LOSSY_LINK_LOSS: f32 = 0.005;
-/// A link that has carried less has no meaningful loss rate.
-const LOSS_EVIDENCE_BYTES: u64 = 300_000;
 const DOUBLE_REPEAT_RATE: u64 = 100_000;
 const CROWDED_WAITER_COUNT: usize = 2;
-/// A link is working through a queue if it has this much extra delay, and has delivered within the gap.
-const MIN_QUEUE_DELAY: Duration = Duration::from_millis(30);
-const MAX_DELIVERY_GAP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Redundancy {
@@ -202,38 +197,6 @@ impl Connection {
                 && path.link_id().is_some_and(is_failed)
         })?;
         Some(path.id)
-    }
-
-    /// Whether a rescue of the stream would only lengthen the queue that a lossless link is working
-    /// through, because the stream's next bytes wait there already or are about to expire.
-    pub(super) fn is_rescue_redundant(
-        &self,
-        shared: &Shared,
-        choice: &Choice,
-        id: StreamId,
-    ) -> bool {
-        let (link, sent) = (
-            &shared.links[choice.link],
-            &self.paths[choice.path_index].sent,
-        );
-        let is_head_queued = || {
-            let packet = self
-                .streams
-                .acknowledged_offset(id)
-                .and_then(|offset| sent.find_latest_with(id, offset));
-            // Another connection's acknowledgment of a later packet may come first.
-            let may_be_delayed = shared.now - link.health.last_progress() < MAX_ACK_DELAY;
-            packet.is_some_and(|packet| {
-                !link.health.has_delivered_since(packet.info.time)
-                    || (may_be_delayed && !sent.is_overdue(packet))
-            })
-        };
-        link.sent_bytes > LOSS_EVIDENCE_BYTES
-            && !link.is_throttled()
-            && link.congestion.loss_rate() < LOSSY_LINK_LOSS
-            && link.rtt.latest() > link.rtt.min() + MIN_QUEUE_DELAY
-            && shared.now - link.health.last_progress() < MAX_DELIVERY_GAP
-            && (self.streams.is_short_lived(id) || is_head_queued())
     }
 
     /// Forgets the copies that are acknowledged.

@@ -97,7 +97,7 @@ impl Connection {
         for index in 0..self.paths.len() {
             let must_announce = can_announce(shared, &self.paths[index]);
             if must_announce {
-                self.rescue_announcement(shared, index);
+                self.borrow_stall_recovery(shared).queue_announcement(index);
             }
             if control_path == Some(index) || must_announce {
                 self.enqueue(shared, index, self.get_control_class(), 0);

@@ -116,7 +116,7 @@ impl Connection {
             timers.restart_verdict,
             tls_expiry,
             self.get_orphan_time(),
-            self.rescue.next_scan,
+            self.stall_detector.next_scan(),
             self.mirror.deadline(),
             self.streams.next_deadline(),
         ]

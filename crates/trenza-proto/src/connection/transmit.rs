@@ -175,7 +175,7 @@ impl Connection {
             && turn.ranking.find_rank(turn.index).is_some()
             && !self.is_mirror_path(turn.index, turn.class);
         if !is_worthwhile
-            || link.is_throttled()
+            || link.restart_limiter.is_active()
             || size > buffer.len()
             || link.health.state() != LinkHealth::Healthy
         {

@@ -172,7 +172,9 @@ impl ConnectionTable {
         handle: ConnectionHandle,
     ) -> Option<PeerId> {
         let connection = self.get_mut(handle)?;
-        connection.set_stalled_count(shared, 0);
+        connection
+            .borrow_stall_recovery(shared)
+            .set_stalled_count(0);
         let registration = &mut connection.registration;
         let (peer, key) = registration.peer.take()?;
         shared.links.peers[peer].members.remove(key);

@@ -141,10 +141,10 @@ impl Core {
             shared.links.mark_ready(id);
             return connections.modify(prober?)?.write_probe(shared, id, buffer);
         }
-        if may_send && let Some(request) = link.rescues.pop(now) {
+        if may_send && let Some(request) = link.stall_probes.pop(now) {
             shared.links.mark_ready(id);
             let connection = connections.modify(request.connection)?;
-            return connection.write_rescue(shared, id, request.deadline <= now, buffer);
+            return connection.write_stall_probe(shared, id, request.deadline <= now, buffer);
         }
         // Realtime data may pass the pacer, and so may a lower class whose minimum share comes first.
         let is_waiting = |class: &Class| link.queue.waiter_count(*class) > 0;
@@ -163,7 +163,7 @@ impl Core {
             }
             let send_time = next_class.map_or(Instant::NEVER, |_| send_time);
             let deadline = send_time
-                .min(link.rescues.next_rescue_time())
+                .min(link.stall_probes.next_probe_time())
                 .min(probe_time)
                 .min(link.health.failure_deadline(probe_timeout));
             timers.arm(now, TimerOwner::Link(id), &mut link.timer, deadline);

@@ -140,7 +140,7 @@ impl Health {
         self.latest_round_trip
     }
 
-    pub(super) fn latest_delivered(&self) -> Instant {
+    pub(crate) fn latest_delivered(&self) -> Instant {
         self.latest_delivered
     }
 

@@ -12,10 +12,7 @@ mod peer;
 mod queue;
 mod reachability;
 mod reordering;
-mod rescue;
-mod rescue_rates;
 mod table;
-mod throttle;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -30,14 +27,11 @@ pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
 pub(crate) use reachability::{ProbeNonce, REACHABILITY_PROBE_INTERVAL, Reachability};
 pub(crate) use reordering::Reordering;
-
-pub(crate) use rescue::{RescueQueue, RescueRequest};
-pub(crate) use rescue_rates::FEW_STALLED_COUNT;
 pub(crate) use table::{LinkId, Links, Membership};
-use throttle::Throttle;
 
 use crate::congestion::{Congestion, RttEstimator, SentInfo};
 use crate::rate_limit::RateLimit;
+use crate::stall::{ProbeQueue, RestartRateLimiter};
 use crate::timer::Armed;
 use crate::{Class, CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
 
@@ -104,10 +98,8 @@ pub(crate) struct Link {
     pub(crate) reachability: Reachability,
     pub(crate) reordering: Reordering,
     pub(crate) queue: SendQueue,
-    pub(crate) rescues: RescueQueue,
-    throttle: Option<Box<Throttle>>,
-    /// Until this time, only rescues and realtime data are sent.
-    data_pause_end: Instant,
+    pub(crate) stall_probes: ProbeQueue,
+    pub(crate) restart_limiter: RestartRateLimiter,
     /// The connections that have a path on this link.
     pub(crate) members: Slab<ConnectionHandle>,
     /// Probes rotate through the members, so that one broken connection cannot fail the link.
@@ -172,9 +164,8 @@ impl Link {
             reachability: Reachability::default(),
             reordering: Reordering::default(),
             queue: SendQueue::default(),
-            rescues: RescueQueue::default(),
-            throttle: None,
-            data_pause_end: Instant::ZERO,
+            stall_probes: ProbeQueue::default(),
+            restart_limiter: RestartRateLimiter::default(),
             members: Slab::new(),
             probe_cursor: 0,
             probe_role,
@@ -264,41 +255,26 @@ impl Link {
             .spend(now, 1, share.max(VALIDATION_PACKETS_PER_SECOND));
     }
 
-    pub(crate) fn is_throttled(&self) -> bool {
-        self.throttle
-            .as_ref()
-            .is_some_and(|throttle| throttle.is_active())
-    }
-
-    /// When the link may next send data other than rescues, of which `class` is the highest.
+    /// When the link may next send data other than stall probes, of which `class` is the highest.
     pub(crate) fn next_send_time(&self, now: Instant, class: Class) -> Instant {
-        let mut time = self.congestion.next_send_time(now, class);
-        if class != Class::Realtime {
-            time = time.max(self.data_pause_end);
-        }
-        self.throttle
-            .as_ref()
-            .map_or(time, |throttle| time.max(throttle.next_send_time(class)))
+        let time = self.congestion.next_send_time(now, class);
+        time.max(self.restart_limiter.next_send_time(class))
     }
 
     /// A packet that `is_tracked` counts against the congestion window.
     pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize, is_tracked: bool) {
         self.sent_bytes += length as u64;
         if !is_tracked {
-            self.rescues.on_uncontrolled_packet_sent(now, length);
+            self.stall_probes.on_uncontrolled_packet_sent(now, length);
         }
-        self.throttle.take_if(|throttle| throttle.has_ended(now));
-        if let Some(throttle) = &mut self.throttle {
-            throttle.on_packet_sent(now, length);
-        }
+        self.restart_limiter.on_packet_sent(now, length);
     }
 
     pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, packet: SentInfo) {
         let queue = (now - packet.time).saturating_sub(self.rtt.min());
-        self.rescues.on_packet_acknowledged(now, queue);
-        if let Some(throttle) = &mut self.throttle {
-            throttle.on_packet_acknowledged(now, packet.size, queue, self.rtt.min());
-        }
+        self.stall_probes.on_packet_acknowledged(now, queue);
+        self.restart_limiter
+            .on_packet_acknowledged(now, packet.size, queue, self.rtt.min());
     }
 
     /// The latest RTT, with a cap in case it shows a queue and not a longer route.
@@ -312,7 +288,7 @@ impl Link {
     /// The RTT against which stalls are timed. After a change to a longer route, the minimum takes
     /// up to 20 s to follow, and every message would count as stalled.
     pub(crate) fn get_stall_rtt(&self) -> Duration {
-        if self.rescues.has_lasting_delay() {
+        if self.stall_probes.has_lasting_delay() {
             self.get_current_rtt()
         } else {
             self.rtt.min()

@@ -13,7 +13,7 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 const MAX_GROWTH_ALLOWANCE: Duration = Duration::from_millis(100);
 /// The gateway's limits have not held a queue of this length.
 const SEVERE_QUEUE_DELAY: Duration = Duration::from_millis(60);
-const MIN_RESCUE_STALL: Duration = Duration::from_millis(250);
+const MIN_PROBED_STALL: Duration = Duration::from_millis(250);
 /// The usual interval of a link with many connections.
 const MAX_PROBE_SPACING: Duration = Duration::from_millis(400);
 /// Each new connection takes this much off the duration of an overload.
@@ -36,7 +36,7 @@ pub(crate) struct LinkOverload {
     end_time: Instant,
     /// Client: the period in which the gateway has had a queue and no uploads left to shed.
     full_period: Range<Instant>,
-    next_rescue_time: Instant,
+    next_probe_time: Instant,
     /// Server: when the link last counted in the worker's measurement, and its bytes until then.
     sample_time: Instant,
     sampled_bytes: u64,
@@ -92,15 +92,15 @@ impl LinkOverload {
     }
 
     /// In a long queue every stream seems to stall. Only a `stall` that it does not explain gets a
-    /// rescue, and the link has only one in that queue.
-    pub(crate) fn permit_rescue(&mut self, now: Instant, stall: Duration) -> bool {
+    /// stall probe, and the link has only one in that queue.
+    pub(crate) fn permit_stall_probe(&mut self, now: Instant, stall: Duration) -> bool {
         if !self.is_severe(now) {
             return true;
         }
         let is_permitted =
-            stall > MIN_RESCUE_STALL + 2 * self.queue_delay && self.next_rescue_time <= now;
+            stall > MIN_PROBED_STALL + 2 * self.queue_delay && self.next_probe_time <= now;
         if is_permitted {
-            self.next_rescue_time = now + self.queue_delay;
+            self.next_probe_time = now + self.queue_delay;
         }
         is_permitted
     }

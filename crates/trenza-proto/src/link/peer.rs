@@ -36,7 +36,7 @@ pub(crate) struct Peer {
     pub(crate) members: Slab<ConnectionHandle>,
     /// What the members have been charged in the memory budget.
     pub(crate) buffered_bytes: u64,
-    /// The members' streams that need a rescue.
+    /// The members' streams that need a stall probe.
     pub(crate) stalled_count: usize,
     /// Client: one link for each interface that is up, while the gateway has members.
     pub(crate) links: SmallVec<[LinkId; 4]>,

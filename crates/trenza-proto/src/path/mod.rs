@@ -75,7 +75,7 @@ pub(crate) struct Path {
     pub(crate) policy: InterfaceConfig,
     /// The classes for which the connection waits in the link's queue.
     pub(crate) queued: ClassSet,
-    pub(crate) is_rescue_queued: bool,
+    pub(crate) is_probe_queued: bool,
     pub(crate) received: ReceivedPackets,
     /// One more than the largest number of a non-probing packet.
     pub(crate) next_non_probing: u64,
@@ -109,7 +109,7 @@ impl Path {
             local_sequence: 0,
             policy: InterfaceConfig::default(),
             queued: ClassSet::EMPTY,
-            is_rescue_queued: false,
+            is_probe_queued: false,
             received: ReceivedPackets::default(),
             next_non_probing: 0,
             is_latest_raced: false,

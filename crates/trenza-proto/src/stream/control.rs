@@ -21,7 +21,7 @@ pub enum Control {
 }
 
 impl Control {
-    /// A report only answers the peer's rescue, which the peer repeats by itself.
+    /// A report only answers the peer's stall probe, which the peer repeats by itself.
     fn is_awaited(self) -> bool {
         !matches!(self, Self::Received(_))
     }

@@ -29,8 +29,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub use receive_buffer::ReceiveBuffer;
 pub use send_buffer::SendBuffer;
 pub use types::{
-    Accepted, Chunk, ChunkRequest, ReadError, RescueRange, SentStreamFrame, StreamEvent,
-    WriteError, WrittenChunk,
+    Accepted, Chunk, ChunkRequest, ProbeRange, ReadError, SentStreamFrame, StreamEvent, WriteError,
+    WrittenChunk,
 };
 
 use crate::wire::TransportParameters;

@@ -62,7 +62,7 @@ pub(super) struct SendHalf {
     pub queue_entry: QueueEntry,
     /// When the acknowledged offset last advanced, or the byte at it was written.
     pub progress_time: Instant,
-    /// When a rescue may be repeated; `ZERO` if none was sent since the acknowledged offset advanced.
+    /// When a stall probe may be repeated; `ZERO` if none was sent since the acknowledged offset advanced.
     pub repeat_time: Instant,
     /// Bytes below this offset may not end the latest stall: the reader may have them already, or
     /// need the rest of their datagram.

@@ -4,18 +4,16 @@ use std::ops::Range;
 
 use super::control::Control;
 use super::send_half::{SendHalf, SendState};
-use super::{
-    Chunk, ChunkRequest, RescueRange, SentStreamFrame, StreamEvent, Streams, WrittenChunk,
-};
+use super::{Chunk, ChunkRequest, ProbeRange, SentStreamFrame, StreamEvent, Streams, WrittenChunk};
 use crate::wire::Writer;
 use crate::{Class, ClassSet, Instant, StreamId};
 
 /// Most streams examined to skip bytes, which keeps the work for each packet constant.
 const MAX_SKIPPED_STREAMS: usize = 8;
-/// A rescue's new byte follows those of this many earlier rescues, which may have been lost.
+/// A stall probe's new byte follows those of this many earlier stall probes, which may have been lost.
 const REPEATED_TAIL_LENGTH: u64 = 5;
 /// Any progress ends the stall of a stream that buffers no more than this. Sending its few messages in
-/// further rescues would multiply the packets of an overloaded gateway.
+/// further stall probes would multiply the packets of an overloaded gateway.
 const MAX_MESSAGE_BACKLOG: u64 = 4096;
 
 impl Streams {
@@ -90,7 +88,7 @@ impl Streams {
         half.is_waiting().then_some(half.progress_time)
     }
 
-    /// When the stream's rescue may be repeated; `ZERO` if it has had none since its last progress.
+    /// When the stream's stall probe may be repeated; `ZERO` if it has had none since its last progress.
     pub fn get_repeat_time(&self, id: StreamId) -> Instant {
         self.table
             .streams
@@ -126,10 +124,10 @@ impl Streams {
 
     /// Writes the bytes of a stalled stream at which its reader may be waiting, and passes each frame to
     /// `record`. Returns false if part of `range` did not fit.
-    pub fn write_rescue(
+    pub fn write_stall_probe(
         &mut self,
         id: StreamId,
-        range: RescueRange,
+        range: ProbeRange,
         writer: &mut Writer<'_>,
         mut record: impl FnMut(WrittenChunk),
     ) -> bool {

@@ -82,7 +82,7 @@ pub enum Accepted {
 
 /// The part of a stalled stream to send, from its acknowledged offset.
 #[derive(Clone, Copy, Debug)]
-pub struct RescueRange {
+pub struct ProbeRange {
     /// This many bytes are sent even if they are in flight.
     pub resent_length: u64,
     /// Of this many, the pending ones are sent.

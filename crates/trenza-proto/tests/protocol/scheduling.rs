@@ -197,7 +197,7 @@ fn uploads_on_other_connections_do_not_delay_a_feed() {
 }
 
 #[test]
-fn bytes_in_the_queue_of_a_lossless_link_are_not_rescued() {
+fn bytes_in_the_queue_of_a_lossless_link_are_not_probed() {
     let mut link = build_link(5000, 60, 0.0);
     let mut network = Setup::new([link.clone()], 1, 1).start();
     let pair = network.connect(Class::Standard);

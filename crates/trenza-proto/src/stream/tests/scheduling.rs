@@ -206,21 +206,21 @@ fn stream_is_stalled_until_its_first_bytes_are_acknowledged() {
 }
 
 #[test]
-fn stall_covers_the_bytes_sent_before_its_rescue_and_a_whole_record() {
+fn stall_covers_the_bytes_sent_before_its_stall_probe_and_a_whole_record() {
     for (record_length, is_next_covered) in [(0, false), (1500, true)] {
         let mut client = create_sender(1, 5000);
         let sent = write_chunk(&mut client, 0, 0).chunk;
         let is_covered =
             |client: &Peer, chunk| client.streams.is_within_stall(SentStreamFrame::Data(chunk));
         assert!(!is_covered(&client, sent));
-        let range = RescueRange {
+        let range = ProbeRange {
             resent_length: 24,
             length: 24,
             record_length,
         };
         client
             .streams
-            .write_rescue(sent.id, range, &mut Writer::new(&mut [0; 600]), drop);
+            .write_stall_probe(sent.id, range, &mut Writer::new(&mut [0; 600]), drop);
         let next = write_chunk(&mut client, 0, 0).chunk;
         assert!(is_covered(&client, sent));
         assert_eq!(is_covered(&client, next), is_next_covered);

@@ -1,0 +1,146 @@
+//! Assembles the packets that [`crate::stall`] asks for.
+
+use super::packet::Packet;
+use super::{Connection, Shared};
+use crate::link::LinkId;
+use crate::recovery::SentFrame;
+use crate::stall::{
+    HEADER_LENGTH, PROBE_PACKET_SIZE, ProbeTarget, ProbeTurn, StallRecovery, is_awaited_control,
+};
+use crate::stream::SentStreamFrame;
+use crate::{ConnectionStats, Transmit};
+
+/// After an outage, hundreds of video frames may wait to be reset.
+const MAX_CONTROL_COUNT: usize = 8;
+
+impl Connection {
+    #[inline]
+    pub(crate) fn borrow_stall_recovery<'a>(
+        &'a mut self,
+        shared: &'a mut Shared,
+    ) -> StallRecovery<'a> {
+        StallRecovery {
+            now: shared.now,
+            has_connection_control: self.has_connection_control(),
+            control_class: self.get_control_class(),
+            has_single_link: self.has_single_link,
+            connection: self.handle,
+            peer: self.registration.peer.map(|(peer, _)| peer),
+            detector: &mut self.stall_detector,
+            streams: &mut self.streams,
+            paths: &mut self.paths,
+            links: &mut shared.links,
+        }
+    }
+
+    pub(crate) fn write_stall_probe(
+        &mut self,
+        shared: &mut Shared,
+        link: LinkId,
+        is_late: bool,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        let turn = self
+            .borrow_stall_recovery(shared)
+            .take_turn(link, is_late)?;
+        let index = turn.path_index;
+        self.write_probe_turn(shared, turn, buffer).or_else(|| {
+            let is_ack_pending = self.paths[index].received.is_pending();
+            is_ack_pending.then(|| self.write_due_ack(shared, index, buffer))?
+        })
+    }
+
+    pub(super) fn write_probe_turn(
+        &mut self,
+        shared: &mut Shared,
+        mut turn: ProbeTurn,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        if self.borrow_stall_recovery(shared).needs_control_frames() {
+            for index in 0..self.paths.len() {
+                let frames = self.paths[index].sent.list_frames().copied();
+                let frames: Vec<_> = frames.filter(is_awaited_control).collect();
+                self.requeue_frames(index, &frames);
+            }
+        }
+        if !self.borrow_stall_recovery(shared).start_packet(&turn) {
+            return None;
+        }
+        let index = turn.path_index;
+        let fill = |connection: &mut Self, shared: &mut Shared, packet: &mut Packet<'_>| {
+            connection.write_ack_request(packet);
+            connection.write_announcement(shared, index, packet);
+            connection.write_pending_instance(shared, packet);
+            connection.write_pending_acks(shared, index, packet);
+            connection.write_probe_targets(shared, &mut turn, packet);
+        };
+        let length =
+            self.write_tracked_packet(shared, index, &mut buffer[..PROBE_PACKET_SIZE], fill)?;
+        self.borrow_stall_recovery(shared)
+            .finish_packet(&turn, length);
+        Some(Transmit::from_datagram(self.paths[index].route, length))
+    }
+
+    /// Writes the pending targets of the turn's path as far as they fit.
+    fn write_probe_targets(
+        &mut self,
+        shared: &mut Shared,
+        turn: &mut ProbeTurn,
+        packet: &mut Packet<'_>,
+    ) {
+        let mut stats = ConnectionStats::default();
+        while let Some(probe) = self
+            .stall_detector
+            .pop_pending(self.paths[turn.path_index].id)
+        {
+            match probe.target {
+                ProbeTarget::Stream(id) => {
+                    let mut recovery = self.borrow_stall_recovery(shared);
+                    recovery.write_stream(turn, probe, id, &mut packet.writer, |written| {
+                        tracing::trace!(stream = ?id, offset = written.chunk.offset, "stall probe");
+                        packet
+                            .frames
+                            .push(SentFrame::Stream(SentStreamFrame::Data(written.chunk)));
+                        stats.add(written.count_bytes());
+                    });
+                }
+                ProbeTarget::Control if self.streams.has_awaited_control() => {
+                    self.write_stream_controls(MAX_CONTROL_COUNT, packet)
+                }
+                ProbeTarget::Control => self.write_control_frames(shared, packet),
+            }
+            if packet.writer.remaining() < HEADER_LENGTH as usize {
+                break;
+            }
+        }
+        self.stats.add(stats);
+        shared.stats.payload.add(stats);
+    }
+
+    /// Server: replaces a challenge's padding with the next bytes of stalled streams, which then need
+    /// not wait for the response. They stay pending, since the address may be forged.
+    pub(super) fn write_stalled_copies(
+        &mut self,
+        shared: &mut Shared,
+        index: usize,
+        packet: &mut Packet<'_>,
+    ) {
+        // A probing packet does not say which classes its link may carry.
+        let path = &self.paths[index];
+        let is_announced = path.received.next_expected() == path.next_non_probing;
+        let Some(slot) = self.ids.get(path.id).filter(|_| is_announced) else {
+            return;
+        };
+        let classes = slot.peer_classes;
+        let chunks = self
+            .borrow_stall_recovery(shared)
+            .write_untracked_copies(classes, &mut packet.writer);
+        for written in &chunks {
+            self.stats.add(written.count_bytes());
+            shared.stats.payload.add(written.count_bytes());
+        }
+        if !chunks.is_empty() {
+            self.write_ack_request(packet);
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! One connection's stall timers, and its targets that wait for a probe.
+
+use std::time::Duration;
+
+use super::policy::{STALL_TIMEOUT, compute_late_stall, compute_unsent_timeout};
+use super::{Attempt, ProbeTarget};
+use crate::{Instant, PathId};
+
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// Frames that concern no stream, such as connection IDs, leave the link to the streams' probes first.
+const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
+/// Deadlines that passed longer ago count as equal.
+const MAX_LATENESS: Duration = Duration::from_millis(500);
+/// A repetition follows the first attempts after an outage, and precedes streams that have just turned late.
+const REPEAT_PRECEDENCE: Duration = Duration::from_millis(250);
+
+/// A target that waits for the connection's turn on a path.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PendingProbe {
+    pub(crate) target: ProbeTarget,
+    pub(super) path: PathId,
+    pub(super) stall_start: Instant,
+    pub(super) deadline: Instant,
+    pub(super) attempt: Attempt,
+}
+
+pub(crate) struct StallDetector {
+    /// `NEVER` while nothing waits for an acknowledgment.
+    next_scan: Instant,
+    /// Nothing is probed again before this time, so that the latest probe can be acknowledged first.
+    repeat_time: Instant,
+    /// Since when control frames have been pending or in flight, with none acknowledged.
+    control_wait_start: Instant,
+    /// Earliest deadline first.
+    pending: Vec<PendingProbe>,
+    /// When the connection first had a backlog.
+    backlog_start: Instant,
+    /// This connection's part of `Peer::stalled_count`.
+    stalled_count: u16,
+}
+
+impl Default for StallDetector {
+    fn default() -> Self {
+        Self {
+            next_scan: Instant::NEVER,
+            repeat_time: Instant::ZERO,
+            control_wait_start: Instant::NEVER,
+            pending: Vec::new(),
+            backlog_start: Instant::NEVER,
+            stalled_count: 0,
+        }
+    }
+}
+
+impl StallDetector {
+    pub(crate) fn next_scan(&self) -> Instant {
+        self.next_scan
+    }
+
+    /// The probes so far could not have helped, so the next one need not wait.
+    pub(crate) fn restart_attempts(&mut self, now: Instant) {
+        self.repeat_time = Instant::ZERO;
+        self.schedule_scan(now);
+    }
+
+    pub(crate) fn end_control_wait(&mut self) {
+        self.control_wait_start = Instant::NEVER;
+    }
+
+    pub(super) fn control_wait_start(&self) -> Instant {
+        self.control_wait_start
+    }
+
+    pub(super) fn repeat_time(&self) -> Instant {
+        self.repeat_time
+    }
+
+    pub(super) fn has_stalled_targets(&self) -> bool {
+        self.stalled_count > 0
+    }
+
+    /// Returns the previous count.
+    pub(super) fn replace_stalled_count(&mut self, count: u16) -> u16 {
+        std::mem::replace(&mut self.stalled_count, count)
+    }
+
+    pub(super) fn on_control_pending(&mut self, now: Instant, concerns_stream: bool) {
+        let start = if concerns_stream {
+            now
+        } else {
+            now + CONNECTION_CONTROL_DELAY
+        };
+        self.control_wait_start = self.control_wait_start.min(start);
+    }
+
+    pub(super) fn has_had_backlog(&self) -> bool {
+        self.backlog_start != Instant::NEVER
+    }
+
+    pub(super) fn on_first_backlog(&mut self, now: Instant) {
+        self.backlog_start = now;
+    }
+
+    /// How long a stream's next bytes may stay unsent.
+    pub(super) fn get_unsent_timeout(&self, now: Instant) -> Duration {
+        match self.has_had_backlog() {
+            true => compute_unsent_timeout(now - self.backlog_start),
+            false => STALL_TIMEOUT,
+        }
+    }
+
+    pub(super) fn schedule_scan(&mut self, time: Instant) {
+        self.next_scan = self.next_scan.min(time.max(self.repeat_time));
+    }
+
+    pub(super) fn cancel_scan(&mut self) {
+        self.next_scan = Instant::NEVER;
+    }
+
+    /// A scan has found that the oldest target has waited since `earliest`.
+    pub(super) fn on_scanned(&mut self, now: Instant, earliest: Instant) {
+        self.next_scan = (earliest + self.get_unsent_timeout(now)).max(now + MIN_SCAN_INTERVAL);
+    }
+
+    /// The further packets of one probe do not postpone its repetition.
+    pub(super) fn on_probe_sent(&mut self, now: Instant, repeat_time: Instant) {
+        if self.repeat_time <= now || repeat_time < self.repeat_time {
+            self.repeat_time = repeat_time;
+            self.next_scan = repeat_time;
+        }
+    }
+
+    /// When the probe of a stall that began at `stall_start` is late, on a link with `rtt`.
+    pub(super) fn compute_deadline(
+        &self,
+        now: Instant,
+        stall_start: Instant,
+        rtt: Duration,
+    ) -> Instant {
+        // All streams of a new connection may have been waiting for its predecessor.
+        let late_stall = match self.get_unsent_timeout(now) {
+            timeout if timeout < STALL_TIMEOUT => timeout,
+            _ => compute_late_stall(rtt),
+        };
+        (stall_start + late_stall)
+            .max(self.repeat_time - REPEAT_PRECEDENCE)
+            .max(now - MAX_LATENESS)
+    }
+
+    /// The pending probes, earliest deadline first.
+    pub(super) fn list_pending(&self) -> impl Iterator<Item = &PendingProbe> {
+        self.pending.iter()
+    }
+
+    pub(super) fn find_pending(&self, path: PathId) -> Option<&PendingProbe> {
+        self.list_pending().find(|probe| probe.path == path)
+    }
+
+    pub(super) fn insert_pending(&mut self, probe: PendingProbe) {
+        let index = self
+            .pending
+            .partition_point(|other| other.deadline <= probe.deadline);
+        self.pending.insert(index, probe);
+    }
+
+    /// Removes the probe with the earliest deadline on `path`.
+    pub(crate) fn pop_pending(&mut self, path: PathId) -> Option<PendingProbe> {
+        let index = self.list_pending().position(|probe| probe.path == path)?;
+        let probe = self.pending.remove(index);
+        // Stalls are rare, and a gateway has many connections.
+        if self.pending.is_empty() {
+            self.pending = Vec::new();
+        }
+        Some(probe)
+    }
+
+    pub(super) fn retain_pending(&mut self, predicate: impl FnMut(&PendingProbe) -> bool) {
+        self.pending.retain(predicate);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RTT: Duration = Duration::from_millis(50);
+
+    fn to_instant(milliseconds: u64) -> Instant {
+        Instant::ZERO + Duration::from_millis(10_000 + milliseconds)
+    }
+
+    #[test]
+    fn scan_waits_for_the_repetition_unless_the_attempts_restart() {
+        let mut detector = StallDetector::default();
+        detector.on_probe_sent(to_instant(0), to_instant(100));
+        detector.on_probe_sent(to_instant(10), to_instant(110));
+        detector.schedule_scan(to_instant(20));
+        assert_eq!(detector.next_scan(), to_instant(100));
+        detector.restart_attempts(to_instant(30));
+        assert_eq!(detector.next_scan(), to_instant(30));
+    }
+
+    #[test]
+    fn first_backlog_is_probed_sooner_than_a_later_one() {
+        let mut detector = StallDetector::default();
+        detector.on_first_backlog(to_instant(0));
+        let measure_wait = |now| detector.compute_deadline(now, now, RTT) - now;
+        assert!(measure_wait(to_instant(0)) < MIN_SCAN_INTERVAL);
+        assert_eq!(measure_wait(to_instant(1000)), compute_late_stall(RTT));
+    }
+
+    #[test]
+    fn repetition_follows_first_attempts_and_precedes_new_stalls() {
+        let (now, outage_start) = (to_instant(5000), to_instant(0));
+        let (first, mut repeating) = (StallDetector::default(), StallDetector::default());
+        repeating.on_probe_sent(to_instant(4900), now);
+        let deadline = repeating.compute_deadline(now, outage_start, RTT);
+        assert!(first.compute_deadline(now, outage_start, RTT) < deadline);
+        assert!(deadline < first.compute_deadline(now, now - compute_late_stall(RTT), RTT));
+    }
+
+    #[test]
+    fn control_frame_of_a_stream_ends_the_delay_of_the_others() {
+        let mut detector = StallDetector::default();
+        detector.on_control_pending(to_instant(0), false);
+        assert!(detector.control_wait_start() > to_instant(1000));
+        detector.on_control_pending(to_instant(100), true);
+        assert_eq!(detector.control_wait_start(), to_instant(100));
+    }
+}

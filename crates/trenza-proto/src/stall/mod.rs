@@ -1,0 +1,58 @@
+//! Stall probes, the last resort that keeps every stream moving while a link works (promise 3).
+//!
+//! Higher classes on a slow link, a window full of lost packets, repeated loss or a lowered MTU can each
+//! hold a stream up. Whatever the cause, once its acknowledged offset has not advanced for a timeout, its
+//! next bytes are sent in a small packet. Like a PTO probe (RFC 9002 section 7.5), that packet waits for
+//! no window or class. Control frames and path announcements, which the peer's streams may be waiting
+//! for, are probed in the same way.
+//!
+//! | Part | Job |
+//! | --- | --- |
+//! | [`StallDetector`] | One connection's timers, and the targets that wait for a probe |
+//! | [`ProbeQueue`] | The connections that wait for one link, and that link's budget for probes |
+//! | [`RestartRateLimiter`] | Limits other data on a link that resumes with a backlog |
+//! | `policy` | Timeouts, deadlines and lengths, as pure functions |
+//! | [`StallRecovery`] | Applies the others to a connection's streams and paths; it has no state |
+//!
+//! `journal/stall-probes.md` has the measured gain of each rule.
+
+mod detector;
+mod policy;
+mod queue;
+mod recovery;
+mod restart_limiter;
+
+pub(crate) use detector::StallDetector;
+pub(crate) use policy::{HEADER_LENGTH, PROBE_PACKET_SIZE};
+pub(crate) use queue::ProbeQueue;
+pub(crate) use recovery::{ProbeTurn, StallRecovery};
+pub(crate) use restart_limiter::RestartRateLimiter;
+
+use crate::StreamId;
+use crate::recovery::SentFrame;
+
+/// What a stall probe sends.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) enum ProbeTarget {
+    Stream(StreamId),
+    /// The control frames that are pending or in flight.
+    Control,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum Attempt {
+    First,
+    /// The target has made no progress since its latest probe.
+    Repetition,
+    /// The part that did not fit into the previous packet.
+    Remainder,
+}
+
+/// Whether `frame` is a control frame that the peer may wait for.
+pub(crate) fn is_awaited_control(frame: &SentFrame) -> bool {
+    match frame {
+        SentFrame::Stream(frame) => frame.is_awaited_control(),
+        SentFrame::Control(_) | SentFrame::Crypto { .. } => true,
+        SentFrame::Announcement(_) => false,
+    }
+}

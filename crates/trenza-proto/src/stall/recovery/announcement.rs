@@ -1,0 +1,68 @@
+//! Probing the announcement of a path, without which the server cannot send on it.
+
+use super::StallRecovery;
+use crate::link::{Links, ProbeRole};
+use crate::path::Path;
+use crate::{Class, Instant, InterfaceConfig};
+
+fn is_announcement_outstanding(links: &Links, path: &Path) -> bool {
+    path.announcement.is_unacknowledged
+        && !path.is_unresponsive()
+        && path.sending_link_id().is_some_and(|link| {
+            links[link].is_working() && links[link].probe_role != ProbeRole::Standby
+        })
+}
+
+impl StallRecovery<'_> {
+    /// Whether the server may have no path for some class until an announcement arrives.
+    fn is_announcement_urgent(&self) -> bool {
+        let is_usable = |path: &Path| {
+            !path.announcement.is_unacknowledged
+                && path.policy == InterfaceConfig::default()
+                && path.get_working_link(self.links).is_some()
+        };
+        self.has_single_link || !self.paths.iter().any(is_usable)
+    }
+
+    pub(super) fn is_announcing(&self) -> bool {
+        let mut paths = self.paths.iter();
+        paths.any(|path| is_announcement_outstanding(self.links, path))
+            && self.is_announcement_urgent()
+    }
+
+    pub(super) fn repeat_announcements(&mut self) {
+        if self.is_announcing() {
+            let paths = self.paths.iter_mut();
+            for path in paths.filter(|path| is_announcement_outstanding(self.links, path)) {
+                path.announcement.on_lost();
+            }
+        }
+    }
+
+    /// Requests a turn for the unsent announcement of the path at `index`.
+    pub(crate) fn queue_announcement(&mut self, index: usize) {
+        if self.is_announcement_urgent() {
+            if self.streams.default_class() != Class::Standard {
+                self.repeat_final_acks();
+            }
+            // The server's streams may have been stalled for any time.
+            self.request_turn(index, Instant::ZERO);
+        } else if !self.paths[index].is_probe_queued {
+            self.request_turn(index, self.now);
+        }
+    }
+
+    /// Repeats the acknowledgments that failed links have lost, so that the server's first probe
+    /// starts at our reader's offset.
+    fn repeat_final_acks(&mut self) {
+        for path in &mut *self.paths {
+            let link = path.link_id().map(|link| &self.links[link]);
+            let ack_time = path.received.last_ack_time();
+            if link.is_some_and(|link| {
+                !link.is_working() && !link.health.has_delivered_since(ack_time)
+            }) {
+                path.received.rearm_repeats();
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Which paths carry a stall probe.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::StallRecovery;
+use crate::link::{BACKUP_PROBE_INTERVAL, ProbeRole};
+use crate::path::{Path, PathState};
+use crate::recovery::{MAX_ACK_DELAY, SentPacket};
+use crate::scheduler::{Choice, Ranking};
+use crate::stall::ProbeTarget;
+use crate::stall::policy::{
+    HeadState, LATE_STALL, MAX_FLOW_COUNT, compute_late_stall, compute_path_timeout,
+};
+use crate::{Class, StreamId};
+
+/// A link counts as lossless below this loss rate, once it has carried this many bytes.
+const MAX_LOSSLESS_RATE: f32 = 0.005;
+const LOSS_EVIDENCE_BYTES: u64 = 300_000;
+/// A link is draining a queue if it has this much extra delay, and has delivered within the gap.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(30);
+const MAX_DELIVERY_GAP: Duration = Duration::from_secs(1);
+
+impl StallRecovery<'_> {
+    /// A failed backup link gets liveness probes so rarely that it may have returned long ago.
+    pub(super) fn probe_failed_backups(&mut self, class: Class) {
+        let paths = self
+            .paths
+            .iter()
+            .filter(|path| path.policy.classes.contains(class));
+        for id in paths.filter_map(Path::sending_link_id) {
+            let link = &mut self.links[id];
+            if link.probe_role == ProbeRole::Standby && !link.is_working() {
+                link.health.request_probe(self.now - BACKUP_PROBE_INTERVAL);
+                self.links.mark_ready(id);
+            }
+        }
+    }
+
+    /// The bound follows the fastest working link, even if that is a backup. A late probe also takes
+    /// the next link, since the first may have failed unnoticed.
+    pub(super) fn select_paths(
+        &self,
+        target: ProbeTarget,
+        class: Class,
+        stall: Duration,
+    ) -> SmallVec<[usize; 2]> {
+        let ranking = Ranking::for_stall_probe(self.now, self.paths, self.links, class);
+        let is_backup = |choice: &Choice| self.paths[choice.path_index].policy.backup;
+        let has_regular = !ranking.choices().iter().all(is_backup);
+        // Many probes spread over the regular links.
+        let mut choices = SmallVec::<[_; 4]>::from_slice(ranking.choices());
+        choices.sort_by_key(|choice| {
+            (
+                is_backup(choice) && choice.path_index != ranking.choices()[0].path_index,
+                choice.arrival + self.links[choice.link].stall_probes.predict_wait(),
+            )
+        });
+        let unsent_timeout = self.detector.get_unsent_timeout(self.now);
+        let mut due = choices.iter().filter(|choice| {
+            let link = &self.links[choice.link];
+            let head = self.locate_head(target, choice.path_index);
+            let is_spare = is_backup(choice) && has_regular;
+            stall >= compute_path_timeout(head, is_spare, link.get_stall_rtt(), unsent_timeout)
+                && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
+                && !matches!(target, ProbeTarget::Stream(id) if self.is_probe_redundant(choice, id))
+        });
+        let first = due.next();
+        let second = due.find(|choice| {
+            let link = &self.links[choice.link];
+            stall >= compute_late_stall(link.get_stall_rtt()) && !link.stall_probes.has_backlog()
+        });
+        // Waiting for the proof that a link has returned would cost a round trip, through full queues.
+        let returning = self.paths.iter().position(|path| {
+            path.state == PathState::Open
+                && path.policy.classes.contains(class)
+                && path
+                    .sending_link_id()
+                    .is_some_and(|link| self.links[link].health.may_deliver(self.now))
+        });
+        first
+            .into_iter()
+            .chain(second)
+            .map(|choice| choice.path_index)
+            .chain(returning.filter(|_| stall >= LATE_STALL))
+            .collect()
+    }
+
+    fn locate_head(&self, target: ProbeTarget, index: usize) -> HeadState {
+        match target {
+            _ if !self.is_in_flight(target) => HeadState::Unsent,
+            ProbeTarget::Stream(id) if self.find_head_packet(id, index).is_none() => {
+                HeadState::OnOtherPath
+            }
+            _ => HeadState::OnSamePath,
+        }
+    }
+
+    /// The latest packet on the path at `index` that has the stream's first unacknowledged byte.
+    fn find_head_packet(&self, id: StreamId, index: usize) -> Option<&SentPacket> {
+        let offset = self.streams.acknowledged_offset(id)?;
+        self.paths[index].sent.find_latest_with(id, offset)
+    }
+
+    /// Whether a probe of the stream would only lengthen the queue that a lossless link is draining,
+    /// because the stream's next bytes wait there already or are about to expire.
+    fn is_probe_redundant(&self, choice: &Choice, id: StreamId) -> bool {
+        let link = &self.links[choice.link];
+        let delivery_gap = self.now - link.health.last_progress();
+        let is_queued = |packet: &SentPacket| {
+            // Another connection's acknowledgment of a later packet may come first.
+            !link.health.has_delivered_since(packet.info.time)
+                || (delivery_gap < MAX_ACK_DELAY
+                    && !self.paths[choice.path_index].sent.is_overdue(packet))
+        };
+        link.sent_bytes > LOSS_EVIDENCE_BYTES
+            && !link.restart_limiter.is_active()
+            && link.congestion.loss_rate() < MAX_LOSSLESS_RATE
+            && link.rtt.latest() > link.rtt.min() + MIN_QUEUE_DELAY
+            && delivery_gap < MAX_DELIVERY_GAP
+            && (self.streams.is_short_lived(id)
+                || self
+                    .find_head_packet(id, choice.path_index)
+                    .is_some_and(is_queued))
+    }
+}

@@ -1,0 +1,299 @@
+//! A connection's turn in a probe queue: one packet with its announcement, acknowledgments and stalled streams.
+
+use std::time::Duration;
+
+use super::StallRecovery;
+use crate::link::{Link, LinkId};
+use crate::path::PathState;
+use crate::stall::detector::PendingProbe;
+use crate::stall::policy::{
+    self, BASE_RATE, FEW_STALLED_COUNT, HEADER_LENGTH, LinkDelays, MIN_LENGTH, STALL_TIMEOUT,
+    StreamContent,
+};
+use crate::stall::{Attempt, ProbeTarget};
+use crate::stream::{ProbeRange, SentStreamFrame, WrittenChunk};
+use crate::wire::Writer;
+use crate::{Class, ClassSet, Instant, StreamId};
+
+/// With more targets, the packet would cost far more than its acknowledgment.
+const MAX_TARGETS_WITH_ACK: usize = 3;
+/// About an initial congestion window, which any link's queue is expected to take.
+const MAX_SAFE_BACKLOG: u64 = 14_000;
+/// A link's rate is unknown for this long after it starts to work, and until it has sent this many bytes.
+const RESUMPTION_PERIOD: Duration = Duration::from_secs(1);
+const MEASURED_BYTES: u64 = 50_000;
+const MAX_ACK_WAIT: Duration = Duration::from_millis(300);
+/// A link that loses more has a full queue, which would drop the probes too.
+const OVERFLOW_LOSS_RATE: f32 = 0.25;
+
+/// The permission to send one probe packet.
+pub(crate) struct ProbeTurn {
+    pub(crate) path_index: usize,
+    link: LinkId,
+    /// The bytes that the budget allows for each stream.
+    share: u64,
+    /// The least length for the next stream that is at its start. Only one stream in a packet gets
+    /// `HEADER_LENGTH`, since all streams of a new connection are at their start.
+    header_length: u64,
+    is_late: bool,
+    /// The streams and announcements that share the link's budget.
+    stalled_count: usize,
+}
+
+/// Starts the restart rate limiter if it is needed, and fits the budget to `stalled_count` streams.
+pub(super) fn prepare_link(
+    now: Instant,
+    link: &mut Link,
+    stalled_count: usize,
+    has_late_backlog: bool,
+) {
+    let is_rate_unknown = !link.is_working()
+        || now - link.working_since < RESUMPTION_PERIOD
+        || link.sent_bytes < MEASURED_BYTES;
+    let rate = if is_rate_unknown {
+        BASE_RATE
+    } else {
+        link.congestion.rate()
+    };
+    if stalled_count > FEW_STALLED_COUNT || (is_rate_unknown && has_late_backlog) {
+        link.restart_limiter.start_or_extend(now, rate);
+    }
+    let link_rate = link.restart_limiter.rate().unwrap_or(rate);
+    link.stall_probes
+        .set_budget(policy::compute_budget(stalled_count, link_rate));
+}
+
+impl StallRecovery<'_> {
+    /// The streams and announcements that share the budget of `link`; at least one.
+    fn count_stalled(&self, link: &Link) -> usize {
+        self.links.peers[link.peer]
+            .stalled_count
+            .max(link.stall_probes.len() + 1)
+    }
+
+    fn create_turn(&self, path_index: usize, link: LinkId, is_late: bool) -> ProbeTurn {
+        ProbeTurn {
+            path_index,
+            link,
+            share: 0,
+            header_length: HEADER_LENGTH,
+            is_late,
+            stalled_count: self.count_stalled(&self.links[link]),
+        }
+    }
+
+    /// The connection has reached the front of the probe queue of `link_id`.
+    pub(crate) fn take_turn(&mut self, link_id: LinkId, is_late: bool) -> Option<ProbeTurn> {
+        let mut paths = self.paths.iter();
+        let index =
+            paths.position(|path| path.link_id() == Some(link_id) && path.is_probe_queued)?;
+        self.paths[index].is_probe_queued = false;
+        let (mut turn, link) = (
+            self.create_turn(index, link_id, is_late),
+            &self.links[link_id],
+        );
+        // On a failed link every packet is overdue at once, so each repetition would take the whole share.
+        if link.is_working() && link.stall_probes.has_long_budget(self.now) {
+            turn.share = policy::compute_share(
+                link.stall_probes.budget(),
+                link.get_stall_rtt(),
+                turn.stalled_count,
+            );
+        }
+        Some(turn)
+    }
+
+    /// While many streams are stalled, the smallest probe is added to an acknowledgment on the path at
+    /// `index`. That makes the packet a third longer, and saves a separate one.
+    pub(crate) fn take_turn_with_ack(&mut self, index: usize) -> Option<ProbeTurn> {
+        let (now, path) = (self.now, &self.paths[index]);
+        let has_targets = self.detector.next_scan() != Instant::NEVER;
+        let link = &self.links[path.link_id().filter(|_| has_targets)?];
+        if self.count_stalled(link) <= FEW_STALLED_COUNT
+            || self.list_targets().nth(MAX_TARGETS_WITH_ACK).is_some()
+        {
+            return None;
+        }
+        if path.state == PathState::Open && self.detector.repeat_time() <= now {
+            let late_stall = policy::compute_late_stall(link.get_stall_rtt());
+            // Any sooner, and two peers with a backlog would answer each other without a limit.
+            let may_add_unsent = self.detector.repeat_time() + late_stall <= now;
+            let targets = self.list_targets().filter(|(since, target, class)| {
+                let is_unsent = *since <= now && !self.is_in_flight(*target);
+                path.policy.classes.contains(*class)
+                    && (now - *since >= late_stall || may_add_unsent && is_unsent)
+            });
+            for (since, target, _) in targets.collect::<Vec<_>>() {
+                self.add_probe(index, target, since);
+            }
+        }
+        let link = self.dequeue_path(index)?;
+        Some(self.create_turn(index, link, true))
+    }
+
+    /// Queues the due acknowledgment of the path at `index` behind the late probes, each of which needs
+    /// about as much of the link. Returns false if it has to be sent now.
+    pub(crate) fn queue_ack(&mut self, index: usize) -> bool {
+        let (now, path) = (self.now, &mut self.paths[index]);
+        let latest_time = path.received.largest_time() + MAX_ACK_WAIT;
+        let must_wait = path.link_id().is_some_and(|link| {
+            let probes = &mut self.links[link].stall_probes;
+            probes.has_backlog()
+                && latest_time > now
+                && self.streams.default_class() != Class::Realtime
+                && path.checks.is_none()
+                && path.received.is_sparse()
+                && !probes.permit_prompt_ack(now)
+        });
+        if must_wait {
+            path.received.postpone_ack(latest_time);
+            self.enqueue_path(index, now);
+        }
+        must_wait
+    }
+
+    /// Whether the turn resends control frames. The caller then makes those in flight unsent again.
+    pub(crate) fn needs_control_frames(&mut self) -> bool {
+        self.drop_obsolete_probes();
+        self.detector.list_pending().any(is_control)
+    }
+
+    /// Returns false if `turn` has nothing to send.
+    pub(crate) fn start_packet(&mut self, turn: &ProbeTurn) -> bool {
+        let ProbeTurn {
+            stalled_count,
+            is_late,
+            ..
+        } = *turn;
+        // Frames that concern no stream are probed only if the link has capacity for them.
+        if self.detector.list_pending().any(is_control)
+            && !self.streams.has_awaited_control()
+            && (stalled_count > FEW_STALLED_COUNT || !self.has_control_frames())
+        {
+            self.detector.end_control_wait();
+            self.detector.retain_pending(|probe| !is_control(probe));
+        }
+        let (now, path) = (self.now, &mut self.paths[turn.path_index]);
+        let link = &mut self.links[turn.link];
+        let must_announce = path.announcement.unsent_count > 0;
+        let is_needed = must_announce || self.detector.find_pending(path.id).is_some();
+        if !is_needed || !(link.is_working() || link.health.may_deliver(now)) {
+            return false;
+        }
+        let has_late_backlog = is_late
+            && self.detector.has_stalled_targets()
+            && self.streams.unacknowledged_bytes() > MAX_SAFE_BACKLOG;
+        prepare_link(now, link, stalled_count, has_late_backlog);
+        let silence = link
+            .stall_probes
+            .measure_silence(now, link.health.latest_delivered());
+        let delays = LinkDelays {
+            min_rtt: link.rtt.min(),
+            stall_rtt: link.get_stall_rtt(),
+            probe_timeout: link.probe_timeout(),
+            loaded_rtt: link.health.latest_delivery_delay().max(silence),
+        };
+        let repeat_time = now + policy::compute_repeat_interval(delays, stalled_count);
+        // A peer that is short of memory leaves data unacknowledged on purpose.
+        if !path.is_unresponsive() && link.congestion.loss_rate() > OVERFLOW_LOSS_RATE {
+            link.restart_limiter.pause_until(repeat_time);
+        }
+        self.detector.on_probe_sent(now, repeat_time);
+        if must_announce
+            && path.received.next_expected() > 0
+            && self.streams.default_class() != Class::Standard
+        {
+            // The server's first probe then starts at our reader's offset.
+            path.received.request_ack(now);
+            path.is_ack_pinned = true;
+        }
+        true
+    }
+
+    /// Writes the next bytes of the stream `id` of `probe`, and passes each frame to `record`.
+    pub(crate) fn write_stream(
+        &mut self,
+        turn: &mut ProbeTurn,
+        probe: PendingProbe,
+        id: StreamId,
+        writer: &mut Writer<'_>,
+        record: impl FnMut(WrittenChunk),
+    ) {
+        let min_length = match self.streams.acknowledged_offset(id) {
+            Some(0) => std::mem::replace(&mut turn.header_length, MIN_LENGTH),
+            _ => MIN_LENGTH,
+        };
+        let content = match self.streams.get_class(id) {
+            _ if self.streams.is_short_lived(id) => StreamContent::Unstructured,
+            Some(Class::Bulk) => StreamContent::Unstructured,
+            Some(Class::Video) => StreamContent::Datagrams,
+            _ => StreamContent::Messages,
+        };
+        let range = policy::select_range(content, probe.attempt, turn.share, min_length);
+        self.streams
+            .set_repeat_time(id, self.detector.repeat_time());
+        if !self.streams.write_stall_probe(id, range, writer, record) {
+            self.detector.insert_pending(PendingProbe {
+                deadline: probe.deadline.max(self.now + STALL_TIMEOUT),
+                attempt: Attempt::Remainder,
+                ..probe
+            });
+        }
+    }
+
+    /// Charges a packet of `length` bytes. Other connections' first attempts come next on every link.
+    pub(crate) fn finish_packet(&mut self, turn: &ProbeTurn, length: usize) {
+        let probes = &mut self.links[turn.link].stall_probes;
+        probes.on_probe_sent(self.now, length, turn.is_late);
+        if turn.share > MIN_LENGTH {
+            probes.on_long_probe_sent(self.now, length);
+        }
+        for index in 0..self.paths.len() {
+            match self.detector.find_pending(self.paths[index].id) {
+                Some(probe) if index == turn.path_index => {
+                    self.enqueue_path(index, probe.deadline.max(self.now))
+                }
+                // The next update queues the announcement again, with the deadline of a repetition.
+                None if self.paths[index].announcement.unsent_count > 0 => {
+                    self.dequeue_path(index);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Writes a few bytes of each stalled stream of `classes` into a packet that is not tracked, and
+    /// returns the frames. The bytes stay pending.
+    pub(crate) fn write_untracked_copies(
+        &mut self,
+        classes: ClassSet,
+        writer: &mut Writer<'_>,
+    ) -> Vec<WrittenChunk> {
+        let waiting = self.streams.list_waiting();
+        let stalled: Vec<_> = waiting
+            .filter(|(since, ..)| self.now - *since >= STALL_TIMEOUT)
+            .collect();
+        let length =
+            (writer.remaining() as u64 / (2 * stalled.len() as u64 + 1)).clamp(1, MIN_LENGTH);
+        let range = ProbeRange {
+            record_length: 0,
+            resent_length: length,
+            length,
+        };
+        let mut chunks = Vec::new();
+        for (_, id, class) in stalled {
+            if classes.contains(class) {
+                self.streams
+                    .write_stall_probe(id, range, writer, |written| chunks.push(written));
+            }
+        }
+        for written in &chunks {
+            self.streams.on_lost(SentStreamFrame::Data(written.chunk));
+        }
+        chunks
+    }
+}
+
+fn is_control(probe: &PendingProbe) -> bool {
+    probe.target == ProbeTarget::Control
+}
