@@ -4,6 +4,7 @@ mod credentials;
 mod lifecycle;
 mod namespace;
 mod namespaces;
+mod resumable;
 mod streams;
 mod support;
 mod workers;

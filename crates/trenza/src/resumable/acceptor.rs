@@ -1,0 +1,190 @@
+//! The end of resumable streams that issues sessions and merges attachments.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use parking_lot::Mutex;
+use thiserror::Error;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::timeout;
+use trenza_proto::resumable::{Admission, Attach, Frame, LINGER_TIMEOUT, SessionTable, Stream};
+
+use super::driver::{Driver, read_clock};
+use super::halves::create_halves;
+use super::pipe::Pipe;
+use super::{AcceptorConfig, MAX_LABEL_LENGTH, Receiver, Rejection, ResumableId, Sender, SessionId, Stats, StreamKind};
+use crate::{RecvStream, SendStream};
+
+/// A client writes the first frame together with the prefix, and attaches again after this timeout.
+const FIRST_FRAME_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The sessions and streams of one accepting process. Clones share them.
+#[derive(Clone)]
+pub struct Acceptor(Arc<Mutex<SessionTable<Driver>>>);
+
+/// What a pipe was for.
+#[derive(Debug)]
+pub enum Accepted {
+    /// It is the first attachment of a stream.
+    Stream {
+        /// The stream's identity.
+        id: ResumableId,
+        /// What the stream carries.
+        kind: StreamKind,
+        /// The direction to the client.
+        sender: Sender,
+        /// The direction from the client.
+        receiver: Receiver,
+    },
+    /// It has joined an existing stream.
+    Attachment {
+        /// The stream's identity.
+        id: ResumableId,
+    },
+    /// It asked for a session, and has been answered.
+    Session,
+}
+
+/// Why a pipe was not accepted.
+#[derive(Debug, Error)]
+#[non_exhaustive]
+pub enum AcceptError {
+    /// The pipe failed, or its first frame was late or malformed.
+    #[error("cannot exchange the first frame of an attachment: {0}")]
+    Io(#[from] io::Error),
+    /// The first frame is for another kind of accepting end.
+    #[error("the attachment starts with a frame or stream kind that this end does not accept")]
+    UnexpectedFrame,
+    /// The client has been told this reason.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// The label had this length.
+    #[error("a label of {0} bytes exceeds the limit of {MAX_LABEL_LENGTH}")]
+    LabelTooLong(usize),
+}
+
+impl Acceptor {
+    /// An acceptor that knows no session, not even those of an earlier process.
+    pub fn new(config: AcceptorConfig) -> Self {
+        Self(Arc::new(Mutex::new(SessionTable::new(config))))
+    }
+
+    /// Takes a pipe of the authenticated client `owner`, after the application's prefix has been
+    /// read from it. A session that it asks for gets `label`.
+    ///
+    /// `send` must not need flushing, and dropping both halves must abort the pipe. A new stream's
+    /// task runs on the current runtime.
+    pub async fn accept(
+        &self,
+        owner: &str,
+        label: &[u8],
+        send: impl AsyncWrite + Send + Unpin + 'static,
+        receive: impl AsyncRead + Send + Unpin + 'static,
+    ) -> Result<Accepted, AcceptError> {
+        if label.len() > MAX_LABEL_LENGTH {
+            return Err(AcceptError::LabelTooLong(label.len()));
+        }
+        let mut pipe = Pipe::new(send, receive);
+        let rejection = match read_first_frame(&mut pipe).await? {
+            Frame::Attach(attach) if attach.kind != StreamKind::Distributed => match self.find_stream(owner, &attach) {
+                Ok((driver, accepted)) => {
+                    driver.attach(&attach, pipe);
+                    return Ok(accepted);
+                }
+                Err(rejection) => rejection,
+            },
+            Frame::SessionRequest { process, previous } => match self.issue_session(owner, process, previous) {
+                Ok(id) => {
+                    pipe.write_frame(&[], &Frame::Session { id, label: label.to_vec() }).await?;
+                    // The end of this pipe tells the client that this process may have ended.
+                    tokio::spawn(async move { pipe.wait_until_closed().await });
+                    return Ok(Accepted::Session);
+                }
+                Err(rejection) => rejection,
+            },
+            _ => return Err(AcceptError::UnexpectedFrame),
+        };
+        pipe.write_frame(&[], &Frame::Reject(rejection)).await?;
+        tokio::spawn(async move { timeout(LINGER_TIMEOUT, pipe.wait_until_closed()).await });
+        Err(rejection.into())
+    }
+
+    /// Resets every stream of `owner` with `code`.
+    pub fn reset_owner(&self, owner: &str, code: u64) {
+        for driver in self.list_streams(owner, |_| true) {
+            driver.update(|stream, _| stream.reset(code));
+        }
+    }
+
+    /// Totals of all owners' streams.
+    pub fn stats(&self) -> Stats {
+        self.0.lock().stats()
+    }
+
+    fn issue_session(&self, owner: &str, process: u64, previous: Option<SessionId>) -> Result<SessionId, Rejection> {
+        for driver in self.list_streams(owner, |other| other != process) {
+            driver.update(|stream, now| stream.mark_superseded(now));
+        }
+        self.0.lock().issue_session(read_clock(), owner, process, previous, SessionId(rand::random()))
+    }
+
+    fn list_streams(&self, owner: &str, matches_process: impl Fn(u64) -> bool) -> Vec<Driver> {
+        let table = self.0.lock();
+        let streams = table.list_streams(owner).filter(|(process, _)| matches_process(*process));
+        streams.map(|(_, driver)| driver.clone()).collect()
+    }
+
+    fn find_stream(&self, owner: &str, attach: &Attach) -> Result<(Driver, Accepted), Rejection> {
+        let (now, id) = (read_clock(), attach.id);
+        let create_driver = |budget| Driver::new(Stream::accept(now, attach, budget));
+        let driver = match self.0.lock().admit_attachment(now, owner, id, create_driver)? {
+            Admission::Existing(driver) => return Ok((driver.clone(), Accepted::Attachment { id })),
+            Admission::New(driver) => driver.clone(),
+        };
+        let (table, owner, task_driver) = (Arc::clone(&self.0), owner.to_owned(), driver.clone());
+        let registration = scopeguard::guard((), move |()| drop(table.lock().remove_stream(&owner, id)));
+        tokio::spawn(async move {
+            task_driver.run().await;
+            drop(registration);
+        });
+        let (sender, receiver) = create_halves(&driver);
+        Ok((driver, Accepted::Stream { id, kind: attach.kind, sender, receiver }))
+    }
+}
+
+impl fmt::Debug for Acceptor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Acceptor").field(&self.stats()).finish()
+    }
+}
+
+/// Accepts this node's attachment of a stream from
+/// [`Client::open_distributed_stream`](super::Client::open_distributed_stream). The application has
+/// read its prefix from `receive`, and has written nothing to `send`.
+///
+/// Other nodes may read the same bytes, so store them by the peer's identity, [`Receiver::id`] and
+/// the offsets of [`Receiver::read_with_offset`]. The client forgets a byte once any node has read
+/// it. In the other direction, every node must write the same bytes at the same offsets, starting
+/// at [`Sender::skip_confirmed`].
+///
+/// Both halves fail with [`StreamError::Detached`](super::StreamError::Detached) when the stream
+/// leaves this node. Dropping one ends only this attachment.
+pub async fn accept_distributed(
+    send: SendStream,
+    receive: RecvStream,
+) -> Result<(Sender, Receiver), AcceptError> {
+    let mut pipe = Pipe::new(send, receive);
+    let Frame::Attach(attach @ Attach { kind: StreamKind::Distributed, .. }) = read_first_frame(&mut pipe).await? else {
+        return Err(AcceptError::UnexpectedFrame);
+    };
+    let driver = Driver::new(Stream::accept(read_clock(), &attach, Arc::default()));
+    driver.attach(&attach, pipe);
+    let halves = create_halves(&driver);
+    tokio::spawn(async move { driver.run().await });
+    Ok(halves)
+}
+
+async fn read_first_frame(pipe: &mut Pipe) -> io::Result<Frame> {
+    timeout(FIRST_FRAME_TIMEOUT, pipe.read_frame()).await?
+}

@@ -1,0 +1,207 @@
+//! The end of resumable streams that opens them, and keeps them attached.
+
+use std::fmt;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use trenza_proto::resumable::{Budget, Counters, Stream};
+
+use super::driver::{Driver, read_clock};
+use super::halves::create_halves;
+use super::pipe::Connections;
+use super::session::{SessionKeeper, SessionState};
+use super::{BudgetLimits, Hedging, Receiver, Rejection, ResumableId, Sender, Session, SessionError, SessionId, Stats, StreamKind};
+use crate::{Class, Connection, ConnectionError, Endpoint};
+
+/// The least time between the starts of two dials.
+const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The settings of a [`Client`].
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct ClientConfig {
+    /// The class of every stream.
+    pub class: Class,
+    /// How `Realtime` streams use the standby connection. Other classes never hedge.
+    pub hedging: Hedging,
+    /// The application's bytes at the start of a session request. While this is empty, no session is
+    /// requested until [`Client::session`] is first called.
+    pub session_prefix: Bytes,
+    /// Reset codes, besides 0 and those of this module, after which a session request is repeated.
+    /// Any other code is a refusal.
+    pub retried_codes: Vec<u64>,
+    /// What the client's streams share.
+    pub budget: BudgetLimits,
+}
+
+impl ClientConfig {
+    /// The defaults for streams of `class`.
+    pub fn new(class: Class) -> Self {
+        Self { class, hedging: Hedging::default(), session_prefix: Bytes::new(), retried_codes: Vec::new(), budget: BudgetLimits::default() }
+    }
+}
+
+/// Opens resumable streams of one class to one service, and moves them between connections.
+///
+/// Clones share it. Its tasks run on the current runtime until the last clone and stream are gone.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    hedging: Hedging,
+    budget: Arc<Budget>,
+    counters: Arc<Counters>,
+    connections: watch::Receiver<Connections>,
+    session: watch::Sender<SessionState>,
+    /// Makes the session's task send a request.
+    session_demand: Arc<Notify>,
+    unreachable: watch::Receiver<Option<u64>>,
+    /// Each stream's task holds a receiver.
+    running_streams: watch::Sender<()>,
+    _tasks: JoinSet<()>,
+}
+
+impl Client {
+    /// A client that dials its own connection, and replaces it when it fails or drains.
+    pub fn new(endpoint: &Endpoint, config: ClientConfig) -> Self {
+        let (sender, primary) = watch::channel(None);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(redial_forever(endpoint.clone(), config.class, sender));
+        Self::start(endpoint, config, primary, tasks)
+    }
+
+    /// A client whose streams follow the connection that the application publishes in `primary`.
+    pub fn with_primary(endpoint: &Endpoint, config: ClientConfig, primary: watch::Receiver<Option<Connection>>) -> Self {
+        Self::start(endpoint, config, primary, JoinSet::new())
+    }
+
+    /// The session for new streams. It is requested in advance, so this waits only until the first
+    /// answer, and while the accepting process is unreachable. Cancel-safe.
+    pub async fn session(&self) -> Result<Session, SessionError> {
+        let mut receiver = self.0.session.subscribe();
+        loop {
+            match &*receiver.borrow_and_update() {
+                SessionState::Unrequested => self.0.session_demand.notify_one(),
+                SessionState::Pending => {}
+                SessionState::Issued(grant) => return Ok(Session::new(self.clone(), grant.clone())),
+                SessionState::Refused(code) => return Err(SessionError::Refused(*code)),
+            }
+            receiver.changed().await.map_err(|_| SessionError::Stopped)?;
+        }
+    }
+
+    /// Whether [`session`](Self::session) would return one at once.
+    pub fn has_session(&self) -> bool { matches!(*self.0.session.borrow(), SessionState::Issued(_)) }
+
+    /// Gets the [`Connection::id`] each time that a gateway resets a session request with
+    /// [`CODE_PEER_UNREACHABLE`](super::CODE_PEER_UNREACHABLE), so that the application can try another.
+    pub fn watch_unreachable(&self) -> watch::Receiver<Option<u64>> { self.0.unreachable.clone() }
+
+    /// Opens a stream to an application that calls [`accept_distributed`](super::accept_distributed)
+    /// on every node. Each attachment starts with `prefix`.
+    pub fn open_distributed_stream(&self, prefix: Bytes) -> (Sender, Receiver) {
+        let id = ResumableId { session: SessionId(rand::random()), number: 0 };
+        self.open_stream(id, prefix, StreamKind::Distributed)
+    }
+
+    /// Totals of the client's streams.
+    pub fn stats(&self) -> Stats {
+        self.0.counters.stats()
+    }
+
+    /// Waits until every stream has ended, and its peer knows that or is unreachable for good.
+    pub async fn wait_until_idle(&self) {
+        self.0.running_streams.closed().await;
+    }
+
+    pub(super) fn open_stream(&self, id: ResumableId, prefix: Bytes, kind: StreamKind) -> (Sender, Receiver) {
+        let shared = Arc::clone(&self.0);
+        let driver = Driver::new(Stream::open(read_clock(), id, kind, shared.hedging, prefix, Arc::clone(&shared.budget)));
+        let (mut connections, running) = (shared.connections.clone(), shared.running_streams.subscribe());
+        driver.set_connections(connections.borrow_and_update().clone());
+        let halves = create_halves(&driver);
+        tokio::spawn(async move {
+            let follow_connections = async {
+                while connections.changed().await.is_ok() {
+                    driver.set_connections(connections.borrow_and_update().clone());
+                }
+                pending().await
+            };
+            tokio::select! {
+                biased;
+                () = follow_connections => {}
+                () = driver.run() => {}
+            }
+            if driver.lock().stream.error() == Some(Rejection::UnknownSession.into()) && shared.session.send_if_modified(|state| state.invalidate_session(id.session)) {
+                shared.session_demand.notify_one();
+            }
+            drop(running);
+        });
+        halves
+    }
+
+    fn start(endpoint: &Endpoint, config: ClientConfig, primary: watch::Receiver<Option<Connection>>, mut tasks: JoinSet<()>) -> Self {
+        let (publisher, connections) = watch::channel(Connections { class: config.class, ..Connections::default() });
+        tasks.spawn(follow_primary(primary, publisher.clone()));
+        tasks.spawn(follow_standby(endpoint.clone(), publisher));
+        let keeper = SessionKeeper::new(&config);
+        let (session, session_demand) = (keeper.state.clone(), Arc::clone(&keeper.demand));
+let unreachable = keeper.unreachable.subscribe();
+        tasks.spawn(keeper.run(connections.clone()));
+        let counters = Arc::<Counters>::default();
+        Self(Arc::new(Shared {
+            hedging: if config.class == Class::Realtime { config.hedging } else { Hedging::Off },
+            budget: Arc::new(Budget::new(config.budget, Arc::clone(&counters))),
+            counters,
+            connections,
+            session,
+            session_demand, unreachable,
+            running_streams: watch::Sender::new(()),
+            _tasks: tasks,
+        }))
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Client").field(&self.stats()).finish()
+    }
+}
+
+async fn redial_forever(endpoint: Endpoint, class: Class, primary: watch::Sender<Option<Connection>>) {
+    loop {
+        let next_dial = Instant::now() + REDIAL_INTERVAL;
+        match endpoint.connect(class).await {
+            Ok(connection) => {
+                connection.set_movable(true);
+                primary.send_replace(Some(connection.clone()));
+                connection.draining().await;
+            }
+            Err(ConnectionError::LocallyClosed) => return,
+            Err(error) => tracing::warn!(%error, "cannot connect for resumable streams"),
+        }
+        primary.send_if_modified(|primary| primary.take_if(|connection| connection.close_reason().is_some()).is_some());
+        sleep_until(next_dial).await;
+    }
+}
+
+async fn follow_primary(mut primary: watch::Receiver<Option<Connection>>, publisher: watch::Sender<Connections>) {
+    primary.mark_changed();
+    while primary.changed().await.is_ok() {
+        publisher.send_modify(|connections| connections.primary = primary.borrow_and_update().clone());
+    }
+}
+
+
+async fn follow_standby(endpoint: Endpoint, publisher: watch::Sender<Connections>) {
+    while let Ok(standby) = endpoint.standby().await {
+        publisher.send_modify(|connections| connections.standby = Some(standby.clone()));
+        standby.draining().await;
+        publisher.send_modify(|connections| connections.standby = None);
+    }
+}

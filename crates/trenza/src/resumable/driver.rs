@@ -1,0 +1,153 @@
+//! The state that a stream's halves share with its task, which handles input and timeouts.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+use std::task::{Context, Poll, Waker};
+
+use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
+use trenza_proto::Instant;
+use trenza_proto::resumable::{Attach, Stream};
+
+use super::pipe::{Connections, Pipe, TaskPipes};
+
+const SCRATCH_LENGTH: usize = 64 << 10;
+
+static EPOCH: LazyLock<tokio::time::Instant> = LazyLock::new(tokio::time::Instant::now);
+
+thread_local! {
+    static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+pub(super) fn read_clock() -> Instant {
+    Instant::ZERO + EPOCH.elapsed()
+}
+
+/// Lends `call` the thread's buffer.
+pub(super) fn with_scratch<T>(call: impl FnOnce(&mut [u8]) -> T) -> T {
+    let mut buffer = SCRATCH.take();
+    buffer.resize(SCRATCH_LENGTH, 0);
+    let result = call(&mut buffer);
+    SCRATCH.set(buffer);
+    result
+}
+
+#[derive(Clone)]
+pub(super) struct Driver(Arc<Mutex<State>>);
+
+pub(super) struct State {
+    pub stream: Stream<Pipe>,
+    connections: Connections,
+    task: Waker,
+    /// When the task's timer fires. It is only ever moved to an earlier time, which is rare.
+    timer_deadline: Instant,
+    pub reader: Option<Waker>,
+    pub writer: Option<Waker>,
+    /// They wait for the stream's failure or for the confirmation of its end.
+    pub end_waiters: SmallVec<[Waker; 1]>,
+}
+
+impl Driver {
+    pub fn new(stream: Stream<Pipe>) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            stream,
+            connections: Connections::default(),
+            task: Waker::noop().clone(),
+            timer_deadline: Instant::NEVER,
+            reader: None,
+            writer: None,
+            end_waiters: SmallVec::new(),
+        })))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock()
+    }
+
+    /// Runs `change`, and sends its frames without waiting for the task's turn.
+    pub fn update<T>(&self, change: impl FnOnce(&mut Stream<Pipe>, Instant) -> T) -> T {
+        let mut state = self.lock();
+        let now = read_clock();
+        let result = change(&mut state.stream, now);
+        state.flush(now);
+        result
+    }
+
+    pub fn set_connections(&self, connections: Connections) {
+        let mut state = self.lock();
+        state.stream.set_routes(connections.get_routes());
+        state.connections = connections;
+        state.task.wake_by_ref();
+    }
+
+    pub fn attach(&self, attach: &Attach, pipe: Pipe) {
+        let mut state = self.lock();
+        let (stream, mut pipes) = state.split();
+        stream.attach(read_clock(), &mut pipes, attach, pipe);
+        state.flush(read_clock());
+        state.task.wake_by_ref();
+    }
+
+    /// Runs the stream until it is drained. If the task is dropped first, the stream fails.
+    pub async fn run(&self) {
+        let _guard = scopeguard::guard((), |()| {
+            self.update(|stream, _| stream.detach());
+            self.lock().connections = Connections::default();
+        });
+        let mut timer = pin!(tokio::time::sleep_until(*EPOCH));
+        poll_fn(|context| {
+            let mut state = self.lock();
+            let now = read_clock();
+            state.task.clone_from(context.waker());
+            let (stream, mut pipes) = state.split();
+            with_scratch(|buffer| stream.receive(now, &mut pipes, buffer));
+            let timeout = state.transmit(now);
+            if state.stream.is_drained() {
+                return Poll::Ready(());
+            }
+            if state.timer_deadline <= now {
+                state.timer_deadline = Instant::NEVER;
+            }
+            if timeout < state.timer_deadline {
+                state.timer_deadline = timeout;
+                timer.as_mut().reset(*EPOCH + (timeout - Instant::ZERO));
+                if timer.as_mut().poll(context).is_ready() {
+                    context.waker().wake_by_ref();
+                }
+            }
+            Poll::Pending
+        })
+        .await;
+    }
+}
+
+impl State {
+    /// Transmits outside the task, and wakes that if it has work.
+    pub fn flush(&mut self, now: Instant) {
+        if self.transmit(now) < self.timer_deadline || self.stream.is_drained() {
+            self.task.wake_by_ref();
+        }
+    }
+
+    fn transmit(&mut self, now: Instant) -> Instant {
+        let (stream, mut pipes) = self.split();
+        let timeout = stream.transmit(now, &mut pipes);
+        if pipes.has_opened {
+            self.task.wake_by_ref();
+        }
+        let reader = self.reader.take_if(|_| self.stream.poll_readable().is_ready());
+        let writer = self.writer.take_if(|_| self.stream.is_writable());
+        reader.into_iter().chain(writer).for_each(Waker::wake);
+        if self.stream.poll_finished().is_ready() {
+            self.end_waiters.drain(..).for_each(Waker::wake);
+        }
+        timeout
+    }
+
+    fn split(&mut self) -> (&mut Stream<Pipe>, TaskPipes<'_>) {
+        let context = Context::from_waker(&self.task);
+        (&mut self.stream, TaskPipes { context, connections: &self.connections, has_opened: false })
+    }
+}

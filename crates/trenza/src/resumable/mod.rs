@@ -1,0 +1,22 @@
+//! Streams that continue through the crash, pause or upgrade of a gateway.
+//!
+//! A vehicle opens them with a [`Client`]. They end in one process with an [`Acceptor`], to which the
+//! gateways relay them, or on the gateways themselves with [`accept_distributed`]. The manual's
+//! resumable-streams.md explains the model.
+
+mod acceptor;
+mod client;
+mod driver;
+mod halves;
+mod pipe;
+mod session;
+
+pub use acceptor::{AcceptError, Accepted, Acceptor, accept_distributed};
+pub use client::{Client, ClientConfig};
+pub use halves::{Receiver, Sender};
+pub use session::{Session, SessionError};
+pub use trenza_proto::resumable::{
+    BudgetLimits, CODE_PEER_GONE, CODE_PEER_UNREACHABLE, CODE_PROTOCOL_VIOLATION, DETACHED_TIMEOUT, Expiry, Hedging,
+    MAX_DATAGRAM_LENGTH, MAX_LABEL_LENGTH, Rejection, ResumableId, SessionId,
+    SessionLimits as AcceptorConfig, Stats, StreamError, StreamKind,
+};

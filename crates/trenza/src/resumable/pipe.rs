@@ -1,0 +1,139 @@
+//! The pipes of attachments, on tokio's I/O traits.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use trenza_proto::resumable::{CODE_PEER_GONE, CODE_PEER_UNREACHABLE, Decoder, Frame, HopStatus, PipeError, Pipes, RouteId, Routes};
+
+use crate::{Class, Connection, ReadError, RecvStream, SendStream, StreamId, WriteError};
+
+trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+
+/// Dropping it aborts both directions.
+pub(super) struct Pipe {
+    duplex: Box<dyn Duplex>,
+    /// A client's QUIC stream. At the other end, the first hop does not reach the vehicle's links.
+    hop: Option<(Connection, StreamId)>,
+}
+
+impl Pipe {
+    pub fn new(send: impl AsyncWrite + Send + Unpin + 'static, receive: impl AsyncRead + Send + Unpin + 'static) -> Self {
+        Self { duplex: Box::new(tokio::io::join(receive, send)), hop: None }
+    }
+
+    pub fn with_hop(connection: &Connection, send: SendStream, receive: RecvStream) -> Self {
+        Self { hop: Some((connection.clone(), send.id())), ..Self::new(send, receive) }
+    }
+
+    /// Reads one frame, and no byte after it.
+    pub async fn read_frame(&mut self) -> io::Result<Frame> {
+        let mut decoder = Decoder::default();
+        loop {
+            let byte = self.duplex.read_u8().await?;
+            let result = decoder.take_frame(&mut &[byte][..]);
+            if let Some(frame) = result.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))? {
+                return Ok(frame);
+            }
+        }
+    }
+
+    pub async fn write_frame(&mut self, prefix: &[u8], frame: &Frame) -> io::Result<()> {
+        let mut bytes = prefix.to_vec();
+        frame.encode(&mut bytes);
+        self.duplex.write_all(&bytes).await
+    }
+
+    /// Discards input until the peer ends the pipe.
+    pub async fn wait_until_closed(&mut self) {
+        let mut buffer = [0; 256];
+        while let Ok(1..) = self.duplex.read(&mut buffer).await {}
+    }
+}
+
+/// The code with which the peer reset or stopped a QUIC stream.
+pub(super) fn get_reset_code(error: &io::Error) -> Option<u64> {
+    let cause = error.get_ref()?;
+    match (cause.downcast_ref(), cause.downcast_ref()) {
+        (Some(ReadError::Reset(code)), _) | (_, Some(WriteError::Stopped(code))) => Some(*code),
+        _ => None,
+    }
+}
+
+/// The connections on which a client's streams open pipes.
+#[derive(Clone, Default)]
+pub(super) struct Connections {
+    pub primary: Option<Connection>,
+    pub standby: Option<Connection>,
+    pub class: Class,
+}
+
+impl Connections {
+    pub fn get_routes(&self) -> Routes {
+        let get_route = |connection: &Connection| RouteId(connection.id());
+        let primary = self.primary.as_ref();
+        let is_independent = |standby: &&Connection| primary.is_none_or(|primary| primary.gateway() != standby.gateway());
+        Routes { primary: primary.map(get_route), standby: self.standby.as_ref().filter(is_independent).map(get_route) }
+    }
+
+    fn find_connection(&self, route: RouteId) -> Option<&Connection> {
+        self.primary.iter().chain(&self.standby).find(|connection| connection.id() == route.0)
+    }
+}
+
+/// The pipes during one call into the state machine. They wake the stream's task.
+pub(super) struct TaskPipes<'a> {
+    pub context: Context<'a>,
+    pub connections: &'a Connections,
+    /// Whether a pipe was opened, which wakes nobody until it has been read.
+    pub has_opened: bool,
+}
+
+impl Pipes<Pipe> for TaskPipes<'_> {
+    fn read(&mut self, pipe: &mut Pipe, buffer: &mut [u8]) -> Result<usize, PipeError> {
+        let mut buffer = ReadBuf::new(buffer);
+        let poll = Pin::new(&mut pipe.duplex).poll_read(&mut self.context, &mut buffer);
+        convert_poll(poll.map_ok(|()| buffer.filled().len()))
+    }
+
+    fn write(&mut self, pipe: &mut Pipe, data: &[u8]) -> Result<usize, PipeError> {
+        convert_poll(Pin::new(&mut pipe.duplex).poll_write(&mut self.context, data))
+    }
+
+    fn close(&mut self, _pipe: Pipe) {}
+
+    fn get_hop_status(&mut self, pipe: &Pipe) -> Option<HopStatus> {
+        let (connection, id) = pipe.hop.as_ref()?;
+        connection.inspect(|connection, _| connection.hop_status(*id))
+    }
+
+    fn open(&mut self, route: RouteId) -> Option<Pipe> {
+        let connection = self.connections.find_connection(route)?;
+        let Poll::Ready(Ok((mut send, receive))) = pin!(connection.open_bi()).poll(&mut self.context) else {
+            return None;
+        };
+        send.set_class(self.connections.class);
+        self.has_opened = true;
+        Some(Pipe::with_hop(connection, send, receive))
+    }
+
+    fn is_stalled(&mut self, route: RouteId) -> bool {
+        self.connections.find_connection(route).is_some_and(Connection::is_stalled)
+    }
+}
+
+fn convert_poll(poll: Poll<io::Result<usize>>) -> Result<usize, PipeError> {
+    match poll {
+        Poll::Pending => Ok(0),
+        Poll::Ready(Ok(length @ 1..)) => Ok(length),
+Poll::Ready(Err(error)) => Err(match get_reset_code(&error) {
+Some(CODE_PEER_GONE) => PipeError::PeerGone,
+Some(CODE_PEER_UNREACHABLE) => PipeError::PeerUnreachable,
+_ => PipeError::Closed,
+}),
+        Poll::Ready(Ok(0)) => Err(PipeError::Closed),
+    }
+}

@@ -1,0 +1,165 @@
+//! A client's session, and the task that has one ready before a stream needs it.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use thiserror::Error;
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
+use trenza_proto::resumable::Frame;
+
+use super::pipe::{Connections, Pipe, get_reset_code};
+use super::{CODE_PEER_GONE, CODE_PEER_UNREACHABLE, Client, ClientConfig, Receiver, ResumableId, Sender, SessionId, StreamKind};
+use crate::Connection;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// Tells the accepting end that the sessions of an earlier process are abandoned.
+static PROCESS_ID: LazyLock<u64> = LazyLock::new(rand::random);
+
+/// The right to open streams to one accepting process.
+#[derive(Clone, Debug)]
+pub struct Session {
+    client: Client,
+    grant: Grant,
+}
+
+/// Why a [`Client`] has no session.
+#[derive(Clone, Copy, Debug, Eq, Error, PartialEq)]
+#[non_exhaustive]
+pub enum SessionError {
+    /// The gateway reset the request with this code. It is repeated on the next connection.
+    #[error("the gateway refused the session request with code {0}")]
+    Refused(u64),
+    /// The runtime of the client's tasks has stopped.
+    #[error("the client's runtime has stopped")]
+    Stopped,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Grant {
+    id: SessionId,
+    label: Bytes,
+    next_number: Arc<AtomicU64>,
+}
+
+pub(super) enum SessionState {
+    Unrequested,
+    Pending,
+    Issued(Grant),
+    Refused(u64),
+}
+
+impl SessionState {
+    /// Returns whether `id` was the current session.
+    pub fn invalidate_session(&mut self, id: SessionId) -> bool {
+        let is_current = matches!(self, Self::Issued(grant) if grant.id == id);
+        if is_current { *self = Self::Pending; }
+        is_current
+    }
+}
+
+impl Session {
+    pub(super) fn new(client: Client, grant: Grant) -> Self {
+        Self { client, grant }
+    }
+
+    /// What the accepting application passed to [`Acceptor::accept`](super::Acceptor::accept), for
+    /// example the address by which gateways find it.
+    pub fn label(&self) -> &[u8] {
+        &self.grant.label
+    }
+
+    /// Opens a stream without a round trip. Each of its attachments starts with `prefix`.
+    pub fn open_stream(&self, prefix: Bytes, kind: StreamKind) -> (Sender, Receiver) {
+        let id = ResumableId { session: self.grant.id, number: self.grant.next_number.fetch_add(1, Relaxed) };
+        self.client.open_stream(id, prefix, kind)
+    }
+}
+
+pub(super) struct SessionKeeper {
+    pub state: watch::Sender<SessionState>,
+    /// Asks for the first request, or for another because the session is unknown at the other end.
+    pub demand: Arc<Notify>,
+    /// The connection on which the accepting process was last unreachable.
+    pub unreachable: watch::Sender<Option<u64>>,
+    config: ClientConfig,
+    latest_grant: Option<Grant>,
+}
+
+impl SessionKeeper {
+    pub fn new(config: &ClientConfig) -> Self {
+        let state = match config.session_prefix.is_empty() {
+            true => SessionState::Unrequested,
+            false => SessionState::Pending,
+        };
+        Self { state: watch::Sender::new(state), demand: Arc::default(), unreachable: watch::Sender::new(None), config: config.clone(), latest_grant: None }
+    }
+
+    pub async fn run(mut self, mut connections: watch::Receiver<Connections>) {
+        let demand = Arc::clone(&self.demand);
+        if matches!(*self.state.borrow(), SessionState::Unrequested) {
+            demand.notified().await;
+            self.state.send_replace(SessionState::Pending);
+        }
+        loop {
+            let primary = connections.borrow().primary.clone();
+            let id = primary.as_ref().map(Connection::id);
+            let is_replaced = |connections: &Connections| connections.primary.as_ref().map(Connection::id) != id;
+            let keep_session = async {
+                if let Some(primary) = &primary {
+                    self.keep_session(primary).await;
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = keep_session => {}
+                () = demand.notified() => {}
+                true = async { connections.wait_for(is_replaced).await.is_ok() } => {}
+            }
+        }
+    }
+
+    /// Repeats the request whenever its pipe ends, until `connection` ends or refuses it.
+    async fn keep_session(&mut self, connection: &Connection) {
+        let mut retry_delay = MIN_RETRY_DELAY;
+        while let Ok((mut send, receive)) = connection.open_bi().await {
+            send.set_class(self.config.class);
+            let result = self.hold_session(Pipe::new(send, receive)).await;
+            let is_retried = |code: &u64| [0, CODE_PEER_GONE, CODE_PEER_UNREACHABLE].contains(code) || self.config.retried_codes.contains(code);
+let result = result.map_err(|error| get_reset_code(&error));
+if result == Err(Some(CODE_PEER_UNREACHABLE)) { self.unreachable.send_replace(Some(connection.id())); }
+match result {
+                // A gateway's failure says nothing about the session.
+                _ if connection.close_reason().is_some() => return,
+                Err(Some(code)) if !is_retried(&code) => {
+                    self.state.send_replace(SessionState::Refused(code));
+                    return;
+                }
+                Err(_) => retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay),
+                Ok(()) => retry_delay = MIN_RETRY_DELAY,
+            }
+            self.state.send_replace(SessionState::Pending);
+            sleep(retry_delay).await;
+        }
+    }
+
+    /// Publishes the session that `pipe` gets, and returns when the pipe ends.
+    async fn hold_session(&mut self, mut pipe: Pipe) -> io::Result<()> {
+        let previous = self.latest_grant.as_ref().map(|grant| grant.id);
+        pipe.write_frame(&self.config.session_prefix, &Frame::SessionRequest { process: *PROCESS_ID, previous }).await?;
+        let Frame::Session { id, label } = pipe.read_frame().await? else {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        };
+        let continued = self.latest_grant.take().filter(|grant| grant.id == id);
+        let next_number = continued.map(|grant| grant.next_number).unwrap_or_default();
+        let grant = self.latest_grant.insert(Grant { id, label: label.into(), next_number });
+        self.state.send_replace(SessionState::Issued(grant.clone()));
+        pipe.wait_until_closed().await;
+        Ok(())
+    }
+}
