@@ -33,6 +33,7 @@ pub(super) struct ReceiveBuffer {
     readable_length: usize,
     received_offset: u64,
     has_fin: bool,
+    is_fin_read: bool,
     /// The highest limit that the peer may know.
     granted_limit: u64,
     window: u64,
@@ -52,6 +53,7 @@ impl ReceiveBuffer {
             readable_length: 0,
             received_offset: 0,
             has_fin: false,
+            is_fin_read: false,
             granted_limit: INITIAL_WINDOW,
             window: INITIAL_WINDOW,
             growth_limit: 0,
@@ -81,10 +83,10 @@ impl ReceiveBuffer {
     }
 
     /// The position to report. A node's buffer is lost in a crash that a distributed stream
-    /// survives, so there only the bytes that the application has read count.
+    /// survives, so there only what the application has read counts.
     pub fn get_confirmed_position(&self) -> u64 {
         match self.kind {
-            StreamKind::Distributed if self.has_readable_bytes() => self.read_offset(),
+            StreamKind::Distributed if !self.is_fin_read => self.read_offset(),
             _ => self.received_position(),
         }
     }
@@ -152,13 +154,15 @@ impl ReceiveBuffer {
         Ok(())
     }
 
-    pub fn read(&mut self, buffer: &mut [u8]) -> usize {
+    /// Returns `None` at the end.
+    pub fn read(&mut self, buffer: &mut [u8]) -> Option<usize> {
+        self.is_fin_read = self.has_fin && !self.has_readable_bytes();
         let length = buffer.len().min(self.readable_length);
         let [front, back] = slice_queue(&self.bytes, 0..length);
         buffer[..front.len()].copy_from_slice(front);
         buffer[front.len()..length].copy_from_slice(back);
         self.consume(length);
-        length
+        (!self.is_fin_read).then_some(length)
     }
 
     pub fn read_datagram(&mut self) -> Option<Vec<u8>> {

@@ -185,11 +185,7 @@ impl Drop for Sender {
 
 impl Drop for Receiver {
     fn drop(&mut self) {
-        self.driver.update(|stream, _| {
-            if stream.poll_readable() != Poll::Ready(Ok(false)) {
-                stream.abandon();
-            }
-        });
+        self.driver.update(|stream, _| stream.stop_reading());
     }
 }
 

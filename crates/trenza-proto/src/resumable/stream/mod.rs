@@ -230,8 +230,7 @@ impl<P> Stream<P> {
     /// Copies the next bytes to `buffer`, and returns their number, or `None` at the clean end.
     pub fn read(&mut self, buffer: &mut [u8]) -> Poll<Result<Option<usize>, StreamError>> {
         self.check_kind(false)?;
-        self.poll_readable()
-            .map_ok(|has_bytes| has_bytes.then(|| self.receive.read(buffer)))
+        self.poll_readable().map_ok(|_| self.receive.read(buffer))
     }
 
     /// The next datagram, or `None` at the clean end.
@@ -276,6 +275,13 @@ impl<P> Stream<P> {
         match self.phase {
             Phase::Open if self.is_node() => self.detach(),
             _ => self.reset(0),
+        }
+    }
+
+    /// The application reads no more. Before the clean end, that [abandons](Self::abandon) the stream.
+    pub fn stop_reading(&mut self) {
+        if self.receive.read(&mut []).is_some() {
+            self.abandon();
         }
     }
 
