@@ -27,6 +27,7 @@ pub mod io;
 mod network;
 pub mod qlog;
 mod receipt;
+pub mod resumable;
 mod secret;
 mod stream;
 mod worker;

@@ -13,7 +13,10 @@ use trenza_proto::resumable::{Admission, Attach, Frame, LINGER_TIMEOUT, SessionT
 use super::driver::{Driver, read_clock};
 use super::halves::create_halves;
 use super::pipe::Pipe;
-use super::{AcceptorConfig, MAX_LABEL_LENGTH, Receiver, Rejection, ResumableId, Sender, SessionId, Stats, StreamKind};
+use super::{
+    AcceptorConfig, MAX_LABEL_LENGTH, Receiver, Rejection, ResumableId, Sender, SessionId, Stats,
+    StreamKind,
+};
 use crate::{RecvStream, SendStream};
 
 /// A client writes the first frame together with the prefix, and attaches again after this timeout.
@@ -87,22 +90,33 @@ impl Acceptor {
         }
         let mut pipe = Pipe::new(send, receive);
         let rejection = match read_first_frame(&mut pipe).await? {
-            Frame::Attach(attach) if attach.kind != StreamKind::Distributed => match self.find_stream(owner, &attach) {
-                Ok((driver, accepted)) => {
-                    driver.attach(&attach, pipe);
-                    return Ok(accepted);
+            Frame::Attach(attach) if attach.kind != StreamKind::Distributed => {
+                match self.find_stream(owner, &attach) {
+                    Ok((driver, accepted)) => {
+                        driver.attach(&attach, pipe);
+                        return Ok(accepted);
+                    }
+                    Err(rejection) => rejection,
                 }
-                Err(rejection) => rejection,
-            },
-            Frame::SessionRequest { process, previous } => match self.issue_session(owner, process, previous) {
-                Ok(id) => {
-                    pipe.write_frame(&[], &Frame::Session { id, label: label.to_vec() }).await?;
-                    // The end of this pipe tells the client that this process may have ended.
-                    tokio::spawn(async move { pipe.wait_until_closed().await });
-                    return Ok(Accepted::Session);
+            }
+            Frame::SessionRequest { process, previous } => {
+                match self.issue_session(owner, process, previous) {
+                    Ok(id) => {
+                        pipe.write_frame(
+                            &[],
+                            &Frame::Session {
+                                id,
+                                label: label.to_vec(),
+                            },
+                        )
+                        .await?;
+                        // The end of this pipe tells the client that this process may have ended.
+                        tokio::spawn(async move { pipe.wait_until_closed().await });
+                        return Ok(Accepted::Session);
+                    }
+                    Err(rejection) => rejection,
                 }
-                Err(rejection) => rejection,
-            },
+            }
             _ => return Err(AcceptError::UnexpectedFrame),
         };
         pipe.write_frame(&[], &Frame::Reject(rejection)).await?;
@@ -122,40 +136,71 @@ impl Acceptor {
         self.0.lock().stats()
     }
 
-    fn issue_session(&self, owner: &str, process: u64, previous: Option<SessionId>) -> Result<SessionId, Rejection> {
+    fn issue_session(
+        &self,
+        owner: &str,
+        process: u64,
+        previous: Option<SessionId>,
+    ) -> Result<SessionId, Rejection> {
         for driver in self.list_streams(owner, |other| other != process) {
             driver.update(|stream, now| stream.mark_superseded(now));
         }
-        self.0.lock().issue_session(read_clock(), owner, process, previous, SessionId(rand::random()))
+        self.0.lock().issue_session(
+            read_clock(),
+            owner,
+            process,
+            previous,
+            SessionId(rand::random()),
+        )
     }
 
     fn list_streams(&self, owner: &str, matches_process: impl Fn(u64) -> bool) -> Vec<Driver> {
         let table = self.0.lock();
-        let streams = table.list_streams(owner).filter(|(process, _)| matches_process(*process));
+        let streams = table
+            .list_streams(owner)
+            .filter(|(process, _)| matches_process(*process));
         streams.map(|(_, driver)| driver.clone()).collect()
     }
 
     fn find_stream(&self, owner: &str, attach: &Attach) -> Result<(Driver, Accepted), Rejection> {
         let (now, id) = (read_clock(), attach.id);
         let create_driver = |budget| Driver::new(Stream::accept(now, attach, budget));
-        let driver = match self.0.lock().admit_attachment(now, owner, id, create_driver)? {
-            Admission::Existing(driver) => return Ok((driver.clone(), Accepted::Attachment { id })),
+        let driver = match self
+            .0
+            .lock()
+            .admit_attachment(now, owner, id, create_driver)?
+        {
+            Admission::Existing(driver) => {
+                return Ok((driver.clone(), Accepted::Attachment { id }));
+            }
             Admission::New(driver) => driver.clone(),
         };
         let (table, owner, task_driver) = (Arc::clone(&self.0), owner.to_owned(), driver.clone());
-        let registration = scopeguard::guard((), move |()| drop(table.lock().remove_stream(&owner, id)));
+        let registration =
+            scopeguard::guard((), move |()| drop(table.lock().remove_stream(&owner, id)));
         tokio::spawn(async move {
             task_driver.run().await;
             drop(registration);
         });
         let (sender, receiver) = create_halves(&driver);
-        Ok((driver, Accepted::Stream { id, kind: attach.kind, sender, receiver }))
+        Ok((
+            driver,
+            Accepted::Stream {
+                id,
+                kind: attach.kind,
+                sender,
+                receiver,
+            },
+        ))
     }
 }
 
 impl fmt::Debug for Acceptor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("Acceptor").field(&self.stats()).finish()
+        formatter
+            .debug_tuple("Acceptor")
+            .field(&self.stats())
+            .finish()
     }
 }
 
@@ -175,7 +220,13 @@ pub async fn accept_distributed(
     receive: RecvStream,
 ) -> Result<(Sender, Receiver), AcceptError> {
     let mut pipe = Pipe::new(send, receive);
-    let Frame::Attach(attach @ Attach { kind: StreamKind::Distributed, .. }) = read_first_frame(&mut pipe).await? else {
+    let Frame::Attach(
+        attach @ Attach {
+            kind: StreamKind::Distributed,
+            ..
+        },
+    ) = read_first_frame(&mut pipe).await?
+    else {
         return Err(AcceptError::UnexpectedFrame);
     };
     let driver = Driver::new(Stream::accept(read_clock(), &attach, Arc::default()));

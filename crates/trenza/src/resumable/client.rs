@@ -15,7 +15,10 @@ use super::driver::{Driver, read_clock};
 use super::halves::create_halves;
 use super::pipe::Connections;
 use super::session::{SessionKeeper, SessionState};
-use super::{BudgetLimits, Hedging, Receiver, Rejection, ResumableId, Sender, Session, SessionError, SessionId, Stats, StreamKind};
+use super::{
+    BudgetLimits, Hedging, Receiver, Rejection, ResumableId, Sender, Session, SessionError,
+    SessionId, Stats, StreamKind,
+};
 use crate::{Class, Connection, ConnectionError, Endpoint};
 
 /// The least time between the starts of two dials.
@@ -42,7 +45,13 @@ pub struct ClientConfig {
 impl ClientConfig {
     /// The defaults for streams of `class`.
     pub fn new(class: Class) -> Self {
-        Self { class, hedging: Hedging::default(), session_prefix: Bytes::new(), retried_codes: Vec::new(), budget: BudgetLimits::default() }
+        Self {
+            class,
+            hedging: Hedging::default(),
+            session_prefix: Bytes::new(),
+            retried_codes: Vec::new(),
+            budget: BudgetLimits::default(),
+        }
     }
 }
 
@@ -76,7 +85,11 @@ impl Client {
     }
 
     /// A client whose streams follow the connection that the application publishes in `primary`.
-    pub fn with_primary(endpoint: &Endpoint, config: ClientConfig, primary: watch::Receiver<Option<Connection>>) -> Self {
+    pub fn with_primary(
+        endpoint: &Endpoint,
+        config: ClientConfig,
+        primary: watch::Receiver<Option<Connection>>,
+    ) -> Self {
         Self::start(endpoint, config, primary, JoinSet::new())
     }
 
@@ -88,24 +101,36 @@ impl Client {
             match &*receiver.borrow_and_update() {
                 SessionState::Unrequested => self.0.session_demand.notify_one(),
                 SessionState::Pending => {}
-                SessionState::Issued(grant) => return Ok(Session::new(self.clone(), grant.clone())),
+                SessionState::Issued(grant) => {
+                    return Ok(Session::new(self.clone(), grant.clone()));
+                }
                 SessionState::Refused(code) => return Err(SessionError::Refused(*code)),
             }
-            receiver.changed().await.map_err(|_| SessionError::Stopped)?;
+            receiver
+                .changed()
+                .await
+                .map_err(|_| SessionError::Stopped)?;
         }
     }
 
     /// Whether [`session`](Self::session) would return one at once.
-    pub fn has_session(&self) -> bool { matches!(*self.0.session.borrow(), SessionState::Issued(_)) }
+    pub fn has_session(&self) -> bool {
+        matches!(*self.0.session.borrow(), SessionState::Issued(_))
+    }
 
     /// Gets the [`Connection::id`] each time that a gateway resets a session request with
     /// [`CODE_PEER_UNREACHABLE`](super::CODE_PEER_UNREACHABLE), so that the application can try another.
-    pub fn watch_unreachable(&self) -> watch::Receiver<Option<u64>> { self.0.unreachable.clone() }
+    pub fn watch_unreachable(&self) -> watch::Receiver<Option<u64>> {
+        self.0.unreachable.clone()
+    }
 
     /// Opens a stream to an application that calls [`accept_distributed`](super::accept_distributed)
     /// on every node. Each attachment starts with `prefix`.
     pub fn open_distributed_stream(&self, prefix: Bytes) -> (Sender, Receiver) {
-        let id = ResumableId { session: SessionId(rand::random()), number: 0 };
+        let id = ResumableId {
+            session: SessionId(rand::random()),
+            number: 0,
+        };
         self.open_stream(id, prefix, StreamKind::Distributed)
     }
 
@@ -119,10 +144,25 @@ impl Client {
         self.0.running_streams.closed().await;
     }
 
-    pub(super) fn open_stream(&self, id: ResumableId, prefix: Bytes, kind: StreamKind) -> (Sender, Receiver) {
+    pub(super) fn open_stream(
+        &self,
+        id: ResumableId,
+        prefix: Bytes,
+        kind: StreamKind,
+    ) -> (Sender, Receiver) {
         let shared = Arc::clone(&self.0);
-        let driver = Driver::new(Stream::open(read_clock(), id, kind, shared.hedging, prefix, Arc::clone(&shared.budget)));
-        let (mut connections, running) = (shared.connections.clone(), shared.running_streams.subscribe());
+        let driver = Driver::new(Stream::open(
+            read_clock(),
+            id,
+            kind,
+            shared.hedging,
+            prefix,
+            Arc::clone(&shared.budget),
+        ));
+        let (mut connections, running) = (
+            shared.connections.clone(),
+            shared.running_streams.subscribe(),
+        );
         driver.set_connections(connections.borrow_and_update().clone());
         let halves = create_halves(&driver);
         tokio::spawn(async move {
@@ -137,7 +177,11 @@ impl Client {
                 () = follow_connections => {}
                 () = driver.run() => {}
             }
-            if driver.lock().stream.error() == Some(Rejection::UnknownSession.into()) && shared.session.send_if_modified(|state| state.invalidate_session(id.session)) {
+            if driver.lock().stream.error() == Some(Rejection::UnknownSession.into())
+                && shared
+                    .session
+                    .send_if_modified(|state| state.invalidate_session(id.session))
+            {
                 shared.session_demand.notify_one();
             }
             drop(running);
@@ -145,22 +189,35 @@ impl Client {
         halves
     }
 
-    fn start(endpoint: &Endpoint, config: ClientConfig, primary: watch::Receiver<Option<Connection>>, mut tasks: JoinSet<()>) -> Self {
-        let (publisher, connections) = watch::channel(Connections { class: config.class, ..Connections::default() });
+    fn start(
+        endpoint: &Endpoint,
+        config: ClientConfig,
+        primary: watch::Receiver<Option<Connection>>,
+        mut tasks: JoinSet<()>,
+    ) -> Self {
+        let (publisher, connections) = watch::channel(Connections {
+            class: config.class,
+            ..Connections::default()
+        });
         tasks.spawn(follow_primary(primary, publisher.clone()));
         tasks.spawn(follow_standby(endpoint.clone(), publisher));
         let keeper = SessionKeeper::new(&config);
         let (session, session_demand) = (keeper.state.clone(), Arc::clone(&keeper.demand));
-let unreachable = keeper.unreachable.subscribe();
+        let unreachable = keeper.unreachable.subscribe();
         tasks.spawn(keeper.run(connections.clone()));
         let counters = Arc::<Counters>::default();
         Self(Arc::new(Shared {
-            hedging: if config.class == Class::Realtime { config.hedging } else { Hedging::Off },
+            hedging: if config.class == Class::Realtime {
+                config.hedging
+            } else {
+                Hedging::Off
+            },
             budget: Arc::new(Budget::new(config.budget, Arc::clone(&counters))),
             counters,
             connections,
             session,
-            session_demand, unreachable,
+            session_demand,
+            unreachable,
             running_streams: watch::Sender::new(()),
             _tasks: tasks,
         }))
@@ -169,11 +226,18 @@ let unreachable = keeper.unreachable.subscribe();
 
 impl fmt::Debug for Client {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("Client").field(&self.stats()).finish()
+        formatter
+            .debug_tuple("Client")
+            .field(&self.stats())
+            .finish()
     }
 }
 
-async fn redial_forever(endpoint: Endpoint, class: Class, primary: watch::Sender<Option<Connection>>) {
+async fn redial_forever(
+    endpoint: Endpoint,
+    class: Class,
+    primary: watch::Sender<Option<Connection>>,
+) {
     loop {
         let next_dial = Instant::now() + REDIAL_INTERVAL;
         match endpoint.connect(class).await {
@@ -185,18 +249,25 @@ async fn redial_forever(endpoint: Endpoint, class: Class, primary: watch::Sender
             Err(ConnectionError::LocallyClosed) => return,
             Err(error) => tracing::warn!(%error, "cannot connect for resumable streams"),
         }
-        primary.send_if_modified(|primary| primary.take_if(|connection| connection.close_reason().is_some()).is_some());
+        primary.send_if_modified(|primary| {
+            primary
+                .take_if(|connection| connection.close_reason().is_some())
+                .is_some()
+        });
         sleep_until(next_dial).await;
     }
 }
 
-async fn follow_primary(mut primary: watch::Receiver<Option<Connection>>, publisher: watch::Sender<Connections>) {
+async fn follow_primary(
+    mut primary: watch::Receiver<Option<Connection>>,
+    publisher: watch::Sender<Connections>,
+) {
     primary.mark_changed();
     while primary.changed().await.is_ok() {
-        publisher.send_modify(|connections| connections.primary = primary.borrow_and_update().clone());
+        publisher
+            .send_modify(|connections| connections.primary = primary.borrow_and_update().clone());
     }
 }
-
 
 async fn follow_standby(endpoint: Endpoint, publisher: watch::Sender<Connections>) {
     while let Ok(standby) = endpoint.standby().await {

@@ -137,7 +137,9 @@ impl State {
         if pipes.has_opened {
             self.task.wake_by_ref();
         }
-        let reader = self.reader.take_if(|_| self.stream.poll_readable().is_ready());
+        let reader = self
+            .reader
+            .take_if(|_| self.stream.poll_readable().is_ready());
         let writer = self.writer.take_if(|_| self.stream.is_writable());
         reader.into_iter().chain(writer).for_each(Waker::wake);
         if self.stream.poll_finished().is_ready() {
@@ -148,6 +150,13 @@ impl State {
 
     fn split(&mut self) -> (&mut Stream<Pipe>, TaskPipes<'_>) {
         let context = Context::from_waker(&self.task);
-        (&mut self.stream, TaskPipes { context, connections: &self.connections, has_opened: false })
+        (
+            &mut self.stream,
+            TaskPipes {
+                context,
+                connections: &self.connections,
+                has_opened: false,
+            },
+        )
     }
 }

@@ -29,7 +29,15 @@ pub struct Receiver {
 }
 
 pub(super) fn create_halves(driver: &Driver) -> (Sender, Receiver) {
-    (Sender { driver: driver.clone(), is_finished: false }, Receiver { driver: driver.clone() })
+    (
+        Sender {
+            driver: driver.clone(),
+            is_finished: false,
+        },
+        Receiver {
+            driver: driver.clone(),
+        },
+    )
 }
 
 impl Sender {
@@ -48,7 +56,8 @@ impl Sender {
 
     /// Queues a datagram, or counts it as dropped if the budget of unconfirmed bytes is used up.
     pub fn send_datagram(&self, datagram: &[u8]) -> Result<(), StreamError> {
-        self.driver.update(|stream, now| stream.send_datagram(now, datagram))
+        self.driver
+            .update(|stream, now| stream.send_datagram(now, datagram))
     }
 
     /// The datagrams that expired or exceeded the budget since the last call.
@@ -91,7 +100,11 @@ impl Sender {
         stream.written_offset()
     }
 
-    fn poll_write_data(&mut self, context: &Context, data: &[u8]) -> Poll<Result<usize, StreamError>> {
+    fn poll_write_data(
+        &mut self,
+        context: &Context,
+        data: &[u8],
+    ) -> Poll<Result<usize, StreamError>> {
         let mut state = self.driver.lock();
         let now = read_clock();
         let length = state.stream.write(now, data)?;
@@ -112,7 +125,10 @@ impl Receiver {
 
     /// Like [`read`](Self::read), and returns the offset of the first byte before the number. On a
     /// node of a distributed stream, the offsets skip bytes that other nodes have read.
-    pub async fn read_with_offset(&mut self, buffer: &mut [u8]) -> Result<Option<(u64, usize)>, StreamError> {
+    pub async fn read_with_offset(
+        &mut self,
+        buffer: &mut [u8],
+    ) -> Result<Option<(u64, usize)>, StreamError> {
         poll_fn(|context| {
             self.poll_input(context, |stream| {
                 let offset = stream.read_offset();
@@ -124,7 +140,10 @@ impl Receiver {
 
     /// Like [`read`](Self::read), but lends up to 64 KiB to `consume` from a buffer that belongs to
     /// the thread, so that a waiting reader needs none.
-    pub async fn read_with<R>(&mut self, consume: impl FnOnce(&[u8]) -> R) -> Result<Option<R>, StreamError> {
+    pub async fn read_with<R>(
+        &mut self,
+        consume: impl FnOnce(&[u8]) -> R,
+    ) -> Result<Option<R>, StreamError> {
         let mut consume = Some(consume);
         poll_fn(|context| {
             with_scratch(|buffer| {
@@ -143,7 +162,10 @@ impl Receiver {
     /// Waits, without reading, until this direction can no longer end cleanly. Never completes once
     /// all of it has arrived.
     pub async fn failed(&self) -> StreamError {
-        wait_for_end(&self.driver, |stream| stream.get_read_error().map_or(Poll::Pending, Poll::Ready)).await
+        wait_for_end(&self.driver, |stream| {
+            stream.get_read_error().map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
     }
 
     /// The stream's identity.
@@ -151,7 +173,11 @@ impl Receiver {
         self.driver.lock().stream.id()
     }
 
-    fn poll_input<T>(&mut self, context: &Context, read: impl FnOnce(&mut Stream<Pipe>) -> Poll<T>) -> Poll<T> {
+    fn poll_input<T>(
+        &mut self,
+        context: &Context,
+        read: impl FnOnce(&mut Stream<Pipe>) -> Poll<T>,
+    ) -> Poll<T> {
         let mut state = self.driver.lock();
         let poll = read(&mut state.stream);
         match poll {
@@ -167,7 +193,12 @@ async fn wait_for_end<T>(driver: &Driver, check: impl Fn(&Stream<Pipe>) -> Poll<
     poll_fn(|context| {
         let mut state = driver.lock();
         let poll = check(&state.stream);
-        if poll.is_pending() && !state.end_waiters.iter().any(|waker| waker.will_wake(context.waker())) {
+        if poll.is_pending()
+            && !state
+                .end_waiters
+                .iter()
+                .any(|waker| waker.will_wake(context.waker()))
+        {
             state.end_waiters.push(context.waker().clone());
         }
         poll
@@ -200,8 +231,14 @@ fn convert_error(error: StreamError) -> io::Error {
 }
 
 impl AsyncWrite for Sender {
-    fn poll_write(self: Pin<&mut Self>, context: &mut Context, data: &[u8]) -> Poll<io::Result<usize>> {
-        self.get_mut().poll_write_data(context, data).map_err(convert_error)
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        data: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut()
+            .poll_write_data(context, data)
+            .map_err(convert_error)
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
@@ -214,8 +251,14 @@ impl AsyncWrite for Sender {
 }
 
 impl AsyncRead for Receiver {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let poll = self.get_mut().poll_input(context, |stream| stream.read(buffer.initialize_unfilled()));
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let poll = self
+            .get_mut()
+            .poll_input(context, |stream| stream.read(buffer.initialize_unfilled()));
         buffer.advance(ready!(poll).map_err(convert_error)?.unwrap_or(0));
         Poll::Ready(Ok(()))
     }

@@ -16,7 +16,7 @@ pub use client::{Client, ClientConfig};
 pub use halves::{Receiver, Sender};
 pub use session::{Session, SessionError};
 pub use trenza_proto::resumable::{
-    BudgetLimits, CODE_PEER_GONE, CODE_PEER_UNREACHABLE, CODE_PROTOCOL_VIOLATION, DETACHED_TIMEOUT, Expiry, Hedging,
-    MAX_DATAGRAM_LENGTH, MAX_LABEL_LENGTH, Rejection, ResumableId, SessionId,
+    BudgetLimits, CODE_PEER_GONE, CODE_PEER_UNREACHABLE, CODE_PROTOCOL_VIOLATION, DETACHED_TIMEOUT,
+    Expiry, Hedging, MAX_DATAGRAM_LENGTH, MAX_LABEL_LENGTH, Rejection, ResumableId, SessionId,
     SessionLimits as AcceptorConfig, Stats, StreamError, StreamKind,
 };

@@ -5,7 +5,10 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
-use trenza_proto::resumable::{CODE_PEER_GONE, CODE_PEER_UNREACHABLE, Decoder, Frame, HopStatus, PipeError, Pipes, RouteId, Routes};
+use trenza_proto::resumable::{
+    CODE_PEER_GONE, CODE_PEER_UNREACHABLE, Decoder, Frame, HopStatus, PipeError, Pipes, RouteId,
+    Routes,
+};
 
 use crate::{Class, Connection, ReadError, RecvStream, SendStream, StreamId, WriteError};
 
@@ -21,12 +24,21 @@ pub(super) struct Pipe {
 }
 
 impl Pipe {
-    pub fn new(send: impl AsyncWrite + Send + Unpin + 'static, receive: impl AsyncRead + Send + Unpin + 'static) -> Self {
-        Self { duplex: Box::new(tokio::io::join(receive, send)), hop: None }
+    pub fn new(
+        send: impl AsyncWrite + Send + Unpin + 'static,
+        receive: impl AsyncRead + Send + Unpin + 'static,
+    ) -> Self {
+        Self {
+            duplex: Box::new(tokio::io::join(receive, send)),
+            hop: None,
+        }
     }
 
     pub fn with_hop(connection: &Connection, send: SendStream, receive: RecvStream) -> Self {
-        Self { hop: Some((connection.clone(), send.id())), ..Self::new(send, receive) }
+        Self {
+            hop: Some((connection.clone(), send.id())),
+            ..Self::new(send, receive)
+        }
     }
 
     /// Reads one frame, and no byte after it.
@@ -35,7 +47,9 @@ impl Pipe {
         loop {
             let byte = self.duplex.read_u8().await?;
             let result = decoder.take_frame(&mut &[byte][..]);
-            if let Some(frame) = result.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))? {
+            if let Some(frame) =
+                result.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?
+            {
                 return Ok(frame);
             }
         }
@@ -75,12 +89,20 @@ impl Connections {
     pub fn get_routes(&self) -> Routes {
         let get_route = |connection: &Connection| RouteId(connection.id());
         let primary = self.primary.as_ref();
-        let is_independent = |standby: &&Connection| primary.is_none_or(|primary| primary.gateway() != standby.gateway());
-        Routes { primary: primary.map(get_route), standby: self.standby.as_ref().filter(is_independent).map(get_route) }
+        let is_independent = |standby: &&Connection| {
+            primary.is_none_or(|primary| primary.gateway() != standby.gateway())
+        };
+        Routes {
+            primary: primary.map(get_route),
+            standby: self.standby.as_ref().filter(is_independent).map(get_route),
+        }
     }
 
     fn find_connection(&self, route: RouteId) -> Option<&Connection> {
-        self.primary.iter().chain(&self.standby).find(|connection| connection.id() == route.0)
+        self.primary
+            .iter()
+            .chain(&self.standby)
+            .find(|connection| connection.id() == route.0)
     }
 }
 
@@ -112,7 +134,9 @@ impl Pipes<Pipe> for TaskPipes<'_> {
 
     fn open(&mut self, route: RouteId) -> Option<Pipe> {
         let connection = self.connections.find_connection(route)?;
-        let Poll::Ready(Ok((mut send, receive))) = pin!(connection.open_bi()).poll(&mut self.context) else {
+        let Poll::Ready(Ok((mut send, receive))) =
+            pin!(connection.open_bi()).poll(&mut self.context)
+        else {
             return None;
         };
         send.set_class(self.connections.class);
@@ -121,7 +145,9 @@ impl Pipes<Pipe> for TaskPipes<'_> {
     }
 
     fn is_stalled(&mut self, route: RouteId) -> bool {
-        self.connections.find_connection(route).is_some_and(Connection::is_stalled)
+        self.connections
+            .find_connection(route)
+            .is_some_and(Connection::is_stalled)
     }
 }
 
@@ -129,11 +155,11 @@ fn convert_poll(poll: Poll<io::Result<usize>>) -> Result<usize, PipeError> {
     match poll {
         Poll::Pending => Ok(0),
         Poll::Ready(Ok(length @ 1..)) => Ok(length),
-Poll::Ready(Err(error)) => Err(match get_reset_code(&error) {
-Some(CODE_PEER_GONE) => PipeError::PeerGone,
-Some(CODE_PEER_UNREACHABLE) => PipeError::PeerUnreachable,
-_ => PipeError::Closed,
-}),
+        Poll::Ready(Err(error)) => Err(match get_reset_code(&error) {
+            Some(CODE_PEER_GONE) => PipeError::PeerGone,
+            Some(CODE_PEER_UNREACHABLE) => PipeError::PeerUnreachable,
+            _ => PipeError::Closed,
+        }),
         Poll::Ready(Ok(0)) => Err(PipeError::Closed),
     }
 }

@@ -12,7 +12,10 @@ use tokio::time::sleep;
 use trenza_proto::resumable::Frame;
 
 use super::pipe::{Connections, Pipe, get_reset_code};
-use super::{CODE_PEER_GONE, CODE_PEER_UNREACHABLE, Client, ClientConfig, Receiver, ResumableId, Sender, SessionId, StreamKind};
+use super::{
+    CODE_PEER_GONE, CODE_PEER_UNREACHABLE, Client, ClientConfig, Receiver, ResumableId, Sender,
+    SessionId, StreamKind,
+};
 use crate::Connection;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -58,7 +61,9 @@ impl SessionState {
     /// Returns whether `id` was the current session.
     pub fn invalidate_session(&mut self, id: SessionId) -> bool {
         let is_current = matches!(self, Self::Issued(grant) if grant.id == id);
-        if is_current { *self = Self::Pending; }
+        if is_current {
+            *self = Self::Pending;
+        }
         is_current
     }
 }
@@ -76,7 +81,10 @@ impl Session {
 
     /// Opens a stream without a round trip. Each of its attachments starts with `prefix`.
     pub fn open_stream(&self, prefix: Bytes, kind: StreamKind) -> (Sender, Receiver) {
-        let id = ResumableId { session: self.grant.id, number: self.grant.next_number.fetch_add(1, Relaxed) };
+        let id = ResumableId {
+            session: self.grant.id,
+            number: self.grant.next_number.fetch_add(1, Relaxed),
+        };
         self.client.open_stream(id, prefix, kind)
     }
 }
@@ -97,7 +105,13 @@ impl SessionKeeper {
             true => SessionState::Unrequested,
             false => SessionState::Pending,
         };
-        Self { state: watch::Sender::new(state), demand: Arc::default(), unreachable: watch::Sender::new(None), config: config.clone(), latest_grant: None }
+        Self {
+            state: watch::Sender::new(state),
+            demand: Arc::default(),
+            unreachable: watch::Sender::new(None),
+            config: config.clone(),
+            latest_grant: None,
+        }
     }
 
     pub async fn run(mut self, mut connections: watch::Receiver<Connections>) {
@@ -109,7 +123,8 @@ impl SessionKeeper {
         loop {
             let primary = connections.borrow().primary.clone();
             let id = primary.as_ref().map(Connection::id);
-            let is_replaced = |connections: &Connections| connections.primary.as_ref().map(Connection::id) != id;
+            let is_replaced =
+                |connections: &Connections| connections.primary.as_ref().map(Connection::id) != id;
             let keep_session = async {
                 if let Some(primary) = &primary {
                     self.keep_session(primary).await;
@@ -130,10 +145,15 @@ impl SessionKeeper {
         while let Ok((mut send, receive)) = connection.open_bi().await {
             send.set_class(self.config.class);
             let result = self.hold_session(Pipe::new(send, receive)).await;
-            let is_retried = |code: &u64| [0, CODE_PEER_GONE, CODE_PEER_UNREACHABLE].contains(code) || self.config.retried_codes.contains(code);
-let result = result.map_err(|error| get_reset_code(&error));
-if result == Err(Some(CODE_PEER_UNREACHABLE)) { self.unreachable.send_replace(Some(connection.id())); }
-match result {
+            let is_retried = |code: &u64| {
+                [0, CODE_PEER_GONE, CODE_PEER_UNREACHABLE].contains(code)
+                    || self.config.retried_codes.contains(code)
+            };
+            let result = result.map_err(|error| get_reset_code(&error));
+            if result == Err(Some(CODE_PEER_UNREACHABLE)) {
+                self.unreachable.send_replace(Some(connection.id()));
+            }
+            match result {
                 // A gateway's failure says nothing about the session.
                 _ if connection.close_reason().is_some() => return,
                 Err(Some(code)) if !is_retried(&code) => {
@@ -151,13 +171,24 @@ match result {
     /// Publishes the session that `pipe` gets, and returns when the pipe ends.
     async fn hold_session(&mut self, mut pipe: Pipe) -> io::Result<()> {
         let previous = self.latest_grant.as_ref().map(|grant| grant.id);
-        pipe.write_frame(&self.config.session_prefix, &Frame::SessionRequest { process: *PROCESS_ID, previous }).await?;
+        pipe.write_frame(
+            &self.config.session_prefix,
+            &Frame::SessionRequest {
+                process: *PROCESS_ID,
+                previous,
+            },
+        )
+        .await?;
         let Frame::Session { id, label } = pipe.read_frame().await? else {
             return Err(io::ErrorKind::ConnectionRefused.into());
         };
         let continued = self.latest_grant.take().filter(|grant| grant.id == id);
         let next_number = continued.map(|grant| grant.next_number).unwrap_or_default();
-        let grant = self.latest_grant.insert(Grant { id, label: label.into(), next_number });
+        let grant = self.latest_grant.insert(Grant {
+            id,
+            label: label.into(),
+            next_number,
+        });
         self.state.send_replace(SessionState::Issued(grant.clone()));
         pipe.wait_until_closed().await;
         Ok(())
