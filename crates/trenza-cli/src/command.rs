@@ -48,10 +48,14 @@ enum Command {
 
 /// Runs the subcommand that the process's arguments name, and prints its error.
 pub fn run_command_line() -> ExitCode {
-    match run_command(Arguments::parse().command) {
+    let result = run_command(Arguments::parse().command);
+    let is_log_writable = daemon::flush_log();
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            if is_log_writable {
+                eprintln!("error: {error:#}");
+            }
             ExitCode::FAILURE
         }
     }

@@ -13,12 +13,14 @@ use serde::{Deserialize, Serialize};
 use tokio::net::{UnixListener, UnixStream};
 use tracing::debug;
 
+use crate::daemon::descriptors::Priority;
 use crate::daemon::listener::accept_with_retry;
 use crate::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
 use crate::status::{Status, StatusSource};
 use crate::upload::Manifest;
 
 const MAX_STATUS_LENGTH: u32 = 256 << 20;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The first message on a control connection.
@@ -79,7 +81,8 @@ impl ControlListener {
 
     pub async fn serve(self, handler: Arc<impl ControlHandler>) {
         loop {
-            let (client, _) = accept_with_retry(|| self.listener.accept()).await;
+            let (client, _) =
+                accept_with_retry(Priority::Management, || self.listener.accept()).await;
             let handler = Arc::clone(&handler);
             tokio::spawn(async move {
                 if let Err(error) = serve_client(&*handler, client).await {
@@ -91,7 +94,8 @@ impl ControlListener {
 }
 
 async fn serve_client(handler: &impl ControlHandler, mut client: UnixStream) -> Result<()> {
-    match read_message(&mut client, MAX_MESSAGE_LENGTH).await? {
+    let request = read_message(&mut client, MAX_MESSAGE_LENGTH);
+    match tokio::time::timeout(REQUEST_TIMEOUT, request).await?? {
         ControlRequest::Status => write_message(&mut client, &handler.get_status()).await,
         ControlRequest::Upload(manifest) => handler.handle_upload(manifest, client).await,
     }

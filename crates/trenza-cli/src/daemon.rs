@@ -1,9 +1,14 @@
 //! Process set-up that the agent and the gateway share.
 
+pub mod descriptors;
 pub mod listener;
 mod logging;
 
+use std::ffi::OsStr;
 use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,6 +20,7 @@ use tracing::{info, warn};
 use trenza::{QlogDirectory, QlogLimits, TransportConfig};
 
 use self::logging::LogArguments;
+pub use self::logging::flush_log;
 
 /// The command line of `agent` and `gateway`.
 #[derive(Args)]
@@ -59,7 +65,22 @@ impl DaemonArguments {
 
 /// Ends `systemctl start`, which therefore fails if the process cannot start.
 pub fn notify_readiness() -> Result<()> {
-    sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot write to NOTIFY_SOCKET")
+    std::env::var_os("NOTIFY_SOCKET")
+        .filter(|name| !name.is_empty())
+        .map_or(Ok(()), |name| {
+            send_readiness(&name).with_context(|| format!("cannot write to NOTIFY_SOCKET {name:?}"))
+        })
+}
+
+/// A name that starts with '@' is in the abstract namespace (sd_notify(3)).
+fn send_readiness(socket_name: &OsStr) -> io::Result<()> {
+    let address = match socket_name.as_bytes().strip_prefix(b"@") {
+        Some(name) => SocketAddr::from_abstract_name(name)?,
+        None => SocketAddr::from_pathname(socket_name)?,
+    };
+    UnixDatagram::unbound()?
+        .send_to_addr(b"READY=1\n", &address)
+        .map(drop)
 }
 
 /// The signals that control a daemon.

@@ -13,6 +13,7 @@ use super::dialer::Dialer;
 use crate::config::{ForwardConfig, Protocol};
 use crate::daemon::listener::{accept_with_retry, bind_tcp_listener};
 use crate::protocol::{Refusal, Request, Stream};
+use crate::relay::poll_budget::PollBudget;
 use crate::relay::{TrafficCounters, tcp, udp};
 use crate::status::ForwardStatus;
 
@@ -67,14 +68,16 @@ impl Forward {
     }
 
     async fn serve_tcp(self: Arc<Self>, listener: TcpListener) {
+        let budget = PollBudget::default();
         loop {
-            let (socket, client) = accept_with_retry(|| listener.accept()).await;
+            let (socket, client) =
+                accept_with_retry(self.config.class.into(), || listener.accept()).await;
             let forward = Arc::clone(&self);
-            tokio::spawn(async move {
+            tokio::spawn(budget.limit_future(async move {
                 forward.counters.record_open();
                 let result = forward.relay_tcp(socket).await;
                 forward.record_close(client, result);
-            });
+            }));
         }
     }
 

@@ -2,11 +2,14 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::TcpListener;
 use tracing::warn;
+
+use super::descriptors::{Priority, check_descriptor};
 
 const LISTEN_BACKLOG: i32 = 4096;
 /// Pause after a failed `accept`, whose usual cause (no free descriptor) persists for a while.
@@ -42,16 +45,26 @@ pub fn bind_tcp_listener(socket: Socket, address: SocketAddr) -> io::Result<TcpL
     TcpListener::from_std(socket.into())
 }
 
-/// Repeats `accept` until it succeeds.
-pub async fn accept_with_retry<T, F>(accept: impl Fn() -> F) -> T
+/// Repeats `accept` until it succeeds, and closes the connections that `priority` has no room for.
+pub async fn accept_with_retry<S: AsRawFd, A, F>(
+    priority: Priority,
+    accept: impl Fn() -> F,
+) -> (S, A)
 where
-    F: Future<Output = io::Result<T>>,
+    F: Future<Output = io::Result<(S, A)>>,
 {
     loop {
+        // A burst of connections must not keep the thread from its other tasks.
+        tokio::task::yield_now().await;
         match accept().await {
-            Ok(accepted) => return accepted,
-            Err(error) => warn!(%error, "cannot accept a connection"),
+            Ok(accepted) => match check_descriptor(&accepted.0, priority) {
+                Ok(()) => return accepted,
+                Err(error) => warn!(%error, "refused a local connection"),
+            },
+            Err(error) => {
+                warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
         }
-        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
 }

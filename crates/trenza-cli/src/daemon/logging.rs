@@ -1,13 +1,27 @@
 //! The log on standard error.
 
-use std::io::{self, BufWriter, IsTerminal, Stderr, Write};
+mod queue;
+mod rate_limit;
+
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io::{self, IsTerminal};
+use std::panic::PanicHookInfo;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use tracing::{Level, Metadata};
+use tracing::{error, warn};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
-use tracing_subscriber::fmt::MakeWriter;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
+
+pub use self::queue::flush_log;
+use self::queue::{LogQueue, take_dropped_line_count};
+use self::rate_limit::RateLimiter;
+
+/// How often the numbers of suppressed and dropped events are logged.
+const SUMMARY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct LogArguments {
@@ -36,15 +50,52 @@ impl LogArguments {
             .with_context(|| format!("invalid log filter {:?}", self.log))?;
         let subscriber = tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_writer(LogWriter::new())
+            .with_writer(LogQueue::start()?)
             .with_ansi(io::stderr().is_terminal())
-            // Otherwise a closed standard error makes the next event panic.
+            // They would be written on the thread that logs.
             .log_internal_errors(false);
+        let limiter = RateLimiter::default();
         match self.log_format {
-            LogFormat::Text => subscriber.init(),
-            LogFormat::Json => subscriber.json().flatten_event(true).init(),
+            LogFormat::Text => subscriber.finish().with(limiter.clone()).init(),
+            LogFormat::Json => subscriber
+                .json()
+                .flatten_event(true)
+                .finish()
+                .with(limiter.clone())
+                .init(),
         }
+        std::thread::Builder::new()
+            .name("trenza-log".into())
+            .spawn(move || report_omitted_events(&limiter))?;
+        // The default hook writes to standard error on the thread that panicked.
+        std::panic::set_hook(Box::new(log_panic));
         Ok(())
+    }
+}
+
+fn report_omitted_events(limiter: &RateLimiter) {
+    loop {
+        std::thread::sleep(SUMMARY_INTERVAL);
+        for (event, count) in limiter.take_suppressed_counts() {
+            warn!(event, count, "suppressed repeated events");
+        }
+        if let count @ 1.. = take_dropped_line_count() {
+            warn!(count, "dropped events while standard error was not read");
+        }
+    }
+}
+
+fn log_panic(panic: &PanicHookInfo<'_>) {
+    let backtrace =
+        Some(Backtrace::capture()).filter(|trace| trace.status() == BacktraceStatus::Captured);
+    let thread = std::thread::current();
+    error!(
+        thread = thread.name(),
+        backtrace = backtrace.map(tracing::field::display),
+        "{panic}"
+    );
+    if thread.name() == Some("main") {
+        flush_log();
     }
 }
 
@@ -54,41 +105,4 @@ fn parse_log_filter(text: &str) -> Result<EnvFilter> {
         text.parse::<LevelFilter>()?;
     }
     Ok(EnvFilter::try_new(text)?)
-}
-
-/// Prefixes each event with its priority if standard error is systemd's journal (sd-daemon(3)).
-struct LogWriter {
-    is_journal: bool,
-}
-
-impl LogWriter {
-    fn new() -> Self {
-        // A process whose standard error is redirected inherits the variable too.
-        let is_journal = rustix::fs::fstat(io::stderr()).is_ok_and(|stat| {
-            std::env::var("JOURNAL_STREAM") == Ok(format!("{}:{}", stat.st_dev, stat.st_ino))
-        });
-        Self { is_journal }
-    }
-}
-
-impl MakeWriter<'_> for LogWriter {
-    type Writer = BufWriter<Stderr>;
-
-    fn make_writer(&self) -> Self::Writer {
-        BufWriter::new(io::stderr())
-    }
-
-    fn make_writer_for(&self, metadata: &Metadata<'_>) -> Self::Writer {
-        let mut writer = self.make_writer();
-        if self.is_journal {
-            let priority = match *metadata.level() {
-                Level::ERROR => libc::LOG_ERR,
-                Level::WARN => libc::LOG_WARNING,
-                Level::INFO => libc::LOG_INFO,
-                _ => libc::LOG_DEBUG,
-            };
-            let _ = write!(writer, "<{priority}>");
-        }
-        writer
-    }
 }

@@ -19,6 +19,7 @@ use super::service::Service;
 use super::udp_flow::UdpFlow;
 use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::protocol::{MAX_MESSAGE_LENGTH, Refusal, Request, Stream, UdpRequest, read_message};
+use crate::relay::poll_budget::PollBudget;
 use crate::relay::tcp;
 use crate::upload::Manifest;
 
@@ -49,9 +50,12 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         udp_flows: Mutex::default(),
     });
     let accept_streams = async {
+        let budget = PollBudget::default();
         while let Ok((send, receive)) = session.connection.accept_bi().await {
             let stream = Stream { send, receive };
-            (session.streams).spawn(Arc::clone(&session).serve_stream(stream));
+            let task = Arc::clone(&session).serve_stream(stream);
+            session.streams.spawn(budget.limit_future(task));
+            tokio::task::consume_budget().await;
         }
     };
     tokio::select! {

@@ -1,5 +1,6 @@
 //! The read-only HTTP server on `metrics_listen`: metrics, health checks and the fleet page.
 
+mod connections;
 #[cfg(test)]
 mod tests;
 
@@ -63,7 +64,7 @@ pub fn spawn_server(listener: Option<TcpListener>, source: Source) {
         .route("/healthz", get(|| async { "ok\n" }))
         .route("/readyz", get(serve_readiness))
         .with_state(source);
-    tokio::spawn(axum::serve(listener, router).into_future());
+    tokio::spawn(connections::serve_connections(listener, router));
 }
 
 async fn serve_page(State(source): State<Source>) -> Response {

@@ -116,7 +116,8 @@ impl MetricWriter<'_> {
         let forwards = agent.forwards.iter().map(|forward| {
             let service = build_label("service", &forward.service);
             let listen = build_label("listen", forward.listen);
-            ([service, listen].concat(), forward)
+            let protocol = build_label("protocol", forward.protocol);
+            ([service, listen, protocol].concat(), forward)
         });
         let states = forwards.clone();
         self.write(

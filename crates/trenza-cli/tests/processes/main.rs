@@ -6,6 +6,7 @@ mod emulate;
 mod gateway_choice;
 mod identity;
 mod interfaces;
+mod isolation;
 mod link_faults;
 mod manual;
 mod monitoring;

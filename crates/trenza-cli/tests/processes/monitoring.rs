@@ -1,7 +1,8 @@
 //! `trenza status`, metrics, health checks and logs.
 
 use std::io::{Read, Write};
-use std::os::unix::net::UnixDatagram;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use serde_json::Value;
 use toml::toml;
@@ -117,6 +118,40 @@ fn both_processes_tell_the_service_manager_when_they_answer() {
         assert_eq!(&message, b"READY=1");
         assert_eq!(get_status(node)["role"], role);
     }
+}
+
+#[test]
+fn the_service_managers_socket_may_be_abstract() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let name = format!("trenza-{}", testbed.ip());
+    let socket = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&name).unwrap()).unwrap();
+    socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    let mut command = testbed.gateways[0].create_command("gateway");
+    command.env("NOTIFY_SOCKET", format!("@{name}"));
+    let _process = testbed.gateways[0].spawn_logged(&mut command).unwrap();
+    let mut message = [0; 7];
+    socket.recv(&mut message).unwrap();
+    assert_eq!(&message, b"READY=1");
+}
+
+#[test]
+fn forwards_that_differ_only_in_protocol_have_different_series() {
+    let testbed = start_direct_testbed(|testbed| {
+        let config = toml! {
+            metrics_listen = (format!("{}:30000", testbed.ip()))
+
+            [[forwards]]
+            service = "monitor"
+            udp_listen = (testbed.get_forward_address(0, Service::Monitor).to_string())
+        };
+        testbed.agents[0].merge_config(config).unwrap();
+    });
+    let (_, text) = get_http((testbed.ip(), 30000).into(), "/metrics");
+    let mut names = std::collections::HashSet::new();
+    for line in text.lines().filter(|line| !line.starts_with('#')) {
+        assert!(names.insert(line.rsplit_once(' ').unwrap().0), "{line}");
+    }
+    assert!(text.contains("protocol=\"udp\""));
 }
 
 #[test]

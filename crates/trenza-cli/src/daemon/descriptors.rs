@@ -1,0 +1,43 @@
+//! Keeps the last file descriptors for the connections that matter most.
+
+use std::os::fd::AsRawFd;
+
+use anyhow::{Result, ensure};
+use rustix::process::{Resource, getrlimit};
+
+use crate::config::ClassName;
+
+/// Each priority leaves this fraction of `RLIMIT_NOFILE` to the next higher one.
+const RESERVE_DIVISOR: u64 = 16;
+const MAX_RESERVE: u64 = 256;
+
+/// The discriminant is the number of reserves that stay free. The last is for files and links.
+#[derive(Clone, Copy)]
+pub enum Priority {
+    Realtime = 1,
+    /// The control socket and `metrics_listen`.
+    Management = 2,
+    Standard = 3,
+}
+
+impl From<ClassName> for Priority {
+    fn from(class: ClassName) -> Self {
+        match class {
+            ClassName::Realtime => Self::Realtime,
+            _ => Self::Standard,
+        }
+    }
+}
+
+/// Fails if a new `socket` has taken a descriptor that is reserved for a higher priority.
+pub fn check_descriptor(socket: &impl AsRawFd, priority: Priority) -> Result<()> {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let reserve = (limit / RESERVE_DIVISOR).min(MAX_RESERVE) * priority as u64;
+    // A new descriptor has the lowest free number, so all below it are in use.
+    let used_count = socket.as_raw_fd() as u64;
+    ensure!(
+        used_count < limit - reserve,
+        "{used_count} file descriptors are in use, and RLIMIT_NOFILE is {limit}"
+    );
+    Ok(())
+}
