@@ -41,7 +41,7 @@ fn assert_promises(scenarios: &[Scenario]) {
 
 #[test]
 fn every_scenario_file_is_valid() {
-    assert!(load_directory("hosts").len() >= 3);
+    assert!(load_directory("hosts").len() >= 3 && load_directory("programs").len() >= 6);
     assert!(load_directory(".").len() >= 10 && load_directory("cases").len() >= 13);
 }
 

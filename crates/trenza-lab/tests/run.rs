@@ -68,6 +68,23 @@ fn real_processes_keep_the_promises_through_every_fault() {
 }
 
 #[test]
+fn shipped_programs_keep_the_promises_through_every_fault() {
+    // Without a paused reader, the uploads go to the gateways' store.
+    let text = EVERY_FAULT.replace("classes = [\"upload\"]", "classes = [\"status\"]");
+    let arguments = [
+        "--programs",
+        "--workers",
+        "2",
+        "--threads",
+        "2",
+        "--connector-classes",
+    ];
+    let (output, report) = run_scenario(&text, &arguments);
+    assert_eq!(report["programs"][0]["name"], "gateways");
+    check_real_run((output, report));
+}
+
+#[test]
 fn tun_devices_carry_every_fault() {
     let (output, report) =
         run_scenario(EVERY_FAULT, &["--workers", "2", "--threads", "2", "--tun"]);

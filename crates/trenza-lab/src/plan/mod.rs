@@ -220,6 +220,8 @@ impl Plan {
     /// The number of flows on each connection of `vehicle`.
     pub fn count_connection_flows(&self, vehicle: usize) -> usize {
         match self.get_group(vehicle).connection_layout {
+            // Through the programs, each flow has its own TCP connection or UDP port.
+            _ if self.connector_classes.is_some() => 1,
             ConnectionLayout::PerFlow => 1,
             ConnectionLayout::Shared => self.group_flows[self.vehicles[vehicle].group].len(),
         }

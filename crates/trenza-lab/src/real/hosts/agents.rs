@@ -15,9 +15,10 @@ use crate::real::generator::{Generator, Sockets};
 use crate::real::join_threads;
 use crate::real::loopback::LoopbackSockets;
 use crate::real::programs::{Application, Shard, count_descriptors};
-use crate::real::system::get_file_limit;
+use crate::real::system::{abort_on_panic, get_file_limit};
 
 pub fn run_agents(arguments: &FleetArguments, settings: &Settings, plan: Plan) -> Result<()> {
+    abort_on_panic();
     match settings.is_local {
         true => run_on_sockets(arguments, settings, plan, LoopbackSockets::bind),
         false => run_on_sockets(arguments, settings, plan, || {

@@ -13,7 +13,7 @@ use super::{RunDirectory, Settings};
 use crate::plan::{NodePlan, NodeTransition, Plan};
 use crate::real::clock::Clock;
 use crate::real::programs::{Application, BackendProgram, GatewayOptions, Services, StoreConsumer};
-use crate::real::system::raise_file_limit;
+use crate::real::system::{abort_on_panic, raise_file_limit};
 use crate::time::{SECOND, measure};
 
 /// Enough for the TCP connections that one process can hold.
@@ -39,6 +39,7 @@ fn start_services(
     records: &Path,
     node_index: Option<u16>,
 ) -> Result<(&'static Application, Services, PathBuf)> {
+    abort_on_panic();
     raise_file_limit()?;
     let clock = Clock::new(settings.start);
     ensure!(clock.now() < plan.duration, "the run has ended");

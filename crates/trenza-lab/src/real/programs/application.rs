@@ -10,7 +10,6 @@ use thread_local::ThreadLocal;
 use crate::plan::{Flow, FlowId, Plan};
 use crate::real::clock::Clock;
 use crate::real::event_log::{Block, EventLog};
-use crate::real::system::abort_on_panic;
 use crate::recording::{Event, EventKind};
 use crate::time::{NEVER, Time, find_current_or_next};
 use crate::workload::content::find_mismatch;
@@ -56,7 +55,6 @@ pub struct Application {
 impl Application {
     /// The process's applications, which append their events to `events_path`.
     pub fn new(plan: Plan, clock: Clock, events_path: &Path) -> Result<&'static Self> {
-        abort_on_panic();
         let log = EventLog::open(events_path)?;
         Ok(Box::leak(Box::new(Self {
             plan,

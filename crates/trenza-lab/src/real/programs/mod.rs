@@ -9,6 +9,8 @@ mod services;
 mod shard;
 mod store;
 mod tcp;
+#[cfg(test)]
+mod tests;
 mod udp;
 mod upload;
 mod vehicle;
