@@ -8,10 +8,10 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
-use trenza_lab::explore::{explore, summarize_ages};
+use trenza_lab::explore::{explore, generate_scenario, summarize_ages};
 use trenza_lab::plan::Plan;
 use trenza_lab::report::Report;
-use trenza_lab::scenario::Scenario;
+use trenza_lab::scenario::{FaultKind, Scenario};
 use trenza_lab::simulation::{get_virtual_time, simulate};
 use trenza_lab::throughput::plot_throughput;
 use trenza_lab::time::to_seconds;
@@ -69,6 +69,9 @@ struct ExploreArguments {
     /// How many failures of each kind are reduced to the faults, flows and links that they need.
     #[arg(long, default_value_t = 20)]
     minimized_count: usize,
+    /// Skips the seeds whose schedule has none of these kinds of fault, such as node_partition.
+    #[arg(long, value_delimiter = ',', value_parser = clap::builder::PossibleValuesParser::new(<FaultKind as strum::VariantNames>::VARIANTS))]
+    fault_kinds: Vec<String>,
 }
 
 #[derive(Args)]
@@ -196,7 +199,16 @@ fn run_scenario(arguments: &RunArguments) -> Result<bool> {
 }
 
 fn explore_schedules(arguments: &ExploreArguments) -> Result<bool> {
-    let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.count);
+    let kinds = &arguments.fault_kinds;
+    let is_selected = |seed: &u64| {
+        let faults = generate_scenario(*seed).faults;
+        kinds.is_empty()
+            || (faults.iter())
+                .any(|fault| kinds.iter().any(|kind| kind == <&str>::from(&fault.kind)))
+    };
+    let seeds = (arguments.first_seed..u64::MAX)
+        .filter(is_selected)
+        .take(arguments.count as usize);
     let progress = indicatif::ProgressBar::new(arguments.count);
     let findings = explore(
         seeds,

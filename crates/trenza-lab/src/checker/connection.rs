@@ -8,12 +8,14 @@ use super::VehicleChecker;
 use crate::plan::{Flow, Plan};
 use crate::recording::{Event, EventKind};
 use crate::scenario::Metric;
-use crate::time::{NEVER, Period, SECOND, Time, find_current_or_next, to_milliseconds};
+use crate::time::{NEVER, Period, SECOND, Time, find_current_or_next, measure, to_milliseconds};
 
 /// A close this soon after an outage belongs to it.
 const OUTAGE_MARGIN: Time = 3 * SECOND;
 /// The longest time that a handshake packet spends on a link.
 const HANDSHAKE_TRANSIT: Time = SECOND;
+/// A node that is unreachable for no longer than this must keep its connections.
+const MAX_TOLERATED_PAUSE: Time = 3 * SECOND / 2;
 /// A path is healthy once its link has been usable for this long.
 const HEALTHY_AFTER: Time = 3 * SECOND;
 
@@ -34,6 +36,8 @@ pub struct Connection<'a> {
     closed_paths: Vec<(Time, usize)>,
     /// When its node crashed, if that was while the vehicle held it.
     pub node_crash: Option<Time>,
+    /// The vehicle gave it up, because its node was paused or partitioned for too long.
+    pub is_abandoned: bool,
     /// When its vehicle crashed, if that was while the vehicle held it.
     pub vehicle_crash: Option<Time>,
 }
@@ -46,6 +50,20 @@ impl Connection<'_> {
 
     fn find_vehicle_end(&self) -> Option<Time> {
         self.vehicle_close.map(|(time, _)| time).or(self.retired)
+    }
+
+    fn is_closed_by_outage(&self, plan: &Plan) -> bool {
+        let (Some(node), Some((time, reason))) = (self.node, self.vehicle_close) else {
+            return false;
+        };
+        reason == ConnectionError::GatewayFailed.to_string()
+            && plan.list_node_outages(node).iter().any(|outage| {
+                measure(outage) > MAX_TOLERATED_PAUSE
+                    && (outage.start + MAX_TOLERATED_PAUSE
+                        ..outage.end.saturating_add(OUTAGE_MARGIN))
+                        .contains(&time)
+                    && self.node_crash.is_none()
+            })
     }
 
     /// When either end first crashed.
@@ -128,6 +146,7 @@ pub fn list_connections<'a>(
         connection.node_crash = downtime
             .map(|downtime| downtime.start)
             .filter(|crash| *crash <= end);
+        connection.is_abandoned = connection.is_closed_by_outage(plan);
         connection.vehicle_crash = vehicle_crash.filter(|crash| *crash <= end);
     }
     connections
@@ -150,7 +169,9 @@ impl VehicleChecker<'_, '_> {
             .into_iter()
             .filter_map(|(close, side)| Some((close?, side)))
             .min();
-        if let Some(((time, reason), side)) = first_close.filter(|((time, _), _)| *time < crash) {
+        if let Some(((time, reason), side)) =
+            first_close.filter(|((time, _), _)| *time < crash && !connection.is_abandoned)
+        {
             let metric = if self.follows_outage(time) {
                 Metric::OutageCloseCount
             } else {

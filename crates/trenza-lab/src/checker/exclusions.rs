@@ -17,14 +17,18 @@ impl FlowChecker<'_, '_, '_> {
         matches!(class, FlowClass::Monitor | FlowClass::Command)
     }
 
-    /// Warm-up, and the time with a paused reader, a paused node, or a crashed peer that no new
-    /// connection has replaced.
+    /// Warm-up, and the time with a paused reader, a paused or partitioned node, or a crashed or
+    /// abandoned peer that no new connection has replaced.
     pub(super) fn list_excluded_periods(&self) -> Vec<Period> {
         let (plan, flow) = (self.vehicle.plan, self.history.flow);
         let mut excluded = flow.reader_pauses.to_vec();
         excluded.push(0..plan.steady_period.start);
         let mut overdue = Vec::new();
-        for replacement in self.list_replacements() {
+        for replacement in self
+            .list_replacements()
+            .into_iter()
+            .chain(self.list_abandonments())
+        {
             let deadline = self.find_replacement_deadline(replacement.start);
             excluded.push(replacement.start..replacement.end.min(deadline));
             overdue.extend((deadline < replacement.end).then_some(deadline..replacement.end));
@@ -34,19 +38,19 @@ impl FlowChecker<'_, '_, '_> {
             let Some(node) = connection.node else {
                 continue;
             };
-            let pauses = plan.nodes[node].pauses.iter();
-            excluded.extend(pauses.map(|pause| intersect(pause, &connection.period())));
+            let pauses = plan.list_interruptions(node).into_iter();
+            excluded.extend(pauses.map(|pause| intersect(&pause, &connection.period())));
             excluded.extend(self.list_periods_of_lost_writes(connection));
             connected.push(connection.period());
         }
         // Without a connection to a known node, the flow may be using or dialing any node.
         let unaffected = merge_periods(connected.into_iter().chain(overdue));
-        for node in &plan.nodes {
+        for (index, node) in plan.nodes.iter().enumerate() {
             let downtimes = node.downtimes.iter().map(|downtime| {
                 let deadline = self.find_replacement_deadline(downtime.start);
                 downtime.start..downtime.end.min(deadline)
             });
-            for outage in downtimes.chain(node.pauses.iter().cloned()) {
+            for outage in downtimes.chain(plan.list_interruptions(index)) {
                 excluded.extend(subtract_periods(outage, &unaffected));
             }
         }
@@ -78,13 +82,22 @@ impl FlowChecker<'_, '_, '_> {
             .collect()
     }
 
+    /// The periods from each close of a connection to an unreachable node until the next connection.
+    fn list_abandonments(&self) -> impl Iterator<Item = Period> {
+        let openings = self.connections.values().skip(1).map(|each| each.opened);
+        (self.connections.values().zip(openings.chain([NEVER])))
+            .filter(|(connection, _)| connection.is_abandoned)
+            .map(|(connection, opened)| connection.period().end..opened)
+    }
+
     /// When the time since `crash` with both a usable link and a running node adds up to
     /// [`REPLACEMENT_TIMEOUT`].
     fn find_replacement_deadline(&self, crash: Time) -> Time {
-        let uptimes = merge_periods(self.vehicle.plan.nodes.iter().flat_map(|node| {
-            let outages = merge_periods(node.downtimes.iter().chain(&node.pauses).cloned());
-            subtract_periods(crash..NEVER, &outages)
-        }));
+        let plan = self.vehicle.plan;
+        let uptimes = merge_periods(
+            (0..plan.nodes.len())
+                .flat_map(|node| subtract_periods(crash..NEVER, &plan.list_node_outages(node))),
+        );
         let remaining = self.skip_usable_time(uptimes, REPLACEMENT_TIMEOUT);
         remaining.first().map_or(NEVER, |period| period.start)
     }

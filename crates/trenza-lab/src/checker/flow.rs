@@ -69,6 +69,7 @@ impl FlowChecker<'_, '_, '_> {
             self.check_messages(&saved_unread);
         }
         self.check_goodput();
+        self.check_gateway_outages();
         self.check_reconnects(final_stall.is_some());
     }
 

@@ -55,8 +55,8 @@ impl IdealSender {
                 idle_time: 0,
             }
         });
-        let readable_periods = plan.nodes.iter().flat_map(|node| {
-            let outages = [&node.downtimes[..], &node.pauses, &flow.reader_pauses].concat();
+        let readable_periods = (0..plan.nodes.len()).flat_map(|node| {
+            let outages = [&plan.list_node_outages(node)[..], &flow.reader_pauses].concat();
             subtract_periods(0..NEVER, &merge_periods(outages))
         });
         Self {

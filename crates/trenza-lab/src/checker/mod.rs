@@ -3,6 +3,7 @@
 mod connection;
 mod exclusions;
 mod flow;
+mod gateway_outage;
 mod history;
 mod ideal;
 mod queues;
@@ -84,7 +85,7 @@ fn compute_value(
         | SpoofedMigrationCount
         | UnreportedCrashCount
         | HealthyPathCloseCount => Some(tally.sum),
-        AmplificationRatio | RecoveryBoundRatio | CrashReportMs | ReconnectMs => {
+        AmplificationRatio | RecoveryBoundRatio | CrashReportMs | ReconnectMs | GatewayOutageMs => {
             tally.find_percentile(check.percentile).or(Some(0.0))
         }
         MonitorExcessAgeMs

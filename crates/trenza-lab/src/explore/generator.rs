@@ -1,5 +1,6 @@
 //! Random scenarios within the range for which the promises are made.
 
+mod gateway_faults;
 mod weak_links;
 
 use std::collections::BTreeMap;
@@ -38,6 +39,9 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     }
     if generator.draw_event(0.25) {
         generator.add_weak_links(&mut scenario);
+    }
+    if generator.draw_event(0.15) && scenario.vehicle_groups.len() == 1 {
+        generator.add_gateway_faults(&mut scenario);
     }
     scenario
 }

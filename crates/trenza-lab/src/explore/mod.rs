@@ -4,7 +4,6 @@ mod generator;
 mod score;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -182,7 +181,7 @@ pub struct Findings {
 /// `output_directory`, minimized for the first `minimized_count` of each kind. `report` is called
 /// after every seed.
 pub fn explore(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     output_directory: &Path,
     minimized_count: usize,
     report: impl Fn(Option<(PathBuf, Failure)>) + Sync,

@@ -4,6 +4,7 @@ mod address;
 mod flow;
 mod link;
 mod partition;
+mod reachability;
 mod route;
 mod usability;
 

@@ -172,6 +172,13 @@ fn check_real_time_support(plan: &Plan) -> Result<()> {
         plan.scenario.connection_id_loss_percent.is_none() && plan.scenario.node_limit.is_none(),
         "connection_id_loss_percent and node_limit need --simulate"
     );
+    for fault in &plan.scenario.faults {
+        let name: &str = (&fault.kind).into();
+        anyhow::ensure!(
+            !fault.kind.needs_simulation(),
+            "the fault {name} needs --simulate"
+        );
+    }
     Ok(())
 }
 

@@ -92,6 +92,8 @@ pub enum Metric {
     CrashReportMs,
     /// Longest time from a crash to the next delivery of an affected flow.
     ReconnectMs,
+    /// Longest time in which a flow has no connection to a live, reachable node, while it could have one.
+    GatewayOutageMs,
     /// Read time minus the earliest feasible arrival.
     MonitorExcessAgeMs,
     /// Read time minus that of a sender that knows the schedule in advance.

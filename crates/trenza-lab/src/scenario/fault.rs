@@ -32,7 +32,9 @@ pub struct Fault {
 }
 
 /// The `kind` of a fault, with the fields that belong to it.
-#[derive(Clone, Debug, Deserialize, PartialEq, Serialize, strum::IntoStaticStr)]
+#[derive(
+    Clone, Debug, Deserialize, PartialEq, Serialize, strum::IntoStaticStr, strum::VariantNames,
+)]
 #[strum(serialize_all = "snake_case")]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum FaultKind {
@@ -96,11 +98,46 @@ pub enum FaultKind {
         /// The node, counted from 0.
         node_index: u16,
     },
+    /// Drops the packets between a node and all vehicles.
+    NodePartition {
+        /// The node, counted from 0.
+        node_index: u16,
+        /// Which packets.
+        #[serde(default)]
+        direction: BlockedDirection,
+    },
+    /// Replaces a node's state directory, which takes effect at its next start.
+    NodeStateChange {
+        /// The node, counted from 0.
+        node_index: u16,
+        /// The new directory.
+        state: NodeState,
+    },
     /// Suspends a node and resumes it at the end.
     NodePause {
         /// The node, counted from 0.
         node_index: u16,
     },
+}
+
+/// What a node's state directory is replaced with.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// An empty one, so that the node creates a new secret.
+    Empty,
+    /// A backup from the start of the run.
+    Initial,
+}
+
+impl FaultKind {
+    /// Whether only the simulator can cause the fault.
+    pub fn needs_simulation(&self) -> bool {
+        matches!(
+            self,
+            Self::NodePartition { .. } | Self::NodeStateChange { .. }
+        )
+    }
 }
 
 /// Which packets a black hole drops.
@@ -196,6 +233,8 @@ impl Fault {
             }
             FaultKind::NodeCrash { node_index }
             | FaultKind::NodeUpgrade { node_index }
+            | FaultKind::NodePartition { node_index, .. }
+            | FaultKind::NodeStateChange { node_index, .. }
             | FaultKind::NodePause { node_index } => check_range(
                 "node_index",
                 *node_index,

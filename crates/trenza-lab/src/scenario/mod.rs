@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use check::{Check, Level, Metric};
-pub use fault::{BlockedDirection, Fault, FaultKind, RebindMode};
+pub use fault::{BlockedDirection, Fault, FaultKind, NodeState, RebindMode};
 pub use link::{Interface, LinkProfile};
 pub use traffic::{FlowClass, FlowDirection, Messages, Pattern, TrafficProfile, Upload, Video};
 

@@ -14,7 +14,8 @@ use super::heap::exclude_from_heap;
 use crate::fleet::Datagram;
 use crate::host::Host;
 use crate::plan::{Concern, NodeTransition, Plan};
-use crate::time::{NEVER, Time};
+use crate::scenario::BlockedDirection;
+use crate::time::{NEVER, Period, Time};
 use crate::workload::Context;
 
 /// The datagrams that the socket of a paused node holds.
@@ -29,6 +30,8 @@ pub struct Node {
     transitions: VecDeque<(Time, NodeTransition)>,
     host: Option<Host>,
     is_paused: bool,
+    uplink_partitions: Vec<Period>,
+    downlink_partitions: Vec<Period>,
     bottleneck: Bottleneck,
     /// Each with the time at which it has passed `bottleneck`.
     socket_buffer: VecDeque<(Time, Datagram)>,
@@ -36,11 +39,19 @@ pub struct Node {
     pub timeout: Time,
 }
 
+/// The secret in the state directory that node `index` has at `time`.
+fn draw_secret(plan: &Plan, index: usize, time: Time) -> [u8; 32] {
+    // The complement keeps the label apart from those of the node's starts.
+    let label = plan
+        .find_state_creation(index, time)
+        .map_or(0, |time| !time as usize);
+    plan.create_generator(Concern::NodeEndpoint, [index, label])
+        .random()
+}
+
 impl Node {
     pub fn new(plan: &Plan, index: usize, address: SocketAddr, tls: Arc<ServerTls>) -> Self {
-        let secret = plan
-            .create_generator(Concern::NodeEndpoint, [index, 0])
-            .random();
+        let secret = draw_secret(plan, index, 0);
         let mut config = ServerConfig::new(tls, index as u16, secret, 1, UNIX_TIME_AT_START);
         config.transport = plan.build_transport_config().into();
         Self {
@@ -50,6 +61,8 @@ impl Node {
             transitions: plan.nodes[index].list_transitions().into(),
             host: None,
             is_paused: false,
+            uplink_partitions: plan.list_partitions(index, BlockedDirection::Uplink),
+            downlink_partitions: plan.list_partitions(index, BlockedDirection::Downlink),
             bottleneck: Bottleneck::new(plan.scenario.node_limit),
             socket_buffer: VecDeque::new(),
             timeout: 0,
@@ -58,6 +71,10 @@ impl Node {
 
     pub fn receive(&mut self, now: Time, datagram: Datagram) {
         if self.host.is_none()
+            || self
+                .uplink_partitions
+                .iter()
+                .any(|period| period.contains(&now))
             || self.is_paused && self.socket_buffer.len() >= SOCKET_BUFFER_DATAGRAMS
         {
             return;
@@ -100,7 +117,14 @@ impl Node {
             );
             exclude_from_heap(|| drop(datagram));
         }
+        let is_partitioned = self
+            .downlink_partitions
+            .iter()
+            .any(|period| period.contains(&context.now));
         let mut send = |route: Route, bytes: &[u8]| {
+            if is_partitioned {
+                return;
+            }
             exclude_from_heap(|| {
                 send(Datagram {
                     source: self.address,
@@ -125,7 +149,9 @@ impl Node {
                     .create_generator(Concern::NodeEndpoint, labels)
                     .random();
                 // Virtual time does not restart with the node, so this has to tell its starts apart.
-                Arc::make_mut(&mut self.config).unix_time_at_epoch += Duration::from_nanos(1);
+                let config = Arc::make_mut(&mut self.config);
+                config.unix_time_at_epoch += Duration::from_nanos(1);
+                config.secret = draw_secret(context.plan, self.index, context.now);
                 let endpoint = Endpoint::new_server(Arc::clone(&self.config), 0, seed);
                 self.host = Some(Host::new(context.plan, endpoint, seed));
             }

@@ -129,3 +129,37 @@ fn stored_upload_may_take_one_part_at_the_slowest_usable_rate() {
         );
     }
 }
+
+#[test]
+fn partition_excuses_a_close_only_if_it_is_long_and_counts_as_time_without_a_gateway() {
+    for (duration_s, expected_closes, expected_outage_ms) in
+        [(1.5, 1.0, 7000.0), (20.0, 0.0, 9000.0)]
+    {
+        let fault = format!(
+            "[[faults]]\nat_s = 10\nduration_s = {duration_s:?}\nkind = 'node_partition'\nnode_index = 1\ndirection = 'uplink'"
+        );
+        let plan = create_long_plan(3, 5, &fault);
+        let mut recording = Recording::new(&plan);
+        let close = EventKind::ClosedAtVehicle(
+            trenza_proto::ConnectionError::GatewayFailed
+                .to_string()
+                .into(),
+        );
+        let events = [
+            (1, 0, EventKind::Connected(1)),
+            (12, 0, close),
+            (19, 1, EventKind::Connected(2)),
+        ];
+        recording.add_events(events.map(|(time_s, attempt, kind)| Event {
+            time: time_s * SECOND,
+            flow: MONITOR,
+            attempt,
+            kind,
+        }));
+        assert_eq!(
+            [Metric::UnexpectedCloseCount, Metric::GatewayOutageMs]
+                .map(|metric| measure_metric(&plan, &recording, metric)),
+            [expected_closes, expected_outage_ms]
+        );
+    }
+}
