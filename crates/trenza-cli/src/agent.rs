@@ -5,8 +5,10 @@ mod forward;
 mod upload;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::future::join_all;
 use tokio::net::UnixStream;
 use tracing::info;
 use trenza::{Class, ClientConfig, Endpoint, InterfaceStatus, LinkSource, LinkStats};
@@ -22,6 +24,9 @@ use crate::status::{
     AgentLinkStatus, AgentStatus, LinkState, LinkStatus, Status, StatusSource, http,
 };
 use crate::upload::{Manifest, Spool};
+
+/// How long a stopping agent waits for connectors to confirm its resets: three satellite round trips.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Agent {
     config: AgentConfig,
@@ -51,6 +56,8 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     };
     signals.wait_for_termination(reload).await;
     info!("agent stopping");
+    let stop_forwards = join_all(agent.forwards.iter().map(|forward| forward.stop()));
+    let _ = tokio::time::timeout(STOP_TIMEOUT, stop_forwards).await;
     endpoint.shutdown(0, "the agent is stopping").await;
     Ok(())
 }

@@ -15,6 +15,7 @@ pub fn run(path: &Path) -> Result<()> {
     let describe = || path.display().to_string();
     let (files, role) = match AnyConfig::load(path)? {
         AnyConfig::Agent(config) => (config.tls, Role::Vehicle),
+        AnyConfig::Connector(config) => (config.tls, Role::Connector),
         AnyConfig::Gateway(config) => {
             config.load_ticket_secret().with_context(describe)?;
             (config.tls, Role::Gateway)

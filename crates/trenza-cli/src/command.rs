@@ -6,7 +6,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::{agent, cert, check, config, daemon, demo, emulate, gateway, status, upload};
+use crate::{
+    agent, cert, check, config, connector, daemon, demo, emulate, gateway, status, upload,
+};
 
 /// Threads for file reads and DNS in a process that otherwise runs on its main thread.
 const BLOCKING_THREAD_COUNT: usize = 4;
@@ -23,17 +25,19 @@ struct Arguments {
 enum Command {
     /// Run a backend node.
     Gateway(daemon::DaemonArguments),
+    /// Run a connector on a service's host, so that its connections outlive any gateway.
+    Connector(daemon::DaemonArguments),
     /// Run a vehicle's agent.
     Agent(daemon::DaemonArguments),
     /// Upload files through the running agent; succeeds only when every file is saved.
     Send(upload::send_command::SendArguments),
     /// Log the spool's finished files as complete, so that a reboot does not mark them as truncated.
     SyncSpool(config::ConfigArgument),
-    /// Show the state of the running agent or gateway.
+    /// Show the state of the running agent, gateway or connector.
     Status(status::command::StatusArguments),
     /// Create, issue and revoke certificates.
     Cert(cert::CertArguments),
-    /// Validate an agent or gateway configuration and its credentials without starting anything.
+    /// Validate any configuration and its credentials without starting anything.
     Check(config::ConfigArgument),
     /// Run a cluster and three vehicles on failing emulated links, and verify every byte.
     Demo(demo::Arguments),
@@ -64,6 +68,7 @@ pub fn run_command_line() -> ExitCode {
 fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Gateway(arguments) => gateway::run(&arguments),
+        Command::Connector(arguments) => run_on_main_thread(connector::run(&arguments)),
         Command::Agent(arguments) => run_on_main_thread(agent::run(&arguments)),
         Command::Send(arguments) => run_on_main_thread(upload::send_command::run(&arguments)),
         Command::SyncSpool(argument) => upload::sync_spool(&argument.config),

@@ -1,7 +1,9 @@
-//! The configuration files of the agent and the gateway.
+//! The configuration files of the agent, the gateway and the connector.
 
 mod agent;
+mod connector;
 mod gateway;
+mod service;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -17,7 +19,9 @@ use serde::{Deserialize, Serialize};
 use trenza::CredentialFiles;
 
 pub use agent::*;
+pub use connector::*;
 pub use gateway::*;
+pub use service::*;
 pub use values::{HostPort, Name};
 
 /// The option that names a configuration file.
@@ -53,11 +57,12 @@ pub trait Config: DeserializeOwned {
     }
 }
 
-/// The configuration of either role, for commands that accept both.
+/// The configuration of any role, for commands that accept all.
 #[derive(Debug)]
 pub enum AnyConfig {
     Agent(AgentConfig),
     Gateway(GatewayConfig),
+    Connector(ConnectorConfig),
 }
 
 impl AnyConfig {
@@ -65,20 +70,24 @@ impl AnyConfig {
         match self {
             Self::Agent(config) => &config.state_directory,
             Self::Gateway(config) => &config.state_directory,
+            Self::Connector(config) => &config.state_directory,
         }
     }
 
     /// Reads the file at `path` as the role that its keys indicate.
     pub fn load(path: &Path) -> Result<Self> {
         let table: toml::Table = read_toml(path)?;
-        if table.contains_key("listen") || table.contains_key("node_id") {
+        if table.contains_key("node_id") {
             GatewayConfig::load(path).map(Self::Gateway)
+        } else if table.contains_key("listen") {
+            let config = ConnectorConfig::load(path).map(Self::Connector);
+            config.context("a file with listen and without node_id is a connector's")
         } else if table.contains_key("gateways") || table.contains_key("server_name") {
             AgentConfig::load(path).map(Self::Agent)
         } else {
             let path = path.display();
             Err(anyhow!(
-                "{path}: expected the key gateways of an agent, or listen of a gateway"
+                "{path}: expected the key gateways of an agent, or listen of a gateway or connector"
             ))
         }
     }

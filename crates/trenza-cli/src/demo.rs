@@ -1,4 +1,4 @@
-//! `trenza demo`: a cluster and three vehicles whose links fail, with every byte verified.
+//! `trenza demo`: a cluster and three vehicles whose links and gateways fail, with every byte verified.
 
 mod display;
 mod phase;
@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::testbed::{LinkSpec, Testbed, TestbedConfig, WAIT_TIMEOUT};
+use crate::testbed::{LinkSpec, Node, Service, Testbed, TestbedConfig, WAIT_TIMEOUT};
 use anyhow::{Result, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -40,6 +40,8 @@ struct Demo {
     display: Display,
     is_interrupted: Arc<AtomicBool>,
     testbed: Testbed,
+    /// When gateways were killed.
+    crash_times: Vec<Instant>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -59,8 +61,8 @@ impl Demo {
         }
         let display = Display::new();
         display.print_line(&format!(
-            "Starting {GATEWAY_COUNT} gateways and {VEHICLE_COUNT} ambulances. Each ambulance sends a monitor feed,\n\
-             video and uploads over four emulated links with {LOSS_PERCENT}% loss."
+            "Starting a connector, {GATEWAY_COUNT} gateways and {VEHICLE_COUNT} ambulances. Each ambulance sends a\n\
+             monitor feed, video and uploads over four emulated links with {LOSS_PERCENT}% loss."
         ));
         let mut testbed = Testbed::new(TestbedConfig {
             program: std::env::current_exe()?,
@@ -69,6 +71,7 @@ impl Demo {
             links: LinkSpec::list_vehicle_links(LOSS_PERCENT / 100.0),
             seed,
         })?;
+        testbed.add_connectors(1)?;
         testbed.start()?;
         let vehicles = (0..testbed.agents.len()).map(|index| Vehicle::start(&testbed, index));
         let vehicles: Vec<_> = vehicles.collect::<Result<_>>()?;
@@ -78,6 +81,7 @@ impl Demo {
             display,
             is_interrupted,
             testbed,
+            crash_times: Vec::new(),
         })
     }
 
@@ -90,10 +94,24 @@ impl Demo {
             }
             self.display.start_phase(phase);
             phase.apply(&mut self.testbed);
+            if phase.kills_gateway {
+                self.kill_gateway()?;
+            }
             while start.elapsed() < (phase_duration * number).min(duration) {
                 self.poll()?;
             }
         }
+        Ok(())
+    }
+
+    /// Kills the first vehicle's gateway, and restarts the one that was killed before it.
+    fn kill_gateway(&mut self) -> Result<()> {
+        let index = self.testbed.find_gateway(0, Service::Monitor)?;
+        let gateways = &mut self.testbed.gateways;
+        let mut stopped = gateways.iter_mut().filter(|node| node.process.is_none());
+        stopped.try_for_each(Node::start)?;
+        gateways[index].kill();
+        self.crash_times.push(Instant::now());
         Ok(())
     }
 
@@ -116,6 +134,8 @@ impl Demo {
             .testbed
             .gateways
             .iter_mut()
+            .filter(|gateway| gateway.process.is_some())
+            .chain(&mut self.testbed.connectors)
             .chain(&mut self.testbed.agents)
         {
             node.ensure_running()?;
@@ -131,12 +151,13 @@ impl Demo {
         self.display.print_summary(&self.testbed, &self.vehicles);
         let vehicles = self.vehicles.iter();
         let failures: Vec<_> = vehicles
-            .flat_map(|vehicle| vehicle.list_failures(&self.testbed))
+            .flat_map(|vehicle| vehicle.list_failures(&self.testbed, &self.crash_times))
             .collect();
         if failures.is_empty() {
             self.display.print_line(
                 "PASS: every byte arrived intact and in order, every upload was saved,\n\
-                 no connection closed, and no feed stalled for 1 s + 3 RTT of a working link.",
+                 no connection closed, and no feed stalled for 1 s + 3 RTT of a working link,\n\
+                 except video for under 5 s while it left a killed gateway.",
             );
             return Ok(());
         }

@@ -1,10 +1,8 @@
 //! `trenza gateway`: one backend node.
 
 mod connection;
+mod connectors;
 mod fleet;
-mod proxy_header;
-mod service;
-mod udp_flow;
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -19,13 +17,14 @@ use tokio_util::task::TaskTracker;
 use tracing::info;
 use trenza::{Endpoint, ServerConfig};
 
+use self::connectors::{ConnectorServices, DialSettings};
 use self::fleet::Fleet;
-use self::service::Services;
 use crate::check::warn_about_credentials;
-use crate::config::{Config, GatewayConfig, Role};
+use crate::config::{Config, GatewayConfig, GatewayServiceConfig, Role};
 use crate::control::{ControlHandler, ControlListener};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
-use crate::status::{GatewayStatus, Status, StatusSource, http};
+use crate::service::Services;
+use crate::status::{GatewayStatus, ServiceStatus, Status, StatusSource, http};
 use crate::upload::{Manifest, UploadReceiver};
 
 /// Threads for uploads, status and metrics, which must not delay the endpoint's workers.
@@ -36,7 +35,8 @@ const STORE_THREAD_COUNT: usize = 16;
 
 /// What all connections of a node share.
 struct Node {
-    services: Services,
+    services: Arc<Services>,
+    connector_services: ConnectorServices,
     fleet: Fleet,
     uploads: UploadReceiver,
     background: Handle,
@@ -71,15 +71,22 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     let mut signals = Signals::register()?;
     let control = ControlListener::bind(&config.state_directory)?;
     let http_listener = http::bind_listener(&mut config.metrics_listen)?;
+    let server_config = build_server_config(&config, key_log)?;
     let node = Arc::new(Node {
-        services: Services::new(&config.services),
+        services: Arc::default(),
+        connector_services: ConnectorServices::new(DialSettings {
+            credentials: config.tls.to_credential_files(),
+            transport: server_config.transport.clone(),
+            key_log,
+        }),
         fleet: Fleet::default(),
         uploads: UploadReceiver::open(config.upload_store.as_ref(), &config.state_directory)?,
         background: Handle::current(),
         connections: TaskTracker::new(),
     });
+    node.replace_services(&config.services);
     let handler_node = Arc::clone(&node);
-    let endpoint = Endpoint::server_with_handler(build_server_config(&config, key_log)?, {
+    let endpoint = Endpoint::server_with_handler(server_config, {
         move |connection| connection::serve(Arc::clone(&handler_node), connection)
     })?;
     warn_about_credentials(&config.tls, Role::Gateway);
@@ -128,6 +135,27 @@ fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerCo
     })
 }
 
+impl Node {
+    fn replace_services(&self, configs: &[GatewayServiceConfig]) {
+        let (mut direct, mut behind_connectors) = (Vec::new(), Vec::new());
+        for config in configs {
+            match config {
+                GatewayServiceConfig::Direct(config) => direct.push(config),
+                GatewayServiceConfig::BehindConnectors(config) => behind_connectors.push(config),
+            }
+        }
+        self.services.replace(direct);
+        self.connector_services
+            .replace(behind_connectors.into_iter());
+    }
+
+    fn get_service_status(&self) -> Vec<ServiceStatus> {
+        let mut services = self.services.get_status();
+        services.extend(self.connector_services.get_service_status());
+        services
+    }
+}
+
 impl Gateway {
     async fn sample_fleet(self: Arc<Self>) {
         loop {
@@ -140,7 +168,7 @@ impl Gateway {
     fn reload(&self, path: &Path) -> Result<()> {
         self.endpoint.reload_credentials()?;
         let config = GatewayConfig::load(path)?;
-        self.node.services.replace(&config.services);
+        self.node.replace_services(&config.services);
         Ok(())
     }
 
@@ -165,7 +193,8 @@ impl StatusSource for Gateway {
             draining: self.is_draining.load(Relaxed),
             vehicles: self.node.fleet.get_vehicles(),
             stall_count: self.node.fleet.get_stall_count(),
-            services: self.node.services.get_status(),
+            services: self.node.get_service_status(),
+            connectors: self.node.connector_services.get_connector_status(),
             uploads: self.node.uploads.get_status(),
             transport: self.endpoint.stats().into(),
         })

@@ -6,9 +6,11 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use trenza::resumable::{CODE_PEER_GONE, CODE_PEER_UNREACHABLE, StreamError};
 use trenza::{ReadError, ReadExactError, RecvStream, SendStream, WriteError};
 
 use crate::config::{ClassName, Name};
+use crate::connector::protocol::InstanceId;
 use crate::upload::Manifest;
 
 /// Longest message that is accepted from a peer, in bytes.
@@ -28,11 +30,36 @@ pub enum Request {
     Tcp { service: Name, class: ClassName },
     /// The stream carries the datagrams of one UDP source.
     Udp(UdpRequest),
+    /// The stream asks a connector of the service for a session of resumable streams.
+    Session { service: Name, class: ClassName },
+    /// The stream is an attachment of a resumable stream whose session `instance` has issued.
+    Attach {
+        service: Name,
+        class: ClassName,
+        instance: InstanceId,
+    },
     /// The stream carries one file.
     Upload(Manifest),
     /// The agent has finished with the connection. The gateway closes it once it has also passed
     /// on everything that it received, which an earlier close by the agent would discard.
     Retire,
+}
+
+impl Request {
+    /// The service that the request is for, and the class of its forward.
+    pub fn get_target(&self) -> Option<(&Name, ClassName)> {
+        match self {
+            Self::Tcp { service, class }
+            | Self::Udp(UdpRequest { service, class, .. })
+            | Self::Session { service, class }
+            | Self::Attach { service, class, .. } => Some((service, *class)),
+            _ => None,
+        }
+    }
+
+    pub fn is_resumable(&self) -> bool {
+        matches!(self, Self::Session { .. } | Self::Attach { .. })
+    }
 }
 
 /// The parameters of [`Request::Udp`].
@@ -77,18 +104,26 @@ pub struct ResumePoint {
     pub previous_stream: Option<u64>,
 }
 
-/// Why the gateway refuses a stream. The discriminant is the QUIC application error code.
+/// Why a gateway or connector refuses a stream. The discriminant is the QUIC application error code.
 #[derive(Clone, Copy, Debug, strum::FromRepr, thiserror::Error)]
 #[repr(u64)]
 pub enum Refusal {
     #[error("the gateway does not understand the request")]
     InvalidRequest = 1,
-    #[error("the gateway has no service with this name and protocol")]
+    #[error("the gateway or connector has no service with this name and protocol")]
     UnknownService = 2,
-    #[error("the gateway cannot connect to the service")]
+    #[error("the gateway or connector cannot connect to the service")]
     ServiceUnreachable = 3,
-    #[error("the vehicle has reached its limit of sockets on the gateway")]
+    #[error("the vehicle has reached its limit of sockets on the gateway or connector")]
     SocketLimit = 4,
+    #[error("the gateway has no connector for the service")]
+    NoConnector = 6,
+    #[error("the connector does not accept the vehicle's certificate")]
+    Unauthorized = 7,
+    #[error("the connector that had the stream has ended")]
+    ConnectorGone = CODE_PEER_GONE,
+    #[error("the gateway cannot reach the connector")]
+    ConnectorUnreachable = CODE_PEER_UNREACHABLE,
 }
 
 impl Refusal {
@@ -101,6 +136,9 @@ impl Refusal {
 
 /// The code with which the peer has aborted a stream, if that is the cause of `error`.
 pub fn find_error_code(error: &anyhow::Error) -> Option<u64> {
+    if let Some(StreamError::Reset(code)) = error.downcast_ref() {
+        return Some(*code);
+    }
     match (
         error.downcast_ref(),
         error.downcast_ref(),
@@ -121,7 +159,7 @@ pub struct Stream {
 
 impl Stream {
     /// Opens a stream and writes `request`. The payload follows without waiting for an answer.
-    pub async fn open(connection: &trenza::Connection, request: &Request) -> Result<Self> {
+    pub async fn open(connection: &trenza::Connection, request: &impl Serialize) -> Result<Self> {
         let (mut send, receive) = tokio::time::timeout(OPEN_TIMEOUT, connection.open_bi())
             .await
             .context("the connection has reached its limit of open streams")??;
@@ -131,19 +169,26 @@ impl Stream {
 
     /// Aborts both halves with the code of `refusal`.
     pub fn refuse(&mut self, refusal: Refusal) {
-        self.send.reset(refusal as u64);
-        self.receive.stop(refusal as u64);
+        self.abort(refusal as u64);
+    }
+
+    pub fn abort(&mut self, code: u64) {
+        self.send.reset(code);
+        self.receive.stop(code);
     }
 }
 
-/// Writes `message` as JSON after its length, a 32-bit big-endian integer.
+/// Encodes `message` as JSON after its length, a 32-bit big-endian integer.
+pub fn encode_message(message: &impl Serialize) -> Result<Vec<u8>> {
+    let json = serde_json::to_vec(message)?;
+    Ok([&u32::try_from(json.len())?.to_be_bytes(), &json[..]].concat())
+}
+
 pub async fn write_message(
     writer: &mut (impl AsyncWrite + Unpin),
     message: &impl Serialize,
 ) -> Result<()> {
-    let json = serde_json::to_vec(message)?;
-    let length = u32::try_from(json.len())?.to_be_bytes();
-    Ok(writer.write_all(&[&length, &json[..]].concat()).await?)
+    Ok(writer.write_all(&encode_message(message)?).await?)
 }
 
 /// Reads a message of at most `max_length` bytes, and nothing after it.

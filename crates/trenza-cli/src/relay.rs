@@ -23,14 +23,49 @@ pub struct TrafficCounters {
     dropped_datagram_count: AtomicU64,
 }
 
+/// Counts one stream as open. Dropped without [`finish`](Self::finish), it counts a failure.
+pub struct StreamRecord<'a> {
+    counters: &'a TrafficCounters,
+    has_failed: bool,
+}
+
+impl StreamRecord<'_> {
+    pub fn finish(mut self, result: Result<()>) -> Result<()> {
+        self.has_failed = result.is_err();
+        result
+    }
+}
+
+impl Drop for StreamRecord<'_> {
+    fn drop(&mut self) {
+        self.counters.record_close(self.has_failed);
+    }
+}
+
 impl TrafficCounters {
+    pub fn start_record(&self) -> StreamRecord<'_> {
+        self.record_open();
+        StreamRecord {
+            counters: self,
+            has_failed: true,
+        }
+    }
+
+    pub fn record_sent_bytes(&self, length: usize) {
+        add_to_counter(&self.sent_bytes, length);
+    }
+
+    pub fn record_received_bytes(&self, length: usize) {
+        add_to_counter(&self.received_bytes, length);
+    }
+
     pub fn record_open(&self) {
         add_to_counter(&self.opened_count, 1);
     }
 
-    pub fn record_close(&self, result: &Result<()>) {
+    pub fn record_close(&self, has_failed: bool) {
         add_to_counter(&self.closed_count, 1);
-        add_to_counter(&self.failed_count, result.is_err().into());
+        add_to_counter(&self.failed_count, has_failed.into());
     }
 
     pub fn record_dropped_datagrams(&self, count: usize) {

@@ -1,7 +1,8 @@
-//! What a running agent or gateway reports. `trenza status --json` prints these types, and the
+//! What a running process reports. `trenza status --json` prints these types, and the
 //! text report, the metrics and the fleet page are all derived from them.
 
 pub mod command;
+mod connector;
 pub mod http;
 mod metrics;
 mod text;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trenza::{EndpointStats, LinkHealth, LinkStats};
 
+pub use self::connector::*;
 use crate::config::{ClassName, Name, Protocol};
 
 /// A process that can report its status.
@@ -25,6 +27,7 @@ pub trait StatusSource: Send + Sync + 'static {
 pub enum Status {
     Agent(AgentStatus),
     Gateway(GatewayStatus),
+    Connector(ConnectorStatus),
 }
 
 impl Status {
@@ -32,6 +35,7 @@ impl Status {
     pub fn is_ready(&self) -> bool {
         match self {
             Self::Gateway(gateway) => !gateway.draining,
+            Self::Connector(connector) => connector.gateway_count > 0,
             Self::Agent(agent) => agent
                 .list_connections()
                 .all(|connection| connection.state == ConnectionState::Connected),
@@ -68,6 +72,8 @@ pub struct GatewayStatus {
     /// Stalls of all vehicles since the node started.
     pub stall_count: u64,
     pub services: Vec<ServiceStatus>,
+    #[serde(default)]
+    pub connectors: Vec<RemoteConnectorStatus>,
     pub uploads: UploadStatus,
     pub transport: TransportStatus,
 }
@@ -160,6 +166,10 @@ pub struct ForwardStatus {
     pub protocol: Protocol,
     pub listen: SocketAddr,
     pub class: ClassName,
+    #[serde(default)]
+    pub session: SessionState,
+    #[serde(default)]
+    pub resumable: ResumableStatus,
     #[serde(flatten)]
     pub connection: ConnectionStatus,
     #[serde(flatten)]
@@ -174,7 +184,9 @@ pub struct ConnectionStatus {
     pub last_error: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, strum::Display)]
+#[derive(
+    Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, strum::Display, strum::VariantArray,
+)]
 #[serde(rename_all = "lowercase")]
 #[strum(serialize_all = "lowercase")]
 pub enum ConnectionState {
@@ -187,7 +199,8 @@ pub enum ConnectionState {
 #[derive(Debug, Deserialize, Serialize)]
 pub struct ServiceStatus {
     pub name: Name,
-    pub protocol: Protocol,
+    /// `None` for a service behind connectors, which `address` then lists.
+    pub protocol: Option<Protocol>,
     pub address: String,
     #[serde(flatten)]
     pub traffic: Traffic,

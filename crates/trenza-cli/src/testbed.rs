@@ -1,5 +1,6 @@
-//! Real gateway and agent processes on loopback, joined by emulated links.
+//! Real gateway, connector and agent processes on loopback, joined by emulated links.
 
+mod connectors;
 mod feed;
 mod network;
 mod node;
@@ -53,7 +54,9 @@ pub struct Testbed {
     pub agents: Vec<Node>,
     /// The gateways.
     pub gateways: Vec<Node>,
-    /// The links between them.
+    /// The connectors, if [`add_connectors`](Self::add_connectors) was called.
+    pub connectors: Vec<Node>,
+    /// The links between agents and gateways.
     pub network: Network,
     program: PathBuf,
     services: services::Listeners,
@@ -72,6 +75,7 @@ impl Testbed {
         let mut testbed = Self {
             agents: Vec::new(),
             gateways: Vec::new(),
+            connectors: Vec::new(),
             network: Network::start(&config, &gateway_addresses)?,
             program: config.program,
             services: services::Listeners::bind(ip, gateway_addresses.len())?,
@@ -90,9 +94,13 @@ impl Testbed {
         Ok(testbed)
     }
 
-    /// Starts every gateway, then every agent.
+    /// Starts every connector, then every gateway, then every agent.
     pub fn start(&mut self) -> Result<()> {
-        let mut nodes = self.gateways.iter_mut().chain(&mut self.agents);
+        let mut nodes = self
+            .connectors
+            .iter_mut()
+            .chain(&mut self.gateways)
+            .chain(&mut self.agents);
         nodes.try_for_each(Node::start)
     }
 

@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tracing::{info, warn};
+use trenza::resumable::{Client, ClientConfig};
 use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId};
 
 pub use self::lease::Lease;
@@ -21,7 +22,7 @@ use crate::status::{ConnectionState, ConnectionStatus};
 /// Longest delay between handshakes. A connection that lasts this long resets the backoff.
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(3);
 /// How long a user of the connection waits for it to be established.
-const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(15);
+pub const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a forward looks for another gateway before it accepts any again.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -32,6 +33,8 @@ pub struct Dialer {
     endpoint: Endpoint,
     class: Class,
     current: watch::Sender<Option<Lease>>,
+    /// The connection of `current`, for resumable streams, which need no lease.
+    connection: watch::Sender<Option<Connection>>,
     /// The ID of the latest connection on which a gateway has refused the service.
     refused: watch::Sender<Option<u64>>,
     last_error: Mutex<Option<ConnectionError>>,
@@ -46,6 +49,7 @@ impl Dialer {
             class,
             refused: watch::Sender::new(None),
             current: watch::Sender::new(None),
+            connection: watch::Sender::new(None),
             last_error: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&dialer).redial_forever());
@@ -58,10 +62,25 @@ impl Dialer {
             connection.close_reason().is_none() && !connection.is_draining()
         };
         let result = timeout(ACQUIRE_TIMEOUT, self.wait_for_lease(is_usable)).await;
-        result.map(Lease::pin).map_err(|_| {
-            let reason = self.get_last_error().unwrap_or("no answer".into());
-            anyhow!("no connection to a gateway within {ACQUIRE_TIMEOUT:?}: {reason}")
-        })
+        result.map(Lease::pin).map_err(|_| self.describe_timeout())
+    }
+
+    pub fn describe_timeout(&self) -> anyhow::Error {
+        let reason = self.get_last_error().unwrap_or("no answer".into());
+        anyhow!("no connection to a gateway within {ACQUIRE_TIMEOUT:?}: {reason}")
+    }
+
+    /// Starts a client whose resumable streams follow this dialer's connections. The dialer leaves
+    /// each gateway that reaches no connector for them.
+    pub fn create_resumable_client(self: &Arc<Self>, config: ClientConfig) -> Client {
+        let client = Client::with_primary(&self.endpoint, config, self.connection.subscribe());
+        let (dialer, mut connection_ids) = (Arc::clone(self), client.watch_unreachable());
+        tokio::spawn(async move {
+            while connection_ids.changed().await.is_ok() {
+                dialer.report_refusal(*connection_ids.borrow_and_update());
+            }
+        });
+        client
     }
 
     /// Returns once another connection has replaced that of `lease`.
@@ -71,19 +90,17 @@ impl Dialer {
             .await;
     }
 
-    /// Moves to another gateway, because that of `lease` cannot serve the forward.
-    pub fn report_refusal(&self, lease: &Lease) {
-        let id = Some(lease.connection.id());
+    /// Moves to another gateway, because that of the connection `id` cannot serve the forward.
+    fn report_refusal(&self, id: Option<u64>) {
         self.refused.send_modify(|latest| *latest = id.max(*latest));
     }
 
-    /// Calls [`report_refusal`](Self::report_refusal) if a stream on `lease` has ended in one.
-    #[allow(dead_code, reason = "for the forwards")]
+    /// Moves to another gateway if `error`, from a stream on `lease`, is a refusal of the service.
     pub fn check_for_refusal(&self, lease: &Lease, error: &anyhow::Error) {
         if let Some(Refusal::UnknownService | Refusal::ServiceUnreachable) =
             find_error_code(error).and_then(Refusal::from_repr)
         {
-            self.report_refusal(lease);
+            self.report_refusal(Some(lease.connection.id()));
         }
     }
 
@@ -160,12 +177,14 @@ impl Dialer {
             info!(purpose, gateway = connection.gateway_name(), "connected");
             let lease = Lease::new(connection.clone());
             self.current.send_replace(Some(lease.clone()));
+            self.connection.send_replace(Some(connection.clone()));
             tokio::select! {
                 () = lease.connection.draining() => break,
                 next = self.dial_replacement(&lease, refusals) => connection = next,
             }
         }
         self.current.send_replace(None);
+        self.connection.send_replace(None);
         match connection.close_reason() {
             Some(error) => self.record_error(error),
             None => info!(

@@ -1,5 +1,6 @@
 //! A `[[forwards]]` entry: a local listener whose traffic goes to one service.
 
+mod resumable;
 mod udp_flow;
 
 use std::net::SocketAddr;
@@ -7,7 +8,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpStream};
+use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
+use trenza::resumable::Client;
 
 use super::dialer::Dialer;
 use crate::config::{ForwardConfig, Protocol};
@@ -21,12 +24,15 @@ pub struct Forward {
     /// `listen` is the bound address.
     config: ForwardConfig,
     dialer: Arc<Dialer>,
+    client: Client,
+    shutdown: CancellationToken,
     counters: TrafficCounters,
 }
 
 impl Forward {
     /// Binds the listener and starts serving it.
     pub fn spawn(config: &ForwardConfig, dialer: Arc<Dialer>) -> Result<Arc<Self>> {
+        let client = resumable::create_client(config, &dialer)?;
         let create = |listen| {
             Arc::new(Self {
                 config: ForwardConfig {
@@ -34,6 +40,8 @@ impl Forward {
                     ..config.clone()
                 },
                 dialer,
+                client,
+                shutdown: CancellationToken::new(),
                 counters: TrafficCounters::default(),
             })
         };
@@ -62,6 +70,8 @@ impl Forward {
             protocol: self.config.protocol,
             listen: self.config.listen,
             class: self.config.class,
+            session: self.get_session_state(),
+            resumable: self.client.stats().into(),
             connection: self.dialer.get_status(),
             traffic: self.counters.take_snapshot(),
         }
@@ -82,24 +92,28 @@ impl Forward {
     }
 
     async fn relay_tcp(&self, socket: TcpStream) -> Result<()> {
+        // Boxed so that the task of an idle connection does not keep room for these futures.
+        if let Some(session) = Box::pin(self.find_session()).await? {
+            return self.relay_resumable_tcp(&session, socket).await;
+        }
         let request = Request::Tcp {
             service: self.config.service.clone(),
             class: self.config.class,
         };
-        // Boxed so that the task of an idle connection does not keep room for these futures.
         let lease = Box::pin(self.dialer.acquire()).await?;
         let mut stream = Box::pin(Stream::open(&lease.connection, &request)).await?;
-        tcp::relay(
+        let result = tcp::relay(
             socket,
             &mut stream.send,
             &mut stream.receive,
             &self.counters,
         )
-        .await
+        .await;
+        result.inspect_err(|error| self.dialer.check_for_refusal(&lease, error))
     }
 
     fn record_close(&self, client: SocketAddr, result: Result<()>) {
-        self.counters.record_close(&result);
+        self.counters.record_close(result.is_err());
         let service = self.config.service.as_str();
         match result.map_err(Refusal::decode) {
             Ok(()) => {}

@@ -8,6 +8,7 @@ use anyhow::{Result, bail, ensure};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use trenza::Class;
+use trenza::resumable::Hedging;
 
 use super::{
     Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, resolve_paths, select_protocol,
@@ -178,6 +179,7 @@ pub struct ForwardConfig {
     pub deadline_ms: u32,
     /// The most that stalls add to `deadline_ms`.
     pub max_extension_ms: u32,
+    pub hedging: Hedging,
 }
 
 #[derive(Deserialize)]
@@ -189,6 +191,16 @@ struct ForwardTable {
     #[serde(default)]
     class: ClassName,
     deadline_ms: Option<NonZeroU32>,
+    #[serde(default, with = "HedgingName")]
+    hedging: Hedging,
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "Hedging", rename_all = "lowercase")]
+enum HedgingName {
+    Off,
+    Delayed,
+    Permanent,
 }
 
 impl TryFrom<ForwardTable> for ForwardConfig {
@@ -197,6 +209,10 @@ impl TryFrom<ForwardTable> for ForwardConfig {
     fn try_from(table: ForwardTable) -> Result<Self> {
         let keys = "tcp_listen and udp_listen";
         let (protocol, listen) = select_protocol(table.tcp_listen, table.udp_listen, keys)?;
+        ensure!(
+            table.class == ClassName::Realtime || table.hedging != Hedging::Permanent,
+            "hedging = \"permanent\" requires class = \"realtime\""
+        );
         let (deadline_ms, max_extension_ms) = match (table.deadline_ms, protocol) {
             (None, _) => (DEFAULT_DEADLINE_MS, DEFAULT_MAX_EXTENSION_MS),
             (Some(value), Protocol::Udp) => (value.get(), 0),
@@ -209,6 +225,7 @@ impl TryFrom<ForwardTable> for ForwardConfig {
             class: table.class,
             deadline_ms,
             max_extension_ms,
+            hedging: table.hedging,
         })
     }
 }

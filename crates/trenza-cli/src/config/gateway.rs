@@ -9,9 +9,7 @@ use object_store::path::Path as ObjectPath;
 use serde::Deserialize;
 use trenza::ServerLimits;
 
-use super::{
-    Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, resolve_paths, select_protocol,
-};
+use super::{Config, GatewayServiceConfig, TlsFiles, ensure_unique, resolve_paths};
 
 /// A gateway node's configuration.
 #[derive(Debug, Deserialize, PartialEq)]
@@ -34,7 +32,7 @@ pub struct GatewayConfig {
     pub limits: ServerLimits,
     pub tls: TlsFiles,
     #[serde(default)]
-    pub services: Vec<ServiceConfig>,
+    pub services: Vec<GatewayServiceConfig>,
 }
 
 /// The `[limits]` table.
@@ -105,7 +103,7 @@ fn get_default_drain_timeout() -> u32 {
 
 impl Config for GatewayConfig {
     fn resolve(&mut self, directory: &Path) -> Result<()> {
-        let names = self.services.iter().map(|service| &service.name);
+        let names = self.services.iter().map(GatewayServiceConfig::name);
         ensure_unique("services.name", names)?;
         validate_limits(&self.limits)?;
         let store_directory = match &mut self.upload_store {
@@ -150,40 +148,5 @@ impl TryFrom<String> for StoreLocation {
             }
             _ => bail!("{text:?} must be a directory or s3://BUCKET/PREFIX"),
         }
-    }
-}
-
-/// A `[[services]]` table.
-#[derive(Clone, Debug, Deserialize, PartialEq)]
-#[serde(try_from = "ServiceTable")]
-pub struct ServiceConfig {
-    pub name: Name,
-    pub protocol: Protocol,
-    pub address: HostPort,
-    /// Whether the service receives a PROXY protocol v2 header with the vehicle's name.
-    pub proxy_protocol: bool,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ServiceTable {
-    name: Name,
-    tcp: Option<HostPort>,
-    udp: Option<HostPort>,
-    #[serde(default)]
-    proxy_protocol: bool,
-}
-
-impl TryFrom<ServiceTable> for ServiceConfig {
-    type Error = anyhow::Error;
-
-    fn try_from(table: ServiceTable) -> Result<Self> {
-        let (protocol, address) = select_protocol(table.tcp, table.udp, "tcp and udp")?;
-        Ok(Self {
-            name: table.name,
-            protocol,
-            address,
-            proxy_protocol: table.proxy_protocol,
-        })
     }
 }

@@ -21,6 +21,13 @@ upload_store = "uploads"
 name = "monitor"
 tcp = "127.0.0.1:2575"
 "#;
+const CONNECTOR: &str = r#"listen = "127.0.0.1:4434"
+state_directory = "state"
+[[services]]
+name = "monitor"
+tcp = "127.0.0.1:2575"
+"#;
+const TCP_LINE: &str = r#"tcp = "127.0.0.1:2575""#;
 
 fn load_text(directory: &Path, text: &str) -> Result<AnyConfig> {
     let path = directory.join("node.toml");
@@ -70,6 +77,15 @@ fn errors_name_the_file_the_key_and_the_value() {
         (GATEWAY, "\"uploads\"", "\"\"", "upload_store"),
         (AGENT, "\"state\"", "\"\"", "state_directory"),
         (GATEWAY, "127.0.0.1:2575", "127.0.0.1:0", "services[0].tcp"),
+        (GATEWAY, TCP_LINE, "connectors = []", "services[0]"),
+        (GATEWAY, TCP_LINE, "connectors = [\"a\"]", "connectors[0]"),
+        (CONNECTOR, "127.0.0.1:4434", "4434", "listen"),
+        (
+            CONNECTOR,
+            "127.0.0.1:2575",
+            "127.0.0.1:0",
+            "services[0].tcp",
+        ),
     ];
     for (text, original, replacement, key) in cases {
         let error = load_text(directory.path(), &text.replace(original, replacement)).unwrap_err();
@@ -77,6 +93,24 @@ fn errors_name_the_file_the_key_and_the_value() {
         for expected in ["node.toml", key, replacement] {
             assert!(message.contains(expected), "no {expected:?} in {message}");
         }
+    }
+}
+
+#[test]
+fn connectors_exclude_the_keys_of_a_direct_service() {
+    let directory = tempfile::tempdir().unwrap();
+    for (text, other_line, expected) in [
+        (GATEWAY, TCP_LINE, "exactly one of tcp, udp and connectors"),
+        (
+            GATEWAY,
+            "proxy_protocol = true",
+            "belongs in connector.toml",
+        ),
+        (CONNECTOR, "", "only a gateway's services"),
+    ] {
+        let text = text.replace(TCP_LINE, &format!("connectors = [\"a:1\"]\n{other_line}"));
+        let message = format!("{:#}", load_text(directory.path(), &text).unwrap_err());
+        assert!(message.contains(expected), "no {expected:?} in {message}");
     }
 }
 
@@ -143,4 +177,5 @@ fn packaged_examples_are_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("packaging");
     AgentConfig::load(&directory.join("agent.toml")).unwrap();
     GatewayConfig::load(&directory.join("gateway.toml")).unwrap();
+    ConnectorConfig::load(&directory.join("connector.toml")).unwrap();
 }

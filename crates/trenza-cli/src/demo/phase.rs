@@ -22,38 +22,52 @@ pub struct Phase {
     pub description: &'static str,
     /// Wi-Fi, cellular A, cellular B and satellite.
     pub states: [LinkState; 4],
+    /// Whether the first vehicle's gateway gets SIGKILL.
+    pub kills_gateway: bool,
 }
 
-pub const PHASES: [Phase; 6] = [
+pub const PHASES: [Phase; 7] = [
     Phase {
         description: "At the station: all links work",
         states: [Up; 4],
+        kills_gateway: false,
     },
     Phase {
         description: "Driving off: Wi-Fi fails silently",
         states: [Outage, Up, Up, Up],
+        kills_gateway: false,
     },
     Phase {
         description: "Both carriers' NATs change the address and port",
         states: [Outage, Rebound, Rebound, Up],
+        kills_gateway: false,
     },
     Phase {
         description: "Cellular A loses its uplink only",
         states: [Outage, UplinkOutage, Up, Up],
+        kills_gateway: false,
     },
     Phase {
         description: "No cellular coverage: satellite alone, with an RTT of 650 ms",
         states: [Outage, Outage, Outage, Up],
+        kills_gateway: false,
     },
     Phase {
         description: "Cellular coverage returns, at new addresses",
         states: [Outage, Rebound, Rebound, Up],
+        kills_gateway: false,
+    },
+    Phase {
+        description: "The gateway of ambulance-001 is killed",
+        states: [Outage, Up, Up, Up],
+        kills_gateway: true,
     },
 ];
 
 pub const DRAIN: Phase = Phase {
     description: "Back at the station: finishing the transfers",
     states: [Up; 4],
+    kills_gateway: false,
 };
 
 impl Phase {

@@ -1,9 +1,14 @@
 //! One vehicle's traffic and its checks.
 
+use std::time::{Duration, Instant};
+
 use crate::testbed::{Feed, FeedRate, Service, Testbed};
 use anyhow::Result;
 
 use super::uploader::Uploader;
+
+/// Only the monitor is hedged. Video waits until the agent has declared its gateway failed.
+const MAX_MOVE_DURATION: Duration = Duration::from_secs(5);
 
 pub struct Vehicle {
     pub index: usize,
@@ -19,7 +24,7 @@ impl Vehicle {
         let video = testbed.connect(index, Service::Camera)?;
         Ok(Self {
             index,
-            gateway_index: monitor.gateway_index,
+            gateway_index: testbed.find_gateway(index, Service::Monitor)?,
             monitor: Feed::start(&monitor.client, &monitor.server, FeedRate::MONITOR)?,
             video: Feed::start(&video.client, &video.server, FeedRate::VIDEO)?,
             uploader: Uploader::new(index),
@@ -37,11 +42,19 @@ impl Vehicle {
         has_ended(&self.monitor) && has_ended(&self.video) && self.uploader.is_idle()
     }
 
-    pub fn list_failures(&self, testbed: &Testbed) -> Vec<String> {
+    pub fn list_failures(&self, testbed: &Testbed, crash_times: &[Instant]) -> Vec<String> {
         let name = &testbed.agents[self.index].name;
         let mut failures = Vec::new();
-        for (label, feed) in [("monitor", &self.monitor), ("video", &self.video)] {
-            if let Err(error) = testbed.network.check_feed(self.index, &feed.get_report()) {
+        let mut video = self.video.get_report();
+        video.stalls.retain(|stall| {
+            let is_caused_by = |crash: &Instant| {
+                (*crash..*crash + MAX_MOVE_DURATION).contains(&stall.end)
+                    && stall.end - stall.start < MAX_MOVE_DURATION
+            };
+            !crash_times.iter().any(is_caused_by)
+        });
+        for (label, report) in [("monitor", self.monitor.get_report()), ("video", video)] {
+            if let Err(error) = testbed.network.check_feed(self.index, &report) {
                 failures.push(format!("{name} {label}: {error}"));
             }
         }

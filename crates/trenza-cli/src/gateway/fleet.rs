@@ -7,14 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tracing::{info, warn};
 use trenza::{LinkStats, PeerIdentity};
 
 use self::link_activity::LinkActivity;
-use crate::config::Name;
-use crate::protocol::Refusal;
-use crate::relay::udp::QueueBudget;
+use crate::service::Vehicle;
 use crate::status::{
     LinkState, LinkStatus, VehicleLinkStatus, VehicleState, VehicleStatus, sort_worst_first,
 };
@@ -23,32 +21,15 @@ use crate::upload::VEHICLE_BUFFER_BUDGET;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a vehicle without connections stays listed.
 const OFFLINE_RETENTION: Duration = Duration::from_secs(3600);
-/// TCP connections and UDP flows of one vehicle.
-const MAX_SOCKET_COUNT: usize = 8192;
-
-/// Returns the certificate's name if it is safe as a path segment and in a terminal.
-pub fn get_vehicle_name(identity: &PeerIdentity) -> Option<Name> {
-    let name = Name::try_from(identity.name().to_owned()).ok();
-    name.filter(|name| name.as_str().is_ascii() && !name.as_str().starts_with('.'))
-}
 
 /// The limits that all connections of one vehicle share.
-pub struct Vehicle {
-    pub name: String,
+pub struct VehicleLimits {
+    pub vehicle: Arc<Vehicle>,
     pub upload_budget: Semaphore,
-    pub datagram_budget: QueueBudget,
-    sockets: Arc<Semaphore>,
-}
-
-impl Vehicle {
-    pub fn reserve_socket(&self) -> Result<OwnedSemaphorePermit, Refusal> {
-        let permit = Arc::clone(&self.sockets).try_acquire_owned();
-        permit.map_err(|_| Refusal::SocketLimit)
-    }
 }
 
 struct Entry {
-    vehicle: Arc<Vehicle>,
+    limits: Arc<VehicleLimits>,
     connection_count: usize,
     state: VehicleState,
     state_since: Instant,
@@ -65,11 +46,11 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn register_connection(&self, name: &str) -> Arc<Vehicle> {
+    pub fn register_connection(&self, name: &str) -> Arc<VehicleLimits> {
         let mut entries = self.entries.lock().unwrap();
         let entry = (entries.entry(name.to_owned())).or_insert_with(|| Entry::new(name));
         entry.connection_count += 1;
-        Arc::clone(&entry.vehicle)
+        Arc::clone(&entry.limits)
     }
 
     pub fn unregister_connection(&self, name: &str) {
@@ -114,11 +95,9 @@ impl Entry {
     fn new(name: &str) -> Self {
         let now = Instant::now();
         Self {
-            vehicle: Arc::new(Vehicle {
-                name: name.to_owned(),
+            limits: Arc::new(VehicleLimits {
+                vehicle: Vehicle::new(name),
                 upload_budget: Semaphore::new(VEHICLE_BUFFER_BUDGET),
-                datagram_budget: QueueBudget::default(),
-                sockets: Arc::new(Semaphore::new(MAX_SOCKET_COUNT)),
             }),
             connection_count: 0,
             state: VehicleState::Offline,
@@ -132,7 +111,7 @@ impl Entry {
         let links = self.link_activity.update(now, links);
         self.set_state(now, self.classify(&links));
         VehicleStatus {
-            name: self.vehicle.name.clone(),
+            name: self.limits.vehicle.name.clone(),
             state: self.state,
             state_duration_s: (now - self.state_since).as_secs(),
             connection_count: self.connection_count,
@@ -163,7 +142,7 @@ impl Entry {
     }
 
     fn set_state(&mut self, now: Instant, state: VehicleState) {
-        let vehicle = &self.vehicle.name;
+        let vehicle = &self.limits.vehicle.name;
         match (self.state, state) {
             (previous, _) if previous == state => return,
             (_, VehicleState::Stalled) => {

@@ -1,7 +1,7 @@
 //! What a relay needs of a stream, whether it is a QUIC stream or a resumable one.
 
 use anyhow::Result;
-use trenza::{Connection, RecvStream, SendStream};
+use trenza::{Connection, RecvStream, SendStream, resumable};
 
 /// The methods of [`SendStream`] with the same names.
 pub trait ByteSender: Send + Sync {
@@ -71,5 +71,32 @@ impl ByteReceiver for RecvStream {
 
     fn create_pause_guard(&self) -> PauseGuard {
         PauseGuard(Some(self.connection().clone()))
+    }
+}
+
+impl ByteSender for resumable::Sender {
+    async fn write(&mut self, data: &[u8]) -> Result<usize> {
+        Ok(self.write(data).await?)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        Ok(self.finish()?)
+    }
+
+    async fn finished(&self) -> Result<()> {
+        Ok(self.finished().await?)
+    }
+}
+
+impl ByteReceiver for resumable::Receiver {
+    async fn read_with<R: Send>(
+        &mut self,
+        consume: impl FnOnce(&[u8]) -> R + Send,
+    ) -> Result<Option<R>> {
+        Ok(self.read_with(consume).await?)
+    }
+
+    async fn failed(&self) -> anyhow::Error {
+        self.failed().await.into()
     }
 }

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod deadline;
+mod resumable;
 mod socket;
 mod writer;
 
@@ -17,6 +18,7 @@ use trenza::{Connection, ReadExactError, RecvStream, SendStream};
 
 pub use self::backlog::{Backlog, QueueBudget, QueueReceiver, QueueSender};
 use self::deadline::estimate_rtt;
+pub use self::resumable::ResumableFlow;
 pub use self::socket::{DatagramSocket, Peer, create_socket};
 pub use self::writer::DatagramWriter;
 use super::stream::ByteReceiver;

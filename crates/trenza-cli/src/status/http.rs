@@ -68,7 +68,7 @@ pub fn spawn_server(listener: Option<TcpListener>, source: Source) {
 }
 
 async fn serve_page(State(source): State<Source>) -> Response {
-    if let Status::Agent(_) = source.get_status() {
+    if !matches!(source.get_status(), Status::Gateway(_)) {
         return Redirect::temporary("status.json").into_response();
     }
     let policy = [(CONTENT_SECURITY_POLICY, "default-src 'self'")];

@@ -11,8 +11,8 @@ use prometheus_client::registry::Registry;
 use strum::VariantArray;
 
 use super::{
-    AgentStatus, ConnectionState, GatewayStatus, LinkState, Status, Traffic, TransportStatus,
-    UploadStatus, count_vehicles,
+    AgentStatus, ConnectionState, ConnectorStatus, GatewayStatus, LinkState, ResumableStatus,
+    ServiceStatus, Status, Traffic, TransportStatus, UploadStatus, count_vehicles,
 };
 
 type Labels = Vec<(&'static str, String)>;
@@ -67,6 +67,25 @@ const FORWARD: &[Definition<ConnectionState>] = &[
 ];
 
 #[rustfmt::skip]
+const RESUMABLE: &[Definition<ResumableStatus>] = &[
+    ("resumable_streams", Gauge, "Resumable streams", |r| r.stream_count as f64),
+    ("resumable_attachments", Gauge, "Their attachments", |r| r.attachment_count as f64),
+    ("resumable_moves", Counter, "Times that a stream moved to another attachment", |r| r.move_count as f64),
+    ("resumable_hedges", Counter, "Times that a stream began to send through a second gateway", |r| r.hedge_count as f64),
+    ("resumable_hedged_bytes", Counter, "Bytes sent through a second gateway", |r| r.hedged_bytes as f64),
+    ("resumable_duplicate_bytes", Counter, "Bytes received twice and discarded", |r| r.duplicate_bytes as f64),
+];
+
+#[rustfmt::skip]
+const CONNECTOR: &[Definition<ConnectorStatus>] = &[
+    ("connector_gateways", Gauge, "Gateways that are connected", |c| c.gateway_count as f64),
+    ("connector_vehicles", Gauge, "Vehicles that have a stream", |c| c.vehicle_count as f64),
+];
+
+#[rustfmt::skip]
+const CONNECTORS: &[Definition<usize>] = &[("connectors", Gauge, "Addresses of connectors", |n| *n as f64)];
+
+#[rustfmt::skip]
 const SPOOL: &[Definition<super::SpoolStatus>] = &[
     ("spool_pending_files", Gauge, "Files without a receipt", |s| s.pending_count as f64),
     ("spool_pending_bytes", Gauge, "Their size", |s| s.pending_bytes as f64),
@@ -101,6 +120,7 @@ impl Collector for Status {
                 writer.write_gateway(gateway)?;
                 (&gateway.transport, &gateway.uploads)
             }
+            Self::Connector(connector) => return writer.write_connector(connector),
         };
         writer.write_unlabelled(TRANSPORT, transport)?;
         writer.write_unlabelled(UPLOADS, uploads)
@@ -124,6 +144,8 @@ impl MetricWriter<'_> {
             FORWARD,
             states.map(|(labels, f)| (labels, &f.connection.state)),
         )?;
+        let streams = forwards.clone();
+        self.write(RESUMABLE, streams.map(|(labels, f)| (labels, &f.resumable)))?;
         self.write(TRAFFIC, forwards.map(|(labels, f)| (labels, &f.traffic)))?;
         self.write(SPOOL, agent.spool.iter().map(|spool| (Vec::new(), spool)))
     }
@@ -141,7 +163,26 @@ impl MetricWriter<'_> {
         });
         self.write(LINKS, counts)?;
         self.write_unlabelled(STALLS, &gateway.stall_count)?;
-        let services = gateway.services.iter();
+        let counts = ConnectionState::VARIANTS.iter().map(|state| {
+            let connectors = gateway.connectors.iter();
+            (
+                build_label("state", state),
+                connectors.filter(|c| c.state == *state).count(),
+            )
+        });
+        self.write(CONNECTORS, counts)?;
+        self.write_services(&gateway.services)
+    }
+
+    fn write_connector(&mut self, connector: &ConnectorStatus) -> fmt::Result {
+        self.write_unlabelled(CONNECTOR, connector)?;
+        self.write_unlabelled(RESUMABLE, &connector.resumable)?;
+        self.write_unlabelled(TRANSPORT, &connector.transport)?;
+        self.write_services(&connector.services)
+    }
+
+    fn write_services(&mut self, services: &[ServiceStatus]) -> fmt::Result {
+        let services = services.iter();
         self.write(
             TRAFFIC,
             services.map(|s| (build_label("service", &s.name), &s.traffic)),

@@ -6,8 +6,8 @@ use comfy_table::{Table, presets};
 use indicatif::DecimalBytes;
 
 use super::{
-    AgentStatus, ConnectionState, ConnectionStatus, GatewayStatus, LinkState, Status, Traffic,
-    UploadStatus, VehicleLinkStatus, count_vehicles,
+    AgentStatus, ConnectionState, ConnectionStatus, ConnectorStatus, GatewayStatus, LinkState,
+    ServiceStatus, Status, Traffic, UploadStatus, VehicleLinkStatus, count_vehicles,
 };
 
 const TRAFFIC_COLUMNS: &str = "ACTIVE,FAILED,SENT,RECEIVED";
@@ -18,6 +18,7 @@ pub fn format_status(status: &Status) -> String {
     let mut sections = match status {
         Status::Agent(agent) => format_agent(agent),
         Status::Gateway(gateway) => format_gateway(gateway),
+        Status::Connector(connector) => format_connector(connector),
     };
     sections.retain(|section| !section.is_empty());
     sections.join("\n\n")
@@ -48,9 +49,10 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
             forward.service.to_string(),
             format!("{} {}", forward.protocol, forward.listen),
             forward.class.to_string(),
+            forward.session.to_string(),
             format_connection(&forward.connection),
         ];
-        [cells, format_traffic(&forward.traffic)].concat()
+        [&cells[..], &format_traffic(&forward.traffic)].concat()
     });
     let mut uploads = format_uploads(&agent.uploads);
     if let Some(connection) = &agent.upload_connection {
@@ -66,7 +68,7 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
     vec![
         format_table("LINK,STATE,RTT,LOSS,CAPACITY,SENT,RECEIVED,FAILURES", links),
         format_table(
-            &format!("FORWARD,LISTEN,CLASS,STATE,{TRAFFIC_COLUMNS}"),
+            &format!("FORWARD,LISTEN,CLASS,SESSION,STATE,{TRAFFIC_COLUMNS}"),
             forwards,
         ),
         uploads,
@@ -122,20 +124,62 @@ fn format_gateway(gateway: &GatewayStatus) -> Vec<String> {
                 links.join(", "),
             ]
         });
-    let services = gateway.services.iter().map(|service| {
-        let address = format!("{} {}", service.protocol, service.address);
-        [
-            &[service.name.to_string(), address][..],
-            &format_traffic(&service.traffic),
+    let connectors = gateway.connectors.iter().map(|connector| {
+        let error = (connector.last_error.clone())
+            .filter(|_| connector.state == ConnectionState::Connecting);
+        vec![
+            connector.name.clone(),
+            connector
+                .address
+                .map_or("-".into(), |address| address.to_string()),
+            connector.state.to_string(),
+            error.unwrap_or_default(),
         ]
-        .concat()
     });
     vec![
         summary,
         format_table("VEHICLE,STATE,STALLS,RECEIVING,LINKS", vehicles),
-        format_table(&format!("SERVICE,ADDRESS,{TRAFFIC_COLUMNS}"), services),
+        format_services(&gateway.services),
+        format_table("CONNECTOR,ADDRESS,STATE,ERROR", connectors),
         format_uploads(&gateway.uploads),
     ]
+}
+
+fn format_connector(connector: &ConnectorStatus) -> Vec<String> {
+    let ConnectorStatus {
+        listen,
+        gateway_count,
+        vehicle_count,
+        resumable,
+        ..
+    } = connector;
+    vec![
+        format!(
+            "Connector listening on {listen}: {gateway_count} gateways, {vehicle_count} vehicles"
+        ),
+        format_services(&connector.services),
+        format!(
+            "Resumable streams: {} open, {} attachments, {} moves, {} hedges",
+            resumable.stream_count,
+            resumable.attachment_count,
+            resumable.move_count,
+            resumable.hedge_count
+        ),
+    ]
+}
+
+fn format_services(services: &[ServiceStatus]) -> String {
+    let rows = services.iter().map(|service| {
+        let key = service
+            .protocol
+            .map_or("connectors".into(), |protocol| protocol.to_string());
+        let cells = [
+            service.name.to_string(),
+            format!("{key} {}", service.address),
+        ];
+        [&cells[..], &format_traffic(&service.traffic)].concat()
+    });
+    format_table(&format!("SERVICE,ADDRESS,{TRAFFIC_COLUMNS}"), rows)
 }
 
 fn summarize_link(VehicleLinkStatus { link, .. }: &VehicleLinkStatus) -> String {

@@ -1,4 +1,4 @@
-//! A gateway or agent process with its files.
+//! A gateway, connector or agent process with its files.
 
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -53,7 +53,7 @@ impl Drop for Process {
     }
 }
 
-/// A gateway or an agent, which can be stopped and started again.
+/// A gateway, connector or agent, which can be stopped and started again.
 #[derive(Debug)]
 pub struct Node {
     /// The stem of its file names; for an agent, also the vehicle's name.
@@ -107,6 +107,12 @@ impl Node {
             }
         }
         Ok(fs_err::write(&self.config_path, self.config.to_string())?)
+    }
+
+    /// Removes `key` from the configuration file.
+    pub fn remove_config_key(&mut self, key: &str) -> Result<()> {
+        self.config.remove(key);
+        self.merge_config(Table::new())
     }
 
     /// The configuration file.

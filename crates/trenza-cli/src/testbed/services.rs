@@ -47,7 +47,7 @@ pub struct Connection {
     pub client: TcpStream,
     /// The service's socket.
     pub server: TcpStream,
-    /// The gateway that carries the connection.
+    /// The gateway that carries the connection, or in a testbed with connectors, the connector.
     pub gateway_index: usize,
 }
 

@@ -85,6 +85,7 @@ fn the_demo_passes_and_serves_the_fleet_page() {
     );
 
     demo.find_line("DOWN");
+    demo.find_line("is killed");
     demo.find_line("PASS");
     assert!(demo.process.wait_for_exit().unwrap().success());
     demo.assert_clean();

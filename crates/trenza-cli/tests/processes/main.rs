@@ -1,5 +1,6 @@
 //! Tests that run real `trenza` processes.
 
+mod connector;
 mod crash;
 mod demo;
 mod emulate;

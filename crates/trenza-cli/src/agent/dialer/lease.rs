@@ -53,12 +53,6 @@ impl Lease {
         self
     }
 
-    /// Says that the stream loses nothing by moving to the dialer's next connection.
-    #[allow(dead_code, reason = "for resumable streams")]
-    pub fn unpin(&mut self) {
-        self.pin = None;
-    }
-
     pub(super) async fn wait_until_unpinned(&self) {
         let _ = self
             .pin_count

@@ -118,6 +118,11 @@ impl Forward {
         state: &mut FlowState,
         stop: CancellationToken,
     ) -> Result<()> {
+        if let Some(session) = self.find_session().await? {
+            return self
+                .relay_resumable_udp(&session, flow, &mut state.backlog, &stop)
+                .await;
+        }
         let lease = self.dialer.acquire().await?;
         let connection = &lease.connection;
         if state.connection_id.replace(connection.id()) != Some(connection.id()) {
@@ -140,7 +145,9 @@ impl Forward {
         };
         let receive = receive_replies(flow, &mut state.reply_count, connection, &stop_replies);
         tokio::select! {
-            result = futures_util::future::try_join(send, receive) => result.map(drop),
+            result = futures_util::future::try_join(send, receive) => {
+                result.map(drop).inspect_err(|error| self.dialer.check_for_refusal(&lease, error))
+            }
             () = stop_when_replaced => bail!("the gateway did not end the flow within {timeout:?}"),
         }
     }

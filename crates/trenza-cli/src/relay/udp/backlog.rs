@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 use trenza::Connection;
@@ -147,6 +148,15 @@ impl Backlog {
         let delivered_count = next_index.saturating_sub(self.first_index);
         self.remove_oldest(delivered_count.min(self.count_sent() as u64) as usize);
         self.first_index = next_index;
+    }
+
+    /// Hands over the payloads with their arrival times, present and future, to a sender with a
+    /// backlog of its own.
+    pub fn drain(&mut self) -> impl Stream<Item = (Vec<u8>, Instant)> {
+        self.written_count = 0;
+        let queued = stream::poll_fn(|context| self.queue.poll_recv(context));
+        let datagrams = stream::iter(self.datagrams.drain(..)).chain(queued);
+        datagrams.map(|datagram| (datagram.payload, datagram.arrival))
     }
 
     fn count_sent(&self) -> usize {

@@ -21,6 +21,7 @@ impl StatusSource for FixedFleet {
             vehicles: Arc::clone(&self.0),
             stall_count: 0,
             services: Vec::new(),
+            connectors: Vec::new(),
             uploads: Default::default(),
             transport: Default::default(),
         })

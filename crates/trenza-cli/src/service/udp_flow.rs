@@ -1,4 +1,4 @@
-//! The gateway's end of a UDP flow, which outlives the streams that carry it.
+//! The service's end of a UDP flow, which outlives the plain streams that carry it.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use trenza::{Connection, RecvStream, SendStream, StreamId};
 
-use super::fleet::Vehicle;
+use super::Vehicle;
 use crate::protocol::{Stream, UdpRequest};
 use crate::relay::TrafficCounters;
 use crate::relay::udp::{self, Backlog, DatagramSocket, DeadlineExceeded, Flow};
@@ -75,11 +75,12 @@ impl UdpFlow {
     }
 
     /// Relays the directions that `request` names on `stream`, and puts `prefix` before each payload
-    /// for the service.
+    /// for the service. `id` is the stream's ID on the vehicle's connection.
     pub async fn relay(
         self: &Arc<Self>,
         request: &UdpRequest,
         prefix: &[u8],
+        id: StreamId,
         stream: &mut Stream,
     ) -> Result<()> {
         let flow = Flow {
@@ -90,7 +91,7 @@ impl UdpFlow {
             counters: &self.counters,
             is_active: AtomicBool::new(false),
         };
-        let (id, stop) = (stream.send.id(), CancellationToken::new());
+        let stop = CancellationToken::new();
         let receive = async {
             if request.carries_uplink() {
                 let task = self.deliver_datagrams(&flow, &mut stream.receive);

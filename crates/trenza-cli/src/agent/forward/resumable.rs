@@ -1,0 +1,149 @@
+//! A forward's use of resumable streams, which it has if the gateway reaches its service through a
+//! connector.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{FutureExt, StreamExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use trenza::resumable::{
+    Client, ClientConfig, Expiry, Receiver, Sender, Session, SessionError, StreamKind,
+};
+
+use super::Forward;
+use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer};
+use crate::config::ForwardConfig;
+use crate::connector::protocol::InstanceId;
+use crate::protocol::{Refusal, Request, encode_message};
+use crate::relay::tcp;
+use crate::relay::udp::{Backlog, DatagramWriter, Flow, ResumableFlow};
+use crate::status::SessionState;
+
+const SHUTDOWN_REASON: &str = "the agent is stopping";
+
+/// Starts asking each of the dialer's gateways for a session with the forward's service.
+pub fn create_client(config: &ForwardConfig, dialer: &Arc<Dialer>) -> Result<Client> {
+    let mut client_config = ClientConfig::new(config.class.into());
+    client_config.hedging = config.hedging;
+    client_config.session_prefix = encode_message(&Request::Session {
+        service: config.service.clone(),
+        class: config.class,
+    })?
+    .into();
+    // The connector's credentials can change while the connection to the gateway lasts.
+    client_config.retried_codes = vec![Refusal::Unauthorized as u64];
+    Ok(dialer.create_resumable_client(client_config))
+}
+
+impl Forward {
+    /// Resets the resumable streams, and waits until the connectors know it. The close of the
+    /// connections alone would leave them waiting for another attachment.
+    pub async fn stop(&self) {
+        self.shutdown.cancel();
+        self.client.wait_until_idle().await;
+    }
+
+    pub(super) fn get_session_state(&self) -> SessionState {
+        match self.client.session().now_or_never() {
+            None => SessionState::Pending,
+            Some(Ok(_)) => SessionState::Resumable,
+            Some(Err(_)) => SessionState::Plain,
+        }
+    }
+
+    pub(super) async fn relay_resumable_tcp(
+        &self,
+        session: &Session,
+        socket: TcpStream,
+    ) -> Result<()> {
+        let (mut sender, mut receiver) = self.open_resumable_stream(session, StreamKind::Bytes)?;
+        tokio::select! {
+            biased;
+            result = tcp::relay(socket, &mut sender, &mut receiver, &self.counters) => result,
+            () = self.shutdown.cancelled() => bail!(SHUTDOWN_REASON),
+        }
+    }
+
+    /// The session for a new stream, or `None` if the gateway offers only plain streams.
+    pub(super) async fn find_session(&self) -> Result<Option<Session>> {
+        match timeout(ACQUIRE_TIMEOUT, self.client.session()).await {
+            Ok(Err(SessionError::Refused(_))) => Ok(None),
+            Ok(result) => Ok(Some(result?)),
+            Err(_) => match self.dialer.get_status().gateway {
+                Some(gateway) => {
+                    bail!("no connector answered through {gateway} within {ACQUIRE_TIMEOUT:?}")
+                }
+                None => Err(self.dialer.describe_timeout()),
+            },
+        }
+    }
+
+    fn open_resumable_stream(
+        &self,
+        session: &Session,
+        kind: StreamKind,
+    ) -> Result<(Sender, Receiver)> {
+        ensure!(!self.shutdown.is_cancelled(), SHUTDOWN_REASON);
+        let instance = session
+            .label()
+            .try_into()
+            .context("the session's label is no instance ID")?;
+        let prefix = encode_message(&Request::Attach {
+            service: self.config.service.clone(),
+            class: self.config.class,
+            instance: InstanceId(instance),
+        })?;
+        Ok(session.open_stream(prefix.into(), kind))
+    }
+
+    /// Carries a UDP flow until `stop` is cancelled.
+    pub(super) async fn relay_resumable_udp(
+        &self,
+        session: &Session,
+        flow: &Flow<'_>,
+        backlog: &mut Backlog,
+        stop: &CancellationToken,
+    ) -> Result<()> {
+        let expiry = Expiry {
+            deadline: Duration::from_millis(self.config.deadline_ms.into()),
+            max_extension: Duration::from_millis(self.config.max_extension_ms.into()),
+        };
+        let (mut sender, mut receiver) =
+            self.open_resumable_stream(session, StreamKind::Datagrams(expiry))?;
+        self.counters.record_dropped_datagrams(backlog.drop_sent());
+        let max_age = backlog.get_max_age();
+        let writer = DatagramWriter::new(
+            flow.socket,
+            flow.peer,
+            &[],
+            self.config.class,
+            &self.counters,
+        );
+        let flow = ResumableFlow {
+            sender: &sender,
+            counters: &self.counters,
+            is_active: &flow.is_active,
+        };
+        // Datagrams may have expired while the flow waited for its session.
+        let datagrams = backlog.drain().skip_while(|(_, arrival)| {
+            let is_late = arrival.elapsed() > expiry.deadline;
+            self.counters.record_dropped_datagrams(is_late.into());
+            ready(is_late)
+        });
+        tokio::select! {
+            result = flow.relay(datagrams, &mut receiver, writer) => result?,
+            () = stop.cancelled() => {}
+            () = self.shutdown.cancelled() => bail!(SHUTDOWN_REASON),
+        }
+        sender.finish()?;
+        // A new datagram of this source starts another flow, which must not wait for this one's end.
+        tokio::spawn(timeout(max_age, async move {
+            while let Ok(Some(_)) = receiver.read_datagram().await {}
+        }));
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! `connector.toml`.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU8;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+
+use super::{Config, ServiceConfig, TlsFiles, ensure_unique, resolve_paths};
+
+/// The names of all services must fit in one message to a gateway.
+const MAX_SERVICE_COUNT: usize = 1024;
+
+/// A connector's configuration.
+#[derive(Debug, Deserialize, PartialEq)]
+#[serde(deny_unknown_fields)]
+pub struct ConnectorConfig {
+    pub listen: SocketAddr,
+    pub state_directory: PathBuf,
+    pub workers: Option<NonZeroU8>,
+    pub metrics_listen: Option<SocketAddr>,
+    pub qlog_directory: Option<PathBuf>,
+    pub tls: TlsFiles,
+    pub services: Vec<ServiceConfig>,
+}
+
+impl Config for ConnectorConfig {
+    fn resolve(&mut self, directory: &Path) -> Result<()> {
+        ensure!(
+            (1..=MAX_SERVICE_COUNT).contains(&self.services.len()),
+            "key services: there are {} services, expected 1 to {MAX_SERVICE_COUNT}",
+            self.services.len()
+        );
+        ensure_unique(
+            "services.name",
+            self.services.iter().map(|service| &service.name),
+        )?;
+        resolve_paths(
+            directory,
+            [
+                ("state_directory", Some(&mut self.state_directory)),
+                ("qlog_directory", self.qlog_directory.as_mut()),
+            ],
+        )?;
+        self.tls.resolve(directory)
+    }
+}

@@ -1,0 +1,117 @@
+//! The `[[services]]` tables of `gateway.toml` and `connector.toml`.
+
+use std::net::IpAddr;
+
+use anyhow::{Result, bail, ensure};
+use serde::Deserialize;
+
+use super::{HostPort, Name, Protocol, ensure_unique, select_protocol};
+
+/// A service to which this process connects itself.
+#[derive(Clone, Debug, Deserialize, PartialEq)]
+#[serde(try_from = "ServiceTable")]
+pub struct ServiceConfig {
+    pub name: Name,
+    pub protocol: Protocol,
+    pub address: HostPort,
+    /// Whether the service receives a PROXY protocol v2 header with the vehicle's name.
+    pub proxy_protocol: bool,
+    /// The local addresses from which to connect. Each has its own range of ports.
+    pub source_addresses: Vec<IpAddr>,
+}
+
+/// A service that a gateway reaches through connectors.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ConnectorServiceConfig {
+    pub name: Name,
+    pub connectors: Vec<HostPort>,
+}
+
+/// A service of a gateway.
+#[derive(Clone, Debug, Deserialize, PartialEq)]
+#[serde(try_from = "ServiceTable")]
+pub enum GatewayServiceConfig {
+    Direct(ServiceConfig),
+    BehindConnectors(ConnectorServiceConfig),
+}
+
+impl GatewayServiceConfig {
+    pub fn name(&self) -> &Name {
+        match self {
+            Self::Direct(config) => &config.name,
+            Self::BehindConnectors(config) => &config.name,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ServiceTable {
+    name: Name,
+    tcp: Option<HostPort>,
+    udp: Option<HostPort>,
+    connectors: Option<Vec<HostPort>>,
+    #[serde(default)]
+    proxy_protocol: bool,
+    #[serde(default)]
+    source_addresses: Vec<IpAddr>,
+}
+
+impl ServiceTable {
+    /// `address_keys` names the alternative keys in an error.
+    fn into_direct(self, address_keys: &str) -> Result<ServiceConfig> {
+        let (protocol, address) = select_protocol(self.tcp, self.udp, address_keys)?;
+        Ok(ServiceConfig {
+            name: self.name,
+            protocol,
+            address,
+            proxy_protocol: self.proxy_protocol,
+            source_addresses: self.source_addresses,
+        })
+    }
+}
+
+impl TryFrom<ServiceTable> for ServiceConfig {
+    type Error = anyhow::Error;
+
+    fn try_from(table: ServiceTable) -> Result<Self> {
+        ensure!(
+            table.connectors.is_none(),
+            "service \"{}\" has the key connectors, which only a gateway's services may have",
+            table.name
+        );
+        table.into_direct("tcp and udp")
+    }
+}
+
+impl TryFrom<ServiceTable> for GatewayServiceConfig {
+    type Error = anyhow::Error;
+
+    fn try_from(table: ServiceTable) -> Result<Self> {
+        let address_keys = "tcp, udp and connectors";
+        let Some(connectors) = table.connectors else {
+            return table.into_direct(address_keys).map(Self::Direct);
+        };
+        if table.tcp.is_some() || table.udp.is_some() {
+            bail!("exactly one of {address_keys} must be set");
+        }
+        ensure!(
+            !connectors.is_empty(),
+            "connectors = [] must name at least one connector"
+        );
+        ensure_unique("connectors", &connectors)?;
+        ensure!(
+            !table.proxy_protocol,
+            "with connectors, proxy_protocol = true belongs in connector.toml"
+        );
+        ensure!(
+            table.source_addresses.is_empty(),
+            "with connectors, source_addresses belongs in connector.toml"
+        );
+        let name = table.name;
+        Ok(Self::BehindConnectors(ConnectorServiceConfig {
+            name,
+            connectors,
+        }))
+    }
+}

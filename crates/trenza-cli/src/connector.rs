@@ -1,0 +1,133 @@
+//! `trenza connector`: holds a service's connections on its host, so that they outlive any gateway.
+
+mod authorization;
+mod connection;
+pub mod protocol;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use tokio::net::UnixStream;
+use tokio_util::task::TaskTracker;
+use tracing::info;
+use trenza::proto::tls::{PeerRoles, PeerVerifier};
+use trenza::resumable::{Acceptor, AcceptorConfig};
+use trenza::{Endpoint, EndpointError, ServerConfig};
+
+use self::authorization::Authorizer;
+use self::protocol::{CLOSE_CODE_STOPPING, InstanceId, adapt_transport};
+use crate::check::warn_about_credentials;
+use crate::config::{Config, ConnectorConfig, Role};
+use crate::control::{ControlHandler, ControlListener};
+use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
+use crate::service::Services;
+use crate::status::{ConnectorStatus, Status, StatusSource, http};
+use crate::upload::Manifest;
+
+/// The default number of workers, at most. The host's other cores are the service's.
+const MAX_DEFAULT_WORKER_COUNT: usize = 4;
+
+/// What all connections of a connector share.
+struct Shared {
+    instance: InstanceId,
+    services: Arc<Services>,
+    acceptor: Acceptor,
+    authorizer: Arc<Authorizer>,
+    /// Holds a token for each gateway that watches the announcements.
+    gateways: TaskTracker,
+}
+
+struct Connector {
+    listen: SocketAddr,
+    metrics_listen: Option<SocketAddr>,
+    endpoint: Endpoint,
+    shared: Arc<Shared>,
+}
+
+/// Runs the connector until SIGTERM or SIGINT.
+pub async fn run(arguments: &DaemonArguments) -> Result<()> {
+    let path = &arguments.file.config;
+    let mut config = ConnectorConfig::load(path)?;
+    arguments.prepare_process()?;
+    let mut signals = Signals::register()?;
+    let control = ControlListener::bind(&config.state_directory)?;
+    let http_listener = http::bind_listener(&mut config.metrics_listen)?;
+    let verifier = PeerVerifier::new(&config.tls.to_credential_files().load()?);
+    let shared = Arc::new(Shared {
+        instance: InstanceId(rand::random()),
+        services: Arc::default(),
+        acceptor: Acceptor::new(AcceptorConfig::default()),
+        authorizer: Authorizer::new(verifier.map_err(EndpointError::Credentials)?),
+        gateways: TaskTracker::new(),
+    });
+    shared.services.replace(&config.services);
+    let handler_shared = Arc::clone(&shared);
+    let endpoint = Endpoint::server_with_handler(
+        build_server_config(&config, arguments.key_log)?,
+        move |connection| connection::serve(Arc::clone(&handler_shared), connection),
+    )?;
+    warn_about_credentials(&config.tls, Role::Connector);
+    tokio::spawn(Arc::clone(&shared.authorizer).run(endpoint.watch_verifier()));
+    let connector = Arc::new(Connector {
+        listen: endpoint.local_address().unwrap_or(config.listen),
+        metrics_listen: config.metrics_listen,
+        endpoint: endpoint.clone(),
+        shared: Arc::clone(&shared),
+    });
+    info!(listen = %connector.listen, "connector started");
+    http::spawn_server(http_listener, connector.clone());
+    tokio::spawn(control.serve(connector));
+    notify_readiness()?;
+
+    let reload = || {
+        endpoint.reload_credentials()?;
+        shared
+            .services
+            .replace(&ConnectorConfig::load(path)?.services);
+        Ok(())
+    };
+    tokio::select! {
+        () = signals.wait_for_termination(reload) => {}
+        // The handler takes every connection, so this returns only if a worker has failed.
+        _ = endpoint.accept() => bail!("a worker thread has stopped"),
+    }
+    info!("connector stopping");
+    endpoint
+        .shutdown(CLOSE_CODE_STOPPING, "the connector is stopping")
+        .await;
+    Ok(())
+}
+
+fn build_server_config(config: &ConnectorConfig, key_log: bool) -> Result<ServerConfig> {
+    let defaults = ServerConfig::new(config.listen, config.tls.to_credential_files());
+    let default_worker_count = defaults.worker_count.min(MAX_DEFAULT_WORKER_COUNT);
+    Ok(ServerConfig {
+        roles: PeerRoles::GatewayToConnector,
+        state_directory: Some(config.state_directory.clone()),
+        worker_count: (config.workers).map_or(default_worker_count, |count| count.get().into()),
+        transport: adapt_transport(build_transport_config(config.qlog_directory.as_deref())?),
+        key_log,
+        ..defaults
+    })
+}
+
+impl StatusSource for Connector {
+    fn get_status(&self) -> Status {
+        Status::Connector(ConnectorStatus {
+            listen: self.listen,
+            metrics_listen: self.metrics_listen,
+            gateway_count: self.shared.gateways.len(),
+            vehicle_count: self.shared.authorizer.count_vehicles(),
+            services: self.shared.services.get_status(),
+            resumable: self.shared.acceptor.stats().into(),
+            transport: self.endpoint.stats().into(),
+        })
+    }
+}
+
+impl ControlHandler for Connector {
+    async fn handle_upload(&self, _: Manifest, _: UnixStream) -> Result<()> {
+        bail!("uploads go through an agent, and this process is a connector")
+    }
+}

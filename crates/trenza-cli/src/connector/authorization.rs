@@ -1,0 +1,208 @@
+//! Verifies the vehicles' chains that gateways pass on, and ends the streams of revoked vehicles.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustls::pki_types::{CertificateDer, UnixTime};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tracing::warn;
+use trenza::PeerIdentity;
+use trenza::proto::tls::PeerVerifier;
+use trenza::resumable::SessionId;
+
+use crate::config::Name;
+use crate::protocol::Refusal;
+use crate::relay::poll_budget::PollBudget;
+use crate::service::Vehicle;
+
+/// How often expired certificates are noticed, and unused entries removed.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+type Chain = Vec<CertificateDer<'static>>;
+
+pub struct Authorizer(Mutex<State>);
+
+struct State {
+    verifier: PeerVerifier,
+    credentials: HashMap<Chain, Arc<Credential>>,
+    accounts: HashMap<Name, Arc<Account>>,
+}
+
+/// A vehicle's verified chain.
+pub struct Credential {
+    identity: PeerIdentity,
+    is_valid: AtomicBool,
+    account: Arc<Account>,
+}
+
+/// What the credentials with one name share.
+struct Account {
+    vehicle: Arc<Vehicle>,
+    grants: Mutex<Vec<Weak<Grant>>>,
+}
+
+/// The permission of one session's streams. It lasts while any credential that the session has used
+/// is valid, so the streams outlive a certificate that was renewed and then revoked.
+pub struct Grant {
+    /// `None` for the plain streams of one credential.
+    session: Option<SessionId>,
+    credentials: Mutex<Vec<Arc<Credential>>>,
+    revocation: CancellationToken,
+    pub poll_budget: PollBudget,
+}
+
+impl Authorizer {
+    pub fn new(verifier: PeerVerifier) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(State {
+            verifier,
+            credentials: HashMap::new(),
+            accounts: HashMap::new(),
+        })))
+    }
+
+    /// Verifies `chain`, unless that has been done since the credentials last changed.
+    pub fn verify_chain(&self, chain: Chain) -> Result<Arc<Credential>> {
+        let mut state = self.0.lock().unwrap();
+        if let Some(credential) = state.credentials.get(&chain) {
+            return Ok(Arc::clone(credential));
+        }
+        let identity = PeerIdentity::new(chain.clone());
+        let name = Name::from_vehicle(&identity).context(Refusal::Unauthorized)?;
+        (state.verifier.verify_vehicle(&chain, UnixTime::now()))
+            .with_context(|| format!("vehicle {name}"))
+            .context(Refusal::Unauthorized)?;
+        let account = state.accounts.entry(name).or_insert_with_key(|name| {
+            Arc::new(Account {
+                vehicle: Vehicle::new(name.as_str()),
+                grants: Mutex::default(),
+            })
+        });
+        let credential = Arc::new(Credential {
+            identity,
+            is_valid: AtomicBool::new(true),
+            account: Arc::clone(account),
+        });
+        state.credentials.insert(chain, Arc::clone(&credential));
+        Ok(credential)
+    }
+
+    /// The vehicles that have a stream.
+    pub fn count_vehicles(&self) -> usize {
+        self.0.lock().unwrap().accounts.len()
+    }
+
+    /// Applies each new verifier, and the passage of time, to the credentials in use.
+    pub async fn run(self: Arc<Self>, mut verifiers: watch::Receiver<PeerVerifier>) {
+        verifiers.mark_changed();
+        loop {
+            let verifier = tokio::select! {
+                Ok(()) = verifiers.changed() => Some(verifiers.borrow_and_update().clone()),
+                () = tokio::time::sleep(CHECK_INTERVAL) => None,
+            };
+            let authorizer = Arc::clone(&self);
+            // Verifying a fleet's chains takes half a second.
+            let _ =
+                tokio::task::spawn_blocking(move || authorizer.check_credentials(verifier)).await;
+        }
+    }
+
+    fn check_credentials(&self, new_verifier: Option<PeerVerifier>) {
+        let has_changed = new_verifier.is_some();
+        let (verifier, credentials) = {
+            let mut state = self.0.lock().unwrap();
+            if let Some(verifier) = new_verifier {
+                state.verifier = verifier;
+            }
+            state
+                .credentials
+                .retain(|_, credential| Arc::strong_count(credential) > 1);
+            state
+                .accounts
+                .retain(|_, account| Arc::strong_count(account) > 1);
+            (
+                state.verifier.clone(),
+                Vec::from_iter(state.credentials.values().cloned()),
+            )
+        };
+        let now = UnixTime::now();
+        for credential in credentials {
+            let identity = &credential.identity;
+            if (has_changed || now > identity.not_after)
+                && let Err(error) = verifier.verify_vehicle(&identity.certificates, now)
+            {
+                warn!(vehicle = identity.name(), %error, "a vehicle's certificate is no longer valid");
+                self.0
+                    .lock()
+                    .unwrap()
+                    .credentials
+                    .remove(&identity.certificates);
+                credential.invalidate();
+            }
+        }
+    }
+}
+
+impl Credential {
+    pub fn vehicle(&self) -> &Arc<Vehicle> {
+        &self.account.vehicle
+    }
+
+    /// Adds this credential to the grant of `session`.
+    pub fn authorize_session(self: &Arc<Self>, session: Option<SessionId>) -> Arc<Grant> {
+        let mut grants = self.account.grants.lock().unwrap();
+        grants.retain(|grant| grant.strong_count() > 0);
+        let existing = (grants.iter().filter_map(Weak::upgrade)).find(|grant| {
+            grant.session == session && (session.is_some() || grant.has_credential(self))
+        });
+        let grant = existing.unwrap_or_else(|| {
+            let grant = Arc::new(Grant {
+                session,
+                credentials: Mutex::default(),
+                revocation: CancellationToken::new(),
+                poll_budget: PollBudget::default(),
+            });
+            grants.push(Arc::downgrade(&grant));
+            grant
+        });
+        if !grant.has_credential(self) {
+            grant.credentials.lock().unwrap().push(Arc::clone(self));
+            // The credential may have been invalidated since it was verified.
+            grant.remove_invalid_credentials();
+        }
+        grant
+    }
+
+    fn invalidate(&self) {
+        let grants = self.account.grants.lock().unwrap();
+        self.is_valid.store(false, Relaxed);
+        for grant in grants.iter().filter_map(Weak::upgrade) {
+            grant.remove_invalid_credentials();
+        }
+    }
+}
+
+impl Grant {
+    pub async fn wait_for_revocation(&self) -> anyhow::Error {
+        self.revocation.cancelled().await;
+        Refusal::Unauthorized.into()
+    }
+
+    fn has_credential(&self, credential: &Arc<Credential>) -> bool {
+        let credentials = self.credentials.lock().unwrap();
+        credentials
+            .iter()
+            .any(|other| Arc::ptr_eq(other, credential))
+    }
+
+    fn remove_invalid_credentials(&self) {
+        let mut credentials = self.credentials.lock().unwrap();
+        credentials.retain(|credential| credential.is_valid.load(Relaxed));
+        if credentials.is_empty() {
+            self.revocation.cancel();
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Serves the streams of one gateway connection.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream};
+use tokio::time::Instant;
+use tracing::{debug, warn};
+use trenza::Connection;
+use trenza::resumable::{Accepted, Receiver, Sender, StreamKind};
+
+use super::Shared;
+use super::authorization::{Credential, Grant};
+use super::protocol::{Announcement, GatewayRequest, MAX_MESSAGE_LENGTH, RelayHeader};
+use crate::config::{ClassName, Name, Protocol};
+use crate::protocol::{Refusal, Request, Stream, read_message, write_message};
+use crate::relay::udp::{DatagramWriter, ResumableFlow};
+use crate::service::{Origin, PlainStreams, Service};
+
+/// How often the availability of the services is compared with the latest announcement.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Serves `connection` until it closes.
+pub async fn serve(shared: Arc<Shared>, connection: Connection) {
+    let plain_streams = Arc::new(PlainStreams::new(&connection, &shared.services));
+    while let Ok((send, receive)) = connection.accept_bi().await {
+        let (shared, plain_streams) = (Arc::clone(&shared), Arc::clone(&plain_streams));
+        tokio::spawn(async move {
+            if let Err(error) = serve_stream(shared, &plain_streams, Stream { send, receive }).await
+            {
+                log_error(&error);
+            }
+        });
+        tokio::task::consume_budget().await;
+    }
+}
+
+async fn serve_stream(
+    shared: Arc<Shared>,
+    plain_streams: &PlainStreams,
+    mut stream: Stream,
+) -> Result<()> {
+    let RelayHeader {
+        certificates,
+        address,
+        id,
+        request,
+    } = match read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await? {
+        GatewayRequest::Watch => return announce_services(&shared, &mut stream).await,
+        GatewayRequest::Relay(header) => header,
+    };
+    let chain = certificates
+        .into_iter()
+        .map(|certificate| certificate.0.into());
+    let credential = shared.authorizer.verify_chain(chain.collect());
+    let credential = credential.inspect_err(|_| stream.refuse(Refusal::Unauthorized))?;
+    let origin = Origin {
+        vehicle: Arc::clone(credential.vehicle()),
+        address,
+    };
+    let (service, class) = request
+        .get_target()
+        .context("the request names no service")?;
+    stream.send.set_class(class.into());
+    if request.is_resumable() {
+        let request = ResumableRequest {
+            shared,
+            service: service.clone(),
+            class,
+            origin,
+        };
+        return request.accept_pipe(&credential, stream).await;
+    }
+    let grant = credential.authorize_session(None);
+    let serve = async {
+        match &request {
+            Request::Udp(request) => {
+                plain_streams
+                    .serve_udp(request, &origin, id, &mut stream)
+                    .await
+            }
+            _ => plain_streams.serve_tcp(service, &origin, &mut stream).await,
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        error = grant.wait_for_revocation() => Err(error),
+        result = Box::pin(serve) => result,
+    };
+    if let Some(refusal) = find_refusal(&result) {
+        stream.refuse(refusal);
+    }
+    result.with_context(|| format!("vehicle {}", origin.vehicle.name))
+}
+
+async fn announce_services(shared: &Shared, stream: &mut Stream) -> Result<()> {
+    let _token = shared.gateways.token();
+    let mut previous = None;
+    loop {
+        let announcement = Announcement {
+            instance: shared.instance,
+            available_services: shared.services.list_available(),
+        };
+        if previous.as_ref() != Some(&announcement) {
+            write_message(&mut stream.send, previous.insert(announcement)).await?;
+        }
+        tokio::select! {
+            result = stream.send.finished() => return Ok(result?),
+            () = tokio::time::sleep(ANNOUNCEMENT_INTERVAL) => {}
+        }
+    }
+}
+
+/// A session request or an attachment.
+struct ResumableRequest {
+    shared: Arc<Shared>,
+    service: Name,
+    class: ClassName,
+    origin: Origin,
+}
+
+impl ResumableRequest {
+    async fn accept_pipe(self, credential: &Arc<Credential>, stream: Stream) -> Result<()> {
+        let (owner, label) = (&self.origin.vehicle.name, &self.shared.instance.0);
+        match self
+            .shared
+            .acceptor
+            .accept(owner, label, stream.send, stream.receive)
+            .await?
+        {
+            Accepted::Session => {}
+            Accepted::Attachment { id } => drop(credential.authorize_session(Some(id.session))),
+            Accepted::Stream {
+                id,
+                kind,
+                sender,
+                receiver,
+            } => {
+                let grant = credential.authorize_session(Some(id.session));
+                // A task of its own is smaller than the one that has read the header.
+                let task = self.serve_stream(Arc::clone(&grant), kind, sender, receiver);
+                tokio::spawn(grant.poll_budget.limit_future(task));
+            }
+        }
+        Ok(())
+    }
+
+    async fn serve_stream(
+        self,
+        grant: Arc<Grant>,
+        kind: StreamKind,
+        mut sender: Sender,
+        mut receiver: Receiver,
+    ) {
+        let result = tokio::select! {
+            biased;
+            error = grant.wait_for_revocation() => Err(error),
+            result = self.relay_stream(kind, &mut sender, &mut receiver) => result,
+        };
+        if let Some(refusal) = find_refusal(&result) {
+            sender.reset(refusal as u64);
+        }
+        if let Err(error) = result {
+            log_error(&error.context(format!("vehicle {}", self.origin.vehicle.name)));
+        }
+    }
+
+    async fn relay_stream(
+        &self,
+        kind: StreamKind,
+        sender: &mut Sender,
+        receiver: &mut Receiver,
+    ) -> Result<()> {
+        let find_service = |protocol| self.shared.services.find(&self.service, protocol);
+        match kind {
+            StreamKind::Bytes => {
+                find_service(Protocol::Tcp)?
+                    .relay_tcp(&self.origin, sender, receiver)
+                    .await
+            }
+            // Boxed to keep the task of a TCP connection small.
+            StreamKind::Datagrams(_) => {
+                Box::pin(self.relay_udp(&*find_service(Protocol::Udp)?, sender, receiver)).await
+            }
+            StreamKind::Distributed => bail!(Refusal::InvalidRequest),
+        }
+    }
+
+    async fn relay_udp(
+        &self,
+        service: &Service,
+        sender: &mut Sender,
+        receiver: &mut Receiver,
+    ) -> Result<()> {
+        let _permit = self.origin.vehicle.reserve_socket()?;
+        let record = service.counters.start_record();
+        let socket = service.connect_udp().await?;
+        let prefix = service.build_proxy_header(&self.origin, socket.peer_addr()?)?;
+        let writer = DatagramWriter::new(&socket, None, &prefix, self.class, &service.counters);
+        let flow = ResumableFlow {
+            sender,
+            counters: &service.counters,
+            is_active: &AtomicBool::default(),
+        };
+        let replies =
+            stream::repeat(()).then(|()| async { (socket.receive().await.0, Instant::now()) });
+        flow.relay(replies, receiver, writer).await?;
+        record.finish(sender.finish().map_err(Into::into))
+    }
+}
+
+fn find_refusal(result: &Result<()>) -> Option<Refusal> {
+    result.as_ref().err()?.downcast_ref().copied()
+}
+
+fn log_error(error: &anyhow::Error) {
+    match error.is::<Refusal>() {
+        true => warn!(error = format!("{error:#}"), "stream refused"),
+        false => debug!(error = format!("{error:#}"), "stream aborted"),
+    }
+}

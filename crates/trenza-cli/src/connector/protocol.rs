@@ -1,0 +1,70 @@
+//! What a gateway and a connector say to each other (docs/connector.md).
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trenza::TransportConfig;
+
+use crate::config::Name;
+use crate::protocol::Request;
+use crate::service::VehicleStreamId;
+
+/// Holds the longest certificate chain that TLS accepts, in hexadecimal.
+pub const MAX_MESSAGE_LENGTH: u32 = 256 << 10;
+/// The application error code with which a stopping connector closes its connections.
+pub const CLOSE_CODE_STOPPING: u64 = 1;
+
+/// The network between the two has no coverage gaps to wait out.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// What a gateway buffers for a stream whose vehicle is slow. It allows 1 Gbit/s at 2 ms RTT.
+const STREAM_WINDOW: u64 = 256 << 10;
+const MAX_STREAM_COUNT: u64 = 1 << 20;
+
+/// Adapts `transport` to connections that carry the streams of many vehicles.
+pub fn adapt_transport(transport: TransportConfig) -> TransportConfig {
+    TransportConfig {
+        idle_timeout: IDLE_TIMEOUT,
+        initial_stream_receive_window: STREAM_WINDOW,
+        max_stream_receive_window: STREAM_WINDOW,
+        // Paused streams must never use up the window that other vehicles need.
+        max_connection_receive_window: STREAM_WINDOW * MAX_STREAM_COUNT,
+        max_bidirectional_streams: MAX_STREAM_COUNT,
+        ..transport
+    }
+}
+
+/// A random value that identifies one connector process, whatever address it is reached at.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct InstanceId(#[serde(with = "hex")] pub [u8; 8]);
+
+/// The first message of a bidirectional stream, which the gateway opens.
+#[derive(Debug, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case", tag = "type")]
+pub enum GatewayRequest {
+    /// The connector answers with an [`Announcement`], and with another at each change.
+    Watch,
+    /// The rest of the stream is that of a vehicle's stream.
+    Relay(RelayHeader),
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct RelayHeader {
+    /// The chain with which the vehicle has authenticated to the gateway.
+    pub certificates: Vec<Certificate>,
+    /// The public address of one of the vehicle's links.
+    pub address: SocketAddr,
+    pub id: VehicleStreamId,
+    pub request: Request,
+}
+
+/// A certificate in DER format.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Certificate(#[serde(with = "hex")] pub Vec<u8>);
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Announcement {
+    pub instance: InstanceId,
+    /// The connector's services, without those that have refused a connection lately.
+    pub available_services: Vec<Name>,
+}

@@ -1,0 +1,229 @@
+//! The services that a gateway reaches through connectors, and the choice among those.
+
+mod connector;
+mod dialer;
+mod pipe;
+mod resolver;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, RwLock, Weak};
+
+use anyhow::{Context, Result, anyhow};
+use tokio::sync::watch;
+use trenza::proto::rank_gateways;
+
+use self::connector::{Connector, Preference};
+pub use self::dialer::DialSettings;
+use self::resolver::ConnectorName;
+use crate::config::{ConnectorServiceConfig, HostPort, Name};
+use crate::connector::protocol::{InstanceId, RelayHeader};
+use crate::protocol::{Refusal, Request, Stream};
+use crate::relay::TrafficCounters;
+use crate::service::Vehicle;
+use crate::status::{RemoteConnectorStatus, ServiceStatus};
+
+/// The current `[[services]]` that have `connectors`.
+pub struct ConnectorServices {
+    settings: Arc<DialSettings>,
+    services: RwLock<Vec<Arc<ConnectorService>>>,
+    /// Services with the same entry in `connectors` share its connections.
+    names: Mutex<HashMap<HostPort, Weak<ConnectorName>>>,
+    /// Signals each change of a service's connectors or of their states.
+    changes: watch::Sender<()>,
+}
+
+struct ConnectorService {
+    config: ConnectorServiceConfig,
+    names: Vec<Arc<ConnectorName>>,
+    counters: Arc<TrafficCounters>,
+}
+
+impl ConnectorServices {
+    pub fn new(settings: DialSettings) -> Self {
+        Self {
+            settings: Arc::new(settings),
+            services: RwLock::default(),
+            names: Mutex::default(),
+            changes: watch::Sender::default(),
+        }
+    }
+
+    /// Replaces the list, and watches new connectors on the current runtime. Open streams continue.
+    pub fn replace<'a>(&self, configs: impl Iterator<Item = &'a ConnectorServiceConfig>) {
+        let mut names = self.names.lock().unwrap();
+        names.retain(|_, name| name.strong_count() > 0);
+        let mut follow_name = |name: &HostPort| {
+            let existing = names.get(name).and_then(Weak::upgrade);
+            let entry = existing
+                .unwrap_or_else(|| ConnectorName::spawn(name, &self.settings, &self.changes));
+            names.insert(name.clone(), Arc::downgrade(&entry));
+            entry
+        };
+        let services = configs.map(|config| {
+            let previous = self.find_service(&config.name);
+            Arc::new(ConnectorService {
+                config: config.clone(),
+                names: config.connectors.iter().map(&mut follow_name).collect(),
+                counters: previous
+                    .map_or_else(Arc::default, |previous| Arc::clone(&previous.counters)),
+            })
+        });
+        let services = services.collect();
+        *self.services.write().unwrap() = services;
+        self.changes.send_replace(());
+    }
+
+    pub fn has_service(&self, name: &Name) -> bool {
+        self.find_service(name).is_some()
+    }
+
+    /// Relays the rest of `stream`, whose request is in `header`, to a connector.
+    pub async fn relay_stream(
+        &self,
+        vehicle: &Vehicle,
+        header: Box<RelayHeader>,
+        stream: &mut Stream,
+    ) -> Result<()> {
+        let name = header.request.get_target().map(|(name, _)| name);
+        let service = name
+            .and_then(|name| self.find_service(name))
+            .context(Refusal::UnknownService)?;
+        let is_plain = !header.request.is_resumable();
+        if let Request::Session { .. } = header.request {
+            // Boxed so that the task of an open stream keeps no room for it.
+            let (connector, mut relayed) =
+                Box::pin(self.open_stream(&service, vehicle, header)).await?;
+            let (name, counters) = (service.config.name.clone(), Arc::clone(&service.counters));
+            drop(service);
+            // The end of this stream makes the agent ask for a session again.
+            return tokio::select! {
+                result = pipe::join_streams(stream, &mut relayed, is_plain, &counters) => result,
+                () = self.wait_for_better_connector(&name, &connector) => Ok(()),
+            };
+        }
+        let _permit = vehicle.reserve_socket()?;
+        let record = service.counters.start_record();
+        let (_, mut relayed) = Box::pin(self.open_stream(&service, vehicle, header)).await?;
+        let result = pipe::join_streams(stream, &mut relayed, is_plain, &service.counters).await;
+        // An attachment always ends in an abort, which says nothing about its resumable stream.
+        record.finish(if is_plain { result } else { Ok(()) })
+    }
+
+    pub fn get_service_status(&self) -> Vec<ServiceStatus> {
+        let describe = |service: &Arc<ConnectorService>| ServiceStatus {
+            name: service.config.name.clone(),
+            protocol: None,
+            address: Vec::from_iter(service.config.connectors.iter().map(HostPort::as_str))
+                .join(", "),
+            traffic: service.counters.take_snapshot(),
+        };
+        self.services.read().unwrap().iter().map(describe).collect()
+    }
+
+    pub fn get_connector_status(&self) -> Vec<RemoteConnectorStatus> {
+        let services = self.services.read().unwrap();
+        let mut names = Vec::from_iter(services.iter().flat_map(|service| &service.names));
+        names.sort_by_key(|name| name.as_str());
+        names.dedup_by(|left, right| Arc::ptr_eq(left, right));
+        names.iter().flat_map(|name| name.get_status()).collect()
+    }
+
+    fn find_service(&self, name: &Name) -> Option<Arc<ConnectorService>> {
+        let services = self.services.read().unwrap();
+        services
+            .iter()
+            .find(|service| service.config.name == *name)
+            .cloned()
+    }
+
+    async fn open_stream(
+        &self,
+        service: &ConnectorService,
+        vehicle: &Vehicle,
+        header: Box<RelayHeader>,
+    ) -> Result<(Arc<Connector>, Stream)> {
+        let mut changes = self.changes.subscribe();
+        let connector = loop {
+            // A gateway that has just started does not know yet which connectors are live.
+            let is_starting = service.names.iter().any(|name| name.is_starting());
+            let result = match header.request {
+                Request::Attach { instance, .. } => service.find_instance(instance),
+                _ => service.select_connector(&vehicle.name),
+            };
+            match result {
+                Ok(connector) => break connector,
+                Err(_) if is_starting => changes.changed().await?,
+                Err(refusal) => {
+                    return Err(anyhow!("service \"{}\"", service.config.name).context(refusal));
+                }
+            }
+        };
+        let stream = connector.open_stream(*header).await;
+        Ok((connector, stream.context(Refusal::ConnectorUnreachable)?))
+    }
+
+    /// Returns once new sessions of the service `name` no longer belong on `current`.
+    async fn wait_for_better_connector(&self, name: &Name, current: &Arc<Connector>) {
+        let mut changes = self.changes.subscribe();
+        let is_replaced = || {
+            let connectors = self
+                .find_service(name)
+                .map(|service| service.list_connectors())
+                .unwrap_or_default();
+            let preference = current.get_preference(name);
+            !connectors.iter().any(|other| Arc::ptr_eq(other, current))
+                || connectors
+                    .iter()
+                    .any(|other| other.get_preference(name) > preference)
+        };
+        while !is_replaced() && changes.changed().await.is_ok() {}
+    }
+}
+
+impl ConnectorService {
+    fn list_connectors(&self) -> Vec<Arc<Connector>> {
+        self.names
+            .iter()
+            .flat_map(|name| name.list_connectors())
+            .collect()
+    }
+
+    /// Chooses by rendezvous hashing among the connectors that are in the best state.
+    fn select_connector(&self, vehicle_name: &str) -> Result<Arc<Connector>, Refusal> {
+        let connectors = self.list_connectors();
+        let addresses = Vec::from_iter(
+            connectors
+                .iter()
+                .map(|connector| connector.address().to_string()),
+        );
+        let ranking = rank_gateways(vehicle_name, &addresses).into_iter();
+        let rate = |index: usize| -> Option<(Preference, _)> {
+            Some((connectors[index].get_preference(&self.config.name)?, index))
+        };
+        // Of equal elements, `max_by_key` returns the last.
+        let best = ranking
+            .rev()
+            .filter_map(rate)
+            .max_by_key(|(preference, _)| *preference);
+        Ok(Arc::clone(
+            &connectors[best.ok_or(Refusal::ConnectorUnreachable)?.1],
+        ))
+    }
+
+    fn find_instance(&self, instance: InstanceId) -> Result<Arc<Connector>, Refusal> {
+        let connectors = self.list_connectors();
+        match connectors
+            .iter()
+            .find(|connector| connector.is_running(instance))
+        {
+            Some(connector) => Ok(Arc::clone(connector)),
+            None if connectors
+                .iter()
+                .any(|connector| connector.has_ended(instance)) =>
+            {
+                Err(Refusal::ConnectorGone)
+            }
+            None => Err(Refusal::ConnectorUnreachable),
+        }
+    }
+}

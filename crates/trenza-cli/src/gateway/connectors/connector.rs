@@ -1,0 +1,263 @@
+//! One connector address, and what the gateway knows about the process there.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tokio::io::Interest;
+use tokio::net::UdpSocket;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::{info, warn};
+use trenza::{Connection, ConnectionError};
+
+use super::dialer::{CONNECT_TIMEOUT, ConnectorDialer, DialSettings};
+use crate::backoff::Backoff;
+use crate::config::Name;
+use crate::connector::protocol::{
+    Announcement, CLOSE_CODE_STOPPING, GatewayRequest, InstanceId, MAX_MESSAGE_LENGTH, RelayHeader,
+};
+use crate::protocol::{Stream, read_message};
+use crate::relay::udp;
+use crate::status::{ConnectionState, RemoteConnectorStatus};
+
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Connector {
+    monitor: Arc<Monitor>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// How suitable a connected connector is for a service's new sessions. Greater is better.
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+pub struct Preference {
+    is_responsive: bool,
+    has_service: bool,
+    is_listed: bool,
+}
+
+/// Keeps a connection on which the connector announces itself.
+struct Monitor {
+    dialer: ConnectorDialer,
+    state: Mutex<State>,
+    changes: watch::Sender<()>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct State {
+    /// The latest announcement on the open connection.
+    announcement: Option<Announcement>,
+    is_stalled: bool,
+    /// Whether the latest lookup of the connector's name lacked this address.
+    is_unlisted: bool,
+    latest_instance: Option<InstanceId>,
+    /// The latest process that is known to have ended. Silence does not prove that.
+    ended_instance: Option<InstanceId>,
+    last_error: Option<String>,
+}
+
+impl Connector {
+    pub fn spawn(
+        address: SocketAddr,
+        settings: &Arc<DialSettings>,
+        changes: &watch::Sender<()>,
+    ) -> Arc<Self> {
+        let monitor = Arc::new(Monitor {
+            dialer: ConnectorDialer::new(address, settings),
+            state: Mutex::default(),
+            changes: changes.clone(),
+        });
+        let task = tokio::spawn(Arc::clone(&monitor).run());
+        Arc::new(Self {
+            monitor,
+            _task: AbortOnDropHandle::new(task),
+        })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.monitor.dialer.address
+    }
+
+    /// Whether the first dial has neither succeeded nor failed yet.
+    pub fn is_starting(&self) -> bool {
+        self.inspect_state(|state| state.announcement.is_none() && state.last_error.is_none())
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.inspect_state(|state| state.announcement.is_some())
+    }
+
+    pub fn is_running(&self, instance: InstanceId) -> bool {
+        self.inspect_state(|state| {
+            state.announcement.is_some() && state.latest_instance == Some(instance)
+        })
+    }
+
+    pub fn has_ended(&self, instance: InstanceId) -> bool {
+        self.inspect_state(|state| state.ended_instance == Some(instance))
+    }
+
+    /// `None` without a connection.
+    pub fn get_preference(&self, service: &Name) -> Option<Preference> {
+        self.inspect_state(|state| {
+            Some(Preference {
+                is_responsive: !state.is_stalled,
+                has_service: state
+                    .announcement
+                    .as_ref()?
+                    .available_services
+                    .contains(service),
+                is_listed: !state.is_unlisted,
+            })
+        })
+    }
+
+    pub fn set_listed(&self, is_listed: bool) {
+        self.monitor
+            .update_state(|state| state.is_unlisted = !is_listed);
+    }
+
+    pub fn get_status(&self, name: &str) -> RemoteConnectorStatus {
+        self.inspect_state(|state| RemoteConnectorStatus {
+            name: name.to_owned(),
+            address: Some(self.address()),
+            state: match state.announcement {
+                None => ConnectionState::Connecting,
+                Some(_) if state.is_stalled => ConnectionState::Stalled,
+                Some(_) => ConnectionState::Connected,
+            },
+            last_error: state.last_error.clone(),
+        })
+    }
+
+    /// Opens a stream on the current worker's connection, and writes `header`.
+    pub async fn open_stream(&self, header: RelayHeader) -> Result<Stream> {
+        let (_, class) = header
+            .request
+            .get_target()
+            .context("the request names no service")?;
+        let connection = self
+            .monitor
+            .dialer
+            .get_connection(!header.request.is_resumable());
+        let connection = timeout(CONNECT_TIMEOUT, connection).await??;
+        let mut stream = Stream::open(&connection, &GatewayRequest::Relay(header)).await?;
+        stream.send.set_class(class.into());
+        Ok(stream)
+    }
+
+    fn inspect_state<T>(&self, inspect: impl FnOnce(&State) -> T) -> T {
+        inspect(&self.monitor.state.lock().unwrap())
+    }
+}
+
+impl Monitor {
+    async fn run(self: Arc<Self>) {
+        let mut backoff = Backoff::new(MAX_REDIAL_DELAY);
+        loop {
+            let start = Instant::now();
+            let Err(error) = self.watch_connector().await;
+            let error = Some(format!("{error:#}"));
+            self.update_state(|state| {
+                if state.announcement.take().is_some() || state.last_error != error {
+                    warn!(address = %self.dialer.address, error, "connector unreachable");
+                }
+                (state.is_stalled, state.last_error) = (false, error);
+            });
+            if start.elapsed() >= MAX_REDIAL_DELAY {
+                backoff.reset();
+            }
+            backoff.sleep().await;
+        }
+    }
+
+    async fn watch_connector(&self) -> Result<Infallible> {
+        self.check_port().await?;
+        let connection = self.dialer.dial().await?;
+        let result = tokio::select! {
+            result = self.read_announcements(&connection) => result,
+            result = self.detect_stalls(&connection) => result,
+        };
+        let reason = connection.close_reason();
+        if let Some(ConnectionError::PeerApplication {
+            code: CLOSE_CODE_STOPPING,
+            ..
+        }) = reason
+        {
+            self.update_state(|state| self.end_instance(state));
+        }
+        reason.map_or(result, |reason| Err(reason.into()))
+    }
+
+    async fn read_announcements(&self, connection: &Connection) -> Result<Infallible> {
+        let mut stream = Stream::open(connection, &GatewayRequest::Watch).await?;
+        loop {
+            let announcement: Announcement =
+                read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await?;
+            self.update_state(|state| {
+                if state.latest_instance != Some(announcement.instance) {
+                    self.end_instance(state);
+                }
+                state
+                    .ended_instance
+                    .take_if(|ended| *ended == announcement.instance);
+                state.latest_instance = Some(announcement.instance);
+                if state.announcement.replace(announcement).is_none() {
+                    info!(address = %self.dialer.address, "connector connected");
+                }
+            });
+        }
+    }
+
+    async fn detect_stalls(&self, connection: &Connection) -> Result<Infallible> {
+        loop {
+            sleep(STALL_CHECK_INTERVAL).await;
+            let is_stalled = connection.is_stalled();
+            self.update_state(|state| state.is_stalled = is_stalled);
+            if is_stalled {
+                self.check_port().await?;
+            }
+        }
+    }
+
+    /// Fails if the connector's host reports that no process has the port.
+    async fn check_port(&self) -> Result<()> {
+        if let Ok(Ok(true)) =
+            timeout(STALL_CHECK_INTERVAL, is_port_closed(self.dialer.address)).await
+        {
+            self.update_state(|state| self.end_instance(state));
+            bail!("no process listens on its port");
+        }
+        Ok(())
+    }
+
+    fn end_instance(&self, state: &mut State) {
+        if let Some(instance) = state.latest_instance.take() {
+            state.ended_instance = Some(instance);
+            self.dialer.close_connections();
+        }
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock().unwrap();
+        let previous = state.clone();
+        update(&mut state);
+        self.changes.send_if_modified(|()| *state != previous);
+    }
+}
+
+/// Sends a datagram that a connector ignores, and waits for an ICMP error.
+async fn is_port_closed(address: SocketAddr) -> io::Result<bool> {
+    let socket = udp::create_socket(address)?;
+    socket.connect(&address.into())?;
+    socket.send(&[0])?;
+    let socket = UdpSocket::from_std(socket.into())?;
+    socket.ready(Interest::ERROR).await?;
+    let error = socket.take_error()?;
+    Ok(error.is_some_and(|error| error.kind() == ErrorKind::ConnectionRefused))
+}

@@ -1,0 +1,92 @@
+//! A gateway's connections to one connector address.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::thread::ThreadId;
+use std::time::Duration;
+
+use anyhow::Result;
+use trenza::proto::tls::PeerRoles;
+use trenza::{Class, ClientConfig, Connection, CredentialFiles, Endpoint, TransportConfig};
+
+use crate::connector::protocol::adapt_transport;
+
+/// Covers a handshake that loses two packets.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The server name in the handshake, which the connector's certificate need not have.
+const SERVER_NAME: &str = "connector";
+
+/// What a gateway's connections to all connectors share.
+pub struct DialSettings {
+    pub credentials: CredentialFiles,
+    pub transport: TransportConfig,
+    pub key_log: bool,
+}
+
+pub struct ConnectorDialer {
+    pub address: SocketAddr,
+    settings: Arc<DialSettings>,
+    slots: Mutex<HashMap<SlotKey, Arc<Slot>>>,
+}
+
+/// Locked during a dial.
+type Slot = tokio::sync::Mutex<Option<Connection>>;
+
+#[derive(Eq, Hash, PartialEq)]
+struct SlotKey {
+    /// Each worker has its own connections, so relayed bytes never change threads.
+    worker: ThreadId,
+    /// Plain streams fill their connection's buffers when a service pauses, and attachments do not.
+    is_plain: bool,
+}
+
+impl ConnectorDialer {
+    pub fn new(address: SocketAddr, settings: &Arc<DialSettings>) -> Self {
+        Self {
+            address,
+            settings: Arc::clone(settings),
+            slots: Mutex::default(),
+        }
+    }
+
+    /// Opens a connection from a new port. The current runtime drives it.
+    pub async fn dial(&self) -> Result<Connection> {
+        let settings = &self.settings;
+        let config = ClientConfig {
+            roles: PeerRoles::GatewayToConnector,
+            transport: adapt_transport(settings.transport.clone()),
+            connect_timeout: CONNECT_TIMEOUT,
+            key_log: settings.key_log,
+            ..ClientConfig::new([self.address], SERVER_NAME, settings.credentials.clone())
+        };
+        // Starting an endpoint reads the credential files, for which a worker must not wait.
+        let endpoint = tokio::task::spawn_blocking(|| Endpoint::client(config)).await??;
+        Ok(endpoint.connect(Class::Realtime).await?)
+    }
+
+    /// The current worker's connection, which is dialed if there is none.
+    pub async fn get_connection(&self, is_plain: bool) -> Result<Connection> {
+        let key = SlotKey {
+            worker: std::thread::current().id(),
+            is_plain,
+        };
+        let slot = Arc::clone(self.slots.lock().unwrap().entry(key).or_default());
+        let mut slot = slot.lock().await;
+        match &*slot {
+            Some(connection) if connection.close_reason().is_none() => Ok(connection.clone()),
+            _ => Ok(slot.insert(self.dial().await?).clone()),
+        }
+    }
+
+    /// Closes the workers' connections, which aborts the streams on them.
+    pub fn close_connections(&self) {
+        for slot in std::mem::take(&mut *self.slots.lock().unwrap()).values() {
+            if let Ok(slot) = slot.try_lock()
+                && let Some(connection) = &*slot
+            {
+                connection.close(0, "the connector's process has ended");
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Copies bytes between a vehicle's stream and a connector's, without interpreting them.
+
+use anyhow::{Result, anyhow};
+use trenza::{RecvStream, SendStream};
+
+use crate::protocol::{Stream, find_error_code};
+use crate::relay::TrafficCounters;
+use crate::relay::stream::{ByteReceiver, PauseGuard};
+
+/// Relays both directions to their ends. A failure aborts both streams, with the peer's code.
+pub async fn join_streams(
+    vehicle: &mut Stream,
+    connector: &mut Stream,
+    is_plain: bool,
+    counters: &TrafficCounters,
+) -> Result<()> {
+    // A connector discards the stale bytes of an attachment by their offset.
+    let guard = match is_plain {
+        true => vehicle.receive.create_pause_guard(),
+        false => PauseGuard::default(),
+    };
+    let result = tokio::try_join!(
+        copy_bytes(&mut vehicle.receive, &mut connector.send, guard, |length| {
+            counters.record_received_bytes(length)
+        }),
+        copy_bytes(
+            &mut connector.receive,
+            &mut vehicle.send,
+            PauseGuard::default(),
+            |length| counters.record_sent_bytes(length)
+        ),
+    );
+    if let Err(error) = &result {
+        let code = find_error_code(error).unwrap_or(0);
+        vehicle.abort(code);
+        connector.abort(code);
+    }
+    result.map(drop)
+}
+
+async fn copy_bytes(
+    receive: &mut RecvStream,
+    send: &mut SendStream,
+    guard: PauseGuard,
+    count_bytes: impl Fn(usize),
+) -> Result<()> {
+    loop {
+        let chunk = tokio::select! {
+            biased;
+            result = receive.read_with(<[u8]>::to_vec) => result?,
+            // The stream is not finished yet, so this reports only its failure.
+            result = send.finished() => return Err(result.map_or_else(Into::into, |()| anyhow!("stream ended early"))),
+        };
+        let Some(chunk) = chunk else { break };
+        count_bytes(chunk.len());
+        let write = async {
+            guard.wait_for_confirmation().await?;
+            anyhow::Ok(send.write_all(&chunk).await?)
+        };
+        tokio::select! {
+            biased;
+            result = write => result?,
+            error = receive.failed() => return Err(error.into()),
+        }
+        tokio::task::consume_budget().await;
+    }
+    guard.wait_for_confirmation().await?;
+    send.finish()?;
+    Ok(send.finished().await?)
+}

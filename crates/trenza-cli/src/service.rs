@@ -1,0 +1,174 @@
+//! The end of the tunnel that holds the sockets to services: a gateway, or a connector.
+
+mod plain;
+mod proxy_header;
+mod udp_flow;
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, RwLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+pub use self::plain::{PlainStreams, VehicleStreamId};
+use self::proxy_header::encode_proxy_header;
+use crate::config::{Name, Protocol, ServiceConfig};
+use crate::protocol::Refusal;
+use crate::relay::dialer::ServiceDialer;
+use crate::relay::stream::{ByteReceiver, ByteSender};
+use crate::relay::udp::{DatagramSocket, QueueBudget};
+use crate::relay::{TrafficCounters, tcp};
+use crate::status::ServiceStatus;
+
+/// TCP connections and UDP flows of one vehicle.
+const MAX_SOCKET_COUNT: usize = 8192;
+/// A service counts as unavailable for this long after a connection to it has failed.
+const UNAVAILABLE_DURATION: Duration = Duration::from_secs(10);
+
+/// The limits that all streams of one vehicle share.
+pub struct Vehicle {
+    pub name: String,
+    datagram_budget: QueueBudget,
+    sockets: Arc<Semaphore>,
+}
+
+impl Vehicle {
+    pub fn new(name: &str) -> Arc<Self> {
+        Arc::new(Self {
+            name: name.to_owned(),
+            datagram_budget: QueueBudget::default(),
+            sockets: Arc::new(Semaphore::new(MAX_SOCKET_COUNT)),
+        })
+    }
+
+    pub fn reserve_socket(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        let permit = Arc::clone(&self.sockets).try_acquire_owned();
+        permit.map_err(|_| Refusal::SocketLimit)
+    }
+}
+
+/// Who has opened a stream.
+pub struct Origin {
+    pub vehicle: Arc<Vehicle>,
+    /// The public address of one of the vehicle's links.
+    pub address: SocketAddr,
+}
+
+pub struct Service {
+    config: ServiceConfig,
+    dialer: ServiceDialer,
+    pub counters: Arc<TrafficCounters>,
+    /// When the latest attempt to connect failed, if it did.
+    failure_time: Mutex<Option<Instant>>,
+}
+
+impl Service {
+    /// Connects to the service, and relays both directions to their ends.
+    pub async fn relay_tcp(
+        &self,
+        origin: &Origin,
+        send: &mut impl ByteSender,
+        receive: &mut impl ByteReceiver,
+    ) -> Result<()> {
+        let _permit = origin.vehicle.reserve_socket()?;
+        let record = self.counters.start_record();
+        // Boxed so that the task of an idle connection keeps no room for it.
+        let socket = Box::pin(self.connect_tcp(origin)).await?;
+        record.finish(tcp::relay(socket, send, receive, &self.counters).await)
+    }
+
+    pub async fn connect_udp(&self) -> Result<DatagramSocket> {
+        self.record_attempt(self.dialer.connect_udp().await)
+    }
+
+    /// Empty unless the service has `proxy_protocol` set.
+    pub fn build_proxy_header(&self, origin: &Origin, destination: SocketAddr) -> Result<Vec<u8>> {
+        if !self.config.proxy_protocol {
+            return Ok(Vec::new());
+        }
+        let (protocol, name) = (self.config.protocol, &origin.vehicle.name);
+        Ok(encode_proxy_header(
+            protocol,
+            origin.address,
+            destination,
+            name,
+        )?)
+    }
+
+    async fn connect_tcp(&self, origin: &Origin) -> Result<TcpStream> {
+        let mut socket = self.record_attempt(self.dialer.connect_tcp().await)?;
+        let header = self.build_proxy_header(origin, socket.peer_addr()?)?;
+        socket.write_all(&header).await?;
+        Ok(socket)
+    }
+
+    fn record_attempt<T>(&self, result: std::io::Result<T>) -> Result<T> {
+        *self.failure_time.lock().unwrap() = result.is_err().then(Instant::now);
+        let ServiceConfig { name, address, .. } = &self.config;
+        let result = result.with_context(|| format!("service \"{name}\" at {address}"));
+        result.context(Refusal::ServiceUnreachable)
+    }
+
+    fn is_available(&self) -> bool {
+        let failure_time = self.failure_time.lock().unwrap();
+        failure_time.is_none_or(|time| time.elapsed() >= UNAVAILABLE_DURATION)
+    }
+}
+
+/// The current `[[services]]` list.
+#[derive(Default)]
+pub struct Services(RwLock<Vec<Arc<Service>>>);
+
+impl Services {
+    /// Replaces the list. Open connections continue, and a service that stays keeps its counters.
+    pub fn replace<'a>(&self, configs: impl IntoIterator<Item = &'a ServiceConfig>) {
+        let services =
+            configs
+                .into_iter()
+                .map(|config| match self.find(&config.name, config.protocol) {
+                    Ok(previous) if previous.config == *config => previous,
+                    previous => Arc::new(Service {
+                        config: config.clone(),
+                        dialer: ServiceDialer::new(&config.address, &config.source_addresses),
+                        counters: previous
+                            .map(|previous| Arc::clone(&previous.counters))
+                            .unwrap_or_default(),
+                        failure_time: Mutex::default(),
+                    }),
+                });
+        let services = services.collect();
+        *self.0.write().unwrap() = services;
+    }
+
+    pub fn find(&self, name: &Name, protocol: Protocol) -> Result<Arc<Service>> {
+        let services = self.0.read().unwrap();
+        let is_match = |config: &ServiceConfig| config.name == *name && config.protocol == protocol;
+        let service = services.iter().find(|service| is_match(&service.config));
+        service.cloned().ok_or_else(|| {
+            anyhow!("{protocol} service \"{name}\"").context(Refusal::UnknownService)
+        })
+    }
+
+    /// The services that have not refused a connection lately.
+    pub fn list_available(&self) -> Vec<Name> {
+        let services = self.0.read().unwrap();
+        let available = services.iter().filter(|service| service.is_available());
+        available
+            .map(|service| service.config.name.clone())
+            .collect()
+    }
+
+    pub fn get_status(&self) -> Vec<ServiceStatus> {
+        let services = self.0.read().unwrap();
+        let describe = |service: &Arc<Service>| ServiceStatus {
+            name: service.config.name.clone(),
+            protocol: Some(service.config.protocol),
+            address: service.config.address.to_string(),
+            traffic: service.counters.take_snapshot(),
+        };
+        services.iter().map(describe).collect()
+    }
+}

@@ -1,0 +1,77 @@
+//! A resumable stream ends in a reset when the process at either of its ends does.
+
+use rustix::process::Signal;
+use trenza_cli::testbed::{Connection, Service, Testbed};
+
+use super::start_connector_testbed;
+use crate::operations::*;
+
+/// One connection with two attachments, and one with a single attachment.
+fn open_connections(testbed: &Testbed) -> [Connection; 2] {
+    [Service::Monitor, Service::Records].map(|service| testbed.connect(0, service).unwrap())
+}
+
+#[track_caller]
+fn assert_resets(connections: &[Connection]) {
+    for connection in connections {
+        assert_read_reset(&connection.server);
+        assert_read_reset(&connection.client);
+    }
+}
+
+#[test]
+fn a_connector_that_stops_or_crashes_resets_both_programs() {
+    let mut testbed = start_connector_testbed(2, 1);
+    for signal in [Signal::TERM, Signal::KILL] {
+        let connections = open_connections(&testbed);
+        testbed.connectors[0].send_signal(signal).unwrap();
+        assert_resets(&connections);
+        testbed.connectors[0].start().unwrap();
+    }
+    open_connections(&testbed);
+}
+
+#[test]
+fn a_restarted_connector_continues_no_stream() {
+    let mut testbed = start_connector_testbed(2, 1);
+    for keeps_state in [true, false] {
+        let connections = open_connections(&testbed);
+        let connector = &mut testbed.connectors[0];
+        connector.kill();
+        if !keeps_state {
+            std::fs::remove_dir_all(connector.state_directory()).unwrap();
+        }
+        connector.start().unwrap();
+        assert_resets(&connections);
+    }
+    open_connections(&testbed);
+}
+
+#[test]
+fn an_agent_that_restarts_or_stops_resets_both_programs() {
+    let mut testbed = start_connector_testbed(2, 1);
+    let connections = open_connections(&testbed);
+    testbed.agents[0].start().unwrap();
+    assert_resets(&connections);
+
+    let connections = open_connections(&testbed);
+    testbed.agents[0].send_signal(Signal::TERM).unwrap();
+    assert_resets(&connections);
+    assert_successful_exit(&mut testbed.agents[0]);
+    wait_for_status(&testbed.connectors[0], "/resumable/stream_count", 0);
+}
+
+#[test]
+fn a_short_pause_of_the_connector_closes_nothing() {
+    let testbed = start_connector_testbed(2, 1);
+    let connections = open_connections(&testbed);
+    testbed.connectors[0].send_signal(Signal::STOP).unwrap();
+    for gateway in &testbed.gateways {
+        wait_for_status(gateway, "/connectors/0/state", "connecting");
+    }
+    testbed.connectors[0].send_signal(Signal::CONT).unwrap();
+    for connection in &connections {
+        assert_delivery(&connection.client, &connection.server);
+        assert_delivery(&connection.server, &connection.client);
+    }
+}

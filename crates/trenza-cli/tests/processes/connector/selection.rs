@@ -1,0 +1,114 @@
+//! Which connector gets a vehicle's session, and which gateway carries it.
+
+use std::collections::HashSet;
+
+use rustix::process::Signal;
+use toml::toml;
+use trenza_cli::testbed::{Node, Service, Testbed};
+
+use super::{create_connector_testbed, start_connector_testbed};
+use crate::operations::*;
+
+/// Replaces the services of a running `node` with one, the monitor's, which has `key` set to `value`.
+fn reload_monitor_service(node: &mut Node, key: &str, value: impl Into<toml::Value>) {
+    let mut table = toml! { name = "monitor" };
+    table.insert(key.into(), value.into());
+    node.remove_config_key("services").unwrap();
+    node.merge_config(toml! { services = [table] }).unwrap();
+    node.send_signal(Signal::HUP).unwrap();
+    wait_until("a reload", || node.read_log().contains("reloaded"));
+}
+
+fn wait_for_connection_through(testbed: &Testbed, connector_index: usize) {
+    wait_until("a connection through the other connector", || {
+        let result = testbed.connect(0, Service::Monitor);
+        result.is_ok_and(|connection| connection.gateway_index == connector_index)
+    });
+}
+
+#[test]
+fn vehicles_spread_over_the_connectors() {
+    const VEHICLE_COUNT: u8 = 24;
+    let mut testbed = create_clean_testbed(2, VEHICLE_COUNT, 200);
+    testbed.add_connectors(2).unwrap();
+    testbed.start().unwrap();
+    let find_connector = |vehicle: u8| {
+        let [monitor, records] = [Service::Monitor, Service::Records].map(|service| {
+            testbed
+                .connect(vehicle.into(), service)
+                .unwrap()
+                .gateway_index
+        });
+        assert_eq!(monitor, records);
+        monitor
+    };
+    let used: HashSet<_> = (0..VEHICLE_COUNT).map(find_connector).collect();
+    assert_eq!(used.len(), 2);
+}
+
+#[test]
+fn a_silent_connector_loses_its_sessions_and_then_its_streams() {
+    let testbed = start_connector_testbed(2, 2);
+    let old = testbed.connect(0, Service::Monitor).unwrap();
+    testbed.connectors[old.gateway_index]
+        .send_signal(Signal::STOP)
+        .unwrap();
+    assert_read_reset(&old.client);
+    let new = testbed.connect(0, Service::Monitor).unwrap();
+    assert_ne!(new.gateway_index, old.gateway_index);
+}
+
+#[test]
+fn sessions_leave_a_connector_whose_service_refuses() {
+    let mut testbed = start_connector_testbed(2, 2);
+    let old = testbed.connect(0, Service::Monitor).unwrap();
+    let closed_address = format!("{}:30000", testbed.ip());
+    reload_monitor_service(
+        &mut testbed.connectors[old.gateway_index],
+        "tcp",
+        closed_address,
+    );
+    assert_read_reset(&testbed.dial(0, Service::Monitor).unwrap());
+    wait_for_connection_through(&testbed, 1 - old.gateway_index);
+    assert!(
+        testbed.agents[0]
+            .read_log()
+            .contains("cannot connect to the service")
+    );
+    assert_delivery(&old.client, &old.server);
+}
+
+#[test]
+fn a_forward_leaves_a_gateway_that_reaches_no_connector() {
+    let mut testbed = start_connector_testbed(2, 1);
+    let old = testbed.connect(0, Service::Monitor).unwrap();
+    let index = testbed.find_gateway(0, Service::Monitor).unwrap();
+    let closed_address = format!("{}:30000", testbed.ip());
+    reload_monitor_service(
+        &mut testbed.gateways[index],
+        "connectors",
+        vec![closed_address],
+    );
+    wait_until("a move", || {
+        testbed.find_gateway(0, Service::Monitor).unwrap() != index
+    });
+    testbed.connect(0, Service::Monitor).unwrap();
+    assert_delivery(&old.client, &old.server);
+}
+
+#[test]
+fn a_connection_waits_for_a_connector_that_starts_last() {
+    let mut testbed = create_connector_testbed(1, 1);
+    testbed.gateways[0].start().unwrap();
+    testbed.agents[0].start().unwrap();
+    let client = testbed.dial(0, Service::Monitor).unwrap();
+    wait_for_status(
+        &testbed.gateways[0],
+        "/connectors/0/last_error",
+        "no process listens on its port",
+    );
+    wait_for_status(&testbed.agents[0], "/forwards/0/session", "pending");
+    testbed.connectors[0].start().unwrap();
+    assert_delivery(&testbed.accept(Service::Monitor).unwrap(), &client);
+    wait_for_status(&testbed.agents[0], "/forwards/0/session", "resumable");
+}
