@@ -136,9 +136,14 @@ fn partition_excuses_a_close_only_if_it_is_long_and_counts_as_time_without_a_gat
         [(1.5, 1.0, 7000.0), (20.0, 0.0, 9000.0)]
     {
         let fault = format!(
-            "[[faults]]\nat_s = 10\nduration_s = {duration_s:?}\nkind = 'node_partition'\nnode_index = 1\ndirection = 'uplink'"
+            "[[faults]]\nat_s = 10\nduration_s = {duration_s:?}\nkind = 'node_partition'\nnode_index = 0\ndirection = 'uplink'"
         );
-        let plan = create_long_plan(3, 5, &fault);
+        let scenario = Scenario {
+            duration_s: 25.0,
+            backend_node_count: 3,
+            ..create_plan(&fault).scenario
+        };
+        let plan = Plan::new(scenario, 1.0, None).unwrap();
         let mut recording = Recording::new(&plan);
         let close = EventKind::ClosedAtVehicle(
             trenza_proto::ConnectionError::GatewayFailed
@@ -146,7 +151,7 @@ fn partition_excuses_a_close_only_if_it_is_long_and_counts_as_time_without_a_gat
                 .into(),
         );
         let events = [
-            (1, 0, EventKind::Connected(1)),
+            (1, 0, EventKind::Connected(0)),
             (12, 0, close),
             (19, 1, EventKind::Connected(2)),
         ];
