@@ -247,11 +247,7 @@ impl FlowChecker<'_, '_, '_> {
             let mut sender = IdealSender::new(plan, links, flow);
             for (message, generated, read) in list_messages(&(0..selection.window.end)) {
                 let ideal_read = sender.send_message(generated, measure(&flow.get_bytes(message)));
-                let excess = if ideal_read < read {
-                    measure_delay(ideal_read, read)
-                } else {
-                    0.0
-                };
+                let excess = to_milliseconds(sender.measure_excess(ideal_read, read));
                 selection.add(generated, excess, || format!("message {message}"));
             }
         }

@@ -1,8 +1,8 @@
 //! The read times that an ideal sender achieves, which no transport can beat by much.
 //!
-//! It knows the schedule in advance, so it never uses a link that is about to drop a packet and needs
-//! no acknowledgment, validation or handshake. It has each link's whole capacity, metered or not, less
-//! the share that random loss takes. Any running node may read its messages.
+//! It knows the schedule in advance, so it never uses a link that is about to drop a packet and waits
+//! for no validation or handshake. It has the whole capacity of each link that works in both directions,
+//! metered or not, less the share that random loss takes. Any running node may read its messages.
 
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub(super) struct IdealSender {
     channels: Vec<Channel>,
     /// The periods in which a node runs and the flow's reader is not paused.
     readable_periods: Vec<Period>,
+    /// The periods without a reader or a link.
+    outages: Vec<Period>,
     previous_read: Time,
 }
 
@@ -59,11 +61,30 @@ impl IdealSender {
             let outages = [&plan.list_node_outages(node)[..], &flow.reader_pauses].concat();
             subtract_periods(0..NEVER, &merge_periods(outages))
         });
+        let (channels, readable_periods) =
+            (channels.collect_vec(), merge_periods(readable_periods));
+        let segments = channels.iter().flat_map(|channel| &channel.segments);
+        let coverage = merge_periods(segments.map(|segment| segment.period.clone()));
+        let outages = [&coverage, &readable_periods]
+            .map(|periods| subtract_periods(0..plan.duration, periods));
         Self {
-            channels: channels.collect(),
-            readable_periods: merge_periods(readable_periods),
+            channels,
+            readable_periods,
+            outages: merge_periods(outages.concat()),
             previous_read: 0,
         }
+    }
+
+    /// The time from `ideal_read` to `read`, without outages. One lost packet just before an outage
+    /// would otherwise count as the whole of it.
+    pub(super) fn measure_excess(&self, ideal_read: Time, read: Time) -> Time {
+        if read == NEVER && ideal_read < read {
+            return NEVER;
+        }
+        subtract_periods(ideal_read..read, &self.outages)
+            .iter()
+            .map(measure)
+            .sum()
     }
 
     /// Returns when a message of `length` bytes that is generated at `time` is read.
@@ -144,7 +165,7 @@ fn list_segments(
             rate.min(to_byte_rate(cell_rate)) * (1.0 - channel.loss_probability);
         let is_blocked = !state.is_up
             || state.is_stalled
-            || state.black_holes[usize::from(direction == Direction::Downlink)]
+            || state.black_holes.contains(&true)
             || find_current_or_next(&link.bursts, start).is_some_and(|burst| burst.start <= start);
         (!is_blocked && bytes_per_nanosecond > 0.0).then_some(Segment {
             period: start..end,

@@ -1,19 +1,33 @@
 //! The monitor's age beside that of an ideal sender.
 
 use super::*;
-use crate::time::{MILLISECOND, SECOND};
+use crate::checker::ideal::IdealSender;
+use crate::time::{MILLISECOND, from_seconds, to_milliseconds};
 
-/// The ideal age of the last message before `time_s`, from a run in which each is read after 10 s.
+fn create_fault_plan(fault: &str) -> Plan {
+    create_plan(&format!("[[faults]]\nat_s = 10\nduration_s = 5\n{fault}"))
+}
+
+/// The ideal age of the monitor's last message before `time_s`.
 fn measure_ideal_age_ms(fault: &str, time_s: f64) -> f64 {
-    let plan = create_plan(&format!(
-        "[[faults]]\nat_s = 10\nduration_s = 5\n{fault}\n\
-         [[checks]]\nlevel = 'goal'\nmetric = 'monitor_age_above_ideal_ms'\nmin = 0\n\
-         window_s = [{:?}, {time_s:?}]",
-        time_s - 0.02
-    ));
-    let recording = record_deliveries(&plan, |_, generated| generated + 10 * SECOND);
-    let excess_ms = measure_check(&plan, &recording, plan.scenario.checks[0].clone());
-    (10 * SECOND / MILLISECOND) as f64 - excess_ms
+    let plan = create_fault_plan(fault);
+    let flow = plan.get_flow(MONITOR);
+    let mut sender = IdealSender::new(&plan, &plan.find_usability(0), &flow);
+    let mut age = 0;
+    for message in 0..flow.count_units_before(from_seconds(time_s)) {
+        let time = flow.get_generation_time(message).unwrap();
+        age = sender.send_message(time, 100) - time;
+    }
+    to_milliseconds(age)
+}
+
+#[test]
+fn excess_omits_the_time_without_a_link() {
+    let plan = create_fault_plan("kind = 'link_down'");
+    let recording =
+        delivery::record_stall(&plan, MONITOR, 9900 * MILLISECOND..15_400 * MILLISECOND);
+    let excess_ms = measure_metric(&plan, &recording, Metric::MonitorAgeAboveIdealMs);
+    assert!((480.0..=500.0).contains(&excess_ms), "{excess_ms}");
 }
 
 #[test]
