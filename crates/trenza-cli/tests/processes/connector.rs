@@ -1,9 +1,11 @@
 //! Services behind `trenza connector`.
 
+mod ages;
 mod authorization;
 mod endpoint_faults;
 mod forwarding;
 mod gateway_faults;
+mod programs;
 mod selection;
 
 use std::net::SocketAddr;

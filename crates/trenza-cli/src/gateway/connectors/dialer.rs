@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use trenza::proto::tls::PeerRoles;
-use trenza::{Class, ClientConfig, Connection, CredentialFiles, Endpoint, TransportConfig};
+use trenza::{
+    Class, ClientConfig, Connection, CredentialFiles, Endpoint, LinkConfig, LinkSource,
+    TransportConfig,
+};
 
 use crate::connector::protocol::adapt_transport;
 
@@ -56,6 +59,10 @@ impl ConnectorDialer {
         let config = ClientConfig {
             roles: PeerRoles::GatewayToConnector,
             transport: adapt_transport(settings.transport.clone()),
+            links: vec![LinkConfig::new(
+                format!("to connector {}", self.address),
+                LinkSource::Any,
+            )],
             connect_timeout: CONNECT_TIMEOUT,
             key_log: settings.key_log,
             ..ClientConfig::new([self.address], SERVER_NAME, settings.credentials.clone())

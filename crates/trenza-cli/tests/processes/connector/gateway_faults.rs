@@ -1,5 +1,4 @@
-//! Gateways crash, pause and restart under feeds. With `--nocapture`, each test prints the worst
-//! ages that docs/connector.md lists.
+//! Gateways crash, pause and restart under feeds.
 
 use std::collections::HashSet;
 use std::net::UdpSocket;
@@ -20,10 +19,10 @@ use crate::support::{PROGRAM, finish_feeds, set_outages};
 use crate::udp_forwarding::bind_socket;
 
 /// Lets the congestion controllers and the standby connection start before a fault.
-const WARM_UP_DURATION: Duration = Duration::from_secs(3);
+pub const WARM_UP_DURATION: Duration = Duration::from_secs(3);
 
 /// Three gateways and one connector, two cellular links with 1% loss, and a backup satellite link.
-fn create_cluster() -> Testbed {
+pub fn create_cluster(vehicle_count: u8, seed: u64) -> Testbed {
     let create_link = |name, backup, rate, rtt_ms| {
         let config = LinkConfig::new(rate, rate, Duration::from_millis(rtt_ms));
         let config = config.with_channels(|channel| channel.loss_probability = 0.01);
@@ -36,13 +35,13 @@ fn create_cluster() -> Testbed {
     let config = TestbedConfig {
         program: PROGRAM.into(),
         gateway_count: 3,
-        vehicle_count: 1,
+        vehicle_count,
         links: vec![
             create_link("cellular-a", false, 10_000_000, 30),
             create_link("cellular-b", false, 10_000_000, 60),
             create_link("satellite", true, 256_000, 650),
         ],
-        seed: std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap()),
+        seed,
     };
     let mut testbed = Testbed::new(config).unwrap();
     testbed.add_connectors(1).unwrap();
@@ -50,19 +49,19 @@ fn create_cluster() -> Testbed {
 }
 
 /// A monitor feed in each direction of one TCP connection.
-fn start_tcp_feeds(testbed: &Testbed) -> [Feed; 2] {
+pub fn start_tcp_feeds(testbed: &Testbed) -> [Feed; 2] {
     let connection = testbed.connect(0, Service::Monitor).unwrap();
     let (client, server) = (&connection.client, &connection.server);
     [(client, server), (server, client)]
         .map(|(sender, receiver)| Feed::start(sender, receiver, FeedRate::MONITOR).unwrap())
 }
 
-fn finish_tcp_feeds(testbed: &Testbed, feeds: &[Feed; 2]) {
+pub fn finish_tcp_feeds(testbed: &Testbed, feeds: &[Feed; 2], label: &str) {
     finish_feeds(testbed, feeds);
     let [uplink, downlink] = feeds
         .each_ref()
         .map(|feed| feed.get_report().ages.max() / 1000);
-    println!("worst TCP age: {uplink} ms up, {downlink} ms down");
+    println!("{label}: worst age {uplink} ms up, {downlink} ms down");
 }
 
 /// Sends numbered, timestamped datagrams until `is_stopping`, and then an empty one. Asserts that
@@ -96,7 +95,7 @@ fn run_udp_feed(sender: &UdpSocket, receiver: &UdpSocket, is_stopping: &AtomicBo
 
 /// Runs `inject_faults` under TCP and UDP feeds in both directions, video and an upload.
 fn assert_feeds_survive(inject_faults: impl FnOnce(&mut Testbed)) {
-    let mut testbed = create_cluster();
+    let mut testbed = create_cluster(1, 1);
     let [forward, service] = add_forward(&mut testbed, "udp", "realtime", 0, Table::new());
     let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
     testbed.start().unwrap();
@@ -117,9 +116,9 @@ fn assert_feeds_survive(inject_faults: impl FnOnce(&mut Testbed)) {
         inject_faults(&mut testbed);
         is_stopping.store(true, Relaxed);
         let [uplink, downlink] = [uplink, downlink].map(|feed| feed.join().unwrap().as_millis());
-        println!("worst UDP age: {uplink} ms up, {downlink} ms down");
+        println!("UDP: worst age {uplink} ms up, {downlink} ms down");
     });
-    finish_tcp_feeds(&testbed, &feeds);
+    finish_tcp_feeds(&testbed, &feeds, "TCP");
     video.stop();
     assert_eq!(video.wait_for_end().unwrap(), FeedEnd::Complete);
     println!(
@@ -137,6 +136,19 @@ pub fn kill_current_gateway(testbed: &mut Testbed) -> usize {
         testbed.find_gateway(0, Service::Monitor).unwrap() != index
     });
     index
+}
+
+pub fn crash_gateway(testbed: &mut Testbed) {
+    kill_current_gateway(testbed);
+    sleep(WARM_UP_DURATION);
+}
+
+pub fn pause_gateway(testbed: &mut Testbed) {
+    let gateway = &testbed.gateways[testbed.find_gateway(0, Service::Monitor).unwrap()];
+    gateway.send_signal(Signal::STOP).unwrap();
+    sleep(Duration::from_secs(6));
+    gateway.send_signal(Signal::CONT).unwrap();
+    sleep(Duration::from_secs(2));
 }
 
 /// Restarts every gateway, each time the vehicle's current one if that is still to be restarted.
@@ -157,10 +169,7 @@ pub fn restart_gateways(testbed: &mut Testbed) {
 
 #[test]
 fn feeds_continue_through_a_gateway_crash() {
-    assert_feeds_survive(|testbed| {
-        kill_current_gateway(testbed);
-        sleep(WARM_UP_DURATION);
-    });
+    assert_feeds_survive(crash_gateway);
 }
 
 #[test]
@@ -175,13 +184,7 @@ fn feeds_continue_through_two_gateway_crashes_in_a_row() {
 
 #[test]
 fn feeds_continue_through_a_gateway_pause() {
-    assert_feeds_survive(|testbed| {
-        let gateway = &testbed.gateways[testbed.find_gateway(0, Service::Monitor).unwrap()];
-        gateway.send_signal(Signal::STOP).unwrap();
-        sleep(Duration::from_secs(6));
-        gateway.send_signal(Signal::CONT).unwrap();
-        sleep(Duration::from_secs(2));
-    });
+    assert_feeds_survive(pause_gateway);
 }
 
 #[test]
@@ -191,7 +194,7 @@ fn feeds_continue_through_a_rolling_restart() {
 
 #[test]
 fn feeds_continue_through_a_gateway_crash_with_only_the_satellite() {
-    let mut testbed = create_cluster();
+    let mut testbed = create_cluster(1, 1);
     testbed.start().unwrap();
     let connection = testbed.connect(0, Service::Monitor).unwrap();
     sleep(WARM_UP_DURATION);
@@ -201,7 +204,7 @@ fn feeds_continue_through_a_gateway_crash_with_only_the_satellite() {
     sleep(2 * WARM_UP_DURATION);
     kill_current_gateway(&mut testbed);
     sleep(WARM_UP_DURATION);
-    finish_tcp_feeds(&testbed, &feeds);
+    finish_tcp_feeds(&testbed, &feeds, "TCP");
 }
 
 #[test]
