@@ -53,6 +53,9 @@ In T1 every tquic setting fell to almost nothing. To rule out our event loop, `t
 
 So tquic's own tools also slow down severely, though less than with our loop and its 8 MiB windows.
 
+The cause was found later. `INITIAL_CHAL_TIMEOUT` in tquic's `connection/path.rs` is 25 ms and doubles with each attempt, and a challenge that has timed out is forgotten,
+so a response after 650 ms matches none of the early ones. With 1,000 ms, T1 reaches 19.2 Mbit/s with a gap of 8.7 ms. The stall says nothing about tquic's scheduler.
+
 ## Timing on a busy machine
 
 A run at 40 Mbit/s costs a quarter of a core on the test machine, nearly all of it in context switches. With
