@@ -2,7 +2,7 @@
 
 mod filter;
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -207,4 +207,33 @@ fn sighup_applies_the_gateways_and_each_forward_moves_when_it_can() {
     assert_delivery(&direct.client, &direct.server);
     drop(direct);
     wait_for_status(&testbed.agents[0], "/forwards/0/gateway", new);
+}
+
+#[test]
+fn refused_service_moves_only_its_forward() {
+    let mut testbed = create_clean_testbed(2, 1, 200);
+    let [forward, service, closed] =
+        [30000, 30001, 30002].map(|port| format!("{}:{port}", testbed.ip()));
+    let config = toml! { forwards = [{ service = "extra", tcp_listen = (forward.as_str()) }] };
+    testbed.agents[0].merge_config(config).unwrap();
+    testbed.start().unwrap();
+    let primary = connect_monitor(&testbed).gateway_index;
+    for (index, address) in [(primary, &closed), (1 - primary, &service)] {
+        let config = toml! { services = [{ name = "extra", tcp = (address.as_str()) }] };
+        testbed.gateways[index].merge_config(config).unwrap();
+        testbed.gateways[index].send_signal(Signal::HUP).unwrap();
+    }
+    let listener = TcpListener::bind(service).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    wait_for("a connection to the service", || {
+        let _client = TcpStream::connect(&forward)?;
+        sleep(Duration::from_millis(200));
+        Ok(listener.accept().ok())
+    })
+    .unwrap();
+    assert_eq!(connect_monitor(&testbed).gateway_index, primary);
+    assert_eq!(
+        get_http(testbed.get_gateway_address(primary), "/readyz").0,
+        200
+    );
 }
