@@ -46,7 +46,9 @@ pub use config::{CongestionAlgorithm, TransportConfig};
 pub use connection::ConnectionRef;
 pub use connection_id::{FilterInstruction, Steering};
 pub use datagram::SendDatagramError;
-pub use endpoint::{ClientConfig, Endpoint, Handover, InterfaceConfig, ServerConfig, ServerLimits};
+pub use endpoint::{
+    ClientConfig, Endpoint, Handover, InterfaceConfig, NodeUsage, ServerConfig, ServerLimits,
+};
 pub use error::{ConnectionError, ErrorCode, TransportError};
 pub use event::{ConnectionEvent, Event, PathEvent};
 pub use gateway_ranking::rank_gateways;

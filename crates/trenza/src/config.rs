@@ -115,7 +115,7 @@ pub struct ServerConfig {
     pub worker_count: usize,
     /// Limits and timeouts of each connection.
     pub transport: TransportConfig,
-    /// Limits of each worker.
+    /// Limits on connections, handshakes and memory.
     pub limits: ServerLimits,
     /// The QUIC-LB key, if a load balancer has to read `node_id` from connection IDs.
     pub load_balancer_key: Option<[u8; 16]>,

@@ -271,7 +271,7 @@ impl Connection {
     ) -> T {
         let mut key = scopeguard::guard(None, |key| {
             if let Some(key) = key {
-                self.inspect(|_, entry| entry.waiters.remove(key));
+                self.inspect(|_, entry| entry.remove_waiter(key));
             }
         });
         poll_fn(|context| {
@@ -285,12 +285,12 @@ impl Connection {
             }
             self.inspect(|connection, entry| {
                 if let Some(key) = key.take() {
-                    entry.waiters.remove(key);
+                    entry.remove_waiter(key);
                 }
                 if let Some(value) = attempt(connection, entry) {
                     return Poll::Ready(value);
                 }
-                *key = Some(entry.waiters.insert((topic, Some(context.waker().clone()))));
+                *key = Some(entry.add_waiter(topic, context.waker().clone()));
                 Poll::Pending
             })
         })

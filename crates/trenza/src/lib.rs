@@ -23,6 +23,7 @@ mod credentials;
 mod endpoint;
 mod error;
 mod events;
+mod file_thread;
 pub mod io;
 mod network;
 pub mod qlog;

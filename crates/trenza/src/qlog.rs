@@ -1,14 +1,16 @@
 //! qlog traces as files in one directory, within limits on their size and number.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Mutex, Once};
 
 use tracing::warn;
 
+use crate::file_thread::FileThread;
 use crate::{EndpointError, QlogSink};
 
 /// How much a [`QlogDirectory`] holds. Traces from earlier processes count too.
@@ -35,76 +37,124 @@ impl Default for QlogLimits {
 /// Writes one file for each connection, when it is set as
 /// [`TransportConfig::qlog`](crate::TransportConfig::qlog).
 ///
-/// Records are not buffered, so a killed process leaves complete traces, and a slow disk delays the
-/// worker.
+/// Another thread writes each record at once. A trace ends early if the disk cannot keep up.
 #[derive(Debug)]
 pub struct QlogDirectory {
     path: PathBuf,
     max_file_bytes: u64,
-    remaining_files: AtomicU64,
+    max_file_count: u64,
+    trace_paths: Mutex<HashSet<PathBuf>>,
     remaining_bytes: Arc<AtomicU64>,
     creation_warning: Once,
+    thread: FileThread,
 }
 
 impl QlogDirectory {
     /// Creates the directory at `path` if it is absent.
     pub fn open(path: &Path, limits: QlogLimits) -> Result<Self, EndpointError> {
-        let (file_count, total_bytes) = fs::create_dir_all(path)
+        let (trace_paths, total_bytes) = fs::create_dir_all(path)
             .and_then(|()| measure_traces(path))
             .map_err(|error| EndpointError::from_file(path, error))?;
         Ok(Self {
             path: path.to_owned(),
             max_file_bytes: limits.max_file_bytes,
-            remaining_files: limits.max_file_count.saturating_sub(file_count).into(),
+            max_file_count: limits.max_file_count,
+            trace_paths: Mutex::new(trace_paths),
             remaining_bytes: Arc::new(limits.max_total_bytes.saturating_sub(total_bytes).into()),
             creation_warning: Once::new(),
+            thread: FileThread::spawn()?,
         })
     }
 
-    fn create_file(&self, path: &Path) -> io::Result<File> {
-        reserve_quota(&self.remaining_files, 1, "max_file_count")?;
-        File::options()
-            .write(true)
-            .create_new(true)
-            .mode(0o600)
-            .open(path)
+    fn reserve_path(&self, path: &Path) -> io::Result<()> {
+        let mut paths = self.trace_paths.lock().unwrap();
+        if paths.len() as u64 >= self.max_file_count {
+            return Err(io::Error::other("the qlog limit max_file_count is reached"));
+        }
+        let is_new = paths.insert(path.to_owned());
+        is_new
+            .then_some(())
+            .ok_or(io::ErrorKind::AlreadyExists.into())
+    }
+}
+
+impl Drop for QlogDirectory {
+    fn drop(&mut self) {
+        self.thread.wait_for_jobs();
     }
 }
 
 impl QlogSink for QlogDirectory {
     fn create_trace(&self, file_name: &str) -> Option<Box<dyn Write + Send>> {
         let path = self.path.join(file_name);
-        match self.create_file(&path) {
-            Ok(file) => Some(Box::new(TraceFile {
-                file,
-                path,
-                remaining_bytes: self.max_file_bytes.into(),
-                remaining_total_bytes: self.remaining_bytes.clone(),
-            })),
-            Err(error) => {
-                // Any Initial packet gets here, so only the first failure is logged.
-                self.creation_warning
-                    .call_once(|| warn!(?path, %error, "cannot create a qlog trace"));
-                None
-            }
+        let file = Arc::new(TraceFile {
+            path: path.clone(),
+            file: Mutex::default(),
+        });
+        let trace = Trace {
+            file: file.clone(),
+            thread: self.thread.clone(),
+            remaining_bytes: self.max_file_bytes.into(),
+            remaining_total_bytes: self.remaining_bytes.clone(),
+        };
+        let result = self
+            .reserve_path(&path)
+            .and_then(|()| self.thread.queue_job(move || file.create_file()));
+        if let Err(error) = result {
+            // Any Initial packet gets here, so only the first failure is logged.
+            self.creation_warning
+                .call_once(|| warn!(?path, %error, "cannot create a qlog trace"));
+            return None;
         }
+        Some(Box::new(trace))
     }
 }
 
+/// The file thread's part of a trace.
 struct TraceFile {
-    file: File,
     path: PathBuf,
+    /// `None` after an error.
+    file: Mutex<Option<File>>,
+}
+
+impl TraceFile {
+    fn create_file(&self) {
+        *self.file.lock().unwrap() = File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(&self.path)
+            .inspect_err(|error| warn!(path = ?self.path, %error, "cannot create a qlog trace"))
+            .ok();
+    }
+
+    fn append_record(&self, record: &[u8]) {
+        let mut file = self.file.lock().unwrap();
+        if let Some(Err(error)) = file.as_mut().map(|file| file.write_all(record)) {
+            self.log_early_end(&error);
+            *file = None;
+        }
+    }
+
+    fn log_early_end(&self, error: &io::Error) {
+        warn!(path = ?self.path, %error, "qlog trace ends early");
+    }
+}
+
+struct Trace {
+    file: Arc<TraceFile>,
+    thread: FileThread,
     remaining_bytes: AtomicU64,
     remaining_total_bytes: Arc<AtomicU64>,
 }
 
-impl Write for TraceFile {
+impl Write for Trace {
     fn write(&mut self, record: &[u8]) -> io::Result<usize> {
-        let length = record.len() as u64;
+        let (file, copy, length) = (self.file.clone(), record.to_vec(), record.len() as u64);
         reserve_quota(&self.remaining_bytes, length, "max_file_bytes")
             .and_then(|()| reserve_quota(&self.remaining_total_bytes, length, "max_total_bytes"))
-            .and_then(|()| self.file.write_all(record))
-            .inspect_err(|error| warn!(path = ?self.path, %error, "qlog trace ends early"))?;
+            .and_then(|()| self.thread.queue_job(move || file.append_record(&copy)))
+            .inspect_err(|error| self.file.log_early_end(error))?;
         Ok(record.len())
     }
 
@@ -120,17 +170,21 @@ fn reserve_quota(remaining: &AtomicU64, amount: u64, limit_name: &str) -> io::Re
         .map_err(|_| io::Error::other(format!("the qlog limit {limit_name} is reached")))
 }
 
-/// The number and total size of the traces in `directory`.
-fn measure_traces(directory: &Path) -> io::Result<(u64, u64)> {
-    fs::read_dir(directory)?.try_fold((0, 0), |(file_count, total_bytes), entry| {
+/// The paths and total size of the traces in `directory`.
+fn measure_traces(directory: &Path) -> io::Result<(HashSet<PathBuf>, u64)> {
+    let (mut paths, mut total_bytes) = (HashSet::new(), 0);
+    for entry in fs::read_dir(directory)? {
         let entry = entry?;
-        Ok(match entry.path().extension() {
-            Some(extension) if extension == "sqlog" => {
-                (file_count + 1, total_bytes + entry.metadata()?.len())
-            }
-            _ => (file_count, total_bytes),
-        })
-    })
+        if entry
+            .path()
+            .extension()
+            .is_some_and(|extension| extension == "sqlog")
+        {
+            total_bytes += entry.metadata()?.len();
+            paths.insert(entry.path());
+        }
+    }
+    Ok((paths, total_bytes))
 }
 
 #[cfg(test)]
@@ -156,6 +210,7 @@ mod tests {
         }
         let sink = QlogDirectory::open(directory.path(), limits).unwrap();
         assert!(sink.create_trace("d.sqlog").is_none());
-        assert_eq!(measure_traces(directory.path()).unwrap(), (3, 150));
+        let (paths, total_bytes) = measure_traces(directory.path()).unwrap();
+        assert_eq!((paths.len(), total_bytes), (3, 150));
     }
 }

@@ -86,7 +86,7 @@ impl Shared {
             config,
             links: Links::new(hash_key),
             ack_groups: AckGroups::default(),
-            memory: MemoryBudget::new(u64::MAX, u64::MAX),
+            memory: MemoryBudget::new(Default::default(), u64::MAX, u64::MAX),
             load: Load::default(),
             headroom: Headroom::default(),
             instance: rng.random(),

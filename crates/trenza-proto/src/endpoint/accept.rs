@@ -83,7 +83,7 @@ impl Server {
         };
         let (limits, load) = (
             self.config.limits,
-            self.handshakes.len() + self.waiting.datagram_count(),
+            self.handshake_count.total() as usize + self.waiting.datagram_count(),
         );
         let is_validated = match key.check_token(time, token, route.remote, destination) {
             _ if self.drain.is_some() => {
@@ -149,6 +149,10 @@ impl Server {
             TokenStatus::Address | TokenStatus::Unknown => false,
         };
         if input.origin == Origin::HandshakeQueue {
+            // Other workers may have started handshakes while this one waited.
+            if self.handshake_count.total() >= limits.max_handshakes as u64 {
+                return Err(Outcome::Dropped);
+            }
             return self
                 .create_connection(core, route, ids, is_validated)
                 .ok_or(Outcome::Dropped);
@@ -194,6 +198,7 @@ impl Server {
         )));
         self.handshakes
             .insert((ids.get_initial_destination(), route.remote), local.handle);
+        self.handshake_count.set_value(self.handshakes.len() as u64);
         Some(local)
     }
 }

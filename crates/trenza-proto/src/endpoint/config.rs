@@ -68,18 +68,20 @@ impl ClientConfig {
     }
 }
 
-/// What one worker of a server accepts.
+/// What a server accepts.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub struct ServerLimits {
-    /// Further clients are refused.
+    /// For each worker. Further clients are refused.
     pub max_connections: usize,
     /// Further connections with the same certificate are refused.
     pub max_connections_per_identity: usize,
-    /// Further Initial packets are dropped while this many handshakes are unfinished or waiting.
+    /// Further Initial packets are dropped while this many handshakes are unfinished on the node
+    /// or waiting for the worker.
     pub max_handshakes: usize,
     /// While this many handshakes are unfinished or waiting, a client without a token gets a Retry.
     pub retry_threshold: usize,
-    /// Bytes of streams and datagrams, beyond which connections that hold over 16 KiB are throttled.
+    /// Bytes of the node's streams and datagrams, beyond which connections that hold over 16 KiB
+    /// are throttled.
     pub max_buffered_bytes: u64,
     /// The same limit for the connections of one certificate.
     pub max_buffered_bytes_per_identity: u64,
@@ -113,8 +115,10 @@ pub struct ServerConfig {
     pub load_balancer_key: Option<[u8; 16]>,
     /// Endpoints that share the server's address.
     pub worker_count: u16,
-    /// Limits of each worker.
+    /// Limits on connections, handshakes and memory.
     pub limits: ServerLimits,
+    /// Shared by the endpoints that are created with this configuration or a clone of it.
+    pub usage: super::NodeUsage,
     /// Wall time at [`Instant::ZERO`](crate::Instant::ZERO), by which tokens expire. It also tells
     /// the starts of a node apart, so it must differ between them.
     pub unix_time_at_epoch: Duration,
@@ -137,6 +141,7 @@ impl ServerConfig {
             load_balancer_key: None,
             worker_count,
             limits: ServerLimits::default(),
+            usage: super::NodeUsage::default(),
             unix_time_at_epoch,
         }
     }

@@ -11,6 +11,7 @@ mod failover;
 mod gateway_links;
 mod handshake_queue;
 mod identities;
+mod node_usage;
 mod notification;
 mod prefetch;
 mod rebalance;
@@ -28,6 +29,8 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
+pub use node_usage::NodeUsage;
+pub(crate) use node_usage::SharedCounter;
 pub use server::Handover;
 
 use crate::connection::{ConnectionRef, MemoryBudget, Notice, Shared};
@@ -142,6 +145,7 @@ impl Endpoint {
         );
         let mut shared = Shared::new(Side::Server, config.transport.clone(), codec, seed);
         shared.memory = MemoryBudget::new(
+            config.usage.buffered_bytes.clone(),
             config.limits.max_buffered_bytes,
             config.limits.max_buffered_bytes_per_identity,
         );

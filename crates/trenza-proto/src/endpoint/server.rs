@@ -45,6 +45,7 @@ pub(super) struct Server {
     /// Unfinished handshakes. The address is part of the key, so a copy of an Initial packet from
     /// a forged source cannot capture the original's handshake.
     pub(super) handshakes: KeyedMap<(ConnectionId, SocketAddr), ConnectionHandle>,
+    pub(super) handshake_count: super::SharedCounter,
     identities: KeyedMap<CertificateDer<'static>, PeerId>,
     /// Handshake IDs of the connections that moved here.
     adopted: KeyedMap<ConnectionId, ConnectionHandle>,
@@ -59,6 +60,7 @@ impl Server {
         Self {
             tls: config.tls.clone(),
             steering: config.steering(),
+            handshake_count: config.usage.handshake_count.clone(),
             config,
             worker_index,
             drain: None,
@@ -283,6 +285,7 @@ impl Server {
             );
             if self.handshakes.get(&key) == Some(&connection.handle) {
                 self.handshakes.remove(&key);
+                self.handshake_count.set_value(self.handshakes.len() as u64);
             }
         }
     }

@@ -5,7 +5,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustls::KeyLogFile;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::time_provider::DefaultTimeProvider;
 use tokio::sync::watch;
@@ -14,6 +13,7 @@ use trenza_proto::tls::{
 };
 use trenza_proto::{Endpoint, Instant};
 
+use super::key_log::open_key_log;
 use super::renewals::Renewals;
 use crate::worker::Worker;
 use crate::{CredentialFiles, CredentialSource, Credentials, EndpointError, PeerIdentity};
@@ -42,7 +42,7 @@ impl TlsSettings {
             build_client_with_roles(credentials, self.roles, Arc::new(DefaultTimeProvider))
                 .map_err(EndpointError::Credentials)?;
         if self.key_log {
-            tls.key_log = Arc::new(KeyLogFile::new());
+            tls.key_log = open_key_log()?;
         }
         Ok(Arc::new(tls))
     }
@@ -52,7 +52,7 @@ impl TlsSettings {
         let mut tls = build_server_with_roles(credentials, self.roles, self.ticket_secret, clock)
             .map_err(EndpointError::Credentials)?;
         if self.key_log {
-            Arc::make_mut(&mut tls.config).key_log = Arc::new(KeyLogFile::new());
+            Arc::make_mut(&mut tls.config).key_log = open_key_log()?;
         }
         Ok(Arc::new(tls))
     }

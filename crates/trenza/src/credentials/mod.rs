@@ -1,6 +1,7 @@
 //! Where an endpoint's certificates and keys come from.
 
 mod guard;
+mod key_log;
 mod renewals;
 
 use std::io;

@@ -31,6 +31,15 @@ pub(crate) enum Topic {
     Reset(StreamId),
 }
 
+impl Topic {
+    fn stream_id(self) -> Option<StreamId> {
+        match self {
+            Self::Acknowledged(id) | Self::Reset(id) => Some(id),
+            _ => None,
+        }
+    }
+}
+
 /// How a send half ended.
 #[derive(Clone, Copy)]
 pub(crate) enum SendEnd {
@@ -56,7 +65,9 @@ pub(crate) struct StreamEntry {
     pub reader: Option<Waker>,
     pub writer: Option<Waker>,
     pub send_end: Option<SendEnd>,
-    /// Whether anyone has waited for [`Topic::Reset`]; spares other streams a scan of the waiters.
+    /// The keys of the stream's own waiters, so that its events do not scan those of all streams.
+    waiter_keys: SmallVec<[u32; 2]>,
+    /// Whether anyone has waited for [`Topic::Reset`]; spares other streams a look at the waiters.
     pub is_watched: bool,
 }
 
@@ -71,6 +82,8 @@ pub(crate) struct Entry {
     streams: SmallVec<[StreamEntry; 1]>,
     /// A future removes its own element when it ends or is cancelled.
     pub waiters: Slab<(Topic, Option<Waker>)>,
+    /// The keys of the waiters whose topic is not a stream's.
+    waiter_keys: SmallVec<[u32; 2]>,
     owner: Weak<Owner>,
     events: Option<broadcast::Sender<ConnectionEvent>>,
     pub acknowledged_ping_token: u32,
@@ -85,6 +98,7 @@ impl Entry {
         Self {
             streams: SmallVec::new(),
             waiters: Slab::with_capacity(1),
+            waiter_keys: SmallVec::new(),
             owner: Arc::downgrade(&connection.0),
             events: None,
             acknowledged_ping_token: 0,
@@ -150,6 +164,7 @@ impl Entry {
             writer: None,
             send_end: None,
             is_watched: false,
+            waiter_keys: SmallVec::new(),
         };
         self.streams.insert(index, stream);
     }
@@ -230,13 +245,32 @@ impl Entry {
         }
     }
 
+    pub fn add_waiter(&mut self, topic: Topic, waker: Waker) -> usize {
+        let key = self.waiters.insert((topic, Some(waker)));
+        self.get_waiter_keys(topic).push(key as u32);
+        key
+    }
+
+    pub fn remove_waiter(&mut self, key: usize) {
+        let (topic, _) = self.waiters.remove(key);
+        self.get_waiter_keys(topic)
+            .retain(|other| *other as usize != key);
+    }
+
+    fn get_waiter_keys(&mut self, topic: Topic) -> &mut SmallVec<[u32; 2]> {
+        match topic.stream_id().and_then(|id| self.find_stream(id).ok()) {
+            Some(index) => &mut self.streams[index].waiter_keys,
+            None => &mut self.waiter_keys,
+        }
+    }
+
     fn notify_topic(&mut self, topic: Topic) {
-        for (_, (_, waker)) in self
-            .waiters
-            .iter_mut()
-            .filter(|(_, waiter)| waiter.0 == topic)
-        {
-            wake_task(waker);
+        for key in self.get_waiter_keys(topic).clone() {
+            if let Some((other, waker)) = self.waiters.get_mut(key as usize)
+                && *other == topic
+            {
+                wake_task(waker);
+            }
         }
     }
 

@@ -1,0 +1,43 @@
+//! A thread for diagnostic files, so that a slow disk delays no worker.
+
+use std::io;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::Duration;
+
+/// Each job holds about one packet's record.
+const MAX_QUEUED_JOBS: usize = 16_384;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Runs jobs in order. The thread ends with the last clone.
+#[derive(Clone, Debug)]
+pub(crate) struct FileThread(SyncSender<Job>);
+
+impl FileThread {
+    pub fn spawn() -> Result<Self, crate::EndpointError> {
+        let (sender, receiver) = sync_channel::<Job>(MAX_QUEUED_JOBS);
+        std::thread::Builder::new()
+            .name("trenza-files".into())
+            .spawn(move || receiver.into_iter().for_each(|job| job()))
+            .map_err(|error| crate::EndpointError::System {
+                component: "a file thread",
+                error,
+            })?;
+        Ok(Self(sender))
+    }
+
+    /// Fails instead of waiting if the queue is full.
+    pub fn queue_job(&self, job: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let result = self.0.try_send(Box::new(job));
+        result.map_err(|_| io::Error::other(format!("{MAX_QUEUED_JOBS} records wait for the disk")))
+    }
+
+    /// Waits for the queued jobs, for at most `WAIT_TIMEOUT`.
+    pub fn wait_for_jobs(&self) {
+        let (sender, receiver) = sync_channel::<()>(0);
+        if self.queue_job(move || drop(sender)).is_ok() {
+            let _ = receiver.recv_timeout(WAIT_TIMEOUT);
+        }
+    }
+}
