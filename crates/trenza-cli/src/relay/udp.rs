@@ -10,11 +10,11 @@ mod writer;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::{Buf, BufMut, BytesMut};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
-use trenza::{Connection, ReadExactError, RecvStream, SendStream};
+use trenza::{Connection, RecvStream, SendStream};
 
 pub use self::backlog::{Backlog, QueueBudget, QueueReceiver, QueueSender};
 use self::deadline::estimate_rtt;
@@ -135,32 +135,64 @@ impl Flow<'_> {
         let class = self.request.class;
         let mut writer =
             DatagramWriter::new(self.socket, self.peer, self.prefix, class, self.counters);
-        writer.pause_guard = receive.create_pause_guard();
+        let guard = receive.create_pause_guard();
+        let mut input = Vec::new();
         loop {
-            let mut header = [0; HEADER_LENGTH];
-            match receive.read_exact(&mut header).await {
-                Err(ReadExactError::FinishedEarly(0)) => return Ok(()),
-                result => result?,
-            }
-            let mut header = &header[..];
-            let length = usize::from(header.get_u16());
-            let interval = Duration::from_micros(header.get_u16().into());
-            let mut payload = vec![0; length];
-            receive.read_exact(&mut payload).await?;
-            if duplicate_count > 0 {
-                duplicate_count -= 1;
-                continue;
+            let deadline = decode_header(&input)
+                .and_then(|(length, interval)| writer.find_flush_deadline(interval, length));
+            let read = receive.read_with(|bytes| input.extend_from_slice(bytes));
+            if flush_during(read, &mut writer, deadline).await??.is_none() {
+                ensure!(input.is_empty(), "the stream ended inside a datagram");
+                return Ok(());
             }
             self.is_active.store(true, Relaxed);
-            writer.write(interval, &payload).await?;
-            tokio::select! {
-                biased;
-                error = receive.failed(), if !writer.pause_guard.allows_delivery() => bail!(error),
-                result = writer.flush() => result?,
+            let mut frames = &input[..];
+            while let Some((length, interval)) = decode_header(frames)
+                && let Some(frame) = frames.split_off(..HEADER_LENGTH + length)
+            {
+                if duplicate_count > 0 {
+                    duplicate_count -= 1;
+                    continue;
+                }
+                if !guard.allows_delivery() {
+                    tokio::select! {
+                        biased;
+                        error = receive.failed() => bail!(error),
+                        result = guard.wait_for_confirmation() => result?,
+                    }
+                }
+                writer.write(interval, &frame[HEADER_LENGTH..]).await?;
+                *next_index = next_index.saturating_add(1);
             }
-            *next_index = next_index.saturating_add(1);
+            input = frames.to_vec();
+            tokio::task::consume_budget().await;
         }
     }
+}
+
+/// Waits for `read`, and flushes `writer` meanwhile: at `deadline`, or without one at once.
+async fn flush_during<T>(
+    read: impl Future<Output = T>,
+    writer: &mut DatagramWriter<'_>,
+    deadline: Option<Instant>,
+) -> Result<T> {
+    let mut read = std::pin::pin!(read);
+    if let Some(deadline) = deadline
+        && let Ok(output) = timeout_at(deadline, &mut read).await
+    {
+        return Ok(output);
+    }
+    writer.flush().await?;
+    Ok(read.await)
+}
+
+/// The payload length and the interval of the frame that `frames` starts with.
+fn decode_header(frames: &[u8]) -> Option<(usize, Duration)> {
+    let mut header = frames.get(..HEADER_LENGTH)?;
+    Some((
+        header.get_u16().into(),
+        Duration::from_micros(header.get_u16().into()),
+    ))
 }
 
 fn encode_frame(payload: &[u8], interval: Duration) -> BytesMut {

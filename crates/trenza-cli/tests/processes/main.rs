@@ -14,6 +14,7 @@ mod monitoring;
 #[path = "../../../trenza/tests/endpoints/namespace.rs"]
 mod namespace;
 mod operations;
+mod overload;
 mod pauses;
 mod power_loss;
 mod qlog;

@@ -1,10 +1,16 @@
 //! The addresses and ports that forwards reply from, and that gateways reach services on.
 
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::process::Command;
+use std::time::Duration;
 
+use socket2::SockRef;
 use toml::toml;
+use trenza_cli::testbed::{Testbed, WAIT_TIMEOUT};
 
+use crate::namespace::Namespace;
 use crate::operations::*;
+use crate::tcp_forwarding::read_to_end;
 use crate::udp_forwarding::{add_udp_forward, bind_socket};
 
 #[test]
@@ -61,4 +67,161 @@ fn a_datagram_that_leaves_no_room_for_the_proxy_header_is_counted_and_logged() {
     wait_until("a warning", || {
         gateway.read_log().contains("too long for UDP")
     });
+}
+
+/// Forwards `port` to `address`, in the `video` class.
+pub fn add_service(testbed: &mut Testbed, protocol: &str, port: u16, address: &str) {
+    let (name, ip) = (format!("{protocol}-{port}"), testbed.ip());
+    let service = format!("services = [{{ name = '{name}', {protocol} = '{address}' }}]");
+    testbed.gateways[0]
+        .merge_config(service.parse().unwrap())
+        .unwrap();
+    let forward = format!(
+        "forwards = [{{ service = '{name}', {protocol}_listen = '{ip}:{port}', class = 'video' }}]"
+    );
+    testbed.agents[0]
+        .merge_config(forward.parse().unwrap())
+        .unwrap();
+}
+
+pub fn bind_listener(address: &str) -> TcpListener {
+    let listener = TcpListener::bind(address).unwrap();
+    SockRef::from(&listener).listen(8192).unwrap();
+    SockRef::from(&listener)
+        .set_read_timeout(Some(WAIT_TIMEOUT))
+        .unwrap();
+    listener
+}
+
+fn run_in_namespace(script: &str, test: impl FnOnce() + Send) {
+    let namespace = Namespace::new().expect("needs root");
+    namespace.run_script(&format!("ip link set lo up; {script}"));
+    namespace.enter(test);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn connections_to_a_service_outnumber_the_ephemeral_ports_and_those_in_time_wait() {
+    // 100 ephemeral ports, and 300 others that are not reserved.
+    let script = "cd /proc/sys/net/ipv4; echo 40000 40099 > ip_local_port_range; \
+        echo 10000-39999,40400-65535 > ip_local_reserved_ports; echo 0 > tcp_tw_reuse; \
+        ip address add 192.0.2.1/32 dev lo";
+    run_in_namespace(script, || {
+        let services = [(30000, "127.0.0.1:7000"), (30001, "192.0.2.1:7000")];
+        let testbed = start_direct_testbed(|testbed| {
+            for (port, address) in services {
+                add_service(testbed, "tcp", port, address);
+            }
+        });
+        let mut client_ports = 10_000..;
+        for (port, address) in services {
+            let listener = bind_listener(address);
+            let mut connect = |_| {
+                let client =
+                    socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None)
+                        .unwrap();
+                let [source, forward] = [client_ports.next().unwrap(), port]
+                    .map(|port| SocketAddr::from((testbed.ip(), port)).into());
+                client
+                    .bind(&source)
+                    .and_then(|()| client.connect(&forward))
+                    .unwrap();
+                let (server, gateway) = listener.accept().unwrap();
+                assert!((40000..40400).contains(&gateway.port()), "{gateway}");
+                (TcpStream::from(client), server)
+            };
+            for _ in 0..3 {
+                for (client, server) in Vec::from_iter((0..250).map(&mut connect)) {
+                    assert_delivery(&client, &server);
+                    // The gateway ends first, which leaves its port in TIME_WAIT.
+                    client.shutdown(Shutdown::Write).unwrap();
+                    assert_eq!(read_to_end(&server), b"");
+                }
+            }
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn every_address_of_a_services_name_is_tried() {
+    // Packets to 192.0.2.2 get no answer.
+    let script = "ip link add eth0 type veth peer name eth1; ip address add 192.0.2.1/24 dev eth0; \
+        ip link set eth0 up; ip link set eth1 up; ip address add 198.51.100.1/32 dev lo; \
+        ip neighbour add 192.0.2.2 lladdr 02:00:00:00:00:01 dev eth0";
+    run_in_namespace(script, || {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        add_service(&mut testbed, "tcp", 30000, "tcp.test:7000");
+        add_service(&mut testbed, "udp", 30000, "udp.test:7000");
+        let hosts_path = testbed.directory().join("hosts");
+        let hosts = "::1 tcp.test udp.test\n192.0.2.2 tcp.test\n198.51.100.1 tcp.test udp.test\n";
+        std::fs::write(&hosts_path, hosts).unwrap();
+        let gateway = testbed.gateways[0].create_command("gateway");
+        let mut command = Command::new("unshare");
+        command.args([
+            "--mount",
+            "sh",
+            "-c",
+            r#"mount --bind "$0" /etc/hosts && exec "$@""#,
+        ]);
+        command
+            .arg(hosts_path)
+            .arg(gateway.get_program())
+            .args(gateway.get_args());
+        let _gateway = testbed.gateways[0]
+            .spawn_logged(command.env("RESOLV_MULTI", "on"))
+            .unwrap();
+        testbed.agents[0].start().unwrap();
+
+        let listener = bind_listener("198.51.100.1:7000");
+        let client = TcpStream::connect((testbed.ip(), 30000)).unwrap();
+        assert_delivery(&client, &listener.accept().unwrap().0);
+        let [client, service] =
+            ["127.0.0.1:0", "198.51.100.1:7000"].map(|text| bind_socket(text.parse().unwrap()));
+        service
+            .set_read_timeout(Some(Duration::from_millis(50)))
+            .unwrap();
+        wait_until("a datagram at the second address", || {
+            client.send_to(b"sample", (testbed.ip(), 30000)).unwrap();
+            service.recv(&mut [0; 8]).is_ok()
+        });
+    });
+}
+
+fn assert_bursts_keep_their_boundaries() {
+    let testbed = start_direct_testbed(|testbed| {
+        add_service(testbed, "udp", 30000, &format!("{}:30001", testbed.ip()));
+    });
+    let [client, service] = [0, 30001].map(|port| bind_socket((testbed.ip(), port).into()));
+    let mixed = [
+        1316, 1316, 700, 700, 1316, 0, 0, 1, 5000, 5000, 100, 1316, 1316,
+    ];
+    for lengths in [&mixed[..], &[10; 150], &[30_000; 3]] {
+        let burst = Vec::from_iter(lengths.iter().copied().map(generate_bytes));
+        for payload in &burst {
+            client.send_to(payload, (testbed.ip(), 30000)).unwrap();
+        }
+        let mut buffer = vec![0; 1 << 16];
+        for (index, expected) in burst.iter().enumerate() {
+            let length = service.recv(&mut buffer).unwrap();
+            assert!(
+                buffer[..length] == *expected,
+                "datagram {index} of {lengths:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn bursts_of_datagrams_keep_their_boundaries() {
+    assert_bursts_keep_their_boundaries();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn bursts_of_datagrams_above_the_mtu_keep_their_boundaries() {
+    run_in_namespace(
+        "ip link set lo mtu 1500",
+        assert_bursts_keep_their_boundaries,
+    );
 }

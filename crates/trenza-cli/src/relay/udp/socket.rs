@@ -111,17 +111,29 @@ impl DatagramSocket {
         self.socket.writable().await
     }
 
-    /// Sends a datagram to `peer`, or else to the connected address.
-    pub(super) fn try_send(&self, data: &[u8], peer: Option<Peer>) -> io::Result<()> {
-        let attempt = || match self.send_message(data, peer) {
+    /// Sends a datagram, or several of `segment_length`, to `peer` or else to the connected address.
+    pub(super) fn try_send(
+        &self,
+        data: &[u8],
+        segment_length: Option<u16>,
+        peer: Option<Peer>,
+    ) -> io::Result<()> {
+        let attempt = || match self.send_message(data, segment_length, peer) {
             // The call has reported an earlier datagram's error instead of sending this one.
-            Err(error) if self.handle_icmp_error(&error) => self.send_message(data, peer),
+            Err(error) if self.handle_icmp_error(&error) => {
+                self.send_message(data, segment_length, peer)
+            }
             result => result,
         };
         self.socket.try_io(Interest::WRITABLE, attempt)
     }
 
-    fn send_message(&self, data: &[u8], peer: Option<Peer>) -> io::Result<()> {
+    fn send_message(
+        &self,
+        data: &[u8],
+        segment_length: Option<u16>,
+        peer: Option<Peer>,
+    ) -> io::Result<()> {
         let (ipv4_info, ipv6_info);
         let source = match peer.and_then(|peer| peer.local_ip) {
             None => None,
@@ -143,11 +155,12 @@ impl DatagramSocket {
                 Some(ControlMessage::Ipv6PacketInfo(&ipv6_info))
             }
         };
+        let segments = segment_length.as_ref().map(ControlMessage::UdpGsoSegments);
         let destination = peer.map(|peer| SockaddrStorage::from(peer.remote));
         sendmsg(
             self.socket.as_raw_fd(),
             &[IoSlice::new(data)],
-            source.as_slice(),
+            &Vec::from_iter(source.into_iter().chain(segments)),
             MsgFlags::empty(),
             destination.as_ref(),
         )?;
