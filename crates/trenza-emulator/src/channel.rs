@@ -44,6 +44,10 @@ struct Generators {
     spoofing: Generator,
 }
 
+/// When the delay falls by more than this, later packets pass the earlier ones. In order, they would keep
+/// the old delay, and the link would not have the configured RTT for seconds.
+const MAX_ORDER_WAIT: Duration = Duration::from_millis(500);
+
 /// The state is evaluated lazily: `advance` must run before anything changes at a later time.
 #[derive(Debug)]
 pub(crate) struct Channel<P> {
@@ -177,6 +181,9 @@ impl<P: Payload> Channel<P> {
         let jitter =
             config.jitter.as_nanos() as u64 as f64 * self.generators.jitter.random::<f64>();
         let arrival = departure + config.delay + Duration::from_nanos(jitter as u64);
+        if self.last_arrival > arrival + config.jitter + MAX_ORDER_WAIT {
+            self.last_arrival = arrival;
+        }
         self.last_arrival = self.last_arrival.max(arrival);
         if draw_event(&mut self.generators.reordering, config.reorder_probability) {
             return self.last_arrival + config.reorder_delay;

@@ -44,6 +44,18 @@ fn jitter_covers_its_range_and_keeps_the_order() {
 }
 
 #[test]
+fn only_a_large_fall_of_the_delay_changes_the_order() {
+    for (delay_ms, expected) in [(325, [0, 1]), (3000, [1, 0])] {
+        let slow = create_config().with_channels(|channel| channel.delay = from_ms(delay_ms));
+        let mut link = Link::new(slow, None, SEED);
+        link.send(Duration::ZERO, Direction::Uplink, create_packet(0));
+        link.set_config(from_ms(10), create_config());
+        link.send(from_ms(10), Direction::Uplink, create_packet(1));
+        assert_eq!(list_numbers(&run_until(&mut link, Duration::MAX)), expected);
+    }
+}
+
+#[test]
 fn reordered_packets_are_passed_by_others() {
     let deliveries = run_impaired(SEED, |channel| {
         channel.reorder_probability = 0.02;
