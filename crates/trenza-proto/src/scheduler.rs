@@ -81,7 +81,7 @@ impl Ranking {
         is_allowed: impl Fn(&Path) -> bool,
     ) -> Self {
         let mut choices = SmallVec::<[Choice; 4]>::new();
-        let mut has_regular = false;
+        let mut has_undersized = false;
         let mut backup_rtt_limit = Duration::ZERO;
         for (path_index, path) in paths
             .iter()
@@ -103,7 +103,7 @@ impl Ranking {
             let is_backing_off =
                 !is_stall_probe && path.is_unresponsive() && path.sent.oldest_pending().is_some();
             if path.get_working_link(links).is_some() && !is_backing_off {
-                has_regular |= !path.policy.backup && !path.is_unresponsive();
+                has_undersized |= link.mtu.is_undersized();
                 choices.push(Choice {
                     path_index,
                     link: link_id,
@@ -112,11 +112,22 @@ impl Ranking {
             }
         }
         choices.sort_unstable_by_key(|choice| (choice.arrival, choice.path_index));
+        // Small packets are enough for `realtime` data. Other classes use them only as a last resort.
+        let is_full_size = |choice: &Choice| !links[choice.link].mtu.is_undersized();
+        if has_undersized && class != Class::Realtime && choices.iter().any(is_full_size) {
+            choices.retain(|choice| is_full_size(choice));
+        }
+        let regular = choices.iter().copied().find(|choice| {
+            let path = &paths[choice.path_index];
+            !path.policy.backup && !path.is_unresponsive()
+        });
         let mut spare_backup = None;
-        if has_regular && !is_stall_probe {
+        if let Some(regular) = regular.filter(|_| !is_stall_probe) {
             choices.retain(|choice| {
                 let is_spare = paths[choice.path_index].policy.backup
-                    && links[choice.link].rtt.min() >= backup_rtt_limit;
+                    && links[choice.link].rtt.min() >= backup_rtt_limit
+                    && !(class == Class::Realtime
+                        && is_clearly_sooner(now, links, *choice, regular));
                 spare_backup = spare_backup.or(is_spare.then_some(*choice));
                 !is_spare
             });
@@ -226,6 +237,15 @@ impl Ranking {
             .map(count_bytes)
             .fold(0, u64::saturating_add)
     }
+}
+
+/// Whether `backup` is predicted to deliver more than `AGE_MARGIN` before `regular`.
+fn is_clearly_sooner(now: Instant, links: &Links, backup: Choice, regular: Choice) -> bool {
+    let (link, limit) = (&links[regular.link], backup.arrival + AGE_MARGIN);
+    // The latest sample must agree, because the average of an idle link remembers a spike for long.
+    regular.arrival > limit
+        && link.rtt.latest().max(link.health.unmeasured_delay())
+            > limit + link.rtt.min() / 2 + link.overload.get_queue_allowance(now)
 }
 
 /// The expected delay from retransmissions, as a share of the RTT.

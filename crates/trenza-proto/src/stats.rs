@@ -121,6 +121,8 @@ pub struct LinkStats {
     pub rate_estimate: u64,
     /// Largest UDP payload known to pass.
     pub mtu: u16,
+    /// Whether it passes small packets but not the 1,200 bytes of UDP payload that QUIC requires.
+    pub undersized: bool,
     /// Paths on it, over all connections.
     pub path_count: usize,
     /// UDP payload bytes sent after handshakes.

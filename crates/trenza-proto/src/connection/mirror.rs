@@ -22,6 +22,7 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
 /// it rarer that a packet and its repetition are both lost.
 const PACKETS_PER_RTT: u32 = 16;
 
+#[derive(Default)]
 pub(super) struct MirrorState {
     /// The backup path that mirrors the data now.
     path: Option<PathId>,
@@ -29,23 +30,6 @@ pub(super) struct MirrorState {
     next_packet_time: Instant,
     /// When the oldest byte passes the age limit, or the next packet is due.
     deadline: Instant,
-}
-
-impl Default for MirrorState {
-    fn default() -> Self {
-        Self {
-            path: None,
-            demand: BackupDemand::default(),
-            next_packet_time: Instant::ZERO,
-            deadline: Instant::NEVER,
-        }
-    }
-}
-
-impl MirrorState {
-    pub(super) fn deadline(&self) -> Instant {
-        self.deadline
-    }
 }
 
 fn estimate_backup(now: Instant, regular: &Link, backup: &Link, backlog: u64) -> BackupEstimate {
@@ -62,16 +46,29 @@ fn estimate_backup(now: Instant, regular: &Link, backup: &Link, backlog: u64) ->
 }
 
 impl Connection {
+    pub(super) fn get_mirror_deadline(&self) -> Instant {
+        self.mirror
+            .as_ref()
+            .map_or(Instant::NEVER, |state| state.deadline)
+    }
+
     /// Starts, moves or stops the mirror.
     pub(super) fn update_mirror(&mut self, shared: &mut Shared) {
-        self.mirror.deadline = Instant::NEVER;
-        let index = (self.streams.oldest_realtime_write())
-            .and_then(|write_time| self.select_mirror_path(shared, write_time));
+        let write_time = self.streams.oldest_realtime_write();
+        let Some(mut state) = self
+            .mirror
+            .take()
+            .or_else(|| write_time.map(|_| Box::default()))
+        else {
+            return;
+        };
+        state.deadline = Instant::NEVER;
+        let index = write_time.and_then(|time| self.select_mirror_path(shared, &mut state, time));
         let path = index.map(|index| self.paths[index].id);
-        if self.mirror.next_packet_time > shared.now && path.is_some() {
-            self.mirror.deadline = self.mirror.deadline.min(self.mirror.next_packet_time);
+        if state.next_packet_time > shared.now && path.is_some() {
+            state.deadline = state.deadline.min(state.next_packet_time);
         }
-        if std::mem::replace(&mut self.mirror.path, path) == path {
+        if std::mem::replace(&mut self.mirror.insert(state).path, path) == path {
             return;
         }
         debug!(connection = self.handle.slot, side = ?shared.side, ?path, "mirror changed");
@@ -84,7 +81,12 @@ impl Connection {
     }
 
     /// The backup path that should mirror data whose oldest byte dates from `write_time`.
-    fn select_mirror_path(&mut self, shared: &mut Shared, write_time: Instant) -> Option<usize> {
+    fn select_mirror_path(
+        &self,
+        shared: &mut Shared,
+        state: &mut MirrorState,
+        write_time: Instant,
+    ) -> Option<usize> {
         let now = shared.now;
         if !self.paths.iter().any(|path| path.policy.backup) {
             return None;
@@ -92,6 +94,9 @@ impl Connection {
         let ranking = Ranking::for_data(now, &self.paths, &shared.links, Class::Realtime);
         let mut indices = ranking.choices().iter().map(|choice| choice.path_index);
         if let Some(index) = indices.find(|index| self.paths[*index].policy.backup) {
+            if ranking.choices().len() > 1 {
+                state.demand.extend(now);
+            }
             return Some(index);
         }
         let Some(backup) = ranking.spare_backup() else {
@@ -104,17 +109,12 @@ impl Connection {
         let backlog = self.streams.backlog(Class::Realtime);
         let limit =
             estimate_backup(now, regular, &shared.links[backup.link], backlog).compute_age_limit();
-        // A message need not reach the limit first if the link's RTT shows that it will.
-        let predicted_age = regular.rtt.smoothed().min(regular.rtt.latest());
-        if (now - write_time).max(predicted_age) >= limit {
-            self.mirror.demand.extend(now);
+        if now - write_time >= limit {
+            state.demand.extend(now);
         } else {
-            self.mirror.deadline = write_time + limit;
+            state.deadline = write_time + limit;
         }
-        self.mirror
-            .demand
-            .is_active(now)
-            .then_some(backup.path_index)
+        state.demand.is_active(now).then_some(backup.path_index)
     }
 
     /// A failed backup is probed so rarely that it may have returned long ago.
@@ -132,13 +132,18 @@ impl Connection {
 
     /// Whether the path at `index` takes stream data of `class` only from the mirror.
     pub(super) fn is_mirror_path(&self, index: usize, class: Class) -> bool {
-        class == Class::Realtime && self.mirror.path == Some(self.paths[index].id)
+        class == Class::Realtime
+            && self
+                .mirror
+                .as_ref()
+                .is_some_and(|state| state.path == Some(self.paths[index].id))
     }
 
     /// The index of the mirror's path, if it has a packet to send.
     pub(super) fn find_waiting_mirror(&mut self, now: Instant) -> Option<usize> {
-        let index = self.find_path(self.mirror.path?)?;
-        (self.mirror.next_packet_time <= now && self.streams.has_mirror_backlog()).then_some(index)
+        let state = self.mirror.as_ref()?;
+        let index = self.find_path(state.path?)?;
+        (state.next_packet_time <= now && self.streams.has_mirror_backlog()).then_some(index)
     }
 
     pub(super) fn write_mirrored(
@@ -148,15 +153,17 @@ impl Connection {
         packet: &mut Packet<'_>,
     ) -> ConnectionStats {
         let mut stats = ConnectionStats::default();
-        let may_repeat = has_room_for_repetition(now, link);
+        let may_repeat = has_room_for_repetition(link);
         self.streams
             .write_mirrored(&mut packet.writer, may_repeat, |written| {
                 stats.add(written.count_bytes());
                 let frame = SentStreamFrame::Data(written.chunk);
                 packet.frames.push(SentFrame::Stream(frame));
             });
-        if !self.streams.has_mirror_backlog() {
-            self.mirror.next_packet_time = now + link.rtt.min() / PACKETS_PER_RTT;
+        if let Some(state) = &mut self.mirror
+            && !self.streams.has_mirror_backlog()
+        {
+            state.next_packet_time = now + link.rtt.min() / PACKETS_PER_RTT;
         }
         stats
     }
@@ -171,7 +178,10 @@ impl Connection {
         RealtimeStatus {
             age: now - self.streams.oldest_realtime_write().unwrap_or(now),
             bound: Duration::from_secs(1) + 3 * best_rtt.unwrap_or_default(),
-            uses_backup: self.mirror.demand.is_active(now)
+            uses_backup: self
+                .mirror
+                .as_ref()
+                .is_some_and(|state| state.demand.is_active(now))
                 || best.is_some_and(|best| self.paths[best.path_index].policy.backup),
         }
     }

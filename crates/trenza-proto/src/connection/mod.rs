@@ -188,7 +188,8 @@ pub(crate) struct Connection {
     streams: Streams,
     datagrams: Datagrams,
     redundancy: Redundancy,
-    mirror: mirror::MirrorState,
+    /// Allocated by the first `realtime` write.
+    mirror: Option<Box<mirror::MirrorState>>,
     stall_detector: StallDetector,
     /// The largest RTT of the links that carry data, which flow control windows have to cover.
     window_rtt: Duration,
@@ -235,7 +236,7 @@ impl Connection {
             streams: Streams::new(shared.side, &shared.config, class),
             datagrams: Datagrams::default(),
             redundancy: Redundancy::default(),
-            mirror: Default::default(),
+            mirror: None,
             stall_detector: StallDetector::default(),
             window_rtt: Duration::ZERO,
             timers: timers::Timers::new(shared.now),

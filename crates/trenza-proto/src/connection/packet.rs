@@ -145,7 +145,7 @@ impl Connection {
                 frames: sealed.frames,
                 key_generation: self.keys.as_ref()?.generation(),
                 requests_immediate_ack: sealed.requests_immediate_ack,
-                is_mtu_probe: size > link.mtu.current(),
+                is_mtu_probe: link.mtu.is_probe(size),
             });
             self.timers.on_ack_eliciting_sent(now);
         }

@@ -68,7 +68,7 @@ impl Redundancy {
 }
 
 /// Whether `link` can repeat `realtime` bytes without delaying data that matters more.
-pub(super) fn has_room_for_repetition(now: Instant, link: &Link) -> bool {
+pub(super) fn has_room_for_repetition(link: &Link) -> bool {
     let Link {
         congestion, queue, ..
     } = link;
@@ -77,7 +77,6 @@ pub(super) fn has_room_for_repetition(now: Instant, link: &Link) -> bool {
     // The repetition would take a quarter of a slow link from the handshakes and messages that wait.
     let displaces_messages = congestion.rate() < DOUBLE_REPEAT_RATE
         && queue.waiter_count(Class::Standard) >= CROWDED_WAITER_COUNT;
-    let _ = now;
     !displaces_video && !displaces_messages
 }
 
@@ -95,10 +94,11 @@ impl Connection {
         else {
             return 0;
         };
-        if !has_room_for_repetition(shared.now, &shared.links[best.link]) {
+        let link = &shared.links[best.link];
+        if !has_room_for_repetition(link) {
             return 0;
         }
-        let congestion = &shared.links[best.link].congestion;
+        let congestion = &link.congestion;
         // A copy that arrives much later than the next packet would does not replace the repetition.
         match ranking
             .find_alternative(best.link)

@@ -117,7 +117,7 @@ impl Connection {
             tls_expiry,
             self.get_orphan_time(),
             self.stall_detector.next_scan(),
-            self.mirror.deadline(),
+            self.get_mirror_deadline(),
             self.streams.next_deadline(),
         ]
         .into_iter()

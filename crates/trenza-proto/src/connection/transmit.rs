@@ -51,11 +51,12 @@ impl Connection {
         })
     }
 
-    /// Writes the link's liveness probe.
+    /// Writes the link's liveness probe, which tests the base MTU if it `is_padded`.
     pub(crate) fn write_probe(
         &mut self,
         shared: &mut Shared,
         link: LinkId,
+        is_padded: bool,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let index = self
@@ -68,6 +69,9 @@ impl Connection {
             &mut buffer[..BASE_MTU.into()],
             |connection, shared, packet| {
                 connection.write_ack_request(packet);
+                if is_padded {
+                    return packet.pad();
+                }
                 connection.write_announcement(shared, index, packet);
                 connection.write_own_ack(shared, index, packet);
                 if shared.side == Side::Client

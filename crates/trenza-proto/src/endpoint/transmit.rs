@@ -135,13 +135,28 @@ impl Core {
             probe_time =
                 probe_time.max(link.health.last_probe() + link.overload.get_probe_spacing(now));
         }
+        if has_members && link.is_working() {
+            probe_time = probe_time.min(link.mtu.next_base_probe_time(link.policy.backup));
+        }
         if probe_time <= now {
-            link.health.on_probe_sent(now);
+            let is_padded =
+                link.is_working() && link.mtu.next_base_probe_time(link.policy.backup) <= now;
+            if is_padded {
+                link.mtu.on_base_probe_sent(now);
+            } else {
+                link.health.on_probe_sent(now);
+            }
             let prober = link.select_prober();
             shared.links.mark_ready(id);
-            return connections.modify(prober?)?.write_probe(shared, id, buffer);
+            return connections
+                .modify(prober?)?
+                .write_probe(shared, id, is_padded, buffer);
         }
-        if may_send && let Some(request) = link.stall_probes.pop(now) {
+        let stall_probe_time = link.next_stall_probe_time(now);
+        if may_send
+            && stall_probe_time <= now
+            && let Some(request) = link.stall_probes.pop(now)
+        {
             shared.links.mark_ready(id);
             let connection = connections.modify(request.connection)?;
             return connection.write_stall_probe(shared, id, request.deadline <= now, buffer);
@@ -163,7 +178,7 @@ impl Core {
             }
             let send_time = next_class.map_or(Instant::NEVER, |_| send_time);
             let deadline = send_time
-                .min(link.stall_probes.next_probe_time())
+                .min(stall_probe_time)
                 .min(probe_time)
                 .min(link.health.failure_deadline(probe_timeout));
             timers.arm(now, TimerOwner::Link(id), &mut link.timer, deadline);

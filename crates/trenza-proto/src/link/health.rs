@@ -28,6 +28,10 @@ const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(2);
 const SERVER_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A first packet that took longer has waited in a stalled queue, and does not measure the link.
 pub(crate) const MAX_FIRST_RTT: Duration = Duration::from_secs(2);
+/// A link that delivers every probe late still answers within this time of its previous answer.
+const MAX_DRAIN_GAP: Duration = Duration::from_millis(450);
+/// A delay that falls by this much between two acknowledgments is a new route.
+const MIN_DELAY_FALL: Duration = Duration::from_secs(1);
 /// This many packets since the last probe mean that the peer has been sending a flow.
 const FLOW_PACKET_COUNT: u32 = 16;
 
@@ -176,7 +180,9 @@ impl Health {
 
     fn note_recovery(&mut self, now: Instant, sent_time: Instant) {
         let was_stalled = self.state == LinkHealth::Unproven && now - sent_time > MAX_FIRST_RTT;
-        if self.state == LinkHealth::Failed || was_stalled {
+        // A link whose delay has jumped fails again between acknowledgments, which is no new outage.
+        let is_draining = self.recovery_time.is_some() && now - self.last_progress < MAX_DRAIN_GAP;
+        if (self.state == LinkHealth::Failed && !is_draining) || was_stalled {
             self.recovery_time = Some(now);
         }
     }
@@ -188,6 +194,12 @@ impl Health {
                 .recovery_time
                 .unwrap_or(Instant::ZERO)
                 .max(self.latest_delivered)
+    }
+
+    /// For how long the link has delivered only packets from before its recovery. That is a lower bound
+    /// of its RTT, while no sample is accepted.
+    pub(crate) fn unmeasured_delay(&self) -> Duration {
+        self.last_progress - self.recovery_time.unwrap_or(Instant::NEVER)
     }
 
     pub(crate) fn last_progress(&self) -> Instant {
@@ -204,10 +216,13 @@ impl Health {
     /// A packet sent at `sent_time` was answered on this link.
     pub(crate) fn on_round_trip(&mut self, now: Instant, sent_time: Instant) {
         self.note_recovery(now, sent_time);
+        // The packets that a much shorter route has overtaken are no sign of congestion.
+        let is_rerouted = self.latest_delivery_delay() > now - sent_time + MIN_DELAY_FALL
+            && now - self.last_progress < MAX_DRAIN_GAP;
         self.on_delivered(now, sent_time);
         self.latest_round_trip = self.latest_round_trip.max(sent_time);
         self.received_count = 0;
-        if !self.is_working() {
+        if !self.is_working() || is_rerouted {
             // Later packets may still be on their way.
             self.outage_end = sent_time.min(now);
             self.start_verification(now);

@@ -12,7 +12,9 @@ mod peer;
 mod queue;
 mod reachability;
 mod reordering;
+mod reservation;
 mod table;
+mod undersized;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -47,6 +49,8 @@ pub(crate) const SLOW_VERDICT_RTT: Duration = Duration::from_millis(120);
 const SLOW_VERDICT_PERIOD: Duration = Duration::from_secs(2);
 /// With a longer RTT, the stall timeouts would pass the recovery bound of a short one.
 const MAX_UNCONFIRMED_RTT: Duration = Duration::from_millis(300);
+/// A link that carries padded packets is validated within this time of its first answer.
+const MAX_VALIDATION_TIME: Duration = Duration::from_secs(5);
 /// Padded packets of address validation. A faster link may spend a sixth of its rate.
 const VALIDATION_PACKETS_PER_SECOND: u64 = 7;
 
@@ -134,6 +138,7 @@ pub(crate) struct Link {
     pub(crate) last_prompt_packet: Instant,
     /// Since when data has been waiting without interruption; `NEVER` while none is.
     pub(crate) busy_since: Instant,
+    slow_link: reservation::SlowLinkDetector,
     /// When the link last started to work.
     pub(crate) working_since: Instant,
     pub(crate) sent_bytes: u64,
@@ -184,6 +189,7 @@ impl Link {
             bytes_since_immediate_ack: 0,
             last_prompt_packet: now,
             busy_since: Instant::NEVER,
+            slow_link: Default::default(),
             working_since: Instant::ZERO,
             sent_bytes: 0,
             received_bytes: 0,
@@ -214,12 +220,13 @@ impl Link {
     }
 
     pub(crate) fn probe_timeout(&self) -> Duration {
-        compute_probe_timeout(&self.rtt)
+        compute_probe_timeout(&self.rtt).max(self.health.unmeasured_delay())
     }
 
     /// Predicted time until a packet sent now arrives. Queueing is attributed to our direction.
     pub(crate) fn one_way_delay(&self) -> Duration {
-        self.rtt.smoothed().saturating_sub(self.rtt.min() / 2)
+        let rtt = self.rtt.smoothed().max(self.health.unmeasured_delay());
+        rtt.saturating_sub(self.rtt.min() / 2)
     }
 
     /// Whether the link has lacked data within the last round trip.
@@ -229,6 +236,15 @@ impl Link {
 
     pub(crate) fn is_working(&self) -> bool {
         self.health.is_working() && !self.is_down
+    }
+
+    /// Whether the link answers small packets only. A client's new link then fails its padded validation.
+    pub(crate) fn is_undersized(&self) -> bool {
+        let is_validation_stuck = self.validator.is_some()
+            && !self.is_validated
+            && self.is_working()
+            && self.health.last_progress() - self.working_since > MAX_VALIDATION_TIME;
+        self.mtu.is_undersized() || is_validation_stuck
     }
 
     /// Client: when a packet last arrived that shows the link to work in both directions.
@@ -265,6 +281,7 @@ impl Link {
     pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize, is_tracked: bool) {
         self.sent_bytes += length as u64;
         if !is_tracked {
+            self.slow_link.add_packet(length);
             self.stall_probes.on_uncontrolled_packet_sent(now, length);
         }
         self.restart_limiter.on_packet_sent(now, length);
@@ -272,6 +289,8 @@ impl Link {
 
     pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, packet: SentInfo) {
         let queue = (now - packet.time).saturating_sub(self.rtt.min());
+        self.slow_link.add_packet(packet.size.into());
+        self.slow_link.update(now, queue);
         self.stall_probes.on_packet_acknowledged(now, queue);
         self.restart_limiter
             .on_packet_acknowledged(now, packet.size, queue, self.rtt.min());

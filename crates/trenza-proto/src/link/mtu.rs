@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use super::undersized::{SMALL_MTU, UndersizedDetector};
 use crate::Instant;
 
 /// The UDP payload size that every QUIC path carries (RFC 9000 section 14).
@@ -24,6 +25,7 @@ pub(crate) struct MtuSearch {
     probe_losses: u8,
     is_probe_in_flight: bool,
     black_hole: BlackHoleDetector,
+    undersized: UndersizedDetector,
 }
 
 /// Counts losses of packets above the base size that were sent after the last one that arrived.
@@ -44,13 +46,32 @@ impl Default for MtuSearch {
             probe_losses: 0,
             is_probe_in_flight: false,
             black_hole: BlackHoleDetector::default(),
+            undersized: UndersizedDetector::default(),
         }
     }
 }
 
 impl MtuSearch {
     pub(crate) fn current(&self) -> u16 {
-        self.current
+        if self.is_undersized() {
+            SMALL_MTU
+        } else {
+            self.current
+        }
+    }
+
+    /// Whether the link drops packets of the base size, which QUIC requires it to carry.
+    pub(crate) fn is_undersized(&self) -> bool {
+        self.undersized.is_undersized()
+    }
+
+    /// When an undersized link is next probed with the base size.
+    pub(crate) fn next_base_probe_time(&self, is_backup: bool) -> Instant {
+        self.undersized.next_probe_time(is_backup)
+    }
+
+    pub(crate) fn on_base_probe_sent(&mut self, now: Instant) {
+        self.undersized.on_probe_sent(now);
     }
 
     /// The state for the same path behind another port.
@@ -65,7 +86,7 @@ impl MtuSearch {
     /// The size of the probe to send now, if any. Most paths carry `limit`, so that comes first.
     pub(crate) fn next_probe_size(&self, now: Instant, limit: u16) -> Option<u16> {
         let size = match self.failed_size {
-            _ if self.is_probe_in_flight => return None,
+            _ if self.is_probe_in_flight || self.is_undersized() => return None,
             Some(failed) if now - self.failed_time < RAISE_INTERVAL => {
                 (failed.saturating_sub(self.current) > RESOLUTION)
                     .then(|| self.current.midpoint(failed))?
@@ -73,6 +94,11 @@ impl MtuSearch {
             _ => limit,
         };
         Some(size.min(limit)).filter(|size| *size > self.current)
+    }
+
+    /// Whether a packet of `size` tests a size that is not known to pass.
+    pub(crate) fn is_probe(&self, size: u16) -> bool {
+        size > self.current() && size >= BASE_MTU
     }
 
     pub(crate) fn on_probe_sent(&mut self) {
@@ -83,12 +109,13 @@ impl MtuSearch {
         self.on_probe_discarded();
         self.probe_losses = 0;
         self.current = self.current.max(size);
+        self.undersized = UndersizedDetector::default();
         self.failed_size = self.failed_size.filter(|failed| *failed > size);
     }
 
     pub(crate) fn on_probe_lost(&mut self, now: Instant, size: u16) {
         self.on_probe_discarded();
-        self.probe_losses += 1;
+        self.probe_losses += u8::from(size > BASE_MTU);
         if self.probe_losses == MAX_PROBE_LOSSES {
             self.probe_losses = 0;
             self.failed_size = Some(size);
@@ -101,6 +128,7 @@ impl MtuSearch {
     }
 
     pub(crate) fn on_acknowledged(&mut self, sent_time: Instant, size: u16) {
+        self.undersized.on_acknowledged(sent_time, size);
         // Only a packet near the current size shows that this size still passes.
         if size + RESOLUTION > self.current && sent_time >= self.black_hole.latest_delivered {
             self.black_hole = BlackHoleDetector {
@@ -120,8 +148,11 @@ impl MtuSearch {
     /// A packet is lost or overdue. One outage or lost acknowledgment is one round however many
     /// packets it affects, so only losses that repeat lower the MTU (RFC 8899 section 4.3).
     pub(crate) fn on_missing(&mut self, now: Instant, sent_time: Instant, size: u16) {
+        if size <= BASE_MTU {
+            return self.undersized.on_missing(now, sent_time, size);
+        }
         let detector = &mut self.black_hole;
-        if size <= BASE_MTU || size > self.current || sent_time <= detector.latest_delivered {
+        if size > self.current || sent_time <= detector.latest_delivered {
             return;
         }
         detector.packet_count = detector.packet_count.saturating_add(1);

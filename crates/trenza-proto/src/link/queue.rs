@@ -11,6 +11,8 @@ const MIN_SHARE: f32 = 1.0 / 16.0;
 /// announcement of a path, twice a second. This is that rate for one connection, and the limit.
 const WAITER_RATE: f32 = 200.0;
 const MAX_SHARE: f32 = 0.5;
+/// Up to this many bytes per second, `realtime` data earns the lower classes nothing. More is no feed.
+const MAX_RESERVED_RATE: f32 = 65_536.0;
 /// Credit with which a class is served out of turn.
 const CREDIT_THRESHOLD: u32 = 1200;
 /// Video's credit on a link that starts to carry data. Its share of an initial window is less than
@@ -84,6 +86,9 @@ impl SendQueue {
         let (served, lower) = self.classes[class.index()..].split_at_mut(1);
         served[0].recent_bytes += length as f32;
         served[0].credit = served[0].credit.saturating_sub(length as u32);
+        if class == Class::Realtime && served[0].recent_bytes < MAX_RESERVED_RATE * LOAD_PERIOD {
+            return;
+        }
         for queue in lower.iter_mut().filter(|queue| !queue.waiters.is_empty()) {
             let share = (queue.waiters.len() as f32 * WAITER_RATE / rate as f32)
                 .clamp(MIN_SHARE, MAX_SHARE);
@@ -103,6 +108,12 @@ impl SendQueue {
             .sum();
         (rate as f32 - higher_bytes * self.compute_decay(now) / LOAD_PERIOD)
             .max(rate as f32 * MIN_SHARE)
+    }
+
+    /// Whether `realtime` data waits, or was sent within the last seconds.
+    pub(crate) fn carries_realtime(&self, now: Instant) -> bool {
+        let queue = &self.classes[Class::Realtime.index()];
+        !queue.waiters.is_empty() || queue.recent_bytes * self.compute_decay(now) >= 1.0
     }
 
     pub(crate) fn list_waiters(&self) -> impl Iterator<Item = ConnectionHandle> {

@@ -131,8 +131,14 @@ impl Links {
     ) {
         let link = &mut self[id];
         let (previous, was_working) = (link.health.state(), link.health.is_working());
+        let outage_end = link.health.outage_end();
         update(&mut link.health);
         let state = link.health.state();
+        if was_working && link.health.outage_end() != outage_end {
+            link.congestion.on_outage_end(now);
+            self.mark_changed(id);
+        }
+        let link = &mut self[id];
         if state != previous {
             debug!(interface = link.route.interface.0, remote = %link.route.remote, ?previous, ?state, "link health changed");
             if !was_working && link.health.is_working() {
@@ -199,6 +205,7 @@ impl Links {
             loss_rate: link.congestion.loss_rate(),
             rate_estimate: link.congestion.rate(),
             mtu: link.mtu.current(),
+            undersized: link.is_undersized(),
             path_count: link.members.len(),
             sent_bytes: link.sent_bytes,
             received_bytes: link.received_bytes,

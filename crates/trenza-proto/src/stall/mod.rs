@@ -23,7 +23,7 @@ mod recovery;
 mod restart_limiter;
 
 pub(crate) use detector::StallDetector;
-pub(crate) use policy::{HEADER_LENGTH, PROBE_PACKET_SIZE};
+pub(crate) use policy::{HEADER_LENGTH, IP_OVERHEAD, PROBE_PACKET_SIZE};
 pub(crate) use queue::ProbeQueue;
 pub(crate) use recovery::{ProbeTurn, StallRecovery};
 pub(crate) use restart_limiter::RestartRateLimiter;

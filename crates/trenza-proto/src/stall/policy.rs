@@ -19,7 +19,7 @@ pub(super) const MAX_FLOW_COUNT: usize = 256;
 pub(super) const BASE_RATE: u64 = 28_000;
 /// Each stalled stream needs about four small packets a second, so `BASE_RATE` serves 75.
 const RATE_PER_STREAM: u64 = 370;
-pub(super) const IP_OVERHEAD: u64 = 28;
+pub(crate) const IP_OVERHEAD: u64 = 28;
 /// IP, UDP, packet and frame headers, and the authentication tag.
 const PACKET_OVERHEAD: u64 = 72;
 pub(crate) const PROBE_PACKET_SIZE: usize = 600;

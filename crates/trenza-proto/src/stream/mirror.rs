@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::table::StreamTable;
+use super::write_log::WriteLog;
 use super::{Chunk, StreamEvent, Streams, WrittenChunk};
 use crate::range_set::RangeSet;
 use crate::wire::Writer;
@@ -75,27 +76,36 @@ impl Mirror {
     }
 }
 
+fn get_mirror(log: &mut Option<Box<WriteLog>>) -> Option<&mut Mirror> {
+    log.as_mut()?.mirror.as_mut()
+}
+
 impl Streams {
     /// Mirrors the unacknowledged bytes that are not `in_flight` on its link, and all later writes.
     pub fn start_mirror(&mut self, in_flight: impl Iterator<Item = Chunk>) {
-        let mirror = self.mirror.insert(Box::default());
-        for write in self.write_log.iter() {
+        let log = &mut **self.write_log.get_or_insert_default();
+        let mirror = log.mirror.insert(Mirror::default());
+        for write in &log.writes {
             mirror.push(write.id, write.range.clone());
         }
         in_flight.for_each(|chunk| mirror.pending.remove(chunk.id, chunk.range()));
     }
 
     pub fn stop_mirror(&mut self) {
-        self.mirror = None;
+        if let Some(log) = &mut self.write_log {
+            log.mirror = None;
+        }
     }
 
     pub fn has_mirror_backlog(&mut self) -> bool {
-        (self.mirror.as_mut()).is_some_and(|mirror| mirror.pending.peek(&self.table).is_some())
+        get_mirror(&mut self.write_log)
+            .is_some_and(|mirror| mirror.pending.peek(&self.table).is_some())
     }
 
     /// Whether the mirror has sent the stream's byte at `offset`.
     pub(super) fn is_mirrored(&self, id: StreamId, offset: u64) -> bool {
-        self.mirror.as_ref().is_some_and(|mirror| {
+        let mirror = self.write_log.as_ref().and_then(|log| log.mirror.as_ref());
+        mirror.is_some_and(|mirror| {
             let pending = mirror.pending.streams.get(&id);
             self.get_class(id) == Some(Class::Realtime)
                 && pending.is_none_or(|ranges| !ranges.contains(offset))
@@ -109,7 +119,7 @@ impl Streams {
         may_repeat: bool,
         mut record: impl FnMut(WrittenChunk),
     ) {
-        let Some(mirror) = &mut self.mirror else {
+        let Some(mirror) = get_mirror(&mut self.write_log) else {
             return;
         };
         let mut write_frames = |queue: &mut RangeQueue| {
@@ -124,8 +134,10 @@ impl Streams {
         let repeated = write_frames(&mut mirror.repetitions);
         for chunk in &chunks {
             mirror.repetitions.insert(chunk.id, chunk.range());
-            let start = chunk.range().end.saturating_sub(MAX_REPETITION_BACKLOG);
-            mirror.repetitions.remove(chunk.id, 0..start);
+            if repeated.is_empty() {
+                let start = chunk.range().end.saturating_sub(MAX_REPETITION_BACKLOG);
+                mirror.repetitions.remove(chunk.id, 0..start);
+            }
         }
         for chunk in chunks.into_iter().chain(repeated) {
             let new_bytes = self.mark_mirrored(chunk);
@@ -152,7 +164,7 @@ impl Streams {
 
     /// Queues a chunk again that the mirror's link has lost.
     pub fn on_mirrored_lost(&mut self, chunk: Chunk) {
-        if let Some(mirror) = &mut self.mirror {
+        if let Some(mirror) = get_mirror(&mut self.write_log) {
             mirror.push(chunk.id, chunk.range());
         }
     }

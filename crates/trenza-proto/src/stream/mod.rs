@@ -61,8 +61,8 @@ pub struct Streams {
     table: StreamTable,
     queue: SendQueue,
     budget: SendBudget,
-    write_log: write_log::WriteLog,
-    mirror: Option<Box<mirror::Mirror>>,
+    /// Allocated by the first `realtime` write.
+    write_log: Option<Box<write_log::WriteLog>>,
     /// The reset code of each stream that has a deadline.
     deadlines: BTreeMap<(Instant, StreamId), u64>,
     receive_credit: ReceiveCredit,
@@ -82,8 +82,7 @@ impl Streams {
             table: StreamTable::new(side, default_class, &limits),
             queue: SendQueue::default(),
             budget: SendBudget::new(config.max_send_buffer),
-            write_log: Default::default(),
-            mirror: None,
+            write_log: None,
             deadlines: BTreeMap::new(),
             receive_credit: ReceiveCredit::new(limits.initial_max_data),
             window_pool: WindowPool::new(config),

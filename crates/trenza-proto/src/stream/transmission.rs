@@ -279,7 +279,7 @@ impl Streams {
             self.events.push_back(StreamEvent::Finished(id));
             self.close_sender(id);
         }
-        self.write_log.remove_delivered(&self.table);
+        self.remove_delivered_writes();
         self.resume_writers();
     }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Streams;
+use super::mirror::Mirror;
 use super::table::StreamTable;
 use crate::{Class, Instant, StreamId};
 
@@ -21,9 +22,13 @@ pub(super) struct Write {
     time: Instant,
 }
 
-/// The writes in order of time. The first is never fully acknowledged.
 #[derive(Debug, Default)]
-pub(super) struct WriteLog(VecDeque<Write>);
+pub(super) struct WriteLog {
+    /// In order of time. The first is never fully acknowledged.
+    pub writes: VecDeque<Write>,
+    /// Present while a backup link sends the writes too.
+    pub mirror: Option<Mirror>,
+}
 
 impl StreamTable {
     /// The part of `range` that the peer still needs, if the stream is `realtime`.
@@ -35,12 +40,8 @@ impl StreamTable {
 }
 
 impl WriteLog {
-    pub fn iter(&self) -> impl Iterator<Item = &Write> {
-        self.0.iter()
-    }
-
     fn push(&mut self, table: &StreamTable, write: Write) {
-        if let Some(last) = self.0.back_mut()
+        if let Some(last) = self.writes.back_mut()
             && (last.id, last.range.end) == (write.id, write.range.start)
             && write.time - last.time < RESOLUTION
         {
@@ -48,36 +49,39 @@ impl WriteLog {
             return;
         }
         // One stalled stream would otherwise retain every later write of the others.
-        if self.0.len() == self.0.capacity() {
-            self.0
+        if self.writes.len() == self.writes.capacity() {
+            self.writes
                 .retain(|write| table.trim_realtime(write.id, &write.range).is_some());
-            self.0.reserve(self.0.len());
+            self.writes.reserve(self.writes.len());
         }
-        self.0.push_back(write);
-    }
-
-    /// Follows an acknowledgment, a reset or a change of class.
-    pub fn remove_delivered(&mut self, table: &StreamTable) {
-        let is_delivered =
-            |write: &mut Write| table.trim_realtime(write.id, &write.range).is_none();
-        while self.0.pop_front_if(is_delivered).is_some() {
-            if self.0.is_empty() {
-                self.0.shrink_to(RETAINED_CAPACITY);
-            }
-        }
+        self.writes.push_back(write);
     }
 }
 
 impl Streams {
     /// When the oldest unacknowledged `realtime` byte was written.
     pub fn oldest_realtime_write(&self) -> Option<Instant> {
-        Some(self.write_log.0.front()?.time)
+        Some(self.write_log.as_ref()?.writes.front()?.time)
     }
 
     pub(super) fn record_realtime_write(&mut self, time: Instant, id: StreamId, range: Range<u64>) {
-        if let Some(mirror) = &mut self.mirror {
+        let log = self.write_log.get_or_insert_default();
+        if let Some(mirror) = &mut log.mirror {
             mirror.push(id, range.clone());
         }
-        self.write_log.push(&self.table, Write { id, range, time });
+        log.push(&self.table, Write { id, range, time });
+    }
+
+    /// Follows an acknowledgment, a reset or a change of class.
+    pub(super) fn remove_delivered_writes(&mut self) {
+        let Some(WriteLog { writes, .. }) = self.write_log.as_deref_mut() else {
+            return;
+        };
+        let is_delivered =
+            |write: &mut Write| self.table.trim_realtime(write.id, &write.range).is_none();
+        while writes.pop_front_if(is_delivered).is_some() {}
+        if writes.is_empty() {
+            writes.shrink_to(RETAINED_CAPACITY);
+        }
     }
 }

@@ -115,7 +115,7 @@ impl Streams {
             let (time, end) = (half.progress_time, half.buffer.end());
             self.record_realtime_write(time, id, 0..end);
         }
-        self.write_log.remove_delivered(&self.table);
+        self.remove_delivered_writes();
     }
 
     /// Sets how many unsent bytes a stream may buffer. The minimum is 64 KiB.
@@ -146,7 +146,7 @@ impl Streams {
             self.deadlines.remove(&(deadline, id));
         }
         self.queue.update(id, half);
-        self.write_log.remove_delivered(&self.table);
+        self.remove_delivered_writes();
         self.controls.insert(Control::Reset(id));
         self.events.extend(match cause {
             ResetCause::Application => None,

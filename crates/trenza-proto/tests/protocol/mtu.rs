@@ -142,3 +142,72 @@ fn search_starts_once_a_message_needs_a_second_packet() {
         assert_eq!(list_mtus(&network), [expected_mtu], "{message_length}");
     }
 }
+
+fn list_undersized(network: &Network) -> Vec<bool> {
+    network
+        .client
+        .link_stats()
+        .map(|link| link.undersized)
+        .collect()
+}
+
+fn start_with_backup(regular_mtu: u64) -> Network {
+    let mut setup = Setup::new(
+        [
+            build_link_with_mtu(regular_mtu, 1.0),
+            build_link(2000, 300, 0.0),
+        ],
+        1,
+        1,
+    );
+    setup.client.interfaces[1].backup = true;
+    setup.start()
+}
+
+#[test]
+fn transfer_uses_the_backup_while_the_regular_link_passes_only_small_packets() {
+    for is_uplink in [true, false] {
+        let mut network = start_with_backup(1500);
+        let pair = network.connect(Class::Bulk);
+        let mut feed = Feed::start_transfer(&mut network, pair, is_uplink);
+        for (mtu, expected_rate) in [
+            (1500, 8000..10_000),
+            (1200, 1500..2000),
+            (1500, 8000..10_000),
+        ] {
+            network.links[0].set_config(network.now, build_link_with_mtu(mtu, 1.0));
+            measure_rate(&mut network, &mut feed, 7 * SECOND);
+            let rate = measure_rate(&mut network, &mut feed, 3 * SECOND);
+            assert!(
+                expected_rate.contains(&rate),
+                "uplink {is_uplink}, MTU {mtu}: {rate} kbit/s"
+            );
+            let sender = if is_uplink {
+                &network.client
+            } else {
+                &network.nodes[0].workers[0]
+            };
+            assert_eq!(sender.link_stats().any(|link| link.undersized), mtu == 1200);
+        }
+    }
+}
+
+#[test]
+fn link_that_never_passed_full_packets_is_reported() {
+    let mut network = start_with_backup(1200);
+    let pair = network.connect(Class::Bulk);
+    let mut feed = Feed::start_transfer(&mut network, pair, true);
+    for _ in 0..4 {
+        assert!(measure_rate(&mut network, &mut feed, 8 * SECOND) > 1300);
+        assert_eq!(list_undersized(&network), [true, false]);
+    }
+}
+
+#[test]
+fn transfer_continues_in_small_packets_without_another_link() {
+    let (mut network, mut feed) = start_upload([build_link_with_mtu(1500, 1.0)]);
+    network.links[0].set_config(network.now, build_link_with_mtu(1200, 1.0));
+    measure_rate(&mut network, &mut feed, 7 * SECOND);
+    assert_eq!(list_undersized(&network), [true]);
+    assert!(measure_rate(&mut network, &mut feed, 3 * SECOND) > 6000);
+}

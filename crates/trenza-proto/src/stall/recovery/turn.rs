@@ -109,7 +109,8 @@ impl StallRecovery<'_> {
         let (now, path) = (self.now, &self.paths[index]);
         let has_targets = self.detector.next_scan() != Instant::NEVER;
         let link = &self.links[path.link_id().filter(|_| has_targets)?];
-        if self.count_stalled(link) <= FEW_STALLED_COUNT
+        if link.is_reserved(now)
+            || self.count_stalled(link) <= FEW_STALLED_COUNT
             || self.list_targets().nth(MAX_TARGETS_WITH_ACK).is_some()
         {
             return None;
