@@ -89,9 +89,10 @@ impl Client {
         self.deadline = Instant::ZERO;
     }
 
-    /// Runs every component. Each may add work for the later ones.
+    /// Runs every component. Each may add work for the later ones, or request another round.
     pub(super) fn advance(&mut self, core: &mut Core) {
         let mut deadline = Instant::NEVER;
+        self.deadline = Instant::NEVER;
         if !self.is_stopping {
             deadline = self
                 .advance_monitors(core)
@@ -101,7 +102,7 @@ impl Client {
                 .min(self.advance_notifications(core))
                 .min(self.advance_address_checks(core));
         }
-        deadline = deadline.min(self.advance_dials(core));
+        deadline = deadline.min(self.advance_dials(core)).min(self.deadline);
         self.deadline = deadline.max(core.shared.now + crate::timer::MIN_TIMER_DELAY);
     }
 
@@ -158,6 +159,7 @@ impl Client {
             return;
         }
         limit.spend(core.shared.now, 1, 1);
+        self.temporary.discard_spares();
         for (_, member) in &core.shared.links.peers[gateway].members {
             if let Some(connection) = core
                 .connections

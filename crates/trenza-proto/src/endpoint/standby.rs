@@ -21,6 +21,8 @@ const REDIAL_DIVISOR: u32 = 16;
 const REDIAL_DELAY: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(60);
 /// The delay is this many times longer if the Initial packets would use a backup link.
 const BACKUP_REDIAL_FACTOR: u32 = 16;
+/// The standby connection stays this long without a `realtime` connection, since that may be redialled.
+const LINGER_DURATION: Duration = Duration::from_secs(3);
 /// A standby connection that has lasted this long resets the delay.
 const STABLE_DURATION: Duration = Duration::from_secs(3);
 
@@ -36,6 +38,8 @@ pub(super) struct Standby {
     current: Option<Established>,
     dial: Option<DialId>,
     last_dial_end: Instant,
+    /// Until when the application is presumed to need a standby.
+    required_until: Instant,
     /// When the first dial since the last stable standby connection started.
     first_dial_time: Option<Instant>,
     /// The calls of [`Endpoint::connect_standby`] that wait for their result.
@@ -87,7 +91,12 @@ impl Client {
             standby.last_dial_end = now;
         }
         let is_required = !standby.requests.is_empty() || !standby.realtime_connections.is_empty();
-        if !self.is_standby_useful(core, is_required) {
+        standby.required_until = match is_required {
+            true => Instant::NEVER,
+            false => standby.required_until.min(now + LINGER_DURATION),
+        };
+        let linger_end = Some(standby.required_until).filter(|end| *end > now);
+        if !self.is_standby_useful(core, linger_end.is_some()) {
             self.retire_standby(core);
         }
         if let Some(current) = self.standby.current {
@@ -98,7 +107,7 @@ impl Client {
                 self.standby.requests.pop_front();
                 connection.pass_to_application(&mut core.shared, request);
             }
-            return Instant::NEVER;
+            return linger_end.unwrap_or(Instant::NEVER);
         }
         // The application's own `realtime` handshakes go first.
         let may_dial =

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Core;
 use super::client::Client;
+use crate::link::Link;
 use crate::{Class, ConnectionHandle, Instant};
 
 /// After a change of the primary gateway, its former standby connection stays this long, so that the
@@ -29,6 +30,11 @@ impl TemporaryConnections {
             expiry: now + SPARE_LIFETIME,
             is_spare: true,
         });
+    }
+
+    /// A gateway has restarted, and may not know them any more.
+    pub(super) fn discard_spares(&mut self) {
+        self.0.iter_mut().for_each(|entry| entry.is_spare = false);
     }
 
     /// Keeps a connection until both ends know each other's instance.
@@ -61,6 +67,11 @@ impl Client {
         else {
             return false;
         };
+        entry.is_spare &= core
+            .shared
+            .links
+            .list_peer_links(gateway)
+            .any(Link::is_working);
         if entry.is_spare
             && self.directory.primary() == Some(gateway)
             && !connection.is_draining()
@@ -69,6 +80,7 @@ impl Client {
         {
             connection.pass_to_application(&mut core.shared, dial);
             self.standby.add_realtime_connection(entry.handle);
+            self.request_advance();
             return false;
         }
         if entry.is_spare && self.needs_failover_evidence(gateway) {
