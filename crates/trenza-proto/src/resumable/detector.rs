@@ -69,8 +69,12 @@ impl Detector {
         self.request.is_some()
     }
 
-    pub fn last_report(&self) -> Instant {
-        self.last_report
+    /// The RTT of the first hop, or else that of a report.
+    pub fn get_rtt(&self) -> Duration {
+        self.hop
+            .map(|hop| hop.rtt)
+            .or(self.median_rtt)
+            .unwrap_or(INITIAL_RTT)
     }
 
     /// The shortest recent round trip of a report.
@@ -116,29 +120,24 @@ impl Detector {
     }
 
     /// Updates the verdict. The hop is queried only once a deadline has passed.
-    pub fn update(
-        &mut self,
-        now: Instant,
-        is_metered: bool,
-        get_status: impl FnOnce() -> Option<HopStatus>,
-    ) {
+    pub fn update(&mut self, now: Instant, get_status: impl FnOnce() -> Option<HopStatus>) {
         if self.hop.is_some()
-            && now >= self.compute_deadline(is_metered)
+            && now >= self.compute_deadline()
             && let Some(status) = get_status()
         {
             self.handle_status(now, status);
         }
-        self.is_overdue = now >= self.compute_deadline(is_metered);
+        self.is_overdue = now >= self.compute_deadline();
         if let Some(request) = &mut self.request {
             request.was_overdue |= self.is_overdue;
         }
     }
 
     /// An overdue attachment needs no timer: its recovery matters only at the next write or report.
-    pub fn next_timeout(&self, is_metered: bool) -> Instant {
+    pub fn next_timeout(&self) -> Instant {
         match self.is_overdue {
             true => Instant::NEVER,
-            false => self.compute_deadline(is_metered),
+            false => self.compute_deadline(),
         }
     }
 
@@ -164,16 +163,13 @@ impl Detector {
         }
     }
 
-    fn compute_deadline(&self, is_metered: bool) -> Instant {
-        // A needless hedge on a metered link is billed, so there is time to repair one loss.
-        let factor = if is_metered { 2 } else { 1 };
+    fn compute_deadline(&self) -> Instant {
         let hop_timeout = self.hop.map_or(Duration::ZERO, |hop| hop.rtt + HOP_MARGIN);
         let hop_deadline = self.writes.front().map_or(Instant::NEVER, |(time, _)| {
-            (*time + factor * hop_timeout).max(self.last_hop_progress + factor * HOP_MARGIN)
+            (*time + hop_timeout).max(self.last_hop_progress + HOP_MARGIN.max(hop_timeout / 2))
         });
         let report_deadline = self.request.as_ref().map_or(Instant::NEVER, |request| {
-            request.wait_start.max(self.last_report)
-                + factor * (hop_timeout + self.compute_report_timeout())
+            request.wait_start.max(self.last_report) + (hop_timeout + self.compute_report_timeout())
         });
         hop_deadline.min(report_deadline)
     }

@@ -154,8 +154,8 @@ fn a_stream_continues_through_closed_connections_and_a_drain() {
                         expect_bytes(&mut far.1, part)
                     );
                     match index {
-                        0 => backend.close_connections(),
-                        1 => backend.drain_primary_server().await,
+                        0 => backend.drain_primary_server().await,
+                        1 => backend.close_connections(),
                         _ => assert_eq!(
                             [near.1.read(&mut [0]).await, far.1.read(&mut [0]).await],
                             [Ok(None); 2]

@@ -76,9 +76,9 @@ impl<P> Stream<P> {
     fn select_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> Selection {
         if self.hedger.mode() != Hedging::Off {
             for attachment in &mut self.attachments {
-                attachment.detector.update(now, self.is_metered, || {
-                    pipes.get_hop_status(&attachment.pipe)
-                });
+                attachment
+                    .detector
+                    .update(now, || pipes.get_hop_status(&attachment.pipe));
                 attachment.is_verified &= !attachment.detector.is_overdue();
             }
             self.update_metered();
@@ -87,9 +87,12 @@ impl<P> Stream<P> {
             Some(deadline) => self
                 .hedger
                 .select_on_standby_node(now, deadline, self.is_metered),
-            None => self
-                .hedger
-                .select_attachments(now, &self.attachments, self.is_metered),
+            None => self.hedger.select_attachments(
+                now,
+                &mut self.attachments,
+                self.is_metered,
+                self.send.has_unconfirmed(),
+            ),
         }
     }
 
@@ -255,7 +258,7 @@ impl<P> Stream<P> {
                     .min(self.compute_request_time(index));
             }
             if self.hedger.mode() != Hedging::Off && self.attachments.len() > 1 {
-                timeout = timeout.min(attachment.detector.next_timeout(self.is_metered));
+                timeout = timeout.min(attachment.detector.next_timeout());
             }
         }
         let waiting_hedge = selection
