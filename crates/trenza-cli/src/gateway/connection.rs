@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use tokio_util::task::TaskTracker;
 use tracing::{debug, warn};
 use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection};
@@ -122,6 +122,9 @@ impl Session {
             // Boxed to keep the task of a TCP connection small.
             Request::Udp(request) => {
                 Box::pin(self.plain_streams.serve_udp(request, &origin, id, stream)).await
+            }
+            Request::Attach { .. } => {
+                Err(anyhow!("service \"{name}\"").context(Refusal::ConnectorUnreachable))
             }
             // This answer is routine: it tells the agent to use plain streams.
             _ => {

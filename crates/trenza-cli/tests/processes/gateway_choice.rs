@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Connection, Service, Testbed, wait_for};
+use trenza_cli::testbed::{Connection, Node, Service, Testbed, wait_for};
 
 use self::filter::UplinkFilter;
 use crate::operations::*;
@@ -39,7 +39,7 @@ fn connect_monitor(testbed: &Testbed) -> Connection {
 }
 
 /// Makes `cluster.test` resolve to `ips` for the agent of [`start_with_hosts_file`].
-fn write_hosts_file(testbed: &Testbed, ips: &[Ipv4Addr]) {
+pub fn write_hosts_file(testbed: &Testbed, ips: &[Ipv4Addr]) {
     let lines = String::from_iter(ips.iter().map(|ip| format!("{ip} cluster.test\n")));
     std::fs::write(testbed.directory().join("hosts"), lines).unwrap();
 }
@@ -50,18 +50,20 @@ fn start_with_hosts_file(testbed: &mut Testbed, port: u16) {
     for gateway in &mut testbed.gateways {
         gateway.start().unwrap();
     }
-    let (agent, mut command) = (
-        testbed.agents[0].create_command("agent"),
-        Command::new("unshare"),
-    );
+    spawn_with_hosts_file(&mut testbed.agents[0], "agent");
+}
+
+/// Starts `node` with the file of [`write_hosts_file`] as its `/etc/hosts`.
+pub fn spawn_with_hosts_file(node: &mut Node, role: &str) {
+    let (daemon, mut command) = (node.create_command(role), Command::new("unshare"));
     command
         .args(["--map-root-user", "--mount", "sh", "-ec"])
         .arg("mount --bind \"$0\" /etc/hosts; exec \"$@\"")
-        .arg(testbed.directory().join("hosts"))
-        .arg(agent.get_program())
-        .args(agent.get_args())
+        .arg(node.config_path().with_file_name("hosts"))
+        .arg(daemon.get_program())
+        .args(daemon.get_args())
         .env("RESOLV_MULTI", "on");
-    testbed.agents[0].process = Some(testbed.agents[0].spawn_logged(&mut command).unwrap());
+    node.process = Some(node.spawn_logged(&mut command).unwrap());
 }
 
 #[test]

@@ -103,3 +103,26 @@ fn a_connection_moves_to_a_renewed_certificate_and_outlives_the_old_one() {
         assert_delivery(&connection.server, &connection.client);
     }
 }
+
+#[test]
+fn a_connection_outlives_the_connectors_old_certificate() {
+    let testbed = start_connector_testbed(1, 1);
+    let connection = testbed.connect(0, Service::Records).unwrap();
+    let directory = testbed.directory();
+    fs::copy(
+        directory.join("pki/connector.test.pem"),
+        directory.join("old.pem"),
+    )
+    .unwrap();
+    for arguments in [
+        "issue --role connector --name connector.test --renew",
+        "revoke --certificate old.pem",
+    ] {
+        run_successfully(&mut create_cert_command(&testbed, arguments));
+    }
+    wait_until("a new attachment", || {
+        get_status(&testbed.gateways[0])["services"][1]["opened_count"] != 1
+    });
+    assert_delivery(&connection.client, &connection.server);
+    assert_delivery(&connection.server, &connection.client);
+}

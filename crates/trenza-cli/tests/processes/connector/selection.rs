@@ -7,14 +7,19 @@ use toml::toml;
 use trenza_cli::testbed::{Node, Service, Testbed};
 
 use super::{create_connector_testbed, start_connector_testbed};
+use crate::gateway_choice::{spawn_with_hosts_file, write_hosts_file};
 use crate::operations::*;
 
-/// Replaces the services of a running `node` with one, the monitor's, which has `key` set to `value`.
-fn reload_monitor_service(node: &mut Node, key: &str, value: impl Into<toml::Value>) {
+/// Replaces the services of `node` with one, the monitor's, which has `key` set to `value`.
+fn set_monitor_service(node: &mut Node, key: &str, value: impl Into<toml::Value>) {
     let mut table = toml! { name = "monitor" };
     table.insert(key.into(), value.into());
     node.remove_config_key("services").unwrap();
     node.merge_config(toml! { services = [table] }).unwrap();
+}
+
+fn reload_monitor_service(node: &mut Node, key: &str, value: impl Into<toml::Value>) {
+    set_monitor_service(node, key, value);
     node.send_signal(Signal::HUP).unwrap();
     wait_until("a reload", || node.read_log().contains("reloaded"));
 }
@@ -111,4 +116,31 @@ fn a_connection_waits_for_a_connector_that_starts_last() {
     testbed.connectors[0].start().unwrap();
     assert_delivery(&testbed.accept(Service::Monitor).unwrap(), &client);
     wait_for_status(&testbed.agents[0], "/forwards/0/session", "resumable");
+}
+
+#[test]
+fn every_address_of_a_name_is_a_candidate() {
+    let mut testbed = create_connector_testbed(2, 2);
+    // The other testbed reserves a second address.
+    let other = create_clean_testbed(1, 1, 200);
+    let (ips, port) = (
+        [testbed.ip(), other.ip()],
+        testbed.get_connector_address(0).port(),
+    );
+    write_hosts_file(&testbed, &ips);
+    for (connector, ip) in testbed.connectors.iter_mut().zip(ips) {
+        connector
+            .merge_config(toml! { listen = (format!("{ip}:{port}")) })
+            .unwrap();
+        connector.start().unwrap();
+    }
+    for gateway in &mut testbed.gateways {
+        set_monitor_service(gateway, "connectors", vec![format!("cluster.test:{port}")]);
+        spawn_with_hosts_file(gateway, "gateway");
+    }
+    testbed.agents[0].start().unwrap();
+    let old = testbed.connect(0, Service::Monitor).unwrap();
+    testbed.connectors[old.gateway_index].kill();
+    assert_read_reset(&old.client);
+    wait_for_connection_through(&testbed, 1 - old.gateway_index);
 }
