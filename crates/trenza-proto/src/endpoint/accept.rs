@@ -129,6 +129,9 @@ impl Server {
             TokenStatus::Unknown
                 if load >= limits.retry_threshold && input.origin != Origin::HandshakeQueue =>
             {
+                if !shared.load.admit_response(shared.now) {
+                    return Err(Outcome::Dropped);
+                }
                 let retry_source = ConnectionId::new(&shared.rng.random::<[u8; RETRY_ID_LENGTH]>())
                     .ok_or(Outcome::Dropped)?;
                 let token = key.issue_retry_token(
@@ -204,6 +207,9 @@ impl Server {
 }
 
 fn refuse(core: &mut Core, route: Route, ids: HandshakeIds, error: TransportError) -> Outcome {
+    if !core.shared.load.admit_response(core.shared.now) {
+        return Outcome::Dropped;
+    }
     core.shared.stats.refusals += 1;
     core.responses.push(route, |buffer| {
         write_initial_close(core.shared.now, route, ids, &error, buffer)

@@ -81,7 +81,7 @@ impl Endpoint {
         if let (Role::Server(_), core) = (&self.role, &mut self.core) {
             core.shared
                 .load
-                .set_connection_count(core.connections.len());
+                .record_datagram(core.shared.now, core.connections.len());
         }
         let datagram_length = datagram.len();
         // Failed decryption destroys the packet.
@@ -279,7 +279,10 @@ impl Core {
         else {
             return Outcome::Dropped;
         };
-        if self.shared.side == Side::Client || input.rest.len() < BASE_MTU.into() {
+        if self.shared.side == Side::Client
+            || input.rest.len() < BASE_MTU.into()
+            || !self.shared.load.admit_response(self.shared.now)
+        {
             return Outcome::Dropped;
         }
         let random = self.shared.rng.random();
