@@ -48,14 +48,32 @@ fn assert_error(output: &Output, expected: &str) {
 
 #[test]
 fn promises_hold_while_nodes_are_added_killed_and_drained() {
+    let drain_log = operate_nodes(false);
+    assert!(
+        drain_log.contains("draining") && !drain_log.contains("draining with 0 "),
+        "{drain_log}"
+    );
+}
+
+#[test]
+fn promises_hold_while_gateways_are_added_killed_and_drained() {
+    let drain_log = operate_nodes(true);
+    assert!(drain_log.contains("drained from"), "{drain_log}");
+}
+
+/// Causes the faults of the scenario, checks the report, and returns the drained node's output.
+fn operate_nodes(uses_programs: bool) -> String {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
     // While this socket is open, no other process is given the port for a wildcard address.
     let reservation = UdpSocket::bind("127.0.0.1:0").unwrap();
     let port = reservation.local_addr().unwrap().port();
-    let nodes = [2, 3, 4]
+    let mut nodes = [2, 3, 4]
         .map(|host| format!("127.0.0.{host}:{port}"))
         .join(",");
+    if uses_programs {
+        nodes += &format!(" --programs --connectors 127.0.0.5:{port}");
+    }
     let output = prepare_run(directory, SCENARIO, &nodes);
     let start_s: u64 = String::from_utf8(output.stdout)
         .unwrap()
@@ -72,6 +90,7 @@ fn promises_hold_while_nodes_are_added_killed_and_drained() {
             "node --index {index} --workers 2 --drain-timeout-s 3"
         ))
     };
+    let connector = uses_programs.then(|| spawn_process("connector --index 0".to_owned()));
     let [mut killed, drained] = [0, 1].map(start_node);
     let shares = [0, 1].map(|index| {
         spawn_process(format!(
@@ -90,12 +109,9 @@ fn promises_hold_while_nodes_are_added_killed_and_drained() {
     sleep_until(11);
     kill(Pid::from_raw(drained.id() as i32), Signal::SIGTERM).unwrap();
     let drain_log = read_output(drained);
-    assert!(
-        drain_log.contains("draining") && !drain_log.contains("draining with 0 "),
-        "{drain_log}"
-    );
     let upgraded = start_node(1);
-    for process in shares.into_iter().chain([added, restarted, upgraded]) {
+    let backends = [added, restarted, upgraded].into_iter().chain(connector);
+    for process in shares.into_iter().chain(backends) {
         read_output(process);
     }
 
@@ -122,6 +138,7 @@ fn promises_hold_while_nodes_are_added_killed_and_drained() {
     let output = run_command(directory, "check");
     assert!(String::from_utf8_lossy(&output.stdout).contains("FAIL promise false_saved_bytes"));
     assert!(!output.status.success());
+    drain_log
 }
 
 #[test]

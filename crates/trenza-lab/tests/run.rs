@@ -5,6 +5,7 @@ use std::process::{Command, Output};
 use serde_json::Value;
 
 const EVERY_FAULT: &str = include_str!("every_fault.toml");
+const PROGRAM_ARGUMENTS: [&str; 5] = ["--programs", "--workers", "2", "--threads", "2"];
 
 fn run_scenario(text: &str, arguments: &[&str]) -> (Output, Value) {
     let directory = tempfile::tempdir().unwrap();
@@ -71,17 +72,17 @@ fn real_processes_keep_the_promises_through_every_fault() {
 fn shipped_programs_keep_the_promises_through_every_fault() {
     // Without a paused reader, the uploads go to the gateways' store.
     let text = EVERY_FAULT.replace("classes = [\"upload\"]", "classes = [\"status\"]");
-    let arguments = [
-        "--programs",
-        "--workers",
-        "2",
-        "--threads",
-        "2",
-        "--connector-classes",
-    ];
-    let (output, report) = run_scenario(&text, &arguments);
+    let (output, report) = run_scenario(&text, &PROGRAM_ARGUMENTS);
     assert_eq!(report["programs"][0]["name"], "gateways");
     check_real_run((output, report));
+}
+
+#[test]
+fn connector_keeps_feeds_open_through_every_gateway_fault() {
+    let text = include_str!("gateway_faults.toml");
+    check_real_run(run_scenario(text, &PROGRAM_ARGUMENTS));
+    let (output, _) = run_scenario(text, &["--simulate"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("node_upgrade needs --programs"));
 }
 
 #[test]

@@ -56,7 +56,8 @@ impl Connection<'_> {
         let (Some(node), Some((time, reason))) = (self.node, self.vehicle_close) else {
             return false;
         };
-        reason == ConnectionError::GatewayFailed.to_string()
+        // The reset of a forwarded TCP connection has no reason.
+        (plan.connector_classes.is_some() || reason == ConnectionError::GatewayFailed.to_string())
             && plan.list_node_outages(node).iter().any(|outage| {
                 measure(outage) > MAX_TOLERATED_PAUSE
                     && (outage.start + MAX_TOLERATED_PAUSE

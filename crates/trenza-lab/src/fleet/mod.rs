@@ -167,7 +167,10 @@ impl<'a> Fleet<'a> {
 
     /// Takes back the payload of a datagram that has been sent.
     pub fn recycle_buffer(&mut self, buffer: Vec<u8>) {
-        self.transit.spare_buffers.push(buffer);
+        // External processes allocate their own.
+        if self.transit.external_downlink.is_none() {
+            self.transit.spare_buffers.push(buffer);
+        }
     }
 
     fn visit_vehicle(&mut self, now: Time, position: usize, should_yield: impl Fn() -> bool) {

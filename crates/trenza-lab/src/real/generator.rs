@@ -7,8 +7,11 @@ use hdrhistogram::Histogram;
 use itertools::Itertools;
 
 use super::clock::Clock;
-use crate::fleet::{Datagram, Fleet};
+use super::partitions::Partitions;
+use crate::fleet::{Backend, Datagram, Fleet};
+use crate::plan::Plan;
 use crate::report::{GeneratorStats, Report};
+use crate::scenario::BlockedDirection;
 use crate::time::{MILLISECOND, SECOND, Time, to_milliseconds};
 
 /// Bounds the work of one visit to a vehicle whose links are all slow.
@@ -29,6 +32,8 @@ pub trait Sockets {
 pub struct Generator<'a, S> {
     pub fleet: Fleet<'a>,
     pub sockets: S,
+    uplink_partitions: Partitions,
+    downlink_partitions: Partitions,
     /// How late each packet was sent, in microseconds.
     pub lag: Histogram<u64>,
     /// The packets that passed the limit on lag, by the second in which they were due.
@@ -38,9 +43,19 @@ pub struct Generator<'a, S> {
 }
 
 impl<'a, S: Sockets> Generator<'a, S> {
-    pub fn new(fleet: Fleet<'a>, sockets: S) -> Result<Self> {
+    /// The generator of the vehicles with these `indices`. See [`Fleet::new`].
+    pub fn new(
+        plan: &'a Plan,
+        backend: &'a Backend,
+        indices: &[usize],
+        max_lookahead: Time,
+        sockets: S,
+    ) -> Result<Self> {
+        let list_partitions = |direction| Partitions::new(plan, &backend.addresses, direction);
         Ok(Self {
-            fleet,
+            fleet: Fleet::new(plan, backend, indices, max_lookahead)?,
+            uplink_partitions: list_partitions(BlockedDirection::Uplink),
+            downlink_partitions: list_partitions(BlockedDirection::Downlink),
             sockets,
             lag: Histogram::new(3)?,
             late_packets: BTreeMap::new(),
@@ -59,7 +74,12 @@ impl<'a, S: Sockets> Generator<'a, S> {
     pub fn run_turn(&mut self, clock: Clock, end: Time, visit_duration: Time) -> Result<()> {
         let mut output = std::mem::take(&mut self.output);
         self.fleet.deliver_arrivals(clock.now(), |time, datagram| {
-            output.extend([(time, datagram)])
+            if !self
+                .uplink_partitions
+                .is_blocked(datagram.destination, time)
+            {
+                output.extend([(time, datagram)])
+            }
         });
         let (due_times, datagrams) = &mut output;
         self.sockets.send_datagrams(datagrams)?;
@@ -69,8 +89,12 @@ impl<'a, S: Sockets> Generator<'a, S> {
             self.fleet.recycle_buffer(datagram.payload);
         }
         self.output = output;
-        self.sockets
-            .receive_datagrams(|datagram| self.fleet.receive(clock.now(), datagram))?;
+        self.sockets.receive_datagrams(|datagram| {
+            let now = clock.now();
+            if !self.downlink_partitions.is_blocked(datagram.source, now) {
+                self.fleet.receive(now, datagram)
+            }
+        })?;
         let now = clock.now();
         self.fleet
             .visit_vehicles(now.min(end - 1), || clock.now() >= now + visit_duration);

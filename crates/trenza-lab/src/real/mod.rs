@@ -7,6 +7,7 @@ pub mod hosts;
 mod library;
 mod loopback;
 mod node;
+mod partitions;
 mod pool;
 mod prefault;
 mod programs;
@@ -41,10 +42,11 @@ use self::system::{
 };
 use self::tun::TunSockets;
 use crate::credentials::{locate_credentials, write_credentials};
-use crate::fleet::{Backend, Fleet, GATEWAY_NAME};
+use crate::fleet::{Backend, GATEWAY_NAME};
 use crate::plan::Plan;
 use crate::recording::{CpuTimes, Recording, ResourceSample};
 use crate::report::GeneratorStats;
+use crate::scenario::FaultKind;
 use crate::time::SECOND;
 
 /// Lets every thread and process learn the start time before it comes.
@@ -131,10 +133,7 @@ fn run_on_network(
         authority: &authority,
     };
     let create_generator = |(vehicles, sockets): (&Vec<usize>, _)| {
-        Generator::new(
-            Fleet::new(plan, &backend, vehicles, MAX_LOOKAHEAD)?,
-            sockets,
-        )
+        Generator::new(plan, &backend, vehicles, MAX_LOOKAHEAD, sockets)
     };
     let mut generators: Vec<Generator<_>> = shards
         .par_iter()
@@ -172,13 +171,12 @@ fn check_real_time_support(plan: &Plan) -> Result<()> {
         plan.scenario.connection_id_loss_percent.is_none() && plan.scenario.node_limit.is_none(),
         "connection_id_loss_percent and node_limit need --simulate"
     );
-    for fault in &plan.scenario.faults {
-        let name: &str = (&fault.kind).into();
-        anyhow::ensure!(
-            !fault.kind.needs_simulation(),
-            "the fault {name} needs --simulate"
-        );
-    }
+    let mut faults = plan.scenario.faults.iter();
+    anyhow::ensure!(
+        plan.connector_classes.is_some()
+            || !faults.any(|fault| matches!(fault.kind, FaultKind::NodeStateChange { .. })),
+        "node_state_change needs --simulate or --programs"
+    );
     Ok(())
 }
 

@@ -130,16 +130,6 @@ pub enum NodeState {
     Initial,
 }
 
-impl FaultKind {
-    /// Whether only the simulator can cause the fault.
-    pub fn needs_simulation(&self) -> bool {
-        matches!(
-            self,
-            Self::NodePartition { .. } | Self::NodeStateChange { .. }
-        )
-    }
-}
-
 /// Which packets a black hole drops.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]

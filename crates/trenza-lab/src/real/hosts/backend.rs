@@ -82,7 +82,6 @@ pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> 
         listen: arguments.listen.unwrap_or(settings.node_addresses[index]),
         worker_count: arguments.workers,
         xdp_interface: arguments.xdp_interface.as_deref(),
-        state_directory: arguments.state_directory.as_deref(),
         store_directory: &store_directory,
         ticket_secret: settings.ticket_secret,
         connectors: &settings.connector_addresses,
@@ -97,12 +96,18 @@ pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> 
         .iter()
         .map(|upgrade| measure(upgrade).div_ceil(SECOND) as u32);
     let upgrade_times = scheduled.upgrades.iter().map(|upgrade| upgrade.start);
+    let state_parent = arguments.state_directory.unwrap_or(installation.directory);
+    let locate_state = move |time| match application.plan.find_state_creation(index, time) {
+        Some(creation) => state_parent.join(format!("state-{creation}")),
+        None => state_parent.join("state"),
+    };
     let consumer = std::thread::spawn(move || consumer.run());
     BackendProgram {
         application,
         services,
         node,
         subcommand: "gateway",
+        locate_state: Box::new(locate_state),
         port: options.listen.port(),
         initial_program: settings.programs.upgrade_from,
         transitions: own_faults.list_transitions().into(),
@@ -133,6 +138,7 @@ pub fn run_connector(arguments: ConnectorArguments) -> Result<()> {
         node: installation.configure_connector(listen, &services)?,
         services,
         subcommand: "connector",
+        locate_state: Box::new(move |_| installation.directory.join("state")),
         port: listen.port(),
         initial_program: None,
         transitions: [(0, NodeTransition::Start)].into(),

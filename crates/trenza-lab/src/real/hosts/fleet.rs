@@ -15,7 +15,7 @@ use trenza_proto::EndpointStats;
 use super::agents::run_agents;
 use super::ports::Ports;
 use super::{RunDirectory, Settings};
-use crate::fleet::{Backend, Fleet};
+use crate::fleet::Backend;
 use crate::plan::Plan;
 use crate::real::clock::Clock;
 use crate::real::generator::{Generator, MAX_LOOKAHEAD, Sockets, summarize_generators};
@@ -158,7 +158,10 @@ impl<'a> Share<'a> {
         };
         let create_generator = |vehicles: &Vec<usize>| {
             Generator::new(
-                Fleet::new(plan, &backend, vehicles, self.max_lookahead)?,
+                plan,
+                &backend,
+                vehicles,
+                self.max_lookahead,
                 open_sockets()?,
             )
         };

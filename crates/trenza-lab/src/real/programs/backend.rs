@@ -14,6 +14,7 @@ use toml::toml;
 use trenza_cli::testbed::Node;
 
 use super::application::Application;
+use super::config::format_path;
 use super::services::Services;
 use crate::plan::NodeTransition;
 use crate::real::system::{ProcessUsage, UsageSample, count_socket_drops, read_machine_time};
@@ -39,6 +40,8 @@ pub struct BackendProgram {
     pub upgrade_times: VecDeque<Time>,
     /// A gateway's `drain_timeout_s`.
     pub drain_timeout_s: Option<u32>,
+    /// The state directory of a process that starts at a given time.
+    pub locate_state: Box<dyn Fn(Time) -> PathBuf>,
     /// The records are written beside this file.
     pub events_path: PathBuf,
 }
@@ -127,6 +130,9 @@ impl BackendProgram {
     }
 
     fn spawn_process(&mut self) -> Result<()> {
+        let state_directory = format_path(&(self.locate_state)(self.application.clock.now()))?;
+        self.node
+            .merge_config(toml! { state_directory = state_directory })?;
         let mut command = self.node.create_command(self.subcommand);
         if let Some(program) = &self.initial_program {
             let arguments = Vec::from_iter(command.get_args().map(ToOwned::to_owned));

@@ -31,7 +31,7 @@ fn format_addresses(addresses: &[SocketAddr]) -> Vec<String> {
     addresses.iter().map(ToString::to_string).collect()
 }
 
-fn format_path(path: &Path) -> Result<String> {
+pub fn format_path(path: &Path) -> Result<String> {
     Ok(std::path::absolute(path)?.display().to_string())
 }
 
@@ -41,7 +41,6 @@ pub struct GatewayOptions<'a> {
     pub listen: SocketAddr,
     pub worker_count: Option<usize>,
     pub xdp_interface: Option<&'a str>,
-    pub state_directory: Option<&'a Path>,
     pub store_directory: &'a Path,
     pub ticket_secret: [u8; 32],
     pub connectors: &'a [SocketAddr],
@@ -74,9 +73,6 @@ impl Installation {
         }
         if let Some(name) = options.xdp_interface {
             config.insert("xdp_interface".into(), name.into());
-        }
-        if let Some(path) = options.state_directory {
-            config.insert("state_directory".into(), format_path(path)?.into());
         }
         node.merge_config(config)?;
         add_services(&mut node, services)?;
