@@ -10,6 +10,7 @@ mod model;
 mod pacer;
 mod return_delay;
 mod rtt;
+mod sibling;
 mod silence;
 
 pub use flight::{SendState, SentInfo};

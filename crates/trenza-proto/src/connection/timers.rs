@@ -229,11 +229,15 @@ impl Connection {
 
     /// Another instance of the peer has connected, so this connection's may have crashed.
     pub(crate) fn check_peer_alive(&mut self, shared: &Shared) {
-        let verdict = shared.now
-            + RESTART_TIMEOUT
-            + 3 * self
-                .get_largest_probe_timeout(shared)
-                .min(RESTART_TIMEOUT / 2);
+        // A client's connections share the link on which the new instance has just answered.
+        let working = self
+            .paths
+            .iter()
+            .filter_map(|path| path.get_working_link(&shared.links));
+        let probe_timeout = (working.map(|link| link.probe_timeout()).min())
+            .filter(|_| shared.side == Side::Client)
+            .unwrap_or_else(|| self.get_largest_probe_timeout(shared));
+        let verdict = shared.now + RESTART_TIMEOUT + 3 * probe_timeout.min(RESTART_TIMEOUT / 2);
         self.timers.restart_verdict = self.timers.restart_verdict.min(verdict);
         self.control.push(Control::LivenessCheck);
     }

@@ -11,6 +11,7 @@ mod failover;
 mod gateway_links;
 mod handshake_queue;
 mod identities;
+mod modem;
 mod node_usage;
 mod notification;
 mod prefetch;
@@ -50,6 +51,7 @@ struct Core {
     shared: Shared,
     connections: ConnectionTable,
     timers: TimerQueue,
+    modems: modem::ModemArbiter,
     responses: receive::Responses,
     arrivals: VecDeque<Option<prefetch::Arrival>>,
     /// The latest packet's connection ID, which the next one often repeats.
@@ -166,6 +168,7 @@ impl Endpoint {
             shared,
             connections: ConnectionTable::default(),
             timers: TimerQueue::default(),
+            modems: Default::default(),
             responses: receive::Responses::default(),
             arrivals: VecDeque::new(),
             latest_id: None,

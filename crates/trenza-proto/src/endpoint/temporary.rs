@@ -17,6 +17,8 @@ struct Entry {
     handle: ConnectionHandle,
     expiry: Instant,
     is_spare: bool,
+    /// Cleared once the gateway may have lost the connection.
+    may_serve_dial: bool,
 }
 
 #[derive(Default)]
@@ -29,12 +31,15 @@ impl TemporaryConnections {
             handle,
             expiry: now + SPARE_LIFETIME,
             is_spare: true,
+            may_serve_dial: true,
         });
     }
 
     /// A gateway has restarted, and may not know them any more.
     pub(super) fn discard_spares(&mut self) {
-        self.0.iter_mut().for_each(|entry| entry.is_spare = false);
+        self.0
+            .iter_mut()
+            .for_each(|entry| entry.may_serve_dial = false);
     }
 
     /// Keeps a connection until both ends know each other's instance.
@@ -43,6 +48,7 @@ impl TemporaryConnections {
             handle,
             expiry: now + NOTIFICATION_LIFETIME,
             is_spare: false,
+            may_serve_dial: false,
         });
     }
 }
@@ -67,12 +73,12 @@ impl Client {
         else {
             return false;
         };
-        entry.is_spare &= core
+        entry.may_serve_dial &= core
             .shared
             .links
             .list_peer_links(gateway)
             .any(Link::is_working);
-        if entry.is_spare
+        if entry.may_serve_dial
             && self.directory.primary() == Some(gateway)
             && !connection.is_draining()
             && !connection.registration.is_outdated

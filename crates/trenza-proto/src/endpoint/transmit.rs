@@ -112,6 +112,7 @@ impl Core {
             shared,
             connections,
             timers,
+            modems,
             ..
         } = self;
         let (now, link) = (shared.now, &shared.links[id]);
@@ -169,6 +170,8 @@ impl Core {
             .unwrap_or(Class::Bulk);
         let send_time = link.next_send_time(now, first_class);
         let send_time = link.apply_bulk_limit(now, first_class, send_time);
+        let send_time = modems.defer_send_time(shared, id, send_time);
+        let link = &mut shared.links[id];
         let rate = link.congestion.rate();
         let next_class = link.queue.next_class();
         link.busy_since = next_class.map_or(Instant::NEVER, |_| link.busy_since.min(now));
@@ -205,6 +208,7 @@ impl Core {
         link.queue
             .on_sent(now, class, transmit.length, rate, link.rtt.min());
         link.charge_bulk_limit(now, class, transmit.length);
+        modems.on_data_sent(shared, id, class, transmit.length);
         Some(transmit)
     }
 }

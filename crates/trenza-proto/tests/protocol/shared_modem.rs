@@ -25,6 +25,51 @@ fn connect_pair(kbit_s: u64, classes: [Class; 2], node: usize) -> (Network, [Pai
     (network, [first, second])
 }
 
+/// The worst ages of a monitor and of a second flow, and the rate of an upload beside them.
+fn measure_flows(kbit_s: u64, class: Class, node: usize) -> (Duration, Duration, u64) {
+    let (mut network, [upload, other]) = connect_pair(kbit_s, [Class::Bulk, class], node);
+    let monitor = network.connect(Class::Realtime);
+    let mut feeds = vec![Feed::start_transfer(&mut network, upload, true)];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+    feeds.push(Feed::start_monitor(&mut network, monitor, true));
+    feeds.push(match class {
+        Class::Bulk => Feed::start_transfer(&mut network, other, true),
+        Class::Realtime => Feed::start_monitor(&mut network, other, true),
+        // This is 64% of the rate that the monitor leaves.
+        _ => Feed::start(
+            &mut network,
+            other,
+            true,
+            (kbit_s - 150) * 16 / 5,
+            milliseconds(40),
+        ),
+    });
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+    let count_bytes = |feeds: &[Feed]| feeds.iter().map(|feed| feed.read).sum::<u64>();
+    let before = count_bytes(&feeds);
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(20));
+    (
+        feeds[1].worst_age,
+        feeds[2].worst_age,
+        (count_bytes(&feeds) - before) / 125 / 20,
+    )
+}
+
+#[test]
+fn flows_to_two_gateways_fare_like_flows_to_one() {
+    for kbit_s in [500, 2000, 6000] {
+        for class in [Class::Realtime, Class::Video, Class::Bulk] {
+            let [one, two] = [0, 1].map(|node| measure_flows(kbit_s, class, node));
+            let description =
+                format!("{kbit_s} kbit/s, {class:?}: {one:?} on one gateway, {two:?} on two");
+            println!("{description}");
+            assert!(two.0 < one.0 + milliseconds(5), "{description}");
+            assert!(two.1 < one.1 + milliseconds(40), "{description}");
+            assert!(two.2 > one.2 * 9 / 10, "{description}");
+        }
+    }
+}
+
 #[test]
 fn standby_sends_at_once_when_the_primary_dies_under_an_upload() {
     let (mut network, [upload, _]) = connect_pair(2000, [Class::Bulk, Class::Realtime], 0);

@@ -151,6 +151,13 @@ impl Model {
         }
     }
 
+    /// Adds another link's packet to the simulated queue. The rate then is that of both links together.
+    pub fn on_sibling_sent(&mut self, now: Instant, size: u16) {
+        self.on_sent(now, size, false);
+        self.capacity.on_acknowledged(size.into());
+        self.on_app_limited();
+    }
+
     fn compute_desired_window(&self) -> f32 {
         let target = self.target.compute(&self.baseline);
         let window = self
