@@ -12,6 +12,7 @@ mod slots;
 mod source;
 mod spool;
 mod store;
+mod transfer;
 
 use std::fmt::Display;
 
@@ -38,7 +39,7 @@ pub fn compute_buffer_cost(size: u64) -> u32 {
 }
 
 /// Describes the file that follows on a stream.
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Manifest {
     pub name: String,
     pub size: u64,
@@ -69,6 +70,17 @@ pub enum Reply {
         kind: FailureKind,
         reason: String,
     },
+}
+
+/// On a gateway, an error that carries one of these is not a failure of the store.
+#[derive(Debug, thiserror::Error)]
+enum Cause {
+    #[error("the upload is rejected")]
+    Rejected,
+    #[error("the transfer was interrupted")]
+    Interrupted,
+    #[error("other uploads fill the store")]
+    StoreBusy,
 }
 
 /// Whether another attempt may succeed.

@@ -1,37 +1,31 @@
 //! The gateway's side of an upload stream.
 
+use std::collections::HashSet;
 use std::path::Path;
-use std::pin::pin;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tokio::sync::Semaphore;
+use anyhow::{Context, Result, anyhow};
+use tokio::io::AsyncWrite;
+use tokio::sync::{Semaphore, watch};
 use tracing::{debug, info, warn};
 
 use super::name::validate_file;
-use super::store::{Store, StoredUpload};
-use super::{FailureKind, Manifest, PART_LENGTH, Reply, UploadCounters, compute_buffer_cost};
+use super::store::Store;
+use super::transfer::Transfer;
+use super::{Cause, FailureKind, Manifest, Reply, UploadCounters, compute_buffer_cost};
 use crate::config::StoreLocation;
 use crate::protocol::{Stream, write_message};
 use crate::status::UploadStatus;
 
-/// While parts are joined, progress is repeated this often so that the sender keeps waiting.
+/// While the store completes a file, progress is repeated this often so that the sender keeps waiting.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
-
-/// An error that carries one of these is not the store's.
-#[derive(Debug, thiserror::Error)]
-enum Cause {
-    #[error("the upload is rejected")]
-    Rejected,
-    #[error("the transfer was interrupted")]
-    Interrupted,
-}
 
 pub struct UploadReceiver {
     store: Option<Store>,
     counters: UploadCounters,
+    /// The files that are being received, with the IDs of their connections.
+    active_files: Mutex<HashSet<(u64, Manifest)>>,
 }
 
 impl UploadReceiver {
@@ -43,6 +37,7 @@ impl UploadReceiver {
         Ok(Self {
             store: store.context("upload_store")?,
             counters: UploadCounters::default(),
+            active_files: Mutex::default(),
         })
     }
 
@@ -50,7 +45,8 @@ impl UploadReceiver {
         self.counters.take_snapshot()
     }
 
-    /// Receives the file on `stream` and answers with a receipt or a failure.
+    /// Receives the file on `stream` and answers with a receipt or a failure. It never blocks, and
+    /// belongs on the worker that owns the stream.
     pub async fn receive(
         &self,
         vehicle: &str,
@@ -59,7 +55,16 @@ impl UploadReceiver {
         mut stream: Stream,
     ) {
         self.counters.record_start();
-        let result = self.save(vehicle, budget, &manifest, &mut stream).await;
+        // Two senders of one file would take its unfinished upload from each other in turn. An
+        // attempt on an earlier connection has no sender any more, so it is taken over.
+        let key = (stream.receive.connection().id(), manifest.clone());
+        let result = if self.active_files.lock().unwrap().insert(key.clone()) {
+            let result = self.save(vehicle, budget, &manifest, &mut stream).await;
+            self.active_files.lock().unwrap().remove(&key);
+            result
+        } else {
+            Err(anyhow!("another upload of this file is in progress").context(Cause::Interrupted))
+        };
         let (file, size) = (&manifest.name, manifest.size);
         let reply = match result {
             Ok(name) => {
@@ -69,11 +74,11 @@ impl UploadReceiver {
             Err(error) => {
                 let description = format!("{error:#}");
                 let kind = match error.downcast_ref() {
-                    Some(Cause::Interrupted) => FailureKind::Interrupted,
+                    Some(Cause::Interrupted | Cause::StoreBusy) => FailureKind::Interrupted,
                     Some(Cause::Rejected) => FailureKind::Rejected,
                     None => FailureKind::NotStored,
                 };
-                if kind == FailureKind::Interrupted {
+                if let Some(Cause::Interrupted) = error.downcast_ref() {
                     debug!(vehicle, file, error = description, "upload interrupted");
                 } else {
                     warn!(vehicle, file, error = description, "upload failed");
@@ -102,13 +107,29 @@ impl UploadReceiver {
             .ok())
         .context("the vehicle has too many uploads in progress")
         .context(Cause::Interrupted)?;
-        let upload = store.select_upload(vehicle, manifest)?;
-        if manifest.has_several_parts() {
-            receive_parts(&upload, manifest.size, stream).await
-        } else {
-            let content = read_part(&mut stream.receive, manifest.size).await?;
-            upload.save_whole(content).await
-        }
+        let (transfer, content_sender, progress) = Transfer::new();
+        let mut attempt = store.spawn_attempt(vehicle, manifest, transfer);
+        let mut first_progress = progress.clone();
+        let send_content = async {
+            let mut offset = 0;
+            if manifest.has_several_parts() {
+                first_progress.changed().await?;
+                offset = *first_progress.borrow();
+            }
+            (content_sender.send_content(&mut stream.receive, manifest.size - offset)).await
+        };
+        let run_attempt = async {
+            tokio::select! {
+                result = &mut attempt => result,
+                // The store notices missing content. With all of it, it finishes without the sender.
+                _ = send_content => attempt.await,
+            }
+        };
+        tokio::join!(
+            run_attempt,
+            report_progress(&mut stream.send, progress, manifest.size)
+        )
+        .0?
     }
 
     fn find_store(&self, manifest: &Manifest) -> Result<&Store> {
@@ -117,39 +138,19 @@ impl UploadReceiver {
     }
 }
 
-async fn receive_parts(
-    upload: &StoredUpload<'_>,
+/// Writes each change of `progress`, until the attempt ends or the stream fails.
+async fn report_progress(
+    writer: &mut (impl AsyncWrite + Unpin),
+    mut progress: watch::Receiver<u64>,
     size: u64,
-    stream: &mut Stream,
-) -> Result<String> {
-    if let Some(name) = upload.find_saved().await? {
-        return Ok(name);
-    }
-    let mut saved_bytes = upload.count_saved_bytes().await?;
-    report_progress(&mut stream.send, saved_bytes).await?;
-    while saved_bytes < size {
-        let length = PART_LENGTH.min(size - saved_bytes);
-        let part = read_part(&mut stream.receive, length).await?;
-        upload.save_part(saved_bytes / PART_LENGTH, part).await?;
-        saved_bytes += length;
-        report_progress(&mut stream.send, saved_bytes).await?;
-    }
-    let mut assembly = pin!(upload.assemble());
+) -> Result<()> {
+    progress.changed().await?;
     loop {
-        match tokio::time::timeout(HEARTBEAT_INTERVAL, &mut assembly).await {
-            Ok(result) => return result,
-            // The assembly is worth finishing even if the sender has gone.
-            Err(_) => drop(report_progress(&mut stream.send, size).await),
+        let saved_bytes = *progress.borrow_and_update();
+        write_message(writer, &Reply::Progress { saved_bytes }).await?;
+        tokio::select! {
+            result = progress.changed() => result?,
+            () = tokio::time::sleep(HEARTBEAT_INTERVAL), if saved_bytes == size => {}
         }
     }
-}
-
-async fn read_part(reader: &mut (impl AsyncRead + Unpin), length: u64) -> Result<Bytes> {
-    let mut part = vec![0; length as usize];
-    (reader.read_exact(&mut part).await).context(Cause::Interrupted)?;
-    Ok(part.into())
-}
-
-async fn report_progress(writer: &mut (impl AsyncWrite + Unpin), saved_bytes: u64) -> Result<()> {
-    (write_message(writer, &Reply::Progress { saved_bytes }).await).context(Cause::Interrupted)
 }

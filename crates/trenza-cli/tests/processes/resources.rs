@@ -19,7 +19,7 @@ fn read_process_file(node: &Node, name: &str) -> String {
     fs::read_to_string(format!("/proc/{id}/{name}")).unwrap()
 }
 
-fn get_peak_memory_mib(node: &Node) -> u64 {
+pub fn get_peak_memory_mib(node: &Node) -> u64 {
     let status = read_process_file(node, "status");
     let (_, rest) = status.split_once("VmHWM:").unwrap();
     rest.split_whitespace()
@@ -31,7 +31,7 @@ fn get_peak_memory_mib(node: &Node) -> u64 {
 }
 
 /// The sum of `utime` and `stime`, which count ticks of 10 ms (proc_pid_stat(5)).
-fn get_cpu_time(node: &Node) -> Duration {
+pub fn get_cpu_time(node: &Node) -> Duration {
     let stat = read_process_file(node, "stat");
     let ticks = stat
         .split(' ')

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
@@ -19,7 +19,6 @@ use trenza_cli::testbed::{Process, Testbed, Upload, WAIT_TIMEOUT};
 use crate::operations::*;
 use crate::uploads::finish_on_other_gateway;
 
-const S3_PORT: u16 = 31333;
 /// Replaces the S3 client's default of 30 s, so that a test exceeds it sooner.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -35,11 +34,15 @@ struct S3Server {
 impl S3Server {
     fn start(testbed: &Testbed) -> Self {
         // The components of two servers would meet at /tmp/seaweedfs-*-<port>.sock.
-        let lock = File::create("/tmp/trenza-seaweedfs.lock").unwrap();
-        lock.lock().unwrap();
+        let lock_ports = |port_prefix: u16| {
+            let lock = File::create(format!("/tmp/trenza-seaweedfs-{port_prefix}.lock")).unwrap();
+            lock.try_lock().is_ok().then_some((port_prefix, lock))
+        };
+        let (prefix, lock) = (3100..3200).find_map(lock_ports).unwrap();
+        let s3_port = prefix * 10 + 7;
         let ip = testbed.ip();
         let environment = [
-            ("AWS_ENDPOINT", format!("http://{ip}:{S3_PORT}")),
+            ("AWS_ENDPOINT", format!("http://{ip}:{s3_port}")),
             ("AWS_ALLOW_HTTP", "true".to_owned()),
             ("AWS_ACCESS_KEY_ID", "test-key".to_owned()),
             ("AWS_SECRET_ACCESS_KEY", "test-secret".to_owned()),
@@ -49,9 +52,9 @@ impl S3Server {
         // Each component also listens for gRPC, by default on an ephemeral port number.
         let arguments = format!(
             "server -dir=. -ip={ip} -master.telemetry=false -master.volumeSizeLimitMB=256 \
-             -master.port=31000 -master.port.grpc=31001 -volume.port=31002 \
-             -volume.port.grpc=31003 -volume.max=32 -filer.port=31004 -filer.port.grpc=31005 \
-             -filer.localSocket=filer.sock -s3 -s3.port={S3_PORT} -s3.port.grpc=31006 \
+             -master.port={prefix}0 -master.port.grpc={prefix}1 -volume.port={prefix}2 \
+             -volume.port.grpc={prefix}3 -volume.max=32 -filer.port={prefix}4 -filer.port.grpc={prefix}5 \
+             -filer.localSocket=filer.sock -s3 -s3.port={s3_port} -s3.port.grpc={prefix}6 \
              -s3.port.iceberg=0 -s3.localSocket=s3.sock"
         );
         let mut command = Command::new("weed");
@@ -61,22 +64,24 @@ impl S3Server {
         command.current_dir(directory).stderr(Stdio::null());
         let process = Process::spawn(&mut command).expect("weed must be on PATH; see scripts/test");
         wait_until("the S3 server", || {
-            TcpStream::connect((ip, S3_PORT)).is_ok()
+            TcpStream::connect((ip, s3_port)).is_ok()
         });
         let mut builder = AmazonS3Builder::new().with_bucket_name("fleet");
         for (key, value) in &environment {
             builder = builder.with_config(key.to_lowercase().parse().unwrap(), value);
         }
         let server = Self {
-            address: (ip, S3_PORT).into(),
+            address: (ip, s3_port).into(),
             client: builder.build().unwrap(),
             environment,
             runtime: Runtime::new().unwrap(),
             _process: process,
             _lock: lock,
         };
-        // The first write creates the bucket.
+        // The first write creates the bucket. Later ones stall until its volumes exist, 15 s later.
         server.write_object("created", "");
+        let volume_path = testbed.directory().join("s3/fleet_2.dat");
+        wait_until("the bucket's volumes", || volume_path.exists());
         server
     }
 
@@ -95,8 +100,12 @@ impl S3Server {
         testbed.agents[0].start().unwrap();
     }
 
-    fn write_object(&self, key: &str, content: &'static str) {
-        let write = async { self.client.put(&key.into(), content.into()).await };
+    fn write_object(&self, key: &str, content: &str) {
+        let write = async {
+            self.client
+                .put(&key.into(), content.to_owned().into())
+                .await
+        };
         self.runtime.block_on(write).unwrap();
     }
 
@@ -235,7 +244,7 @@ fn s3_conflicts_on_a_free_name_are_retried() {
     let (testbed, server) = start_proxied_testbed(move |request_line| {
         let is_conditional =
             is_completion(request_line) || request_line == "PUT /fleet/uploads/ambulance-001/small";
-        (is_conditional && request_count.fetch_add(1, Relaxed) % 3 < 2).then_some(409)
+        (is_conditional && request_count.fetch_add(1, Relaxed).is_multiple_of(2)).then_some(409)
     });
     for (name, size) in [("small", 100), ("large", 20 * MIB)] {
         let content = generate_bytes(size);
@@ -257,4 +266,40 @@ fn s3_completion_is_awaited_past_the_timeout_of_other_requests() {
     let mut upload = Upload::start(&testbed, 0, "scan.dcm", 20 * MIB).unwrap();
     assert!(upload.process.wait_for_exit().unwrap().success());
     assert!(server.read_upload("scan.dcm") == std::fs::read(&upload.source_path).unwrap());
+}
+
+#[test]
+#[ignore = "needs SeaweedFS; scripts/test runs it"]
+fn s3_requests_of_one_upload_overlap() {
+    const SIZE_MIB: usize = 128;
+    /// The numbers of part writes and of segment writes that are delayed now, and their maxima.
+    static ACTIVE_COUNTS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+    static MAX_COUNTS: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+    let (mut testbed, server) = start_proxied_testbed(|request_line| {
+        let index = usize::from(request_line.contains("uploadId"));
+        let increment = usize::from(request_line.starts_with("PUT"));
+        let active_count = ACTIVE_COUNTS[index].fetch_add(increment, Relaxed) + increment;
+        MAX_COUNTS[index].fetch_max(active_count, Relaxed);
+        thread::sleep(Duration::from_millis(100));
+        ACTIVE_COUNTS[index].fetch_sub(increment, Relaxed);
+        None
+    });
+    let gateway = testbed.get_gateway_address(0).to_string();
+    testbed.agents[0]
+        .merge_config(toml! { gateways = [gateway] })
+        .unwrap();
+    testbed.agents[0].start().unwrap();
+    let content = generate_bytes(SIZE_MIB * MIB);
+    let mut command = create_send_command(&testbed, "scan.dcm", &content);
+    let start_time = Instant::now();
+    run_successfully(&mut command);
+    println!(
+        "{:.1} MiB/s",
+        SIZE_MIB as f64 / start_time.elapsed().as_secs_f64()
+    );
+    assert!(server.read_upload("scan.dcm") == content);
+    assert!(
+        MAX_COUNTS.iter().all(|count| count.load(Relaxed) > 1),
+        "{MAX_COUNTS:?}"
+    );
 }

@@ -11,7 +11,8 @@ use trenza_cli::testbed::Testbed;
 use trenza_emulator::LinkConfig;
 
 use crate::operations::*;
-use crate::uploads::{overwrite_byte, wait_for_parts};
+use crate::uploads::changed_files::overwrite_byte;
+use crate::uploads::wait_for_parts;
 
 fn create_spool_testbed() -> (Testbed, PathBuf) {
     let mut testbed = create_clean_testbed(1, 1, 200);

@@ -1,140 +1,233 @@
-//! What a store in a directory does differently: a file is staged out of sight, and published as a
-//! hard link. A direct write would show object_store's temporary file beside the saved ones.
+//! A store in a directory. A file is written once, under [`WORK_PREFIX`], and published as a hard
+//! link. These functions block, and run only on the store's own threads.
 
-use std::fs::{File, TryLockError};
-use std::io;
-use std::path::PathBuf;
-use std::pin::pin;
-use std::sync::Arc;
+mod checkpoint;
+pub mod cleanup;
+mod partial_file;
+mod root;
+mod space;
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures_util::{Stream, TryStreamExt};
-use object_store::local::LocalFileSystem;
-use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutPayload};
-use tokio::task::spawn_blocking;
+use object_store::PutPayload;
+use sha2::{Digest, Sha256};
+use tempfile::NamedTempFile;
+use tracing::warn;
 
-use super::root::StoreRoot;
-use super::{WORK_PREFIX, expiry};
+use self::partial_file::{PartialFile, classify_error};
+use self::root::{RootDirectory, StoreRoot};
+use self::space::SpaceManager;
+use super::{HashMismatch, KeyContent, Upload, WORK_PREFIX, format_part_name};
+use crate::upload::transfer::Transfer;
 
 const STAGED_NAME_PREFIX: &str = "staged-";
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
+const READ_BUFFER_LENGTH: usize = 64 << 10;
 
 pub struct DirectoryStore {
-    pub objects: LocalFileSystem,
-    /// For steps that need no sync of a directory, which on ext4 forces a journal commit.
-    unsynced_objects: LocalFileSystem,
-    root: PathBuf,
-    store_root: Arc<StoreRoot>,
+    root: StoreRoot,
+    space: SpaceManager,
 }
 
 impl DirectoryStore {
-    /// Creates the directory, and starts the expiry of its unfinished uploads.
-    pub fn open(root: &std::path::Path, state_directory: &std::path::Path) -> Result<Self> {
-        let store_root = Arc::new(StoreRoot::load(root, state_directory)?);
-        fs_err::create_dir_all(root)?;
-        let root = fs_err::canonicalize(root)?;
-        tokio::spawn(expiry::expire_forever(root.join(WORK_PREFIX)));
-        let unsynced_objects = LocalFileSystem::new_with_prefix(&root)?;
+    pub fn open(path: &Path, state_directory: &Path) -> Result<Self> {
         Ok(Self {
-            objects: unsynced_objects.clone().with_fsync(true),
-            unsynced_objects,
-            root,
-            store_root,
+            root: StoreRoot::load(path, state_directory)?,
+            space: SpaceManager::default(),
         })
     }
 
-    pub async fn verify_root(&self) -> Result<()> {
-        let root = Arc::clone(&self.store_root);
-        spawn_blocking(move || root.open().map(drop)).await?
-    }
-
-    /// A path under `prefix` that no other attempt uses.
-    pub fn generate_staged_path(prefix: &Path) -> Path {
-        let name = format!("{STAGED_NAME_PREFIX}{:032x}", rand::random::<u128>());
-        prefix.clone().join(name)
-    }
-
-    /// Returns a shared lock that protects this attempt's staged file under `prefix`. If no attempt
-    /// holds one, the staged files there are those of crashed nodes. They are removed, because each
-    /// can be as large as the upload and leave no space to complete it.
-    pub async fn lock_staging(&self, prefix: &Path) -> Result<File> {
-        let path = self.root.join(prefix.as_ref());
-        let lock = move || {
-            let directory = File::open(&path)?;
-            match directory.try_lock() {
-                Ok(()) => remove_staged_files(&path)?,
-                Err(TryLockError::WouldBlock) => {}
-                Err(TryLockError::Error(error)) => return Err(error),
+    pub async fn expire_forever(&self) {
+        loop {
+            if let Ok(root) = self.root.open() {
+                cleanup::expire_uploads(&root.join(WORK_PREFIX), SystemTime::now());
             }
-            directory.lock_shared().map(|()| directory)
-        };
-        Ok(spawn_blocking(lock).await??)
-    }
-
-    /// Syncs the content but not the name, which no later attempt reads.
-    pub async fn write_content(&self, path: &Path, content: Bytes) -> Result<()> {
-        self.unsynced_objects.put(path, content.into()).await?;
-        sync_paths([self.root.join(path.as_ref())]).await
-    }
-
-    /// After an error, nothing remains at `path`.
-    pub async fn write_chunks(
-        &self,
-        path: &Path,
-        chunks: impl Stream<Item = Result<PutPayload>>,
-    ) -> Result<()> {
-        let mut writer = self.objects.put_multipart(path).await?;
-        let write_all = async {
-            let mut chunks = pin!(chunks);
-            while let Some(chunk) = chunks.try_next().await? {
-                writer.put_part(chunk).await?;
-            }
-            anyhow::Ok(writer.complete().await?)
-        };
-        let result = write_all.await;
-        if result.is_err() {
-            let _ = writer.abort().await;
+            tokio::time::sleep(EXPIRY_INTERVAL).await;
         }
-        result.map(drop)
     }
 
-    /// Returns `false` if `path` exists. The link is durable after [`Self::sync_directories`].
-    pub async fn link_object(&self, staged: &Path, path: Path) -> Result<bool> {
-        super::is_created(
-            self.unsynced_objects
-                .copy_if_not_exists(staged, &path)
-                .await,
-        )
+    /// Saves verified `content`, and returns the file's name in the store.
+    pub async fn save_small_file(&self, upload: &Upload, content: &PutPayload) -> Result<String> {
+        let save = || async {
+            let root = self.root.open()?;
+            let directory = root.join(WORK_PREFIX).join(&upload.vehicle);
+            fs::create_dir_all(&directory)?;
+            let mut staged = create_staged_file(&directory)?;
+            write_blocks(staged.as_file_mut(), content.as_ref())?;
+            staged.as_file().sync_all()?;
+            self.publish_file(&root, upload, staged.path()).await
+        };
+        self.space.retry_while_full(&self.root, upload, save).await
+    }
+
+    /// Resumes or starts the upload, and returns the file's name in the store.
+    pub async fn save_large_file(&self, upload: &Upload, transfer: Transfer) -> Result<String> {
+        let result = match self.find_saved_name(upload)? {
+            Some(name) => Ok(name),
+            None => {
+                let acquire = || PartialFile::acquire(&self.root, &self.space, upload);
+                let file = self
+                    .space
+                    .retry_while_full(&self.root, upload, acquire)
+                    .await?;
+                self.complete_file(upload, file, transfer).await
+            }
+        };
+        if (result.as_ref().err()).is_none_or(anyhow::Error::is::<HashMismatch>)
+            && let Err(error) = self.delete_work_directory(upload)
+        {
+            warn!(%error, "cannot delete an unfinished upload");
+        }
+        result
+    }
+
+    async fn complete_file(
+        &self,
+        upload: &Upload,
+        mut file: PartialFile<'_>,
+        mut transfer: Transfer,
+    ) -> Result<String> {
+        self.import_parts(upload, &mut file)?;
+        transfer.report_progress(file.offset());
+        while file.offset() < upload.manifest.size {
+            file.append(transfer.read_chunk().await?.as_ref())?;
+            if file.is_checkpoint_due() {
+                file.save_checkpoint()?;
+                transfer.report_progress(file.offset());
+            }
+        }
+        file.verify_content()?;
+        let root = self.root.open()?;
+        let directory = root.join(upload.build_work_prefix());
+        // No attempt writes to a file whose name says that it is complete. That name must survive
+        // a power loss before the file is published.
+        (File::open(&directory).map_err(classify_error)?).sync_all()?;
+        self.publish_file(&root, upload, &directory.join(file.name()))
+            .await
+    }
+
+    /// Appends the parts that a gateway of version 1 has stored as one file each.
+    fn import_parts(&self, upload: &Upload, file: &mut PartialFile<'_>) -> Result<()> {
+        let root = self.root.open()?;
+        let directory = root.join(upload.build_work_prefix());
+        for part in upload.list_parts(file.offset()) {
+            let path = directory.join(format_part_name(&part));
+            match ignore_not_found(fs::read(&path))? {
+                Some(content) if content.len() as u64 == part.end - part.start => {
+                    file.append(&[content.into()])?;
+                    file.save_checkpoint()?;
+                    ignore_not_found(fs::remove_file(path))?;
+                }
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the file's name in the store if an earlier attempt has saved it.
+    fn find_saved_name(&self, upload: &Upload) -> Result<Option<String>> {
+        let root = self.root.open()?;
+        for name in upload.list_names() {
+            if compare_file(&root.join(upload.build_key(&name)), upload)? == KeyContent::Same {
+                self.confirm_durability(&root, upload)?;
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Links the synced file at `source_path` under one of the upload's names, and returns that.
+    async fn publish_file(
+        &self,
+        root: &RootDirectory,
+        upload: &Upload,
+        source_path: &Path,
+    ) -> Result<String> {
+        fs::create_dir_all(root.join(&upload.vehicle))?;
+        let link = |key| async move {
+            let path = root.join(key);
+            match fs::hard_link(source_path, &path) {
+                Ok(()) => Ok(KeyContent::Same),
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                    compare_file(&path, upload)
+                }
+                Err(error) => Err(classify_error(error)),
+            }
+        };
+        let name = upload.publish(link).await?;
+        self.confirm_durability(root, upload)?;
+        self.space.record_activity();
+        Ok(name)
     }
 
     /// Needed before every receipt: an existing file or directory may be the work of a concurrent
-    /// attempt, or of a process that was killed before it synced.
-    pub async fn sync_directories(&self, vehicle: &str) -> Result<()> {
-        let (root, vehicle) = (Arc::clone(&self.store_root), vehicle.to_owned());
-        spawn_blocking(move || Ok(root.open()?.sync_directories(vehicle)?)).await?
+    /// attempt or of a process that was killed before it synced, and the store may be gone by now.
+    fn confirm_durability(&self, root: &RootDirectory, upload: &Upload) -> Result<()> {
+        root.sync_directories(&upload.vehicle)?;
+        self.root.open().map(drop)
     }
 
-    /// This includes the temporary files of a crashed node, which a listing hides.
-    pub async fn delete_prefix(&self, prefix: &Path) -> Result<()> {
-        match tokio::fs::remove_dir_all(self.root.join(prefix.as_ref())).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => Ok(result?),
+    fn delete_work_directory(&self, upload: &Upload) -> Result<()> {
+        let root = self.root.open()?;
+        ignore_not_found(fs::remove_dir_all(root.join(upload.build_work_prefix())))?;
+        Ok(())
+    }
+}
+
+/// Creates a file that is removed on drop. Unlike tempfile's default, its mode follows the umask.
+fn create_staged_file(directory: &Path) -> io::Result<NamedTempFile> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(STAGED_NAME_PREFIX).rand_bytes(22);
+    builder.make_in(directory, |path| File::create_new(path))
+}
+
+fn compare_file(path: &Path, upload: &Upload) -> Result<KeyContent> {
+    let Some(metadata) = ignore_not_found(path.metadata())? else {
+        return Ok(KeyContent::Absent);
+    };
+    if !metadata.is_file() || metadata.len() != upload.manifest.size {
+        return Ok(KeyContent::Different);
+    }
+    let Some(file) = ignore_not_found(File::open(path))? else {
+        return Ok(KeyContent::Absent);
+    };
+    let mut hash = Sha256::new();
+    read_blocks(&file, |block| hash.update(block))?;
+    Ok(upload.compare_hash(hash))
+}
+
+fn read_blocks(mut file: &File, mut consume: impl FnMut(&[u8])) -> io::Result<()> {
+    let mut buffer = vec![0; READ_BUFFER_LENGTH];
+    // A large file takes long enough to hold up the other uploads of this thread.
+    tokio::task::block_in_place(|| {
+        while let length @ 1.. = file.read(&mut buffer)? {
+            consume(&buffer[..length]);
         }
-    }
+        Ok(())
+    })
 }
 
-async fn sync_paths<const N: usize>(paths: [PathBuf; N]) -> Result<()> {
-    let sync_all = move || (paths.iter()).try_for_each(|path| fs_err::File::open(path)?.sync_all());
-    Ok(spawn_blocking(sync_all).await??)
-}
-
-fn remove_staged_files(directory: &std::path::Path) -> io::Result<()> {
-    for entry in fs_err::read_dir(directory)? {
-        let entry = entry?;
-        if (entry.file_name().to_string_lossy()).starts_with(STAGED_NAME_PREFIX) {
-            fs_err::remove_file(entry.path())?;
+fn write_blocks(file: &mut File, blocks: &[Bytes]) -> io::Result<()> {
+    let mut slices: Vec<_> = blocks.iter().map(|block| IoSlice::new(block)).collect();
+    let mut remaining_slices = &mut slices[..];
+    while !remaining_slices.is_empty() {
+        match file.write_vectored(remaining_slices)? {
+            0 => return Err(ErrorKind::WriteZero.into()),
+            length => IoSlice::advance_slices(&mut remaining_slices, length),
         }
     }
     Ok(())
+}
+
+/// Other nodes and the store's consumer may remove a file at any time.
+fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }

@@ -1,21 +1,44 @@
-//! What a store on S3 does differently: objects are created in place, by conditional requests.
+//! A store on S3. Each part is an object, because S3 cannot append and its multipart uploads need
+//! segments of 5 MiB. A conditional request then creates the file in place.
 
-use std::pin::pin;
+use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use bytes::Bytes;
-use futures_util::{Stream, StreamExt, TryStreamExt};
+use futures_util::future::try_join_all;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
-use object_store::multipart::MultipartStore;
+use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    ClientOptions, Error, HeaderMap, HeaderValue, ObjectStore, PutMode, PutPayload,
+    ClientOptions, Error, HeaderMap, HeaderValue, MultipartId, ObjectStore, ObjectStoreExt,
+    PutMode, PutPayload,
 };
+use sha2::{Digest, Sha256};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tracing::warn;
 
+use super::{HashMismatch, KeyContent, Upload, format_part_name};
+use crate::upload::transfer::Transfer;
+use crate::upload::{MAX_FILE_SIZE, PART_LENGTH};
+
+/// Parts that one upload writes at once.
+const UPLOAD_PART_COUNT: usize = 32;
+/// Parts that a node writes at once, beyond one for each upload.
+const EXTRA_PART_COUNT: usize = 64;
+/// A segment is one UploadPart request. S3 requires at least 5 MiB, and at most 10,000 of them.
+const PARTS_PER_SEGMENT: usize = 8;
+const SEGMENT_LENGTH: u64 = PARTS_PER_SEGMENT as u64 * PART_LENGTH;
+const _: () = assert!(MAX_FILE_SIZE <= 10_000 * SEGMENT_LENGTH);
+/// Segments that one upload, and one node, hold in memory at once.
+const UPLOAD_SEGMENT_COUNT: usize = 8;
+const NODE_SEGMENT_COUNT: usize = 16;
+/// Parts of a saved file that one comparison reads at once.
+const COMPARISON_PART_COUNT: usize = 8;
 /// S3 documents that CompleteMultipartUpload "could take several minutes".
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -23,6 +46,8 @@ pub struct S3Store {
     pub objects: PrefixStore<AmazonS3>,
     /// For CompleteMultipartUpload only, which object_store itself sends without a condition.
     conditional_objects: PrefixStore<AmazonS3>,
+    extra_part_slots: Semaphore,
+    segment_slots: Semaphore,
 }
 
 /// Adds `If-None-Match: *` to every request, and waits up to [`COMPLETION_TIMEOUT`] for its answer.
@@ -54,44 +79,221 @@ impl S3Store {
         Ok(Self {
             objects: PrefixStore::new(client, prefix.clone()),
             conditional_objects: PrefixStore::new(conditional_client, prefix.clone()),
+            extra_part_slots: Semaphore::new(EXTRA_PART_COUNT),
+            segment_slots: Semaphore::new(NODE_SEGMENT_COUNT),
         })
     }
 
-    /// Returns `false` if `path` exists.
-    pub async fn create_object(&self, path: Path, content: Bytes) -> Result<bool> {
-        let options = PutMode::Create.into();
-        super::is_created(self.objects.put_opts(&path, content.into(), options).await)
+    /// Saves verified `content`, and returns the file's name in the store.
+    pub async fn save_small_file(&self, upload: &Upload, content: &PutPayload) -> Result<String> {
+        let create = |key| async move {
+            let (path, options) = (Path::parse(key)?, PutMode::Create.into());
+            match is_created(self.objects.put_opts(&path, content.clone(), options).await)? {
+                true => Ok(KeyContent::Same),
+                false => self.compare_object(&path, upload).await,
+            }
+        };
+        upload.publish(create).await
     }
 
-    /// The same for content in chunks of at least 5 MiB. After an error in `chunks`, nothing is
-    /// visible.
-    pub async fn create_large_object(
-        &self,
-        path: Path,
-        chunks: impl Stream<Item = Result<PutPayload>>,
-    ) -> Result<bool> {
-        let id = self.objects.create_multipart(&path).await?;
-        let write_chunks = async {
-            let (mut chunks, mut parts) = (pin!(chunks), Vec::new());
-            while let Some(chunk) = chunks.try_next().await? {
-                parts.push(
-                    self.objects
-                        .put_part(&path, &id, parts.len(), chunk)
-                        .await?,
-                );
+    /// Resumes or starts the upload, and returns the file's name in the store.
+    pub async fn save_large_file(&self, upload: &Upload, mut transfer: Transfer) -> Result<String> {
+        let prefix = Path::parse(upload.build_work_prefix())?;
+        let (saved_name, offset) = tokio::try_join!(
+            self.find_saved_name(upload),
+            self.count_stored_bytes(upload, &prefix)
+        )?;
+        let result = match saved_name {
+            Some(name) => Ok(name),
+            None => {
+                self.write_parts(upload, &prefix, offset, &mut transfer)
+                    .await?;
+                upload
+                    .publish(|key| self.join_parts(upload, &prefix, key))
+                    .await
             }
-            let conditional = &self.conditional_objects;
-            super::is_created(conditional.complete_multipart(&path, &id, parts).await)
         };
-        let result = write_chunks.await;
-        if !matches!(result, Ok(true)) {
-            // The lifecycle rule removes what this leaves.
-            let _ = self.objects.abort_multipart(&path, &id).await;
+        // A part that stays behind only takes space until it expires.
+        if (result.as_ref().err()).is_none_or(anyhow::Error::is::<HashMismatch>)
+            && let Err(error) = self.delete_prefix(&prefix).await
+        {
+            warn!(%error, "cannot delete the parts of an upload");
         }
         result
     }
 
-    pub async fn delete_prefix(&self, prefix: &Path) -> Result<()> {
+    /// Returns the file's name in the store if an earlier attempt has saved it.
+    async fn find_saved_name(&self, upload: &Upload) -> Result<Option<String>> {
+        for name in upload.list_names() {
+            let path = Path::parse(upload.build_key(&name))?;
+            if self.compare_object(&path, upload).await? == KeyContent::Same {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The length of the leading parts that are stored under `prefix`.
+    async fn count_stored_bytes(&self, upload: &Upload, prefix: &Path) -> Result<u64> {
+        let listing = self.objects.list(Some(prefix));
+        let sizes: HashMap<Path, u64> = listing
+            .map_ok(|part| (part.location, part.size))
+            .try_collect()
+            .await?;
+        let is_stored = |part: &Range<u64>| {
+            sizes.get(&build_part_path(prefix, part)) == Some(&(part.end - part.start))
+        };
+        Ok(upload
+            .list_parts(0)
+            .take_while(is_stored)
+            .last()
+            .map_or(0, |part| part.end))
+    }
+
+    /// Stores the content from `offset` on, and reads the next part while earlier ones are written.
+    async fn write_parts(
+        &self,
+        upload: &Upload,
+        prefix: &Path,
+        offset: u64,
+        transfer: &mut Transfer,
+    ) -> Result<()> {
+        let report_progress = transfer.create_progress_reporter();
+        report_progress(offset);
+        // With a slot of its own, an upload never waits for the slots that others hold.
+        let own_slot = Semaphore::new(1);
+        let (write_sender, mut write_receiver) = mpsc::channel(1);
+        let read_parts = async {
+            let write_sender = write_sender;
+            for part in upload.list_parts(offset) {
+                let content = transfer.read_part(part.end - part.start).await?;
+                let slot = tokio::select! {
+                    biased;
+                    slot = own_slot.acquire() => slot?,
+                    slot = self.extra_part_slots.acquire() => slot?,
+                };
+                let write = async move {
+                    let _slot = slot;
+                    self.objects
+                        .put(&build_part_path(prefix, &part), content)
+                        .await?;
+                    anyhow::Ok(part.end)
+                };
+                let _ = write_sender.send(write.boxed()).await;
+            }
+            anyhow::Ok(())
+        };
+        let run_writes = async {
+            let mut writes = stream::poll_fn(|context| write_receiver.poll_recv(context))
+                .buffered(UPLOAD_PART_COUNT)
+                .boxed();
+            while let Some(saved_bytes) = writes.try_next().await? {
+                report_progress(saved_bytes);
+            }
+            anyhow::Ok(())
+        };
+        // The parts that have arrived are stored even if the transfer is interrupted.
+        tokio::try_join!(read_parts.map(Ok), run_writes)?.0
+    }
+
+    /// Verifies the parts under `prefix` and copies them to `key`, unless an object is there.
+    async fn join_parts(&self, upload: &Upload, prefix: &Path, key: String) -> Result<KeyContent> {
+        let path = Path::parse(key)?;
+        // The conditional request alone would find a taken name only after the copy.
+        match self.compare_object(&path, upload).await? {
+            KeyContent::Absent => {}
+            content => return Ok(content),
+        }
+        let id = self.objects.create_multipart(&path).await?;
+        let copy_and_complete = async {
+            let segment_ids = self.copy_segments(upload, prefix, &path, &id).await?;
+            is_created(
+                self.conditional_objects
+                    .complete_multipart(&path, &id, segment_ids)
+                    .await,
+            )
+        };
+        let result = copy_and_complete.await;
+        if let Ok(true) = result {
+            return Ok(KeyContent::Same);
+        }
+        // The lifecycle rule removes what this leaves.
+        let _ = self.objects.abort_multipart(&path, &id).await;
+        result?;
+        self.compare_object(&path, upload).await
+    }
+
+    /// Copies the parts to the multipart upload `id`, several segments at a time.
+    async fn copy_segments(
+        &self,
+        upload: &Upload,
+        prefix: &Path,
+        path: &Path,
+        id: &MultipartId,
+    ) -> Result<Vec<PartId>> {
+        // The number of segments that have been hashed, and their hash.
+        let hash_state = &watch::Sender::new((0, Sha256::new()));
+        let copy_segment = |index: usize, slot| async move {
+            let _slot = slot;
+            let parts = upload
+                .list_parts(index as u64 * SEGMENT_LENGTH)
+                .take(PARTS_PER_SEGMENT);
+            let read_part = |part| async move {
+                self.objects
+                    .get(&build_part_path(prefix, &part))
+                    .await?
+                    .bytes()
+                    .await
+            };
+            let parts = try_join_all(parts.map(read_part)).await?;
+            hash_state
+                .subscribe()
+                .wait_for(|(count, _)| *count == index)
+                .await?;
+            hash_state.send_modify(|(count, hash)| {
+                parts.iter().for_each(|part| hash.update(part));
+                *count += 1;
+            });
+            anyhow::Ok(
+                self.objects
+                    .put_part(path, id, index, parts.into_iter().collect())
+                    .await?,
+            )
+        };
+        // Slots are taken in order, because a segment holds its own until the earlier ones are hashed.
+        let segment_count = upload.manifest.size.div_ceil(SEGMENT_LENGTH) as usize;
+        let copies = stream::iter(0..segment_count)
+            .then(|index| {
+                self.segment_slots
+                    .acquire()
+                    .map(move |slot| copy_segment(index, slot))
+            })
+            .buffered(UPLOAD_SEGMENT_COUNT)
+            .boxed();
+        let segment_ids = copies.try_collect().await?;
+        upload.verify_hash(hash_state.borrow().1.clone())?;
+        Ok(segment_ids)
+    }
+
+    async fn compare_object(&self, path: &Path, upload: &Upload) -> Result<KeyContent> {
+        let size = match self.objects.head(path).await {
+            Err(Error::NotFound { .. }) => return Ok(KeyContent::Absent),
+            result => result?.size,
+        };
+        if size != upload.manifest.size {
+            return Ok(KeyContent::Different);
+        }
+        // One request for a whole large object would exceed the S3 client's timeout.
+        let reads =
+            stream::iter(upload.list_parts(0)).map(|part| self.objects.get_range(path, part));
+        let (mut parts, mut hash) = (reads.buffered(COMPARISON_PART_COUNT).boxed(), Sha256::new());
+        while let Some(part) = parts.try_next().await? {
+            hash.update(part);
+        }
+        Ok(upload.compare_hash(hash))
+    }
+
+    async fn delete_prefix(&self, prefix: &Path) -> Result<()> {
         let paths = self.objects.list(Some(prefix)).map_ok(|part| part.location);
         let mut deletions = self.objects.delete_stream(paths.boxed());
         while let Some(result) = deletions.next().await {
@@ -101,5 +303,18 @@ impl S3Store {
             }
         }
         Ok(())
+    }
+}
+
+fn build_part_path(prefix: &Path, part: &Range<u64>) -> Path {
+    prefix.clone().join(format_part_name(part))
+}
+
+/// Maps the result of a conditional write to whether it created the object.
+fn is_created<T>(result: object_store::Result<T>) -> Result<bool> {
+    match result {
+        Ok(_) => Ok(true),
+        Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(false),
+        Err(error) => Err(error.into()),
     }
 }

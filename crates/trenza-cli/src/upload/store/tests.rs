@@ -1,10 +1,18 @@
-use std::time::{Duration, SystemTime};
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::time::SystemTime;
 
 use tempfile::TempDir;
+use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::sync::watch;
 
+use super::directory::cleanup;
 use super::*;
+use crate::upload::Cause;
 use crate::upload::name::validate_file;
 
+const MIB: usize = 1 << 20;
 const VEHICLE: &str = "ambulance-001";
 
 fn open_store() -> (TempDir, Store) {
@@ -18,18 +26,81 @@ fn build_manifest(name: &str, content: &[u8]) -> Manifest {
     Manifest {
         name: name.to_owned(),
         size: content.len() as u64,
-        sha256: digest::digest(&SHA256, content)
-            .as_ref()
-            .try_into()
-            .unwrap(),
+        sha256: Sha256::digest(content).into(),
     }
 }
 
 async fn save_whole(store: &Store, name: &str, content: &[u8]) -> Result<String> {
     let manifest = build_manifest(name, content);
     validate_file(name, manifest.size)?;
-    let upload = store.select_upload(VEHICLE, &manifest)?;
-    upload.save_whole(content.to_vec().into()).await
+    Attempt::start(store, &manifest).await.finish(content).await
+}
+
+fn generate_bytes(length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    rand::fill(&mut bytes[..]);
+    bytes
+}
+
+/// A sender's view of one attempt.
+struct Attempt {
+    start_offset: usize,
+    writer: DuplexStream,
+    progress: watch::Receiver<u64>,
+    task: JoinHandle<Result<String>>,
+}
+
+impl Attempt {
+    async fn start(store: &Store, manifest: &Manifest) -> Self {
+        let (transfer, sender, mut progress) = Transfer::new();
+        let task = store.spawn_attempt(VEHICLE, manifest, transfer);
+        if manifest.has_several_parts() {
+            progress.changed().await.unwrap();
+        }
+        let (offset, size) = (*progress.borrow(), manifest.size);
+        let (writer, mut reader) = tokio::io::duplex(MIB);
+        tokio::spawn(async move { sender.send_content(&mut reader, size - offset).await });
+        Self {
+            start_offset: offset as usize,
+            writer,
+            progress,
+            task,
+        }
+    }
+
+    /// Starts an attempt that stores the first MiB of `content` as "scan.dcm".
+    async fn store_first_part(store: &Store, content: &[u8]) -> Self {
+        let mut attempt = Self::start(store, &build_manifest("scan.dcm", content)).await;
+        // This exceeds the shortest interval between checkpoints.
+        tokio::time::sleep(Duration::from_millis(110)).await;
+        attempt.writer.write_all(&content[..MIB]).await.unwrap();
+        attempt.progress.changed().await.unwrap();
+        attempt
+    }
+
+    async fn finish(mut self, remaining_content: &[u8]) -> Result<String> {
+        let _ = self.writer.write_all(remaining_content).await;
+        drop(self.writer);
+        self.task.await.unwrap()
+    }
+}
+
+async fn resume_after_first_part(store: &Store, content: &[u8]) -> Result<String> {
+    let attempt = Attempt::start(store, &build_manifest("scan.dcm", content)).await;
+    assert_eq!(attempt.start_offset, MIB);
+    attempt.finish(&content[MIB..]).await
+}
+
+fn find_only_file(directory: &TempDir) -> PathBuf {
+    let [name] = list_files(directory).try_into().unwrap();
+    directory.path().join(name)
+}
+
+fn open_only_file(directory: &TempDir) -> File {
+    File::options()
+        .write(true)
+        .open(find_only_file(directory))
+        .unwrap()
 }
 
 fn list_files(directory: &TempDir) -> Vec<String> {
@@ -114,71 +185,143 @@ async fn concurrent_files_with_one_name_are_each_stored_once() {
 #[tokio::test]
 async fn content_that_does_not_match_its_hash_is_discarded() {
     let (directory, store) = open_store();
-    let small = build_manifest("small", b"expected");
-    let upload = store.select_upload(VEHICLE, &small).unwrap();
-    let error = upload.save_whole("received".into()).await.unwrap_err();
-    assert!(error.is::<HashMismatch>());
-
-    let large = build_manifest("large", &vec![1; 2 * PART_LENGTH as usize]);
-    let upload = store.select_upload(VEHICLE, &large).unwrap();
-    for index in 0..2 {
-        let part = vec![index as u8; PART_LENGTH as usize];
-        upload.save_part(index, part.into()).await.unwrap();
+    for size in [8, 2 * MIB] {
+        let attempt = Attempt::start(&store, &build_manifest("scan.dcm", &vec![1; size])).await;
+        let error = attempt.finish(&vec![2; size]).await.unwrap_err();
+        assert!(error.is::<HashMismatch>());
     }
-    assert!(upload.assemble().await.unwrap_err().is::<HashMismatch>());
     assert_eq!(list_files(&directory), [""; 0]);
 }
 
-/// Pins the layout: a node must resume what a node of an earlier release has begun.
-#[tokio::test]
-async fn version_1_parts_are_resumed_up_to_the_first_gap_until_they_expire() {
-    let (directory, store) = open_store();
-    let manifest = Manifest {
-        name: "scan.dcm".into(),
-        size: 5 << 20,
-        sha256: [7; 32],
-    };
-    let id = "e783f5bbe7cdfcf3a543c9140666caa72f01889418a809feedbcababcac8aace";
-    let parts = directory.path().join(".trenza/v1/ambulance-001").join(id);
-    std::fs::create_dir_all(&parts).unwrap();
-    for name in ["00000", "00001", "00002#1", "00003"] {
-        std::fs::write(parts.join(name), vec![0; 1 << 20]).unwrap();
-    }
-    save_whole(&store, "saved", b"content").await.unwrap();
-    let upload = store.select_upload(VEHICLE, &manifest).unwrap();
-    let (work_directory, hour) = (
-        directory.path().join(WORK_PREFIX),
-        Duration::from_secs(3600),
-    );
-
-    expiry::remove_older_than(&work_directory, SystemTime::now() - hour);
-    assert_eq!(upload.count_saved_bytes().await.unwrap(), 2 << 20);
-    expiry::remove_older_than(&work_directory, SystemTime::now() + hour);
-    assert_eq!(list_files(&directory), ["ambulance-001/saved"]);
+/// Creates the work directory of "scan.dcm" with `content`.
+fn create_work_directory(directory: &TempDir, content: &[u8]) -> PathBuf {
+    let id = Sha256::digest([&Sha256::digest(content)[..], b"scan.dcm"].concat());
+    let path = directory
+        .path()
+        .join(".trenza/v1/ambulance-001")
+        .join(hex::encode(id));
+    fs::create_dir_all(&path).unwrap();
+    path
 }
 
 #[tokio::test]
-async fn assembly_removes_the_staged_files_of_crashed_attempts_only() {
+async fn version_1_parts_are_resumed_up_to_the_first_gap_and_staged_copies_are_removed() {
     let (directory, store) = open_store();
-    let Backend::Directory(backend) = &store.backend else {
-        unreachable!()
-    };
-    let manifest = build_manifest("large", &vec![1; 2 * PART_LENGTH as usize]);
-    let upload = store.select_upload(VEHICLE, &manifest).unwrap();
-    // Without its second part, each assembly fails and keeps the first.
-    let part = vec![1; PART_LENGTH as usize];
-    upload.save_part(0, part.into()).await.unwrap();
-    let other_attempt = backend.lock_staging(&upload.part_prefix).await.unwrap();
-    let parts = directory.path().join(upload.part_prefix.as_ref());
-    std::fs::write(parts.join("staged-0#1"), "incomplete").unwrap();
+    let content = generate_bytes(5 * MIB);
+    let work_directory = create_work_directory(&directory, &content);
+    let names = ["00000", "00001", "00002#1", "00003", "staged-0#1"];
+    for (name, part) in names.iter().zip(content.chunks(MIB)) {
+        fs::write(work_directory.join(name), part).unwrap();
+    }
+    let attempt = Attempt::start(&store, &build_manifest("scan.dcm", &content)).await;
+    assert_eq!(attempt.start_offset, 2 * MIB);
+    assert!(!work_directory.join("staged-0#1").exists());
+    attempt.finish(&content[2 * MIB..]).await.unwrap();
+    assert!(fs::read(find_only_file(&directory)).unwrap() == content);
+}
 
-    let third_attempt = backend.lock_staging(&upload.part_prefix).await.unwrap();
-    assert_eq!(list_files(&directory).len(), 2);
-    // Closing would not release a lock that another test's child process has briefly inherited.
-    (other_attempt.unlock().and(third_attempt.unlock())).unwrap();
-    upload.assemble().await.unwrap_err();
+/// Pins the stored format, part of which is the serialization of the sha2 crate.
+#[tokio::test]
+async fn the_name_of_an_unfinished_file_holds_its_checkpoint() {
+    let (directory, store) = open_store();
+    let content = vec![0; 2 * MIB];
+    let _attempt = Attempt::store_first_part(&store, &content).await;
+    let path = find_only_file(&directory);
+    let name = path
+        .strip_prefix(create_work_directory(&directory, &content))
+        .unwrap();
     assert_eq!(
-        list_files(&directory),
-        [format!("{}/00000", upload.part_prefix)]
+        name.to_str().unwrap().rsplit_once('-').unwrap().0,
+        "content-1048576-2097152-\
+         01996ede129723b396bc6d266f8df4d00c33bcb7761eff30b8e38a295e27d1f50040000000000000-a738ea1c"
     );
+}
+
+#[tokio::test]
+async fn an_attempt_that_was_taken_over_writes_nothing() {
+    let (directory, store) = open_store();
+    let content = generate_bytes(3 * MIB);
+    let old_attempt = Attempt::store_first_part(&store, &content).await;
+    let new_attempt = Attempt::start(&store, &build_manifest("scan.dcm", &content)).await;
+    let error = old_attempt.finish(&vec![0; 2 * MIB]).await.unwrap_err();
+    assert!(matches!(error.downcast_ref(), Some(Cause::Interrupted)));
+    assert!(fs::read(find_only_file(&directory)).unwrap() == content[..MIB]);
+    new_attempt.finish(&content[MIB..]).await.unwrap();
+    assert!(fs::read(find_only_file(&directory)).unwrap() == content);
+}
+
+#[tokio::test]
+async fn a_gateway_that_was_paused_inside_a_write_cannot_change_the_saved_file() {
+    let (directory, store) = open_store();
+    let content = generate_bytes(3 * MIB);
+    let _old_attempt = Attempt::store_first_part(&store, &content).await;
+    let paused_writer = open_only_file(&directory);
+    paused_writer.lock().unwrap();
+    resume_after_first_part(&store, &content).await.unwrap();
+    paused_writer
+        .write_all_at(b"late write", MIB as u64)
+        .unwrap();
+    assert!(fs::read(find_only_file(&directory)).unwrap() == content);
+}
+
+#[tokio::test]
+async fn damage_to_stored_bytes_is_detected_within_an_attempt_and_after_a_resumption() {
+    let (directory, store) = open_store();
+    let content = generate_bytes(2 * MIB);
+    for is_resumed in [false, true] {
+        let attempt = Attempt::store_first_part(&store, &content).await;
+        // The kernel may advance the ctime only with its timer tick.
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        open_only_file(&directory)
+            .write_all_at(b"damage", 0)
+            .unwrap();
+        let result = match is_resumed {
+            true => resume_after_first_part(&store, &content).await,
+            false => attempt.finish(&content[MIB..]).await,
+        };
+        assert!(result.unwrap_err().is::<HashMismatch>());
+        assert_eq!(list_files(&directory), [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn an_idle_upload_loses_its_reservation_and_expires_after_seven_days() {
+    let (directory, store) = open_store();
+    let content = generate_bytes(8 * MIB);
+    let _attempt = Attempt::store_first_part(&store, &content).await;
+    let expire_after = |hour_count: u64| {
+        let now = SystemTime::now() + Duration::from_secs(3600 * hour_count);
+        cleanup::expire_uploads(&directory.path().join(WORK_PREFIX), now);
+    };
+    for (hour_count, expected_mib) in [(0, 8), (167, 1)] {
+        expire_after(hour_count);
+        assert_eq!(
+            find_only_file(&directory).metadata().unwrap().blocks() / 2048,
+            expected_mib
+        );
+    }
+    resume_after_first_part(&store, &content).await.unwrap();
+    let _attempt = Attempt::store_first_part(&store, &content[1..]).await;
+    expire_after(169);
+    assert_eq!(list_files(&directory), ["ambulance-001/scan.dcm"]);
+}
+
+#[test]
+fn a_full_store_deletes_the_smallest_idle_uploads_only_if_that_is_needed_and_sufficient() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = [1, 2, 3, 4].map(|size_mib| {
+        let path = create_work_directory(&directory, &[size_mib as u8]);
+        fs::write(path.join("00000"), generate_bytes(size_mib * MIB)).unwrap();
+        path
+    });
+    let reclaim_space = |idle_time_s, shortfall_mib: u64| {
+        let now = SystemTime::now() + Duration::from_secs(idle_time_s);
+        let work_directory = directory.path().join(WORK_PREFIX);
+        let may_fit =
+            cleanup::reclaim_space(&work_directory, &paths[0], now, |_| shortfall_mib << 20);
+        (may_fit, paths.each_ref().map(|path| path.exists()))
+    };
+    assert_eq!(reclaim_space(0, 4), (true, [true; 4]));
+    assert_eq!(reclaim_space(60, 10), (false, [true; 4]));
+    assert_eq!(reclaim_space(60, 4), (true, [true, false, false, true]));
 }

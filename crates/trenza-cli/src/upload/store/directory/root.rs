@@ -75,6 +75,10 @@ impl StoreRoot {
         Ok(root)
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Fails unless the directory that is now at the path is the store.
     pub fn open(&self) -> Result<RootDirectory> {
         self.open_and_verify().map_err(|error| {

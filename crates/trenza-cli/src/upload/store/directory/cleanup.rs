@@ -1,0 +1,117 @@
+//! Frees the space of idle and abandoned uploads in a directory. On S3 a lifecycle rule does.
+//!
+//! Errors are ignored: other nodes change the same files, and the next pass tries again.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use tracing::warn;
+use walkdir::WalkDir;
+
+use super::partial_file::release_reservations;
+use super::space::get_allocated_bytes;
+
+/// An upload without a write for this long is idle, and may lose its reservation.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// After this idle time, a full store deletes an upload even while others are still completing.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(3600);
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// The directory of an unfinished upload, or the staged copy of a small file.
+struct WorkEntry {
+    path: PathBuf,
+    idle_time: Duration,
+    allocated_bytes: u64,
+}
+
+/// Deletes the uploads that have expired, and releases the reservations of idle ones.
+pub fn expire_uploads(work_directory: &Path, now: SystemTime) {
+    for entry in list_entries(work_directory, now) {
+        if entry.idle_time > EXPIRY_TIMEOUT {
+            delete_entry(&entry.path);
+        } else if entry.idle_time > IDLE_TIMEOUT {
+            let _ = release_reservations(&entry.path);
+        }
+    }
+}
+
+/// Frees space for the upload in `own_directory`. `get_shortfall` maps the bytes that it has to the
+/// bytes that must still be freed. Returns whether it now fits or other uploads are active.
+pub fn reclaim_space(
+    work_directory: &Path,
+    own_directory: &Path,
+    now: SystemTime,
+    get_shortfall: impl Fn(u64) -> u64,
+) -> bool {
+    let own_bytes =
+        || read_entry(own_directory.to_owned(), now).map_or(0, |entry| entry.allocated_bytes);
+    // Without a shortfall, the store has reached a limit that statvfs does not show.
+    let had_shortfall = get_shortfall(own_bytes()) > 0;
+    expire_uploads(work_directory, now);
+    let mut shortfall = get_shortfall(own_bytes());
+    let mut entries = list_entries(work_directory, now);
+    entries.retain(|entry| entry.path != own_directory && entry.allocated_bytes > 0);
+    let has_active_upload = entries.iter().any(|entry| entry.idle_time <= IDLE_TIMEOUT);
+    entries.retain(|entry| !has_active_upload || entry.idle_time > EVICTION_TIMEOUT);
+    if entries
+        .iter()
+        .map(|entry| entry.allocated_bytes)
+        .sum::<u64>()
+        < shortfall
+    {
+        return has_active_upload;
+    }
+    // Deleting the smallest first keeps the uploads that have made the most progress.
+    entries.sort_unstable_by_key(|entry| entry.allocated_bytes);
+    for WorkEntry {
+        path,
+        allocated_bytes,
+        ..
+    } in entries
+    {
+        if shortfall == 0 {
+            break;
+        }
+        let upload = path.strip_prefix(work_directory).unwrap_or(&path);
+        warn!(
+            ?upload,
+            allocated_bytes, "upload_store is full, so an idle upload is deleted"
+        );
+        delete_entry(&path);
+        shortfall = shortfall.saturating_sub(allocated_bytes);
+    }
+    had_shortfall || has_active_upload
+}
+
+fn list_entries(work_directory: &Path, now: SystemTime) -> Vec<WorkEntry> {
+    let entries = WalkDir::new(work_directory).min_depth(2).max_depth(2);
+    (entries.into_iter().flatten())
+        .filter_map(|entry| read_entry(entry.into_path(), now))
+        .collect()
+}
+
+fn read_entry(path: PathBuf, now: SystemTime) -> Option<WorkEntry> {
+    let files: Vec<_> = (WalkDir::new(&path).into_iter().flatten())
+        .filter_map(|entry| {
+            entry
+                .path()
+                .symlink_metadata()
+                .ok()
+                .filter(|metadata| metadata.is_file())
+        })
+        .collect();
+    let write_time = (files.iter().filter_map(|file| file.modified().ok()).max())
+        .or_else(|| path.metadata().ok()?.modified().ok())?;
+    Some(WorkEntry {
+        path,
+        idle_time: now.duration_since(write_time).unwrap_or_default(),
+        allocated_bytes: files.iter().map(get_allocated_bytes).sum(),
+    })
+}
+
+fn delete_entry(path: &Path) {
+    let _ = match path.is_dir() {
+        true => std::fs::remove_dir_all(path),
+        false => std::fs::remove_file(path),
+    };
+}

@@ -1,0 +1,282 @@
+//! The file of an unfinished upload, which one attempt at a time writes.
+//!
+//! The file's name is a [`Checkpoint`], and only the attempt that chose the name writes to it. An
+//! attempt takes the file over by renaming it under `flock`. Each write takes that lock and checks
+//! the name, so a gateway that was paused for any length of time changes nothing afterwards.
+
+use std::fs::{self, File, Metadata, TryLockError};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
+use tokio::task::block_in_place;
+
+use super::checkpoint::Checkpoint;
+use super::root::StoreRoot;
+use super::space::{SpaceManager, get_allocated_bytes};
+use super::{STAGED_NAME_PREFIX, ignore_not_found, read_blocks, write_blocks};
+use crate::upload::Cause;
+use crate::upload::store::{HashMismatch, Upload};
+
+/// A fast upload syncs this often instead of after each part.
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
+/// A write that holds the lock for longer is that of a paused gateway.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Holds no descriptor between writes, so that uploads use none up and do not prevent an unmount.
+pub struct PartialFile<'a> {
+    upload: &'a Upload,
+    directory: PathBuf,
+    name: String,
+    /// Covers every byte that has been written, and so may be ahead of `name`.
+    checkpoint: Checkpoint,
+    checkpoint_time: Instant,
+    /// The file's version after the last write, if this attempt has been its only writer.
+    own_version: Option<FileVersion>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct FileVersion {
+    inode: u64,
+    change_time: (i64, i64),
+}
+
+impl From<Metadata> for FileVersion {
+    fn from(metadata: Metadata) -> Self {
+        Self {
+            inode: metadata.ino(),
+            change_time: (metadata.ctime(), metadata.ctime_nsec()),
+        }
+    }
+}
+
+impl<'a> PartialFile<'a> {
+    /// Takes over or creates the upload's file, and reserves the space for all of it.
+    pub async fn acquire(
+        root: &StoreRoot,
+        space: &SpaceManager,
+        upload: &'a Upload,
+    ) -> Result<Self> {
+        let (prefix, size) = (upload.build_work_prefix(), upload.manifest.size);
+        let root_directory = root.open()?;
+        let directory = root_directory.join(&prefix);
+        let latest = (list_checkpoints(&directory)?.into_iter())
+            .filter(|(_, checkpoint)| checkpoint.size == size)
+            .max_by_key(|(_, checkpoint)| checkpoint.offset);
+        let (old_path, checkpoint) = latest.unzip();
+        remove_staged_files(&directory)?;
+        let checkpoint = checkpoint.unwrap_or(Checkpoint {
+            size,
+            ..Checkpoint::default()
+        });
+        let name = checkpoint.generate_name();
+        let path = directory.join(&name);
+        let mut own_version = None;
+        match old_path {
+            Some(old_path) => take_over_file(space, &old_path, &path, &checkpoint)
+                .await
+                .map_err(classify_error)?,
+            None => {
+                fs::create_dir_all(&directory)?;
+                space
+                    .create_reserved_file(&directory, size)?
+                    .persist(&path)?;
+                own_version = Some(path.metadata()?.into());
+            }
+        }
+        Ok(Self {
+            upload,
+            directory: root.path().join(prefix),
+            name,
+            checkpoint,
+            checkpoint_time: Instant::now(),
+            own_version,
+        })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The number of bytes that have been written.
+    pub fn offset(&self) -> u64 {
+        self.checkpoint.offset
+    }
+
+    pub fn append(&mut self, blocks: &[Bytes]) -> Result<()> {
+        self.write_under_lock(blocks).map_err(classify_error)?;
+        blocks
+            .iter()
+            .for_each(|block| self.checkpoint.advance(block));
+        Ok(())
+    }
+
+    fn write_under_lock(&mut self, blocks: &[Bytes]) -> io::Result<()> {
+        let path = self.build_path();
+        let mut file = open_for_writing(&path)?;
+        file.try_lock()?;
+        // This fails if the file was taken over between the open and the lock.
+        let old_metadata = path.metadata()?;
+        file.seek(SeekFrom::Start(self.checkpoint.offset))?;
+        write_blocks(&mut file, blocks)?;
+        self.record_own_change(old_metadata, &file)?;
+        file.unlock()
+    }
+
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.checkpoint.is_complete()
+            || (self.checkpoint.is_at_part_end()
+                && self.checkpoint_time.elapsed() >= MIN_CHECKPOINT_INTERVAL)
+    }
+
+    /// Syncs the written bytes, which must end a part, and then records them in the name. A power
+    /// loss can restore an earlier name, which is as true. The last checkpoint verifies the hash.
+    pub fn save_checkpoint(&mut self) -> Result<()> {
+        if self.checkpoint.is_complete() {
+            self.upload.verify_hash(self.checkpoint.hash.clone())?;
+        }
+        self.sync_and_rename().map_err(classify_error)
+    }
+
+    fn sync_and_rename(&mut self) -> io::Result<()> {
+        let (path, new_name) = (self.build_path(), self.checkpoint.generate_name());
+        let file = open_for_writing(&path)?;
+        file.sync_all()?;
+        // Reusing these pages for the next writes costs far less than growing the page cache.
+        fadvise(&file, 0, None, Advice::DontNeed)?;
+        let old_metadata = file.metadata()?;
+        fs::rename(path, self.directory.join(&new_name))?;
+        (self.name, self.checkpoint_time) = (new_name, Instant::now());
+        self.record_own_change(old_metadata, &file)
+    }
+
+    fn record_own_change(&mut self, old_metadata: Metadata, file: &File) -> io::Result<()> {
+        self.own_version = match self.own_version == Some(old_metadata.into()) {
+            true => Some(file.metadata()?.into()),
+            false => None,
+        };
+        Ok(())
+    }
+
+    /// Reads the complete file back, unless this attempt wrote all of it and nothing else has
+    /// changed it since.
+    pub fn verify_content(&self) -> Result<()> {
+        let file = File::open(self.build_path()).map_err(classify_error)?;
+        if self.own_version != Some(file.metadata()?.into()) {
+            let mut crc = crc32fast::Hasher::new();
+            read_blocks(&file, |block| crc.update(block))?;
+            ensure!(
+                crc.finalize() == self.checkpoint.crc.clone().finalize(),
+                HashMismatch
+            );
+        }
+        Ok(())
+    }
+
+    fn build_path(&self) -> PathBuf {
+        self.directory.join(&self.name)
+    }
+}
+
+/// Moves the content that `checkpoint` describes to `new_path`, where no other attempt writes.
+async fn take_over_file(
+    space: &SpaceManager,
+    old_path: &Path,
+    new_path: &Path,
+    checkpoint: &Checkpoint,
+) -> io::Result<()> {
+    if checkpoint.is_complete() {
+        // It may be published already, and nothing writes to it.
+        return fs::rename(old_path, new_path);
+    }
+    let file = open_for_writing(old_path)?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    while Instant::now() < deadline {
+        match file.try_lock() {
+            Ok(()) => {
+                space.reserve_space(&file, checkpoint.size)?;
+                fs::rename(old_path, new_path)?;
+                return file.unlock();
+            }
+            Err(TryLockError::WouldBlock) => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+    // The paused gateway will finish its write when it resumes, so this attempt continues in a copy.
+    let mut copy = space.create_reserved_file(&new_path.with_file_name(""), checkpoint.size)?;
+    block_in_place(|| {
+        io::copy(&mut file.take(checkpoint.offset), copy.as_file_mut())?;
+        copy.as_file().sync_all()
+    })?;
+    copy.persist(new_path)?;
+    ignore_not_found(fs::remove_file(old_path)).map(drop)
+}
+
+/// Frees the space past the checkpoint of each file in `directory`. This ends any attempt that owns
+/// one, and the next attempt reserves the space again.
+pub fn release_reservations(directory: &Path) -> io::Result<()> {
+    for (path, checkpoint) in list_checkpoints(directory)? {
+        let metadata = path.metadata()?;
+        if !checkpoint.is_complete() && get_allocated_bytes(&metadata) >= checkpoint.size {
+            let file = open_for_writing(&path)?;
+            file.try_lock()?;
+            fs::rename(path, directory.join(checkpoint.generate_name()))?;
+            file.set_len(checkpoint.offset)?;
+            // The mtime tells for how long the upload has been idle.
+            file.set_modified(metadata.modified()?)?;
+            file.unlock()?;
+        }
+    }
+    Ok(())
+}
+
+/// Removes the copies that crashed attempts have left. Each can be as large as the upload, and
+/// leave no space to complete it.
+fn remove_staged_files(directory: &Path) -> io::Result<()> {
+    for entry in ignore_not_found(fs::read_dir(directory))?
+        .into_iter()
+        .flatten()
+    {
+        let entry = entry?;
+        if entry
+            .file_name()
+            .as_encoded_bytes()
+            .starts_with(STAGED_NAME_PREFIX.as_bytes())
+        {
+            ignore_not_found(fs::remove_file(entry.path()))?;
+        }
+    }
+    Ok(())
+}
+
+fn list_checkpoints(directory: &Path) -> io::Result<Vec<(PathBuf, Checkpoint)>> {
+    let mut checkpoints = Vec::new();
+    for entry in ignore_not_found(fs::read_dir(directory))?
+        .into_iter()
+        .flatten()
+    {
+        let entry = entry?;
+        let checkpoint = Checkpoint::parse_name(&entry.file_name().to_string_lossy());
+        checkpoints.extend(checkpoint.map(|checkpoint| (entry.path(), checkpoint)));
+    }
+    Ok(checkpoints)
+}
+
+fn open_for_writing(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).open(path)
+}
+
+/// The loss of the file to another attempt is no failure of the store, so the sender resumes.
+pub fn classify_error(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::WouldBlock | ErrorKind::StaleNetworkFileHandle => {
+            anyhow!("the unfinished upload was taken over or removed").context(Cause::Interrupted)
+        }
+        _ => error.into(),
+    }
+}

@@ -1,0 +1,53 @@
+//! The threads that hash and write uploads.
+
+use std::io;
+
+use rustix::process::{getpriority_process, setpriority_process};
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
+
+/// A directory store blocks these threads, so this is also its number of concurrent syncs.
+const THREAD_COUNT: usize = 16;
+/// Gives a thread a tenth of a worker's weight. With `SCHED_IDLE`, a busy host would stop uploads,
+/// and could suspend a thread for long while it holds a lock that a worker needs.
+const NICE_INCREMENT: i32 = 10;
+
+/// Unlike a [`Runtime`], it can be dropped inside another runtime.
+pub struct StoreRuntime(Option<Runtime>);
+
+impl StoreRuntime {
+    pub fn start() -> io::Result<Self> {
+        let nice_value = getpriority_process(None)? + NICE_INCREMENT;
+        let runtime = Builder::new_multi_thread()
+            .thread_name("upload-store")
+            .worker_threads(THREAD_COUNT)
+            .max_blocking_threads(THREAD_COUNT)
+            .on_thread_start(move || lower_thread_priority(nice_value))
+            .enable_all()
+            .build()?;
+        Ok(Self(Some(runtime)))
+    }
+
+    pub fn spawn<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        task: F,
+    ) -> JoinHandle<F::Output> {
+        self.0.as_ref().expect("only drop takes it").spawn(task)
+    }
+}
+
+impl Drop for StoreRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// On Linux both settings apply to the calling thread only. A `SCHED_BATCH` thread does not
+/// preempt another when it wakes (sched(7)). A failure costs latency only.
+fn lower_thread_priority(nice_value: i32) {
+    // SAFETY: `sched_param` consists of integers, and `SCHED_BATCH` requires priority 0.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+    let _ = setpriority_process(None, nice_value);
+}
