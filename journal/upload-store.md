@@ -7,6 +7,8 @@ store, and any of them may die at any step.
 
 ## Parts as objects
 
+This is still the design on S3. A directory now [writes each byte once](#writing-each-byte-once).
+
 | Option | Why not |
 | --- | --- |
 | Append to a temporary file | S3 has no append |
@@ -151,3 +153,77 @@ With four, the spool and one command would fill the budget again.
 Other inputs that had not been tried showed no such gap: 1,000 forwards connect in 0.8 s, 1,000 UDP sources cost no more time for each
 datagram than one, and 60,000 spooled files take 53 s and 66 MiB. `trenza cert` takes 70 ms with any number of certificates, nearly all
 of it in the cryptography library's entropy source.
+
+## A receipt must cover the present content
+
+Size and mtime missed a restored mtime, a write through a mapping and a rename over the path, and the spool then deleted unsaved content.
+
+| Option | Result |
+| --- | --- |
+| Compare the ctime too | Misses a write to a mapped page that is already dirty; `chmod` and the agent's own rename change it |
+| Hold a read lease for the whole upload | Blocks a producer's `open`, and `trenza send` may not own the file |
+| **Hash again after the receipt, with the ctime constant meanwhile** | One more read on the vehicle, and 0.7 ms of hashing for each MiB |
+
+A new ctime also causes a check before the last chunk, so that the outdated version does not take the file's name.
+
+## Recognizing the store
+
+After an unmount, the gateway gave receipts from the bare mount point. An open descriptor would prevent the unmount and not survive a
+restart. A marker alone breaks the promise that `.trenza/` may be deleted, and the directory's inode and birth time alone refuse a
+store that was copied to a larger disk. The state directory therefore records both, and either restores the other. A gateway
+with a new state directory cannot know, and adopts what it finds.
+
+## Writing each byte once
+
+Uploads were the gateway's largest cost, and 800 of them took 913 MiB. The floor is 0.67 ms for the hash of a MiB and 0.41 ms for its
+synced write. A C program compared ways to write 32 files in turn, with a sync after each MiB, on a busy machine (CPU ms for each MiB, two runs):
+
+| Write size | Buffered | Buffered, then `POSIX_FADV_DONTNEED` | `O_DIRECT` |
+| --- | --- | --- | --- |
+| 64 KiB | 4.3, 0.7 | 0.9, 0.8 | 1.4, 1.0 |
+| 128 KiB | 4.1, 1.9 | **0.8, 1.3** | 0.8, 0.7 |
+| 1 MiB | 4.1, 4.7 | 0.7, 0.7 | 0.4, 0.3 |
+
+Growing the page cache cost more than everything else. `O_DIRECT` clearly wins only with the large buffers that were the problem.
+
+One file is now shared by all attempts, and a paused gateway may hold bytes that differ, from a file that changed at the sender.
+
+| Protection against it | Result |
+| --- | --- |
+| A new file for each attempt | Each reconnection copies everything so far |
+| Rename before and after each write | No lock, but two renames for each write, and a copy after a crash inside one |
+| **`flock` for each write, and a random name that a takeover replaces** | A crash frees the lock. Only a pause inside a write costs a copy, after 2 s |
+
+The name also holds the hash state, so a checkpoint is one sync and one rename. Joining parts had verified the stored bytes as a side
+effect. Reading back from the disk costs 0.35 ms for each MiB and doubles the disk's traffic, so it is done, with a CRC, only after a resumption
+or a foreign ctime. That misses a foreign write that falls entirely within one of the gateway's own, and damage below the file system.
+
+The stream is now read on its worker, which wakes a store thread for each 128 KiB instead of each packet. The store's threads are
+`SCHED_BATCH` with nice 10. Alternating runs of the measurements in docs/uploads.md:
+
+| | Version 1 | Now |
+| --- | --- | --- |
+| 800 uploads: gateway's CPU ms for each MiB | 13.8, 10.2, 9.7 | 8.1, 7.1, 7.5 |
+| Peak memory | 913 MiB | 111 MiB |
+| Feeds' p99.9 age, ms | 80.1, 10.6, 9.8 | 4.1, 3.9, 5.9 |
+| 10,000 small files by `trenza send`, s | 2.1, 3.4, 2.8 | 4.8, 4.9, 4.5 |
+| The same through the spool, s | 7.3, 7.1, 6.5 | 8.9, 7.7, 7.9 |
+
+With the new store but the stream still read on another thread, one run of a development build on a busy machine gave 9.7 ms and 216 MiB.
+The priority was not measured alone. The store's threads take twice the floor; the other 5.3 ms are mostly the transport's.
+
+Small files became slower. Mixing old and new programs put about 0.5 s on the sender's second hash and the rest on the gateway. Two guesses
+were wrong: neither 64 store threads nor the normal priority helped.
+
+## A small store
+
+Twenty 30 MB uploads filled a 300 MB store with parts, and none could complete. A limit on concurrent uploads would need the store's size
+and a coordinator. `fallocate` makes the file system the coordinator, and a waiting upload sends no content. Its cost is that a vehicle without
+coverage holds space that it has not used, so idle uploads lose their reservations. They could then block each other again, so
+the smallest are deleted as a last resort.
+
+## Parallel requests on S3
+
+One request at a time gave 5.7 MiB/s at 100 ms of latency. Writing once would need 5 MiB of memory for each upload, or 4 GB a node, and S3
+requires a new multipart upload after a 409, which the vehicle would then have to send again. The parts therefore stay, and both phases overlap their requests.
+The first measurements showed no gain, because SeaweedFS stalls writes for 15 s after it starts.
