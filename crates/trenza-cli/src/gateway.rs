@@ -196,6 +196,7 @@ impl StatusSource for Gateway {
             services: self.node.get_service_status(),
             connectors: self.node.connector_services.get_connector_status(),
             uploads: self.node.uploads.get_status(),
+            realtime: self.endpoint.realtime_status().into(),
             transport: self.endpoint.stats().into(),
         })
     }

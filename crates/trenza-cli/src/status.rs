@@ -31,14 +31,18 @@ pub enum Status {
 }
 
 impl Status {
-    /// Whether a gateway accepts connections, or every connection of an agent has a working link.
+    /// Whether a gateway accepts connections, or every connection of an agent has a working link and
+    /// its `realtime` data is within the bound.
     pub fn is_ready(&self) -> bool {
         match self {
             Self::Gateway(gateway) => !gateway.draining,
             Self::Connector(connector) => connector.gateway_count > 0,
-            Self::Agent(agent) => agent
-                .list_connections()
-                .all(|connection| connection.state == ConnectionState::Connected),
+            Self::Agent(agent) => {
+                !agent.realtime.late
+                    && agent
+                        .list_connections()
+                        .all(|connection| connection.state == ConnectionState::Connected)
+            }
         }
     }
 }
@@ -51,6 +55,8 @@ pub struct AgentStatus {
     pub upload_connection: Option<ConnectionStatus>,
     pub uploads: UploadStatus,
     pub spool: Option<SpoolStatus>,
+    #[serde(default)]
+    pub realtime: RealtimeStatus,
     pub transport: TransportStatus,
 }
 
@@ -71,11 +77,34 @@ pub struct GatewayStatus {
     pub vehicles: Arc<[VehicleStatus]>,
     /// Stalls of all vehicles since the node started.
     pub stall_count: u64,
+    #[serde(default)]
+    pub realtime: RealtimeStatus,
     pub services: Vec<ServiceStatus>,
     #[serde(default)]
     pub connectors: Vec<RemoteConnectorStatus>,
     pub uploads: UploadStatus,
     pub transport: TransportStatus,
+}
+
+/// The oldest `realtime` byte that the process has written and its peer has not acknowledged.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct RealtimeStatus {
+    /// 0 without such a byte.
+    pub age_ms: f64,
+    /// Whether the age is past 1 s plus three RTTs of the best working link.
+    pub late: bool,
+    pub uses_backup: bool,
+}
+
+impl From<Option<trenza::RealtimeStatus>> for RealtimeStatus {
+    fn from(status: Option<trenza::RealtimeStatus>) -> Self {
+        let status = status.unwrap_or_default();
+        Self {
+            age_ms: status.age.as_micros() as f64 / 1000.0,
+            late: status.is_late(),
+            uses_backup: status.uses_backup,
+        }
+    }
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -92,6 +121,9 @@ pub struct AgentLinkStatus {
 pub struct LinkStatus {
     pub state: LinkState,
     pub backup: bool,
+    /// Whether the link passes only packets below the 1,200 bytes that QUIC requires.
+    #[serde(default)]
+    pub undersized: bool,
     pub remote: Option<SocketAddr>,
     pub rtt_ms: f64,
     pub loss_rate: f32,
@@ -107,6 +139,7 @@ impl From<&LinkStats> for LinkStatus {
         Self {
             state: stats.health.into(),
             backup: stats.backup,
+            undersized: stats.undersized,
             remote: Some(stats.route.remote),
             rtt_ms: stats.rtt.as_micros() as f64 / 1000.0,
             loss_rate: stats.loss_rate,

@@ -33,6 +33,13 @@ const TRANSPORT: &[Definition<TransportStatus>] = &[
 ];
 
 #[rustfmt::skip]
+const REALTIME: &[Definition<super::RealtimeStatus>] = &[
+    ("realtime_age_seconds", Gauge, "Age of the oldest unacknowledged realtime byte", |r| r.age_ms / 1000.0),
+    ("realtime_late", Gauge, "1 if that age is past the recovery bound", |r| r.late.into()),
+    ("realtime_uses_backup", Gauge, "1 if a backup link carries that data", |r| r.uses_backup.into()),
+];
+
+#[rustfmt::skip]
 const UPLOADS: &[Definition<UploadStatus>] = &[
     ("uploads_active", Gauge, "Uploads in progress", |u| u.active_count as f64),
     ("uploads_saved", Counter, "Receipts", |u| u.saved_count as f64),
@@ -53,6 +60,7 @@ const TRAFFIC: &[Definition<Traffic>] = &[
 #[rustfmt::skip]
 const LINK: &[Definition<super::LinkStatus>] = &[
     ("link_healthy", Gauge, "1 if the link works", |l| (l.state == LinkState::Healthy).into()),
+    ("link_undersized", Gauge, "1 if the link passes only small packets", |l| l.undersized.into()),
     ("link_rtt_seconds", Gauge, "Smoothed round-trip time", |l| l.rtt_ms / 1000.0),
     ("link_loss_ratio", Gauge, "Share of sent packets that are lost", |l| l.loss_rate.into()),
     ("link_capacity_bytes_per_second", Gauge, "Estimated uplink rate", |l| l.capacity_bits_per_s as f64 / 8.0),
@@ -131,6 +139,7 @@ struct MetricWriter<'a>(DescriptorEncoder<'a>);
 
 impl MetricWriter<'_> {
     fn write_agent(&mut self, agent: &AgentStatus) -> fmt::Result {
+        self.write_unlabelled(REALTIME, &agent.realtime)?;
         let links = agent.links.iter();
         self.write(LINK, links.map(|l| (build_label("link", &l.name), &l.link)))?;
         let forwards = agent.forwards.iter().map(|forward| {
@@ -162,6 +171,7 @@ impl MetricWriter<'_> {
             (build_label("state", state), count)
         });
         self.write(LINKS, counts)?;
+        self.write_unlabelled(REALTIME, &gateway.realtime)?;
         self.write_unlabelled(STALLS, &gateway.stall_count)?;
         let counts = ConnectionState::VARIANTS.iter().map(|state| {
             let connectors = gateway.connectors.iter();

@@ -71,16 +71,43 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
             &format!("FORWARD,LISTEN,CLASS,SESSION,STATE,{TRAFFIC_COLUMNS}"),
             forwards,
         ),
+        format_realtime(&agent.realtime),
         uploads,
         format_errors(agent),
     ]
 }
 
+fn format_realtime(realtime: &super::RealtimeStatus) -> String {
+    format!(
+        "Realtime: oldest undelivered byte {:.0} ms{}{}",
+        realtime.age_ms,
+        if realtime.late {
+            ", past the bound"
+        } else {
+            ""
+        },
+        if realtime.uses_backup {
+            ", on a backup link"
+        } else {
+            ""
+        },
+    )
+}
+
 /// Why links are down and connections are absent. Connections often share one cause, listed once.
 fn format_errors(agent: &AgentStatus) -> String {
     let links = agent.links.iter();
-    let link_errors =
-        links.filter_map(|link| Some(format!("Link {}: {}", link.name, link.error.as_ref()?)));
+    let link_errors = links.filter_map(|status| {
+        let size_error = status
+            .link
+            .undersized
+            .then_some("drops UDP payloads of 1,200 bytes; raise its MTU");
+        Some(format!(
+            "Link {}: {}",
+            status.name,
+            status.error.as_deref().or(size_error)?
+        ))
+    });
     let connection_errors: BTreeSet<_> = agent
         .list_connections()
         .filter(|connection| connection.state == ConnectionState::Connecting)
@@ -110,6 +137,7 @@ fn format_gateway(gateway: &GatewayStatus) -> Vec<String> {
     if gateway.vehicles.len() > MAX_VEHICLE_ROWS {
         summary += &format!(" (the worst {MAX_VEHICLE_ROWS} follow; --json lists all)");
     }
+    summary += &format!("\n{}", format_realtime(&gateway.realtime));
     let vehicles = gateway
         .vehicles
         .iter()

@@ -27,5 +27,6 @@ mod support;
 mod tcp_forwarding;
 mod udp_forwarding;
 mod uploads;
+mod weak_links;
 #[cfg(feature = "xdp")]
 mod xdp;

@@ -38,8 +38,9 @@ fn estimate_backup(now: Instant, regular: &Link, backup: &Link, backlog: u64) ->
         queue_delay = queue_delay.max(backup.rtt.latest().saturating_sub(backup.rtt.min()));
     }
     BackupEstimate {
-        best_rtt: regular.rtt.min().min(backup.rtt.min()),
-        delay: backup.rtt.min() / 2,
+        regular_rtt: regular.rtt.min(),
+        least_regular_rtt: regular.least_rtt,
+        backup_rtt: backup.rtt.min(),
         drain_time: Duration::from_secs_f32(backlog as f32 / backup.congestion.rate() as f32),
         queue_delay,
     }
@@ -63,6 +64,9 @@ impl Connection {
             return;
         };
         state.deadline = Instant::NEVER;
+        if write_time.is_some() {
+            shared.realtime_slots.insert(self.handle.slot);
+        }
         let index = write_time.and_then(|time| self.select_mirror_path(shared, &mut state, time));
         let path = index.map(|index| self.paths[index].id);
         if state.next_packet_time > shared.now && path.is_some() {
@@ -168,7 +172,11 @@ impl Connection {
         stats
     }
 
-    pub(super) fn get_realtime_status(&self, shared: &Shared) -> RealtimeStatus {
+    pub(crate) fn has_realtime_backlog(&self) -> bool {
+        self.close_reason().is_none() && self.streams.oldest_realtime_write().is_some()
+    }
+
+    pub(crate) fn get_realtime_status(&self, shared: &Shared) -> RealtimeStatus {
         let now = shared.now;
         let best = Ranking::for_data(now, &self.paths, &shared.links, Class::Realtime).best();
         let best_rtt = (self.paths.iter())

@@ -1,6 +1,6 @@
 //! The part of an endpoint that its connections read and write.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +65,8 @@ pub(crate) struct Shared {
     pub(crate) events: VecDeque<Event>,
     pub(crate) notices: VecDeque<(ConnectionHandle, Notice)>,
     pub(crate) stats: EndpointStats,
+    /// The connections that may have unacknowledged `realtime` bytes, so that a query need not visit all.
+    pub(crate) realtime_slots: BTreeSet<u32>,
     /// Reused by every ACK frame.
     pub(crate) acknowledged: Vec<SentPacket>,
 }
@@ -97,6 +99,7 @@ impl Shared {
             events: VecDeque::new(),
             notices: VecDeque::new(),
             stats: EndpointStats::default(),
+            realtime_slots: BTreeSet::new(),
             acknowledged: Vec::new(),
         }
     }

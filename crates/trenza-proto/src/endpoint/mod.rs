@@ -15,6 +15,7 @@ mod modem;
 mod node_usage;
 mod notification;
 mod prefetch;
+mod realtime;
 mod rebalance;
 mod receive;
 mod reset_batch;

@@ -138,6 +138,8 @@ pub(crate) struct Link {
     pub(crate) last_prompt_packet: Instant,
     /// Since when data has been waiting without interruption; `NEVER` while none is.
     pub(crate) busy_since: Instant,
+    /// The least RTT so far. `rtt.min()` follows a longer route, and also a queue that lasts.
+    pub(crate) least_rtt: Duration,
     slow_link: reservation::SlowLinkDetector,
     /// When the link last started to work.
     pub(crate) working_since: Instant,
@@ -189,6 +191,7 @@ impl Link {
             bytes_since_immediate_ack: 0,
             last_prompt_packet: now,
             busy_since: Instant::NEVER,
+            least_rtt: Duration::MAX,
             slow_link: Default::default(),
             working_since: Instant::ZERO,
             sent_bytes: 0,
@@ -212,6 +215,7 @@ impl Link {
         let mut link = Self::new(now, self.peer, route, algorithm, self.probe_role);
         link.congestion = self.congestion.inherit(now, is_port_change);
         link.policy = self.policy;
+        link.least_rtt = self.least_rtt;
         if is_port_change {
             link.rtt = self.rtt;
             link.mtu = self.mtu.inherit();
@@ -291,6 +295,7 @@ impl Link {
         let queue = (now - packet.time).saturating_sub(self.rtt.min());
         self.slow_link.add_packet(packet.size.into());
         self.slow_link.update(now, queue);
+        self.least_rtt = self.least_rtt.min(self.rtt.min());
         self.stall_probes.on_packet_acknowledged(now, queue);
         self.restart_limiter
             .on_packet_acknowledged(now, packet.size, queue, self.rtt.min());

@@ -19,10 +19,10 @@ const MAX_HOLD: Duration = Duration::from_secs(3);
 /// What the sender knows about the choice between its regular links and one backup.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BackupEstimate {
-    /// The least unloaded RTT of the backup and the regular links.
-    pub(crate) best_rtt: Duration,
-    /// The backup's unloaded one-way delay.
-    pub(crate) delay: Duration,
+    /// The unloaded RTT of the best regular link: the recent one, and the least ever.
+    pub(crate) regular_rtt: Duration,
+    pub(crate) least_regular_rtt: Duration,
+    pub(crate) backup_rtt: Duration,
     /// The time that the backup needs to transmit the bytes that wait.
     pub(crate) drain_time: Duration,
     /// Queueing that the backup would not avoid, such as that of an overloaded peer.
@@ -32,8 +32,14 @@ pub(crate) struct BackupEstimate {
 impl BackupEstimate {
     /// The age of an unacknowledged byte from which the backup is expected to deliver clearly sooner.
     pub(crate) fn compute_age_limit(&self) -> Duration {
-        (self.best_rtt + AGE_MARGIN)
-            .max(self.delay.mul_f32(MIN_DELAY_SHARE))
+        let delay = self.backup_rtt / 2;
+        // A link that has become slower raises the limit only a little, or its tail would be worse than
+        // that of a dead link.
+        let usual_rtt = self
+            .regular_rtt
+            .min(self.least_regular_rtt.saturating_add(delay / 2));
+        (usual_rtt.min(self.backup_rtt) + AGE_MARGIN)
+            .max(delay.mul_f32(MIN_DELAY_SHARE))
             .max(self.drain_time)
             + self.queue_delay
     }
@@ -69,11 +75,14 @@ mod tests {
         Instant::ZERO + Duration::from_millis(milliseconds)
     }
 
-    fn compute_limit_ms(milliseconds: [u64; 4]) -> u128 {
-        let [best_rtt, delay, drain_time, queue_delay] = milliseconds.map(Duration::from_millis);
+    /// The three RTTs, then the drain time and the queue delay.
+    fn compute_limit_ms(rtts_ms: [u64; 3], delays_ms: [u64; 2]) -> u128 {
+        let [least_regular_rtt, regular_rtt, backup_rtt] = rtts_ms.map(Duration::from_millis);
+        let [drain_time, queue_delay] = delays_ms.map(Duration::from_millis);
         let estimate = BackupEstimate {
-            best_rtt,
-            delay,
+            regular_rtt,
+            least_regular_rtt,
+            backup_rtt,
             drain_time,
             queue_delay,
         };
@@ -82,15 +91,22 @@ mod tests {
 
     #[test]
     fn age_limit_follows_the_best_rtt() {
-        assert_eq!(compute_limit_ms([30, 325, 0, 0]), 280);
-        assert_eq!(compute_limit_ms([650, 325, 0, 0]), 900);
+        assert_eq!(compute_limit_ms([30, 30, 650], [0, 0]), 280);
+        assert_eq!(compute_limit_ms([650, 650, 650], [0, 0]), 900);
+        assert_eq!(compute_limit_ms([650, 650, 30], [0, 0]), 280);
+    }
+
+    #[test]
+    fn age_limit_follows_only_a_small_rise_of_the_rtt() {
+        assert_eq!(compute_limit_ms([30, 150, 640], [0, 0]), 400);
+        assert_eq!(compute_limit_ms([30, 6000, 640], [0, 0]), 440);
     }
 
     #[test]
     fn age_limit_rises_when_the_backup_would_be_no_sooner() {
-        assert_eq!(compute_limit_ms([30, 1000, 0, 0]), 750);
-        assert_eq!(compute_limit_ms([30, 325, 2000, 0]), 2000);
-        assert_eq!(compute_limit_ms([30, 325, 0, 500]), 780);
+        assert_eq!(compute_limit_ms([30, 30, 2000], [0, 0]), 750);
+        assert_eq!(compute_limit_ms([30, 30, 650], [2000, 0]), 2000);
+        assert_eq!(compute_limit_ms([30, 30, 650], [0, 500]), 780);
     }
 
     #[test]

@@ -128,6 +128,16 @@ impl Endpoint {
         total
     }
 
+    /// The [status](Connection::realtime_status) of the connection with the oldest undelivered
+    /// `realtime` byte, or `None` if all are acknowledged.
+    pub fn realtime_status(&self) -> Option<crate::RealtimeStatus> {
+        let statuses = self.0.workers.iter().filter_map(|worker| {
+            let (mut state, now) = worker.lock();
+            state.endpoint.realtime_status(now)
+        });
+        statuses.max_by_key(|status| status.age)
+    }
+
     /// Every link to every peer.
     pub fn link_stats(&self) -> Vec<LinkStats> {
         let mut links = Vec::new();

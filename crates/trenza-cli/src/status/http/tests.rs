@@ -14,6 +14,7 @@ struct FixedFleet(Arc<[VehicleStatus]>);
 impl StatusSource for FixedFleet {
     fn get_status(&self) -> Status {
         Status::Gateway(GatewayStatus {
+            realtime: Default::default(),
             node_id: 7,
             listen: ([127, 0, 0, 1], 4433).into(),
             metrics_listen: None,
