@@ -47,6 +47,8 @@ pub(super) struct Interface {
     /// `None` while the interface is down.
     pub(super) families: Option<Families>,
     pub(super) address_check: Option<AddressCheck>,
+    /// The address epoch of its link to the primary gateway, and when that link last started to work.
+    pub(super) link_version: (u8, Instant),
 }
 
 pub(super) struct Client {
@@ -203,7 +205,6 @@ impl Client {
             Notice::Closed => {
                 self.on_attempt_closed(core, handle, gateway);
                 self.spread_reset(core, handle, gateway);
-                self.standby.on_connection_closed(handle);
                 core.connections.leave_peer(&mut core.shared, handle);
                 if core.shared.links.peers[gateway].members.is_empty() {
                     self.synchronize_links(core, gateway, None);
@@ -277,7 +278,7 @@ impl Endpoint {
             };
             *interface = Interface {
                 families: state,
-                address_check: None,
+                ..Interface::default()
             };
             for gateway in client.directory.list_ids() {
                 let state = &mut client.gateways[gateway];

@@ -6,7 +6,7 @@ use super::Core;
 use super::client::Client;
 use super::directory::CurrentAddress;
 use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, Links, PeerId, ProbeRole};
-use crate::{ConnectionError, InterfaceConfig, InterfaceId, Route};
+use crate::{ConnectionError, Instant, InterfaceConfig, InterfaceId, Route};
 
 /// A backup link that is this much faster than the regular ones is probed like them: their failure
 /// would be noticed too late for the bound that its own RTT sets.
@@ -98,8 +98,31 @@ impl Client {
         self.request_advance();
         if self.directory.primary() == Some(gateway) || core.has_member_in_service(gateway) {
             assign_active_roles(core, gateway);
+            self.follow_primary_links(&mut core.shared.links, core.shared.now);
         } else {
             assign_standby_gateway_roles(core, gateway);
+        }
+    }
+
+    /// Probes the standby's link on each interface on which the primary's has been rebound or has
+    /// recovered, so that the standby's gateway learns the new address too.
+    fn follow_primary_links(&mut self, links: &mut Links, now: Instant) {
+        let Some((primary, standby)) = self.directory.primary().zip(self.standby.gateway()) else {
+            return;
+        };
+        for id in links.peers[primary].links.clone() {
+            let (interface, version) = (
+                links[id].route.interface,
+                (links[id].address_epoch, links[id].working_since),
+            );
+            let known = &mut self.interfaces[usize::from(interface.0)].link_version;
+            if std::mem::replace(known, version) != version
+                && let Some(link) = links.find_on_interface(standby, interface)
+                && links[link].probe_role != ProbeRole::StandbyGatewayBackup
+            {
+                links[link].health.request_probe(now);
+                links.mark_ready(link);
+            }
         }
     }
 }
@@ -108,8 +131,19 @@ impl Client {
 fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
     let has_regular_link = core.has_regular_link(gateway);
     let links = &mut core.shared.links;
+    let is_healthy =
+        |link: &Link| !link.policy.backup && link.health.state() == LinkHealth::Healthy;
+    let healthy = links
+        .list_peer_links(gateway)
+        .filter(|link| is_healthy(link));
+    let fastest = healthy
+        .min_by_key(|link| link.rtt.min())
+        .map(|link| link.route);
     for id in links.peers[gateway].links.clone() {
         let role = match (links[id].policy.backup, has_regular_link) {
+            _ if is_healthy(&links[id]) && Some(links[id].route) != fastest => {
+                ProbeRole::StandbyGatewaySecondary
+            }
             (false, _) => ProbeRole::StandbyGateway,
             (true, false) => ProbeRole::Standby,
             (true, true) => ProbeRole::StandbyGatewayBackup,

@@ -1,8 +1,8 @@
 //! The standby connection: one established `realtime` connection to the best gateway but the primary.
 //!
 //! The application may send on it. It is also the evidence that tells a failed gateway from a loss of
-//! coverage, and the first step of a move to a better-ranked gateway. A client without `realtime`
-//! connections has one only for these two uses, which saves the gateways its memory.
+//! coverage, and the first step of a move to a better-ranked gateway. A client whose application
+//! does not ask for it has one only for these two uses, which saves the gateways its memory.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -21,8 +21,6 @@ const REDIAL_DIVISOR: u32 = 16;
 const REDIAL_DELAY: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(60);
 /// The delay is this many times longer if the Initial packets would use a backup link.
 const BACKUP_REDIAL_FACTOR: u32 = 16;
-/// The standby connection stays this long without a `realtime` connection, since that may be redialled.
-const LINGER_DURATION: Duration = Duration::from_secs(3);
 /// A standby connection that has lasted this long resets the delay.
 const STABLE_DURATION: Duration = Duration::from_secs(3);
 
@@ -38,14 +36,10 @@ pub(super) struct Standby {
     current: Option<Established>,
     dial: Option<DialId>,
     last_dial_end: Instant,
-    /// Until when the application is presumed to need a standby.
-    required_until: Instant,
     /// When the first dial since the last stable standby connection started.
     first_dial_time: Option<Instant>,
     /// The calls of [`Endpoint::connect_standby`] that wait for their result.
     requests: VecDeque<DialId>,
-    /// The open connections that the application has dialled as `realtime`.
-    realtime_connections: Vec<ConnectionHandle>,
 }
 
 impl Standby {
@@ -55,14 +49,6 @@ impl Standby {
 
     pub(super) fn cancel_request(&mut self, id: DialId) {
         self.requests.retain(|request| *request != id);
-    }
-
-    pub(super) fn add_realtime_connection(&mut self, handle: ConnectionHandle) {
-        self.realtime_connections.push(handle);
-    }
-
-    pub(super) fn on_connection_closed(&mut self, handle: ConnectionHandle) {
-        self.realtime_connections.retain(|other| *other != handle);
     }
 
     /// Another gateway may be reachable now.
@@ -90,13 +76,8 @@ impl Client {
         if (standby.dial.take_if(|dial| !self.dials.is_active(*dial))).is_some() {
             standby.last_dial_end = now;
         }
-        let is_required = !standby.requests.is_empty() || !standby.realtime_connections.is_empty();
-        standby.required_until = match is_required {
-            true => Instant::NEVER,
-            false => standby.required_until.min(now + LINGER_DURATION),
-        };
-        let linger_end = Some(standby.required_until).filter(|end| *end > now);
-        if !self.is_standby_useful(core, linger_end.is_some()) {
+        let is_required = !standby.requests.is_empty();
+        if !self.is_standby_useful(core, is_required) {
             self.retire_standby(core);
         }
         if let Some(current) = self.standby.current {
@@ -107,7 +88,7 @@ impl Client {
                 self.standby.requests.pop_front();
                 connection.pass_to_application(&mut core.shared, request);
             }
-            return linger_end.unwrap_or(Instant::NEVER);
+            return Instant::NEVER;
         }
         // The application's own `realtime` handshakes go first.
         let may_dial =

@@ -85,7 +85,6 @@ impl Client {
             && let Some(dial) = self.dials.take_waiting(Class::Realtime)
         {
             connection.pass_to_application(&mut core.shared, dial);
-            self.standby.add_realtime_connection(entry.handle);
             self.request_advance();
             return false;
         }

@@ -60,6 +60,8 @@ pub(crate) enum ProbeRole {
     Standby,
     /// A client's regular link to a gateway that carries no flow.
     StandbyGateway,
+    /// Such a link while a faster one is healthy: only its NAT mapping is kept.
+    StandbyGatewaySecondary,
     /// Its backup link to such a gateway, while a regular one works.
     StandbyGatewayBackup,
     /// A server whose client probes its links.
@@ -349,7 +351,9 @@ impl Health {
 
         match (self.state, role) {
             (Healthy, Server | ServerAlone) => Instant::NEVER,
-            (Healthy | Failed | Unproven, Standby) => last_evidence + STANDBY_PROBE_INTERVAL,
+            (Healthy | Failed | Unproven, Standby | StandbyGatewaySecondary) => {
+                last_evidence + STANDBY_PROBE_INTERVAL
+            }
             (Healthy | Failed | Unproven, StandbyGateway) => {
                 last_evidence + SECONDARY_PROBE_INTERVAL
             }

@@ -74,9 +74,9 @@ fn standby_has_a_path_on_every_link_and_its_gateway_knows_its_role() {
 }
 
 #[test]
-fn client_without_a_realtime_connection_keeps_no_standby_and_still_fails_over() {
+fn client_that_asks_for_no_standby_keeps_none_and_still_fails_over() {
     let mut network = build_cluster(2).start();
-    let pair = network.connect(Class::Standard);
+    let pair = network.connect(Class::Realtime);
     network.run_for(Duration::from_secs(10));
     assert!(
         network.nodes[1]
@@ -235,6 +235,7 @@ fn heavy_loss_and_outages_fail_no_live_gateway() {
         let pair = (0..5)
             .find_map(|_| network.try_connect(Class::Realtime).ok())
             .unwrap();
+        network.client.connect_standby(network.instant());
         for duration_s in [100, 20, 100, 3, 100] {
             network.set_black_hole(0, duration_s < 100);
             network.run_for(Duration::from_secs(duration_s));
@@ -279,4 +280,25 @@ fn renewal_replaces_the_standby_and_each_connection_once_it_is_movable() {
     network.run_for(milliseconds(1));
     assert!(is_draining(&network, primary));
     assert!(new.iter().all(|pair| !is_draining(&network, *pair)));
+}
+
+#[test]
+fn idle_standby_sends_few_packets_and_follows_a_rebinding() {
+    let (mut network, _, standby) = connect_with_standby(2);
+    let count_datagrams = |network: &Network| {
+        let workers = network.nodes[1].workers.iter();
+        workers
+            .map(|worker| worker.stats().received_datagrams)
+            .sum::<u64>()
+    };
+    let before = count_datagrams(&network);
+    network.run_for(Duration::from_secs(100));
+    let count = count_datagrams(&network) - before;
+    assert!(count < 70, "{count} datagrams in 100 s");
+
+    network.links[1].rebind(network.now, RebindMode::AddressAndPort);
+    network.run_for(Duration::from_secs(3));
+    network.set_black_hole(0, true);
+    let mut feeds = [Feed::start_monitor(&mut network, standby, false)];
+    assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(1)) < milliseconds(150));
 }

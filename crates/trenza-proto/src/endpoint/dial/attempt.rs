@@ -159,9 +159,6 @@ impl Client {
             Purpose::Notification | Purpose::AddressCheck(_) => {
                 self.temporary.add_notification(now, handle)
             }
-            Purpose::Application if dial.class == Class::Realtime => {
-                self.standby.add_realtime_connection(handle)
-            }
             Purpose::Application => {}
         }
         let Some(connection) = core.connections.modify(handle) else {
