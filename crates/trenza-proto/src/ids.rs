@@ -94,4 +94,4 @@ pub struct DialId(pub(crate) u64);
 
 /// A node that a client connects to. Addresses that have proved to be one node have the same ID.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub struct GatewayId(pub(crate) u32);
+pub struct GatewayId(pub(crate) std::num::NonZeroU32);

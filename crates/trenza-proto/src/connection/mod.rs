@@ -163,7 +163,7 @@ pub(crate) struct Registration {
     pub(crate) is_instance_named: bool,
     /// Server: the handshake's connection ID if it names another worker, which forwards packets
     /// while this reference lives.
-    pub(crate) foreign_id: Option<(ConnectionId, Arc<()>)>,
+    pub(crate) foreign_id: Option<Arc<ConnectionId>>,
 }
 
 impl Registration {

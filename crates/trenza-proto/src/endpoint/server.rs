@@ -50,7 +50,7 @@ pub(super) struct Server {
     /// Handshake IDs of the connections that moved here.
     adopted: KeyedMap<ConnectionId, ConnectionHandle>,
     /// Handshake IDs of the connections that moved away, with their workers, while they exist.
-    forwards: KeyedMap<ConnectionId, (u16, Weak<()>)>,
+    forwards: KeyedMap<ConnectionId, (u16, Weak<ConnectionId>)>,
     outbox: VecDeque<(u16, Handover)>,
     pub(super) resets: ResetBatch,
 }
@@ -162,7 +162,7 @@ impl Server {
         let (Some(mut connection), Some(worker)) = (core.connections.remove(handle), worker) else {
             return;
         };
-        let owner = Arc::new(());
+        let owner = Arc::new(id);
         if self.forwards.len() == self.forwards.capacity() {
             self.forwards
                 .retain(|_, (_, owner)| owner.strong_count() > 0);
@@ -170,7 +170,7 @@ impl Server {
         }
         self.forwards.insert(id, (worker, Arc::downgrade(&owner)));
         connection.registration = Registration {
-            foreign_id: Some((id, owner)),
+            foreign_id: Some(owner),
             ..Registration::default()
         };
         self.outbox
@@ -187,7 +187,7 @@ impl Server {
                 .registration
                 .foreign_id
                 .as_ref()
-                .map(|(id, _)| (*id, handle)),
+                .map(|id| (**id, handle)),
         );
         core.connections.insert(connection);
         self.establish_connection(core, handle);
@@ -293,7 +293,7 @@ impl Server {
     pub(super) fn forget_connection(&mut self, connection: &Connection) {
         // A failed handshake counts against the limits until now, or forging them would have none.
         self.forget_handshake(connection);
-        if let Some((id, _)) = &connection.registration.foreign_id {
+        if let Some(id) = connection.registration.foreign_id.as_deref() {
             self.adopted.remove(id);
         }
     }

@@ -8,6 +8,7 @@
 mod tests;
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -131,7 +132,7 @@ impl Directory {
 
     fn create_node(&mut self) -> GatewayId {
         self.node_count = self.node_count.wrapping_add(1);
-        GatewayId(self.node_count)
+        GatewayId(NonZeroU32::MIN.saturating_add(self.node_count))
     }
 
     fn find_candidate(&self, address: SocketAddr) -> Option<PeerId> {
