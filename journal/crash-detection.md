@@ -6,6 +6,8 @@ Two minutes without coverage must close nothing, and a crashed peer must be repo
 
 ## Gateway crash
 
+The witness has since been replaced (`standby-connection.md`).
+
 A restarted node has its reset key, so a stateless reset ends the question in one round trip. For a node that stays dead,
 the client connects to another gateway as a witness. Two details were decided by the 3 s goal for monitors:
 

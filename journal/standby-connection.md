@@ -1,0 +1,68 @@
+# The standby connection, and the directory of gateways
+
+## Problem
+
+A gateway was one address, chosen once. When it fell silent, the client dialled another as a *witness*, and left if that answered for 2 s.
+Tried with real processes, this kept a vehicle on a useless route for minutes in six ways: the witness itself lost its state; the gateway
+still sent but did not receive; only the satellite reached it; a captive portal's DNS answer replaced its address; only the first address of a
+name was tried; and two addresses of one node counted as two nodes. Resumable streams also need a second connection *before* the failure.
+
+## What identifies a node
+
+| Option | Verdict |
+| --- | --- |
+| The entry in `gateways` | Wrong both ways: a name can have three nodes, and a node two entries |
+| `node_id` in a transport parameter | Defaults to 0 in the library, and needs new gateways |
+| A value derived from the node's secret | Two nodes cloned from one disk image would be one node, and get no standby |
+| The INSTANCE frame, which names the process | Chosen. It is authenticated, exists already, and "same process" is exactly the condition for a path to work |
+
+The cost is that a restarted node's other addresses must be recognized again, with one handshake each. Every address has its own peer slot, and slots
+are never merged, so no connection ever has to change its links' owner.
+
+## The verdict
+
+The witness's rule, "any packet from the gateway ends the suspicion", is what a one-way partition defeats. The rule is now about answers on one
+interface: both gateways get a probe every 125 ms, and one must answer for 2 s while the other answers nothing. Packets that merely arrive double the time.
+
+A permanent standby makes a false verdict likelier than a witness did, which first had to complete a handshake through the same loss. With equal probing, the
+chance that one gateway gives n answers before the other gives one is 2^-n at any loss rate. So a link that loses over a quarter of the probes needs 33 answers.
+This was calculated, not measured; a test runs 40 minutes at 50% loss each way without a verdict.
+
+When only a backup link still reaches the gateway, closing would break promise 3. Those connections are asked to move, and only classes that the backup may not carry are closed.
+
+## Who keeps one
+
+`nat_reboot` at scale 0.03 in simulation (1,200 clients with one connection each), and `idle_day`:
+
+| Variant | Backend memory | Packets received |
+| --- | --- | --- |
+| No standby | 17.8 MiB | 8,483/s |
+| One for every client with a `realtime` connection, each regular link probed every 2 s | 30.6 MiB | 9,663/s |
+
+An application that never sends on the standby gains only a handshake's time from it, so it is permanent only on request. Otherwise the same code dials it on suspicion.
+Probing only its fastest link every 2 s, and the others when the primary's link rebinds, takes it from 1.0 to 0.6 packets a second with two modems.
+
+Its satellite link is probed once an hour. Probing it every 25 s like the primary's would double the 17 MB a month, and every interval above the NAT's timeout pays 3 kB
+for a new path validation, so 2 minutes would cost more still. A day takes 707 kB of metered data with one node, and 860 kB with three.
+
+## A blocked source port
+
+Changing the port whenever a link stays failed would do so in every tunnel, and a new socket must validate all its paths again. Changing it without telling the protocol, like a NAT,
+would reuse connection IDs against RFC 9000 section 9.5. A second socket therefore asks for Version Negotiation, and replaces the first only if it gets an answer that the first does not.
+
+## Telling an abandoned gateway
+
+A new instance number alone missed the goal of 5 s after the partition, and can take 8 s: 3 s until the next handshake and 5 s for the gateway's liveness check, which is timed by the satellite link.
+The client now keeps the CONNECTION_CLOSE packets and repeats them after that handshake. If the interface has restarted, they cannot be sent, and the gateway recognizes
+an abandonment by the small step in the instance number and waits only 1 s.
+
+## Renewed certificates
+
+Moving connections does not help a direct TCP connection, and TLS in QUIC has no second authentication. The same process showing a valid certificate of the same name in
+another handshake is the same evidence, so that extends the old connection. Writing this revealed that a revocation closed only connections that the application held, which a standby need not be.
+
+## Mistakes that tests found
+
+- A search was cancelled by its own handshake, whose link counted as another gateway answering before the connection was confirmed. It then restarted for ever.
+- A connection left from a search served a redial after its node had died again. The failover monitor had already run in that round, and no timer woke it: no gateway for 140 s.
+  2 of the first 1,500 random gateway schedules showed it.
