@@ -7,10 +7,12 @@ mod partial_file;
 mod root;
 mod space;
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -32,6 +34,8 @@ const READ_BUFFER_LENGTH: usize = 64 << 10;
 pub struct DirectoryStore {
     root: StoreRoot,
     space: SpaceManager,
+    /// By vehicle, the start of the last successful sync of its directory. Locked during a sync.
+    sync_times: Mutex<HashMap<String, Arc<tokio::sync::Mutex<Option<Instant>>>>>,
 }
 
 impl DirectoryStore {
@@ -39,6 +43,7 @@ impl DirectoryStore {
         Ok(Self {
             root: StoreRoot::load(path, state_directory)?,
             space: SpaceManager::default(),
+            sync_times: Mutex::default(),
         })
     }
 
@@ -67,7 +72,7 @@ impl DirectoryStore {
 
     /// Resumes or starts the upload, and returns the file's name in the store.
     pub async fn save_large_file(&self, upload: &Upload, transfer: Transfer) -> Result<String> {
-        let result = match self.find_saved_name(upload)? {
+        let result = match self.find_saved_name(upload).await? {
             Some(name) => Ok(name),
             None => {
                 let acquire = || PartialFile::acquire(&self.root, &self.space, upload);
@@ -130,11 +135,11 @@ impl DirectoryStore {
     }
 
     /// Returns the file's name in the store if an earlier attempt has saved it.
-    fn find_saved_name(&self, upload: &Upload) -> Result<Option<String>> {
+    async fn find_saved_name(&self, upload: &Upload) -> Result<Option<String>> {
         let root = self.root.open()?;
         for name in upload.list_names() {
             if compare_file(&root.join(upload.build_key(&name)), upload)? == KeyContent::Same {
-                self.confirm_durability(&root, upload)?;
+                self.confirm_durability(&root, upload).await?;
                 return Ok(Some(name));
             }
         }
@@ -160,15 +165,25 @@ impl DirectoryStore {
             }
         };
         let name = upload.publish(link).await?;
-        self.confirm_durability(root, upload)?;
+        self.confirm_durability(root, upload).await?;
         self.space.record_activity();
         Ok(name)
     }
 
     /// Needed before every receipt: an existing file or directory may be the work of a concurrent
     /// attempt or of a process that was killed before it synced, and the store may be gone by now.
-    fn confirm_durability(&self, root: &RootDirectory, upload: &Upload) -> Result<()> {
-        root.sync_directories(&upload.vehicle)?;
+    async fn confirm_durability(&self, root: &RootDirectory, upload: &Upload) -> Result<()> {
+        let request_time = Instant::now();
+        let vehicle = upload.vehicle.clone();
+        let sync_time = Arc::clone(self.sync_times.lock().unwrap().entry(vehicle).or_default());
+        let mut sync_time = sync_time.lock().await;
+        // Concurrent uploads share any sync that has started since their links were created.
+        if *sync_time <= Some(request_time) {
+            let start_time = Instant::now();
+            root.sync_directories(&upload.vehicle)?;
+            *sync_time = Some(start_time);
+        }
+        drop(sync_time);
         self.root.open().map(drop)
     }
 
