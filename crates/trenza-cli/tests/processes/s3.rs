@@ -79,7 +79,7 @@ impl S3Server {
             _lock: lock,
         };
         // The first write creates the bucket. Later ones stall until its volumes exist, 15 s later.
-        server.write_object("created", "");
+        server.write_object("created", &"x".repeat(MIB));
         let volume_path = testbed.directory().join("s3/fleet_2.dat");
         wait_until("the bucket's volumes", || volume_path.exists());
         server
