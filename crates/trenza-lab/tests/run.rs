@@ -86,13 +86,10 @@ fn connector_keeps_feeds_open_through_every_gateway_fault() {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn tun_devices_carry_every_fault() {
     let (output, report) =
         run_scenario(EVERY_FAULT, &["--workers", "2", "--threads", "2", "--tun"]);
-    if String::from_utf8_lossy(&output.stderr).contains("--tun needs root") {
-        eprintln!("skipped: --tun needs root");
-        return;
-    }
     check_real_run((output, report));
 }
 

@@ -9,10 +9,9 @@ use crate::operations::*;
 use crate::udp_forwarding::{add_udp_forward, bind_socket};
 
 #[test]
+#[ignore = "needs root"]
 fn forwards_listen_on_an_address_that_appears_after_the_start() {
-    let (Ok(vehicle), Ok(device)) = (Namespace::new(), Namespace::new()) else {
-        return eprintln!("skipped: needs root");
-    };
+    let (vehicle, device) = (Namespace::new(), Namespace::new());
     vehicle.run_script("ip link set lo up");
     vehicle.enter(|| {
         let mut testbed = create_clean_testbed(1, 1, 200);

@@ -94,7 +94,7 @@ pub fn bind_listener(address: &str) -> TcpListener {
 }
 
 fn run_in_namespace(script: &str, test: impl FnOnce() + Send) {
-    let namespace = Namespace::new().expect("needs root");
+    let namespace = Namespace::new();
     namespace.run_script(&format!("ip link set lo up; {script}"));
     namespace.enter(test);
 }

@@ -4,10 +4,9 @@ use crate::namespace::Namespace;
 use crate::operations::*;
 
 #[test]
+#[ignore = "needs root"]
 fn gateway_attaches_and_saves_an_upload_also_right_after_a_crash() {
-    let (Ok(gateway), Ok(vehicle)) = (Namespace::new(), Namespace::new()) else {
-        return eprintln!("skipped: needs root");
-    };
+    let (gateway, vehicle) = (Namespace::new(), Namespace::new());
     let peer = vehicle.path();
     gateway.run_script(&format!(
         "ip link add eth0 type veth peer name eth0 netns {peer}"

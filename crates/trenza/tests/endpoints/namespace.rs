@@ -9,12 +9,14 @@ use nix::sched::{CloneFlags, setns, unshare};
 pub struct Namespace(File);
 
 impl Namespace {
-    pub fn new() -> nix::Result<Self> {
+    /// Panics without root, so its tests are marked `ignore`. scripts/test runs them as root.
+    pub fn new() -> Self {
         let create = || {
             unshare(CloneFlags::CLONE_NEWNET)
                 .map(|()| File::open("/proc/thread-self/ns/net").unwrap())
         };
-        std::thread::spawn(create).join().unwrap().map(Self)
+        let result = std::thread::spawn(create).join().unwrap();
+        Self(result.expect("a network namespace needs root"))
     }
 
     pub fn path(&self) -> String {

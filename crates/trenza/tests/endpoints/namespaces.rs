@@ -2,7 +2,6 @@
 //! Needs root, and the commands `ip`, `nft` and `conntrack`.
 
 use std::net::SocketAddr;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use trenza::*;
@@ -21,19 +20,8 @@ struct Network {
 }
 
 impl Network {
-    fn new() -> Option<Self> {
-        let has_commands = ["ip", "nft", "conntrack"]
-            .iter()
-            .all(|name| Command::new(name).arg("-V").output().is_ok());
-        let (true, Ok(vehicle), Ok(carrier), Ok(gateway)) = (
-            has_commands,
-            Namespace::new(),
-            Namespace::new(),
-            Namespace::new(),
-        ) else {
-            eprintln!("skipped: needs root, and the commands ip, nft and conntrack");
-            return None;
-        };
+    fn new() -> Self {
+        let [vehicle, carrier, gateway] = [(); 3].map(|()| Namespace::new());
         carrier.run_script(&format!(
             "ip link add wan type veth peer name eth0 netns {}
              ip address add 192.0.2.1/24 dev wan; ip link set wan up
@@ -43,11 +31,11 @@ impl Network {
         ));
         gateway.run_script("ip address add 192.0.2.2/24 dev eth0; ip link set eth0 up");
         vehicle.run_script("echo 2 > /proc/sys/net/ipv4/conf/all/rp_filter");
-        Some(Self {
+        Self {
             vehicle,
             carrier,
             gateway,
-        })
+        }
     }
 
     fn add_modem(&self, index: u8) {
@@ -105,10 +93,9 @@ async fn expect_downlink_recovery(send: &mut SendStream, receive: &mut RecvStrea
 }
 
 #[test]
+#[ignore = "needs root"]
 fn links_follow_interfaces_as_they_come_and_go() {
-    let Some(network) = Network::new() else {
-        return;
-    };
+    let network = Network::new();
     network.run_endpoints(&[name_interface(1), name_interface(2)], async |client, server| {
         assert!(client.interfaces()[0].error.as_ref().unwrap().contains("wwan1"));
         let (pair, ()) = tokio::join!(Pair::connect(&client, &server), async { network.add_modem(1) });
@@ -135,10 +122,9 @@ check_echo(&pair.client, 1 << 20).await;
 }
 
 #[test]
+#[ignore = "needs root"]
 fn link_waits_for_its_source_address() {
-    let Some(network) = Network::new() else {
-        return;
-    };
+    let network = Network::new();
     network.add_modem(1);
     network.run_endpoints(
         &[LinkSource::Address([10, 1, 0, 9].into())],
@@ -157,10 +143,9 @@ fn link_waits_for_its_source_address() {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn idle_client_is_reachable_after_the_nat_forgets_it() {
-    let Some(network) = Network::new() else {
-        return;
-    };
+    let network = Network::new();
     network.add_modem(1);
     network.run_endpoints(&[name_interface(1)], async |client, server| {
         let pair = Pair::connect(&client, &server).await;
@@ -179,10 +164,9 @@ fn idle_client_is_reachable_after_the_nat_forgets_it() {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn send_errors_on_one_link_leave_the_other_working() {
-    let Some(network) = Network::new() else {
-        return;
-    };
+    let network = Network::new();
     network.add_modem(1);
     network.add_modem(2);
     // Larger datagrams fail with EMSGSIZE.
@@ -201,10 +185,9 @@ fn send_errors_on_one_link_leave_the_other_working() {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn link_may_name_an_interface_by_an_alternative_name() {
-    let Some(network) = Network::new() else {
-        return;
-    };
+    let network = Network::new();
     network.add_modem(1);
     network
         .vehicle

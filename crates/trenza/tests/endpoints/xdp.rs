@@ -25,13 +25,8 @@ struct Network {
 }
 
 impl Network {
-    fn new() -> Option<Self> {
-        let (Ok(vehicle), Ok(router), Ok(gateway)) =
-            (Namespace::new(), Namespace::new(), Namespace::new())
-        else {
-            eprintln!("skipped: needs root");
-            return None;
-        };
+    fn new() -> Self {
+        let [vehicle, router, gateway] = [(); 3].map(|()| Namespace::new());
         let queues = "numrxqueues 3 numtxqueues 3";
         router.run_script(&format!(
             "ip link add wan address {ROUTER_MAC} {queues} type veth peer name eth0 {queues} netns {}
@@ -56,12 +51,12 @@ impl Network {
         vehicle.run_script(
             "ip route add default via 198.51.100.1; ip route add default via 2001:db8:1::1",
         );
-        Some(Self {
+        Self {
             vehicle,
             router,
             gateway,
             authority: Authority::generate().unwrap(),
-        })
+        }
     }
 
     fn start_server(
@@ -123,12 +118,11 @@ impl Network {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn every_worker_serves_both_families_past_the_kernel() {
     // With four workers one has no queue, and with two one has two.
     for worker_count in [2, 4] {
-        let Some(network) = Network::new() else {
-            return;
-        };
+        let network = Network::new();
         network.gateway.run_script(&format!(
             "for ip in 192.0.2.1 2001:db8::1; do ip neighbour replace $ip lladdr {ROUTER_MAC} dev eth0; done"
         ));
@@ -151,10 +145,9 @@ fn every_worker_serves_both_families_past_the_kernel() {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn other_traffic_reaches_the_kernel() {
-    let Some(network) = Network::new() else {
-        return;
-    };
+    let network = Network::new();
     let server = network.start_server("::", "eth0", 2).unwrap();
     for (ip, wildcard) in GATEWAY_IPS.into_iter().zip(["0.0.0.0:0", "[::]:0"]) {
         let (listener, receiver) = network.gateway.enter(|| {
@@ -201,11 +194,10 @@ fn other_traffic_reaches_the_kernel() {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn connection_follows_a_change_of_the_next_hop() {
     for ip in GATEWAY_IPS {
-        let Some(network) = Network::new() else {
-            return;
-        };
+        let network = Network::new();
         let server = network.start_server(ip, "eth0", 1).unwrap();
         network.run_client("ambulance-001", ip, &server, async |connection| {
             check_echo(&connection, ECHO_LENGTH).await;
@@ -220,10 +212,9 @@ fn connection_follows_a_change_of_the_next_hop() {
 }
 
 #[test]
+#[ignore = "needs root"]
 fn unusable_interface_is_an_error_and_a_stopped_server_detaches() {
-    let Some(network) = Network::new() else {
-        return;
-    };
+    let network = Network::new();
     for (listen, interface, expected) in [
         ("::", "eth7", "No such device"),
         ("::", "lo", "not an Ethernet"),

@@ -45,7 +45,7 @@ pub fn encode_ack(path: u32, numbers: std::ops::Range<u64>) -> Vec<u8> {
     encode_payload(|writer| writer.put_ack(path, 0, std::iter::once(numbers)))
 }
 
-fn encode_payload(write: impl FnOnce(&mut Writer<'_>) -> bool) -> Vec<u8> {
+pub fn encode_payload(write: impl FnOnce(&mut Writer<'_>) -> bool) -> Vec<u8> {
     let mut buffer = [0; 4096];
     let mut writer = Writer::new(&mut buffer);
     assert!(write(&mut writer), "the frames exceed the buffer");

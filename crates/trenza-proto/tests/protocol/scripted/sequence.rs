@@ -8,7 +8,8 @@ use arbitrary::{Result, Unstructured};
 use trenza_proto::wire::{Frame, MAX_VARINT, StreamFrame};
 use trenza_proto::{Class, ClassSet, Direction, InterfaceId, PathId, Side, StreamId};
 
-use super::{RTT, SIDES, Session, build_data, build_setup, encode_ack, encode_frames};
+use super::peer::encode_payload;
+use super::{RTT, SIDES, Session, build_data, build_setup, encode_frames};
 use crate::network::IPV4;
 
 /// Runs `bytes` on one connection, and checks that another connection is unaffected.
@@ -115,16 +116,7 @@ fn generate_frame(session: &Session, input: &mut Unstructured<'_>) -> Result<Vec
     let is_server = session.side == Side::Server;
     let frame = match input.int_in_range(0..=31)? {
         0..=5 => return generate_stream_frame(session, input),
-        6..=9 => {
-            let packets = &session.received[session.received.len().saturating_sub(20)..];
-            let Ok(packet) = input.choose(packets) else {
-                return Ok(vec![0]);
-            };
-            return Ok(encode_ack(
-                packet.path,
-                packet.number.saturating_sub(sequence)..packet.number + 1,
-            ));
-        }
+        6..=9 => return generate_ack(session, input),
         10..=12 => session.build_new_id(path.0, sequence, sequence.saturating_sub(value % 2)),
         13 => session.build_new_id(path.0, value, value),
         14 => Frame::RetireConnectionId {
@@ -176,9 +168,28 @@ fn generate_frame(session: &Session, input: &mut Unstructured<'_>) -> Result<Vec
             offset: sequence,
             data: input.bytes(4)?,
         },
+        30 => Frame::ReceiveTime(input.arbitrary()?),
         _ => Frame::Ping,
     };
     Ok(encode_frames(&[frame]))
+}
+
+/// Acknowledges recent packets with any delay, in half of the cases after a RECEIVE_TIME frame.
+fn generate_ack(session: &Session, input: &mut Unstructured<'_>) -> Result<Vec<u8>> {
+    let packets = &session.received[session.received.len().saturating_sub(20)..];
+    let Ok(packet) = input.choose(packets) else {
+        return Ok(vec![0]);
+    };
+    let path = (packet.path > 0).then_some(PathId(packet.path));
+    let numbers = packet.number.saturating_sub(generate_value(input, 3)?)..packet.number + 1;
+    let (delay, receive_time) = (
+        generate_value(input, 30_000)?,
+        generate_value(input, 1_000_000)?,
+    );
+    let frame = *input.choose(&[Frame::Padding, Frame::ReceiveTime(receive_time as u32)])?;
+    Ok(encode_payload(|writer| {
+        writer.put_frame(&frame) && writer.put_ack(path, delay, std::iter::once(numbers))
+    }))
 }
 
 fn generate_stream_frame(session: &Session, input: &mut Unstructured<'_>) -> Result<Vec<u8>> {
@@ -186,7 +197,7 @@ fn generate_stream_frame(session: &Session, input: &mut Unstructured<'_>) -> Res
     let id =
         StreamId(generate_value(input, 11)? & !3 | u64::from(input.ratio(1, 8)?) << 1 | initiator);
     let (limit, direction) = (generate_value(input, 200)?, Direction::Bidirectional);
-    let frame = match input.int_in_range(0..=11)? {
+    let frame = match input.int_in_range(0..=12)? {
         0 => StreamFrame::Reset {
             id,
             code: limit,
@@ -200,6 +211,11 @@ fn generate_stream_frame(session: &Session, input: &mut Unstructured<'_>) -> Res
         6 => StreamFrame::StreamDataBlocked { id, limit },
         7 => StreamFrame::StreamsBlocked { direction, limit },
         8 => return Ok(encode_frames(&[build_data(id.0, 0, &[0; 210], true)])),
+        9 => StreamFrame::Received {
+            // The streams on which `call_application` writes.
+            id: StreamId(input.int_in_range(0..=11)?),
+            offset: limit,
+        },
         _ => StreamFrame::Data {
             id,
             offset: limit,
