@@ -49,10 +49,12 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     notify_readiness()?;
 
     // Other keys need a restart.
-    let reload = || {
-        endpoint.reload_credentials()?;
-        let config = AgentConfig::load(&arguments.file.config)?;
-        Ok(endpoint.set_gateways(&config.gateways)?)
+    let reload = {
+        let (endpoint, path) = (endpoint.clone(), arguments.file.config.clone());
+        move || {
+            endpoint.reload_credentials()?;
+            Ok(endpoint.set_gateways(&AgentConfig::load(&path)?.gateways)?)
+        }
     };
     signals.wait_for_termination(reload).await;
     info!("agent stopping");

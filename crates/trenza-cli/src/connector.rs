@@ -80,12 +80,15 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     tokio::spawn(control.serve(connector));
     notify_readiness()?;
 
-    let reload = || {
-        endpoint.reload_credentials()?;
-        shared
-            .services
-            .replace(&ConnectorConfig::load(path)?.services);
-        Ok(())
+    let reload = {
+        let (endpoint, shared, path) = (endpoint.clone(), Arc::clone(&shared), path.to_owned());
+        move || {
+            endpoint.reload_credentials()?;
+            shared
+                .services
+                .replace(&ConnectorConfig::load(&path)?.services);
+            Ok(())
+        }
     };
     tokio::select! {
         () = signals.wait_for_termination(reload) => {}

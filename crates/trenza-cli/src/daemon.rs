@@ -99,17 +99,25 @@ impl Signals {
         })
     }
 
-    /// Returns at SIGTERM or SIGINT, and calls `reload` at each SIGHUP until then.
-    pub async fn wait_for_termination(&mut self, reload: impl Fn() -> Result<()>) {
-        loop {
-            tokio::select! {
-                _ = self.terminate.recv() => return,
-                _ = self.interrupt.recv() => return,
-                _ = self.hangup.recv() => match reload() {
+    /// Returns at SIGTERM or SIGINT. Until then, each SIGHUP calls `reload` on a thread where its
+    /// files delay no connection.
+    pub async fn wait_for_termination(
+        &mut self,
+        reload: impl Fn() -> Result<()> + Clone + Send + 'static,
+    ) {
+        let handle_hangups = async {
+            while self.hangup.recv().await.is_some() {
+                let result = tokio::task::spawn_blocking(reload.clone()).await;
+                match result.unwrap_or_else(|error| Err(error.into())) {
                     Ok(()) => info!("reloaded"),
                     Err(error) => warn!(error = format!("{error:#}"), "reload failed"),
-                },
+                }
             }
+        };
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+            () = handle_hangups => {}
         }
     }
 }

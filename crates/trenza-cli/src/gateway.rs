@@ -103,14 +103,18 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     info!(listen = %gateway.listen, node_id = gateway.config.node_id, "gateway started");
     notify_readiness()?;
 
+    let reload = {
+        let (gateway, path) = (Arc::clone(&gateway), path.to_owned());
+        move || gateway.reload(&path)
+    };
     tokio::select! {
-        () = signals.wait_for_termination(|| gateway.reload(path)) => {}
+        () = signals.wait_for_termination(reload.clone()) => {}
         // The handler takes every connection, so this returns only if a worker has failed.
         _ = gateway.endpoint.accept() => bail!("a worker thread has stopped"),
     }
     tokio::select! {
         () = gateway.drain() => {}
-        () = signals.wait_for_termination(|| gateway.reload(path)) => {}
+        () = signals.wait_for_termination(reload) => {}
     }
     let connection_count = gateway.node.connections.len();
     info!(connection_count, "gateway stopping");

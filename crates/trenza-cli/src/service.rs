@@ -15,7 +15,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::plain::{PlainStreams, VehicleStreamId};
 use self::proxy_header::encode_proxy_header;
-use crate::config::{Name, Protocol, ServiceConfig};
+use crate::config::{ClassName, Name, Protocol, ServiceConfig};
+use crate::daemon::descriptors::check_descriptor;
 use crate::protocol::Refusal;
 use crate::relay::dialer::ServiceDialer;
 use crate::relay::stream::{ByteReceiver, ByteSender};
@@ -55,6 +56,7 @@ pub struct Origin {
     pub vehicle: Arc<Vehicle>,
     /// The public address of one of the vehicle's links.
     pub address: SocketAddr,
+    pub class: ClassName,
 }
 
 pub struct Service {
@@ -80,8 +82,10 @@ impl Service {
         record.finish(tcp::relay(socket, send, receive, &self.counters).await)
     }
 
-    pub async fn connect_udp(&self) -> Result<DatagramSocket> {
-        self.record_attempt(self.dialer.connect_udp().await)
+    pub async fn connect_udp(&self, origin: &Origin) -> Result<DatagramSocket> {
+        let socket = self.record_attempt(self.dialer.connect_udp(&origin.vehicle.name).await)?;
+        check_descriptor(&socket, origin.class.into()).context(Refusal::SocketLimit)?;
+        Ok(socket)
     }
 
     /// Empty unless the service has `proxy_protocol` set.
@@ -99,7 +103,9 @@ impl Service {
     }
 
     async fn connect_tcp(&self, origin: &Origin) -> Result<TcpStream> {
-        let mut socket = self.record_attempt(self.dialer.connect_tcp().await)?;
+        let mut socket =
+            self.record_attempt(self.dialer.connect_tcp(&origin.vehicle.name).await)?;
+        check_descriptor(&socket, origin.class.into()).context(Refusal::SocketLimit)?;
         let header = self.build_proxy_header(origin, socket.peer_addr()?)?;
         socket.write_all(&header).await?;
         Ok(socket)

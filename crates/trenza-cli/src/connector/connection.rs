@@ -56,13 +56,14 @@ async fn serve_stream(
         .map(|certificate| certificate.0.into());
     let credential = shared.authorizer.verify_chain(chain.collect());
     let credential = credential.inspect_err(|_| stream.refuse(Refusal::Unauthorized))?;
-    let origin = Origin {
-        vehicle: Arc::clone(credential.vehicle()),
-        address,
-    };
     let (service, class) = request
         .get_target()
         .context("the request names no service")?;
+    let origin = Origin {
+        vehicle: Arc::clone(credential.vehicle()),
+        address,
+        class,
+    };
     stream.send.set_class(class.into());
     if request.is_resumable() {
         let request = ResumableRequest {
@@ -196,7 +197,7 @@ impl ResumableRequest {
     ) -> Result<()> {
         let _permit = self.origin.vehicle.reserve_socket()?;
         let record = service.counters.start_record();
-        let socket = service.connect_udp().await?;
+        let socket = service.connect_udp(&self.origin).await?;
         let prefix = service.build_proxy_header(&self.origin, socket.peer_addr()?)?;
         let writer = DatagramWriter::new(&socket, None, &prefix, self.class, &service.counters);
         let flow = ResumableFlow {

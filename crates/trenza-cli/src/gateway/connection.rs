@@ -109,13 +109,13 @@ impl Session {
     async fn serve_service(&self, request: Box<Request>, stream: &mut Stream) -> Result<()> {
         let (name, class) = request.get_target().context(Refusal::InvalidRequest)?;
         self.apply_class(stream, class);
-        let origin = self.find_origin()?;
+        let origin = self.find_origin(class)?;
         let id = VehicleStreamId {
             connection: self.connection.id(),
             stream: stream.send.id().0,
         };
         if self.node.connector_services.has_service(name) {
-            return self.relay_to_connector(request, &origin, id, stream).await;
+            return Box::pin(self.relay_to_connector(request, &origin, id, stream)).await;
         }
         match &*request {
             Request::Tcp { .. } => self.plain_streams.serve_tcp(name, &origin, stream).await,
@@ -134,7 +134,7 @@ impl Session {
         }
     }
 
-    fn find_origin(&self) -> Result<Origin> {
+    fn find_origin(&self, class: ClassName) -> Result<Origin> {
         let path = (self.connection.paths().into_iter()).max_by_key(|path| path.validated);
         let address = path
             .context("the connection has no path")?
@@ -144,6 +144,7 @@ impl Session {
         Ok(Origin {
             vehicle: Arc::clone(&self.limits.vehicle),
             address,
+            class,
         })
     }
 

@@ -3,6 +3,7 @@
 mod addresses;
 mod sources;
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use socket2::Socket;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use self::addresses::AddressCache;
 use self::sources::Sources;
@@ -26,6 +28,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// Threads that search for one service's source ports at a time.
 const THREAD_COUNT: usize = 2;
+/// Vehicles are hashed to queues that take turns, so that one's burst delays few of the others.
+const QUEUE_COUNT: usize = 256;
 
 /// Clones share the service's resolved addresses and source ports.
 #[derive(Clone)]
@@ -33,6 +37,7 @@ pub struct ServiceDialer {
     addresses: Arc<AddressCache>,
     sources: Arc<Sources>,
     threads: Arc<Semaphore>,
+    queues: Arc<[Semaphore; QUEUE_COUNT]>,
 }
 
 impl ServiceDialer {
@@ -42,16 +47,21 @@ impl ServiceDialer {
             addresses: Arc::new(AddressCache::new(address.clone())),
             sources: Arc::new(Sources::new(source_addresses)),
             threads: Arc::new(Semaphore::new(THREAD_COUNT)),
+            queues: Arc::new(std::array::from_fn(|_| Semaphore::new(THREAD_COUNT))),
         }
     }
 
     /// Connects to the first address of the service that accepts.
-    pub async fn connect_tcp(&self) -> io::Result<TcpStream> {
+    pub async fn connect_tcp(&self, vehicle_name: &str) -> io::Result<TcpStream> {
         let mut addresses = self.resolve_addresses().await?.into_iter();
         let mut attempts = FuturesUnordered::new();
         let mut last_error = ErrorKind::AddrNotAvailable.into();
         loop {
-            attempts.extend(addresses.next().map(|address| self.attempt_tcp(address)));
+            attempts.extend(
+                addresses
+                    .next()
+                    .map(|address| self.attempt_tcp(vehicle_name, address)),
+            );
             tokio::select! {
                 biased;
                 result = attempts.next() => match result {
@@ -66,10 +76,10 @@ impl ServiceDialer {
 
     /// Returns a socket that exchanges datagrams with one address of the service. An address that
     /// refuses them makes the socket [obsolete](DatagramSocket::is_obsolete).
-    pub async fn connect_udp(&self) -> io::Result<DatagramSocket> {
+    pub async fn connect_udp(&self, vehicle_name: &str) -> io::Result<DatagramSocket> {
         let mut last_error = ErrorKind::AddrNotAvailable.into();
         for address in self.resolve_addresses().await? {
-            match self.open_socket(Protocol::Udp, address).await {
+            match self.open_socket(vehicle_name, Protocol::Udp, address).await {
                 Ok(socket) => return DatagramSocket::new(socket, Some(self.clone())),
                 Err(error) => last_error = error,
             }
@@ -86,8 +96,12 @@ impl ServiceDialer {
         timeout(CONNECT_TIMEOUT, self.addresses.resolve()).await?
     }
 
-    async fn attempt_tcp(&self, address: SocketAddr) -> io::Result<TcpStream> {
-        let socket = TcpStream::from_std(self.open_socket(Protocol::Tcp, address).await?.into())?;
+    async fn attempt_tcp(&self, vehicle_name: &str, address: SocketAddr) -> io::Result<TcpStream> {
+        let socket = TcpStream::from_std(
+            self.open_socket(vehicle_name, Protocol::Tcp, address)
+                .await?
+                .into(),
+        )?;
         timeout(CONNECT_TIMEOUT, socket.writable()).await??;
         if let Some(error) = socket.take_error()? {
             return Err(error);
@@ -97,13 +111,29 @@ impl ServiceDialer {
     }
 
     /// Uses another thread, because the kernel's search for a free port can take milliseconds.
-    async fn open_socket(&self, protocol: Protocol, address: SocketAddr) -> io::Result<Socket> {
-        let permit = Arc::clone(&self.threads).acquire_owned().await;
-        let sources = Arc::clone(&self.sources);
-        tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            sources.start_connection(protocol, address)
-        })
-        .await?
+    async fn open_socket(
+        &self,
+        vehicle_name: &str,
+        protocol: Protocol,
+        address: SocketAddr,
+    ) -> io::Result<Socket> {
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(vehicle_name);
+        let Self {
+            sources,
+            threads,
+            queues,
+            ..
+        } = self.clone();
+        // The caller's own task could wait for its poll budget while it holds a permit.
+        let task = tokio::spawn(async move {
+            let _queue_permit = queues[hash as usize % QUEUE_COUNT].acquire().await;
+            let thread_permit = threads.acquire_owned().await;
+            tokio::task::spawn_blocking(move || {
+                let _thread_permit = thread_permit;
+                sources.start_connection(protocol, address)
+            })
+            .await?
+        });
+        AbortOnDropHandle::new(task).await?
     }
 }

@@ -1,7 +1,7 @@
 //! One TCP connection on one stream. Neither direction holds a buffer while it is idle.
 
 use std::future::poll_fn;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
 use std::pin::pin;
@@ -19,6 +19,8 @@ use crate::backoff::Backoff;
 use crate::daemon::listener::create_tcp_socket;
 
 const CHUNK_LENGTH: usize = 32 << 10;
+/// A message up to this length is read in one call, and held in memory if its stream is blocked.
+const MESSAGE_LENGTH: usize = 1024;
 /// Longest delay between two checks of a socket whose last bytes wait for their reader.
 const MAX_CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -76,29 +78,61 @@ async fn copy_to_stream(
     send: &mut impl ByteSender,
     counters: &TrafficCounters,
 ) -> Result<()> {
+    let mut has_backlog = false;
     loop {
         tokio::select! {
             biased;
-            result = socket.readable() => result?,
+            result = poll_fn(|context| socket.poll_read_ready(context)) => result?,
             // The stream is not finished yet, so this reports only its failure.
-            result = send.finished() => {
-                return result.and(Err(anyhow!("stream ended early")));
-            }
+            result = send.finished() => return result.and(Err(anyhow!("stream ended early"))),
         }
-        match poll_fn(|context| poll_transfer(context, socket, send)).await? {
+        let length = match has_backlog {
+            true => poll_fn(|context| poll_transfer_backlog(context, socket, send)).await?,
+            false => transfer_message(socket, send).await?,
+        };
+        match length {
             Some(0) => break,
             Some(length) => add_to_counter(&counters.sent_bytes, length),
             None => continue,
         }
-        tokio::task::consume_budget().await;
+        has_backlog = length >= Some(MESSAGE_LENGTH);
     }
     send.finish()?;
     send.finished().await
 }
 
-/// Moves as many bytes as `send` accepts, and returns their number, or `None` if there were none to
-/// read. The rest stays in the socket, so thousands of blocked connections hold no chunk each.
-fn poll_transfer(
+/// Moves up to `MESSAGE_LENGTH` bytes, and returns their number, or `None` if there were none to read.
+async fn transfer_message(socket: &TcpStream, send: &mut impl ByteSender) -> Result<Option<usize>> {
+    let Some(message) = read_message(socket)? else {
+        return Ok(None);
+    };
+    let mut length = 0;
+    while length < message.len() {
+        length += send.write(&message[length..]).await?;
+    }
+    Ok(Some(length))
+}
+
+fn read_message(socket: &TcpStream) -> io::Result<Option<Vec<u8>>> {
+    let (mut buffer, mut message) = ([0; MESSAGE_LENGTH], None);
+    let result = socket.try_io(Interest::READABLE, || {
+        let length = (&*SockRef::from(socket)).read(&mut buffer)?;
+        message = Some(buffer[..length].to_vec());
+        match length {
+            0 | MESSAGE_LENGTH => Ok(()),
+            // A short read has drained the socket, which saves the call that would report that.
+            _ => Err(ErrorKind::WouldBlock.into()),
+        }
+    });
+    match result {
+        Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
+        _ => Ok(message),
+    }
+}
+
+/// Like [`transfer_message`], for as many bytes as `send` accepts. The rest stays in the socket, so
+/// thousands of blocked connections hold no chunk each.
+fn poll_transfer_backlog(
     context: &mut Context<'_>,
     socket: &TcpStream,
     send: &mut impl ByteSender,

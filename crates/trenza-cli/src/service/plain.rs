@@ -84,7 +84,7 @@ impl PlainStreams {
         {
             return Ok(flow);
         }
-        let socket = service.connect_udp().await?;
+        let socket = service.connect_udp(origin).await?;
         let flow = Arc::new(UdpFlow::new(
             socket,
             &self.connection,

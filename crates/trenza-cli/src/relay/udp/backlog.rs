@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
 use tokio::time::Instant;
 use trenza::Connection;
 
@@ -15,6 +15,8 @@ use crate::relay::TrafficCounters;
 
 /// Bytes of unacknowledged datagrams in each forward or vehicle.
 const QUEUE_BUDGET: usize = 8 << 20;
+/// The same for all queues of the process together.
+static PROCESS_BUDGET: Semaphore = Semaphore::const_new(256 << 20);
 /// What a queued datagram costs besides its payload.
 const QUEUE_ENTRY_OVERHEAD: usize = size_of::<QueuedDatagram>();
 
@@ -23,7 +25,7 @@ pub struct QueuedDatagram {
     pub arrival: Instant,
     /// Where it ends on the last stream that carried it.
     pub end_offset: Option<u64>,
-    _budget: OwnedSemaphorePermit,
+    _budget: (OwnedSemaphorePermit, SemaphorePermit<'static>),
 }
 
 /// Bounds the memory of the queues that share it.
@@ -39,7 +41,9 @@ impl QueueBudget {
     /// Appends `payload` to `queue`, or counts it as dropped if the budget is used up.
     pub fn enqueue(&self, queue: &QueueSender, payload: Vec<u8>, counters: &TrafficCounters) {
         let cost = (payload.len() + QUEUE_ENTRY_OVERHEAD) as u32;
-        let budget = Arc::clone(&self.0).try_acquire_many_owned(cost);
+        let budget = Arc::clone(&self.0)
+            .try_acquire_many_owned(cost)
+            .and_then(|own| Ok((own, PROCESS_BUDGET.try_acquire_many(cost)?)));
         let is_queued = budget.is_ok_and(|budget| {
             let datagram = QueuedDatagram {
                 payload,
