@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tokio::net::UnixStream;
-use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
 use tracing::info;
 use trenza::{Endpoint, ServerConfig};
@@ -27,11 +26,8 @@ use crate::service::Services;
 use crate::status::{GatewayStatus, ServiceStatus, Status, StatusSource, http};
 use crate::upload::{Manifest, UploadReceiver};
 
-/// Threads for uploads, status and metrics, which must not delay the endpoint's workers.
+/// Threads for status and metrics, which must not delay the endpoint's workers.
 const BACKGROUND_THREAD_COUNT: usize = 4;
-/// Threads for the store's files. Each keeps megabytes of the allocator's huge pages, and tokio's
-/// default allows 512.
-const STORE_THREAD_COUNT: usize = 16;
 
 /// What all connections of a node share.
 struct Node {
@@ -39,7 +35,6 @@ struct Node {
     connector_services: ConnectorServices,
     fleet: Fleet,
     uploads: UploadReceiver,
-    background: Handle,
     /// Holds a token for each open connection.
     connections: TaskTracker,
 }
@@ -59,7 +54,6 @@ pub fn run(arguments: &DaemonArguments) -> Result<()> {
     arguments.prepare_process()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(BACKGROUND_THREAD_COUNT)
-        .max_blocking_threads(STORE_THREAD_COUNT)
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve(path, config, arguments.key_log));
@@ -81,7 +75,6 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
         }),
         fleet: Fleet::default(),
         uploads: UploadReceiver::open(config.upload_store.as_ref(), &config.state_directory)?,
-        background: Handle::current(),
         connections: TaskTracker::new(),
     });
     node.replace_services(&config.services);

@@ -64,7 +64,7 @@ impl Session {
         let result = match read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await {
             Ok(Request::Upload(manifest)) => {
                 self.apply_class(&mut stream, ClassName::Bulk);
-                return self.spawn_upload(manifest, stream);
+                return Box::pin(self.serve_upload(manifest, stream)).await;
             }
             Ok(Request::Retire) => {
                 self.streams.close();
@@ -94,15 +94,11 @@ impl Session {
         stream.send.set_class(class.into());
     }
 
-    fn spawn_upload(self: &Arc<Self>, manifest: Manifest, stream: Stream) {
-        let session = Arc::clone(self);
-        let upload = async move {
-            let (name, upload_budget) =
-                (&session.limits.vehicle.name, &session.limits.upload_budget);
-            let uploads = &session.node.uploads;
-            uploads.receive(name, upload_budget, manifest, stream).await;
-        };
-        self.streams.spawn_on(upload, &self.node.background);
+    async fn serve_upload(&self, manifest: Manifest, stream: Stream) {
+        let (name, budget) = (&self.limits.vehicle.name, &self.limits.upload_budget);
+        (self.node.uploads)
+            .receive(name, budget, manifest, stream)
+            .await;
     }
 
     /// Serves a request for a service, here or through a connector.
