@@ -243,9 +243,12 @@ impl Ranking {
 fn is_clearly_sooner(now: Instant, links: &Links, backup: Choice, regular: Choice) -> bool {
     let (link, limit) = (&links[regular.link], backup.arrival + AGE_MARGIN);
     // The latest sample must agree, because the average of an idle link remembers a spike for long.
-    regular.arrival > limit
-        && link.rtt.latest().max(link.health.unmeasured_delay())
-            > limit + link.rtt.min() / 2 + link.overload.get_queue_allowance(now)
+    regular.arrival > limit && {
+        let shared_delay =
+            BackupEstimate::new(now, link, &links[backup.link], 0).compute_shared_delay();
+        link.rtt.latest().max(link.health.unmeasured_delay())
+            > limit + link.rtt.min() / 2 + shared_delay
+    }
 }
 
 /// The expected delay from retransmissions, as a share of the RTT.

@@ -10,14 +10,12 @@ use tracing::debug;
 use super::packet::Packet;
 use super::redundancy::has_room_for_repetition;
 use super::{Connection, Shared};
-use crate::link::{BACKUP_PROBE_INTERVAL, Link};
+use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkId};
 use crate::recovery::SentFrame;
 use crate::scheduler::{AGE_MARGIN, BackupDemand, BackupEstimate, Ranking};
 use crate::stream::SentStreamFrame;
 use crate::{Class, ConnectionStats, Instant, PathId, RealtimeStatus};
 
-/// An older RTT sample says nothing about the backup's present queue.
-const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
 /// Writes within this fraction of the backup's RTT share a packet. That saves metered bytes, and makes
 /// it rarer that a packet and its repetition are both lost.
 const PACKETS_PER_RTT: u32 = 16;
@@ -32,17 +30,14 @@ pub(super) struct MirrorState {
     deadline: Instant,
 }
 
-fn estimate_backup(now: Instant, regular: &Link, backup: &Link, backlog: u64) -> BackupEstimate {
-    let mut queue_delay = regular.overload.get_queue_allowance(now);
-    if now - backup.health.last_progress() < SAMPLE_LIFETIME {
-        queue_delay = queue_delay.max(backup.rtt.latest().saturating_sub(backup.rtt.min()));
-    }
-    BackupEstimate {
-        regular_rtt: regular.rtt.min(),
-        least_regular_rtt: regular.least_rtt,
-        backup_rtt: backup.rtt.min(),
-        drain_time: Duration::from_secs_f32(backlog as f32 / backup.congestion.rate() as f32),
-        queue_delay,
+fn request_backup_probe(shared: &mut Shared, id: LinkId) {
+    let (health, since) = (
+        &mut shared.links[id].health,
+        shared.now - BACKUP_PROBE_INTERVAL,
+    );
+    if health.last_probe() < since {
+        health.request_probe(since);
+        shared.links.mark_ready(id);
     }
 }
 
@@ -111,8 +106,11 @@ impl Connection {
         };
         let regular = &shared.links[ranking.best()?.link];
         let backlog = self.streams.backlog(Class::Realtime);
-        let limit =
-            estimate_backup(now, regular, &shared.links[backup.link], backlog).compute_age_limit();
+        let estimate = BackupEstimate::new(now, regular, &shared.links[backup.link], backlog);
+        let limit = estimate.compute_age_limit();
+        if now - write_time > AGE_MARGIN && estimate.needs_backup_sample() {
+            request_backup_probe(shared, backup.link);
+        }
         if now - write_time >= limit {
             state.demand.extend(now);
         } else {
@@ -126,10 +124,8 @@ impl Connection {
         let backups = (self.paths.iter())
             .filter(|path| path.policy.backup && path.policy.classes.contains(Class::Realtime));
         for id in backups.filter_map(|path| path.sending_link_id()) {
-            let link = &mut shared.links[id];
-            if !link.is_working() && shared.now - link.health.last_probe() > BACKUP_PROBE_INTERVAL {
-                link.health.request_probe(shared.now);
-                shared.links.mark_ready(id);
+            if !shared.links[id].is_working() {
+                request_backup_probe(shared, id);
             }
         }
     }

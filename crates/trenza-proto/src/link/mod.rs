@@ -293,9 +293,13 @@ impl Link {
 
     pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, packet: SentInfo) {
         let queue = (now - packet.time).saturating_sub(self.rtt.min());
-        self.slow_link.add_packet(packet.size.into());
-        self.slow_link.update(now, queue);
-        self.least_rtt = self.least_rtt.min(self.rtt.min());
+        if self.rtt.has_sample() {
+            self.least_rtt = self.least_rtt.min(self.rtt.min());
+        }
+        let delay =
+            (now - packet.time).saturating_sub(self.least_rtt + self.overload.get_queue_delay(now));
+        self.slow_link
+            .on_acknowledged(now, packet.size.into(), delay);
         self.stall_probes.on_packet_acknowledged(now, queue);
         self.restart_limiter
             .on_packet_acknowledged(now, packet.size, queue, self.rtt.min());

@@ -80,10 +80,9 @@ impl LinkOverload {
         unmeasured_delay + MAX_GROWTH_ALLOWANCE.min(4 * self.queue_delay)
     }
 
-    /// The delay that the gateway's queue may add on any link until its next report.
-    pub(crate) fn get_queue_allowance(&self, now: Instant) -> Duration {
-        let growth = MAX_GROWTH_ALLOWANCE.min(4 * self.queue_delay);
-        (self.queue_delay + growth) * u32::from(self.lasts_beyond(now))
+    /// The queue that the gateway reports; zero without a report.
+    pub(crate) fn get_queue_delay(&self, now: Instant) -> Duration {
+        self.queue_delay * u32::from(self.lasts_beyond(now))
     }
 
     /// The least time between the probes of a healthy link.

@@ -13,6 +13,7 @@ use crate::{Class, Instant};
 const SLOW_RATE: f32 = 23_500.0;
 /// While every packet meets this much queue, the link delivers all that it can.
 const STANDING_QUEUE: Duration = Duration::from_millis(150);
+const MIN_TIMED_SIZE: usize = 600;
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(600);
 /// A longer period includes a stall or an outage, which says nothing about the rate.
 const MAX_MEASUREMENT_PERIOD: Duration = Duration::from_millis(1200);
@@ -27,15 +28,19 @@ pub(super) struct SlowLinkDetector {
 }
 
 impl SlowLinkDetector {
-    /// Counts a packet that is acknowledged, or one that will never be.
+    /// Counts a packet whose delivery is not reported, such as an acknowledgment.
     pub(super) fn add_packet(&mut self, size: usize) {
         self.byte_count = self
             .byte_count
             .saturating_add(size as u32 + IP_OVERHEAD as u32);
     }
 
-    /// Follows `add_packet` for an acknowledged packet that waited for `queue`.
-    pub(super) fn update(&mut self, now: Instant, queue: Duration) {
+    /// The packet took `queue` longer than the least RTT.
+    pub(super) fn on_acknowledged(&mut self, now: Instant, size: usize, queue: Duration) {
+        self.add_packet(size);
+        // A slow link needs longer than that just to transmit the packet.
+        self.is_slow &=
+            size < MIN_TIMED_SIZE || queue.as_secs_f32() > size as f32 / SLOW_RATE / 2.0;
         self.has_standing_queue &= queue > STANDING_QUEUE;
         let period = now - self.period_start;
         if period < MEASUREMENT_PERIOD {
@@ -91,8 +96,8 @@ mod tests {
         for (rate_kbit_s, queue_ms, is_slow) in phases {
             for _ in 0..100 {
                 now = now + Duration::from_millis(20);
-                detector.add_packet(rate_kbit_s * 20 / 8 - IP_OVERHEAD as usize);
-                detector.update(now, Duration::from_millis(queue_ms));
+                let size = rate_kbit_s * 20 / 8 - IP_OVERHEAD as usize;
+                detector.on_acknowledged(now, size, Duration::from_millis(queue_ms));
             }
             assert_eq!(
                 detector.is_slow, is_slow,

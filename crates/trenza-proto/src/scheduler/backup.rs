@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use crate::Instant;
+use crate::link::Link;
 
 /// The age beyond the best unloaded RTT that is tolerated. It covers a busy peer's acknowledgment
 /// delay and the repair of one loss on a cellular link.
@@ -12,6 +13,12 @@ pub(crate) const AGE_MARGIN: Duration = Duration::from_millis(250);
 /// A byte that has waited for less than this share of the backup's one-way delay will probably
 /// arrive on a regular link before a copy could.
 const MIN_DELAY_SHARE: f32 = 0.75;
+/// An older RTT sample says nothing about the backup's present queue.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
+/// A gateway's queue explains this multiple of its length: a packet, its retransmission, and growth.
+const GATEWAY_QUEUE_FACTOR: u32 = 3;
+/// Transmission and jitter delay a packet on a backup by up to this much, without any queue.
+const BACKUP_JITTER: Duration = Duration::from_millis(80);
 /// A backup is kept for as long again as it was needed, within these limits.
 const MIN_HOLD: Duration = Duration::from_millis(300);
 const MAX_HOLD: Duration = Duration::from_secs(3);
@@ -20,16 +27,46 @@ const MAX_HOLD: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BackupEstimate {
     /// The unloaded RTT of the best regular link: the recent one, and the least ever.
-    pub(crate) regular_rtt: Duration,
-    pub(crate) least_regular_rtt: Duration,
-    pub(crate) backup_rtt: Duration,
+    regular_rtt: Duration,
+    least_regular_rtt: Duration,
+    backup_rtt: Duration,
     /// The time that the backup needs to transmit the bytes that wait.
-    pub(crate) drain_time: Duration,
-    /// Queueing that the backup would not avoid, such as that of an overloaded peer.
-    pub(crate) queue_delay: Duration,
+    drain_time: Duration,
+    /// The backup's RTT above its least, if it has a recent sample.
+    backup_queue: Option<Duration>,
+    /// The queue that the gateway reports. It infers that from the delays of all its clients' links.
+    reported_queue: Duration,
 }
 
 impl BackupEstimate {
+    pub(crate) fn new(now: Instant, regular: &Link, backup: &Link, backlog: u64) -> Self {
+        let has_sample = now - backup.health.last_progress() < SAMPLE_LIFETIME;
+        Self {
+            regular_rtt: regular.rtt.min(),
+            least_regular_rtt: regular.least_rtt,
+            backup_rtt: backup.rtt.min(),
+            drain_time: Duration::from_secs_f32(backlog as f32 / backup.congestion.rate() as f32),
+            backup_queue: has_sample.then(|| backup.rtt.latest().saturating_sub(backup.least_rtt)),
+            reported_queue: regular.overload.get_queue_delay(now),
+        }
+    }
+
+    /// Whether only a round trip on the backup can tell an overloaded gateway from many weak links.
+    pub(crate) fn needs_backup_sample(&self) -> bool {
+        self.backup_queue.is_none() && !self.reported_queue.is_zero()
+    }
+
+    /// The delay that the backup would not avoid.
+    pub(super) fn compute_shared_delay(&self) -> Duration {
+        let Some(backup_queue) = self.backup_queue else {
+            return GATEWAY_QUEUE_FACTOR * self.reported_queue;
+        };
+        let gateway_queue = self
+            .reported_queue
+            .min(backup_queue.saturating_sub(BACKUP_JITTER));
+        backup_queue.max(GATEWAY_QUEUE_FACTOR * gateway_queue)
+    }
+
     /// The age of an unacknowledged byte from which the backup is expected to deliver clearly sooner.
     pub(crate) fn compute_age_limit(&self) -> Duration {
         let delay = self.backup_rtt / 2;
@@ -41,7 +78,7 @@ impl BackupEstimate {
         (usual_rtt.min(self.backup_rtt) + AGE_MARGIN)
             .max(delay.mul_f32(MIN_DELAY_SHARE))
             .max(self.drain_time)
-            + self.queue_delay
+            + self.compute_shared_delay()
     }
 }
 
@@ -75,38 +112,62 @@ mod tests {
         Instant::ZERO + Duration::from_millis(milliseconds)
     }
 
-    /// The three RTTs, then the drain time and the queue delay.
-    fn compute_limit_ms(rtts_ms: [u64; 3], delays_ms: [u64; 2]) -> u128 {
+    fn create_estimate(rtts_ms: [u64; 3]) -> BackupEstimate {
         let [least_regular_rtt, regular_rtt, backup_rtt] = rtts_ms.map(Duration::from_millis);
-        let [drain_time, queue_delay] = delays_ms.map(Duration::from_millis);
-        let estimate = BackupEstimate {
+        BackupEstimate {
             regular_rtt,
             least_regular_rtt,
             backup_rtt,
-            drain_time,
-            queue_delay,
-        };
-        estimate.compute_age_limit().as_millis()
+            drain_time: Duration::ZERO,
+            backup_queue: None,
+            reported_queue: Duration::ZERO,
+        }
+    }
+
+    fn compute_limit_ms(rtts_ms: [u64; 3]) -> u128 {
+        create_estimate(rtts_ms).compute_age_limit().as_millis()
     }
 
     #[test]
     fn age_limit_follows_the_best_rtt() {
-        assert_eq!(compute_limit_ms([30, 30, 650], [0, 0]), 280);
-        assert_eq!(compute_limit_ms([650, 650, 650], [0, 0]), 900);
-        assert_eq!(compute_limit_ms([650, 650, 30], [0, 0]), 280);
+        assert_eq!(compute_limit_ms([30, 30, 650]), 280);
+        assert_eq!(compute_limit_ms([650, 650, 650]), 900);
+        assert_eq!(compute_limit_ms([650, 650, 30]), 280);
     }
 
     #[test]
     fn age_limit_follows_only_a_small_rise_of_the_rtt() {
-        assert_eq!(compute_limit_ms([30, 150, 640], [0, 0]), 400);
-        assert_eq!(compute_limit_ms([30, 6000, 640], [0, 0]), 440);
+        assert_eq!(compute_limit_ms([30, 150, 640]), 400);
+        assert_eq!(compute_limit_ms([30, 6000, 640]), 440);
     }
 
     #[test]
     fn age_limit_rises_when_the_backup_would_be_no_sooner() {
-        assert_eq!(compute_limit_ms([30, 30, 2000], [0, 0]), 750);
-        assert_eq!(compute_limit_ms([30, 30, 650], [2000, 0]), 2000);
-        assert_eq!(compute_limit_ms([30, 30, 650], [0, 500]), 780);
+        assert_eq!(compute_limit_ms([30, 30, 2000]), 750);
+        let drain_time = Duration::from_secs(2);
+        let estimate = BackupEstimate {
+            drain_time,
+            ..create_estimate([30, 30, 650])
+        };
+        assert_eq!(estimate.compute_age_limit(), drain_time);
+    }
+
+    #[test]
+    fn reported_overload_counts_unless_the_backup_disproves_it() {
+        for (reported_ms, backup_ms, expected_ms) in [
+            (200, None, 600),
+            (200, Some(300), 600),
+            (200, Some(20), 20),
+            (0, Some(300), 300),
+        ] {
+            let estimate = BackupEstimate {
+                reported_queue: Duration::from_millis(reported_ms),
+                backup_queue: backup_ms.map(Duration::from_millis),
+                ..create_estimate([30, 30, 650])
+            };
+            assert_eq!(estimate.compute_age_limit().as_millis(), 280 + expected_ms);
+            assert_eq!(estimate.needs_backup_sample(), backup_ms.is_none());
+        }
     }
 
     #[test]
