@@ -213,7 +213,15 @@ With the new store but the stream still read on another thread, one run of a dev
 The priority was not measured alone. The store's threads take twice the floor; the other 5.3 ms are mostly the transport's.
 
 Small files became slower. Mixing old and new programs put about 0.5 s on the sender's second hash and the rest on the gateway. Two guesses
-were wrong: neither 64 store threads nor the normal priority helped.
+were wrong: neither 64 store threads nor the normal priority helped. Single runs on that busy disk varied from 4 to 15 s, so these are weak
+results. A vehicle's concurrent uploads now share their directory syncs. The following runs came after that change, alternating on a busy
+machine, with a development build on the new side. The small files had a new journaled ext4 image for each run; the quiet machine's runs were not repeated.
+
+| Seconds | Version 1 | Now |
+| --- | --- | --- |
+| 10,000 small files by `trenza send` | 5.1, 6.3, 8.4 | 4.8, 4.2, 6.2 |
+| 500 MB by `trenza send` | 9.3, 6.9, 6.0 | 2.5, 2.3, 2.6 |
+| 500 MB through the spool | 8.8, 10.4, 6.8 | 4.3, 3.6, 4.6 |
 
 ## A small store
 
@@ -226,4 +234,5 @@ the smallest are deleted as a last resort.
 
 One request at a time gave 5.7 MiB/s at 100 ms of latency. Writing once would need 5 MiB of memory for each upload, or 4 GB a node, and S3
 requires a new multipart upload after a 409, which the vehicle would then have to send again. The parts therefore stay, and both phases overlap their requests.
+A 128 MiB file went from 5.8 MiB/s (one run) to 34.3 and 35.0, with an unoptimized S3 client.
 The first measurements showed no gain, because SeaweedFS stalls writes for 15 s after it starts.
