@@ -296,8 +296,10 @@ impl Link {
         if self.rtt.has_sample() {
             self.least_rtt = self.least_rtt.min(self.rtt.min());
         }
-        let delay =
-            (now - packet.time).saturating_sub(self.least_rtt + self.overload.get_queue_delay(now));
+        let delay = (now - packet.time).saturating_sub(
+            self.least_rtt
+                .saturating_add(self.overload.get_queue_delay(now)),
+        );
         self.slow_link
             .on_acknowledged(now, packet.size.into(), delay);
         self.stall_probes.on_packet_acknowledged(now, queue);
