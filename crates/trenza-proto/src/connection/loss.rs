@@ -336,8 +336,9 @@ impl Connection {
             });
             let is_signal =
                 link.is_working() && oldest.info.time >= link.health.outage_end() && !is_moving;
-            if is_moving {
-                // The packets that overtook it went to another address, so this one may be dead.
+            // The packets that overtook it may have gone to another address. After a very long queue,
+            // a packet that nothing has overtaken is also given up before it is overdue.
+            if is_moving || !oldest.is_mtu_probe {
                 let (now, sent_time) = (shared.now, oldest.info.time);
                 shared
                     .links

@@ -16,14 +16,17 @@ use crate::{Class, ConnectionHandle, Instant, InterfaceId, Route};
 /// Lets the application's first dials go ahead. It adds to the time until a crash is reported.
 const FIRST_DELAY: Duration = Duration::from_secs(1);
 const ATTEMPT_DURATION: Duration = Duration::from_secs(3);
-/// A gateway that stays silent while another answers is probably down, and has no connections to fail.
-const START_ATTEMPT_COUNT: u32 = 5;
+/// A gateway that misses the first attempts after a start is probably down, and has no connections to
+/// fail. The interval then grows to this fraction of the time since the first.
+const BACKOFF_DIVISOR: u32 = 4;
 
-/// Present until the gateway has acknowledged INSTANCE.
+/// Present until the gateway has acknowledged INSTANCE, or its idle timeout has ended the connections.
 pub(super) struct Notification {
     /// An existing connection does not serve, because the notification exchanges certificates.
     needs_handshake: bool,
-    remaining_count: u32,
+    has_backoff: bool,
+    /// The sum of the intervals between the attempts so far.
+    duration: Duration,
     /// `None` while no gateway answers.
     next_time: Option<Instant>,
     /// The CONNECTION_CLOSE packets of abandoned connections, which may be repeated unchanged
@@ -35,7 +38,8 @@ impl Notification {
     pub(super) fn for_start() -> Self {
         Self {
             needs_handshake: false,
-            remaining_count: START_ATTEMPT_COUNT,
+            has_backoff: true,
+            duration: Duration::ZERO,
             next_time: None,
             close_packets: Vec::new(),
         }
@@ -57,12 +61,6 @@ impl Notification {
             }
         }
     }
-}
-
-/// The attempts that cover the time for which a gateway keeps a silent connection.
-fn count_attempts(core: &Core) -> u32 {
-    let idle_timeout = core.shared.config.idle_timeout;
-    idle_timeout.div_duration_f32(ATTEMPT_DURATION).ceil() as u32
 }
 
 impl Client {
@@ -87,14 +85,18 @@ impl Client {
                         false => now + FIRST_DELAY,
                     });
             if *next_time <= now {
-                if notification.remaining_count == 0 {
+                if notification.duration >= core.shared.config.idle_timeout {
                     gateway.notification = None;
                     continue;
                 }
-                notification.remaining_count -= 1;
-                *next_time = now + ATTEMPT_DURATION;
+                let interval = match notification.has_backoff {
+                    true => ATTEMPT_DURATION.max(notification.duration / BACKOFF_DIVISOR),
+                    false => ATTEMPT_DURATION,
+                };
+                notification.duration += interval;
+                *next_time = now + interval;
                 let (purpose, targets) = (Purpose::Notification, Targets::Only([id][..].into()));
-                (self.dials).add(Class::Standard, *next_time, purpose, targets);
+                (self.dials).add(Class::Standard, now + ATTEMPT_DURATION, purpose, targets);
             }
             deadline = deadline.min(*next_time);
         }
@@ -116,7 +118,7 @@ impl Client {
             core.shared.links.peers[gateway].abandonment_count += 1;
         }
         let mut notification = Notification {
-            remaining_count: count_attempts(core),
+            has_backoff: false,
             ..Notification::for_start()
         };
         let mut buffer = [0; BASE_MTU as usize];
@@ -142,7 +144,7 @@ impl Client {
                     .notification
                     .get_or_insert_with(Notification::for_start);
                 notification.needs_handshake = true;
-                notification.remaining_count = count_attempts(core);
+                notification.duration = Duration::ZERO;
             }
         }
     }

@@ -302,3 +302,15 @@ fn idle_standby_sends_few_packets_and_follows_a_rebinding() {
     let mut feeds = [Feed::start_monitor(&mut network, standby, false)];
     assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(1)) < milliseconds(150));
 }
+
+#[test]
+fn gateway_that_is_partitioned_while_a_vehicle_restarts_is_told_afterwards() {
+    let (mut network, old, _) = connect_with_standby(2);
+    block_node(&mut network, 0, &[0, 1, SATELLITE], &Direction::BOTH);
+    network.restart_client();
+    network.connect(Class::Realtime);
+    network.run_for(Duration::from_secs(60));
+    network.blocked_routes.clear();
+    network.run_for(Duration::from_secs(25));
+    assert!(network.borrow_server(old.server).close_reason().is_some());
+}
