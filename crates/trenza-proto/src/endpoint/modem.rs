@@ -107,7 +107,7 @@ impl ModemArbiter {
             else {
                 continue;
             };
-            let drain_time = link.congestion.next_send_time(now, first);
+            let drain_time = link.congestion.next_send_time(now, first.min(class));
             if drain_time != Instant::NEVER {
                 time = time.max(drain_time.min(sender.last_turn + MAX_WAIT));
             }

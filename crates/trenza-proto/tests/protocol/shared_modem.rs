@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trenza_proto::Class;
+use trenza_proto::{Class, Direction};
 
 use crate::feed::{Feed, run_feeds};
 use crate::network::{Network, Pair, Setup, build_link, milliseconds};
@@ -21,11 +21,15 @@ fn connect_pair(kbit_s: u64, classes: [Class; 2], node: usize) -> (Network, [Pai
     );
     let dial = (network.client).connect_avoiding(network.instant(), classes[1], &avoided);
     let second = network.wait_for_dial(dial, classes[1]).unwrap();
+    // The second link searches for its MTU now. Later, the probe would delay one video frame.
+    let mut connection = network.borrow_client(second.client);
+    let stream = connection.open_stream(Direction::Bidirectional).unwrap();
+    connection.write(stream, &[0; 2000]).unwrap();
     network.run_for(Duration::from_secs(2));
     (network, [first, second])
 }
 
-/// The worst ages of a monitor and of a second flow, and the rate of an upload beside them.
+/// The worst ages of a monitor and of a second flow, beside an upload, and the rate at which the modem is used.
 fn measure_flows(kbit_s: u64, class: Class, node: usize) -> (Duration, Duration, u64) {
     let (mut network, [upload, other]) = connect_pair(kbit_s, [Class::Bulk, class], node);
     let monitor = network.connect(Class::Realtime);
@@ -45,13 +49,19 @@ fn measure_flows(kbit_s: u64, class: Class, node: usize) -> (Duration, Duration,
         ),
     });
     run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
-    let count_bytes = |feeds: &[Feed]| feeds.iter().map(|feed| feed.read).sum::<u64>();
-    let before = count_bytes(&feeds);
+    let count_bytes = |network: &Network| {
+        network
+            .client
+            .link_stats()
+            .map(|link| link.sent_bytes)
+            .sum::<u64>()
+    };
+    let before = count_bytes(&network);
     run_feeds(&mut network, &mut feeds, Duration::from_secs(20));
     (
         feeds[1].worst_age,
         feeds[2].worst_age,
-        (count_bytes(&feeds) - before) / 125 / 20,
+        (count_bytes(&network) - before) / 125 / 20,
     )
 }
 
@@ -65,7 +75,7 @@ fn flows_to_two_gateways_fare_like_flows_to_one() {
             println!("{description}");
             assert!(two.0 < one.0 + milliseconds(5), "{description}");
             assert!(two.1 < one.1 + milliseconds(40), "{description}");
-            assert!(two.2 > one.2 * 9 / 10, "{description}");
+            assert!(two.2 > one.2 * 95 / 100, "{description}");
         }
     }
 }
