@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use trenza_proto::{
-    Class, ConnectionEvent, ConnectionHandle, ConnectionRef, DialId, Direction, Endpoint, Event,
-    Instant, PathEvent, ReadError, Route, StreamId, WriteError,
+    Class, ConnectionEvent, ConnectionHandle, ConnectionRef, DialId, Direction, Endpoint,
+    EndpointStats, Event, Instant, PathEvent, ReadError, Route, StreamId, WriteError,
 };
 
 use crate::id_loss::IdLoss;
 use crate::plan::Plan;
 use crate::recording::EventKind;
 use crate::time::{NEVER, Time, Timers};
-use crate::workload::{self, Context, Progress, StreamError, Transport};
+use crate::workload::{self, Context, Feeds, Progress, StreamError, Transport};
 
 /// The stream error code of a frame whose deadline has passed.
 pub const FRAME_ABANDONED: u64 = 1;
@@ -40,6 +40,8 @@ struct Slot {
 
 pub struct Host {
     pub endpoint: Endpoint,
+    /// Only a vehicle has any.
+    pub feeds: Feeds,
     /// By [`ConnectionHandle::index`].
     slots: Vec<Option<Box<Slot>>>,
     ready: Vec<usize>,
@@ -54,6 +56,7 @@ impl Host {
         Self {
             id_loss: IdLoss::new(plan, seed),
             endpoint,
+            feeds: Feeds::default(),
             slots: Vec::new(),
             ready: Vec::new(),
             timers: Timers::default(),
@@ -83,9 +86,17 @@ impl Host {
     ) -> Option<Vec<Progress>> {
         let slot = self.slots.get_mut(handle.index())?.take()?;
         slot.session.record_event(context, EventKind::Retired);
-        self.endpoint
-            .release_connection(Instant::from_nanos(context.now), handle);
+        self.feeds
+            .retire_connection(Instant::from_nanos(context.now), &mut self.endpoint, handle);
         Some(slot.session.into_progress())
+    }
+
+    /// The endpoint's counters, with hedged bytes as redundant ones.
+    pub fn stats(&self) -> EndpointStats {
+        let (mut stats, hedged_bytes) = (self.endpoint.stats(), self.feeds.hedged_bytes());
+        stats.payload.stream_bytes = stats.payload.stream_bytes.saturating_sub(hedged_bytes);
+        stats.payload.redundant_bytes += hedged_bytes;
+        stats
     }
 
     pub fn next_timeout(&self) -> Time {
@@ -93,7 +104,9 @@ impl Host {
             .endpoint
             .next_timeout()
             .map_or(NEVER, Instant::as_nanos);
-        endpoint.min(self.timers.next_timeout())
+        endpoint
+            .min(self.timers.next_timeout())
+            .min(self.feeds.next_timeout())
     }
 
     /// Handles timeouts and events, and runs the sessions. Call it until it returns `None`.
@@ -120,6 +133,7 @@ impl Host {
                 .or_else(|| self.endpoint.poll_event())
             {
                 Some(event) => self.handle_event(context, event),
+                None if self.feeds.poll(context, &mut self.endpoint) => None,
                 None => {
                     let index = self.ready.pop()?;
                     self.run_session(context, index)
@@ -175,6 +189,12 @@ impl Host {
     }
 
     fn handle_event(&mut self, context: &mut Context, event: Event) -> Option<Notice> {
+        if self
+            .feeds
+            .handle_event(Instant::from_nanos(context.now), &mut self.endpoint, &event)
+        {
+            return None;
+        }
         match event {
             Event::Accepted(handle) => self.add_session(handle, 0, Session::accept()),
             Event::Connected { dial, connection } => {
@@ -232,7 +252,8 @@ impl Host {
             .poll(context, &mut self.endpoint.connection(now, slot.handle)?);
         self.timers.set(index, timeout.unwrap_or(NEVER));
         let slot = self.slots[index].take_if(|_| timeout.is_none())?;
-        self.endpoint.release_connection(now, slot.handle);
+        self.feeds
+            .retire_connection(now, &mut self.endpoint, slot.handle);
         Some(Notice::Closed(slot.tag, slot.session.into_progress()))
     }
 }
@@ -299,6 +320,11 @@ impl Transport<StreamId, StreamId> for ConnectionRef<'_> {
 
     fn finish(&mut self, stream: StreamId) -> Result<(), StreamError> {
         Ok(ConnectionRef::finish(self, stream)?)
+    }
+
+    fn abort(&mut self, send: StreamId, receive: StreamId) {
+        self.reset(send, 0);
+        self.stop(receive, 0);
     }
 
     fn read(

@@ -330,6 +330,12 @@ impl FlowChecker<'_, '_, '_> {
             end: replaced,
         } in self.list_replacements()
         {
+            // A feed needs no new connection, because it continues on the standby.
+            let replaced = match history.flow.is_feed() {
+                true => replaced
+                    .min(history.find_first_read_after(crash + self.vehicle.recording.crash_delay)),
+                false => replaced,
+            };
             let Some(delivery) = find_delivery(replaced).or(is_waiting.then_some(NEVER)) else {
                 continue;
             };

@@ -202,6 +202,7 @@ impl Generator {
                 .then(|| self.choose(&[16 << 10, 64 << 10, 256 << 10])),
             connection_id_loss_percent: None,
             node_limit: None,
+            hedging: None,
             backend_node_count: node_count,
             link_profiles,
             traffic_profiles,

@@ -214,6 +214,9 @@ impl Client {
         };
         session.record_event(context, EventKind::Connected(node as u16));
         self.host.add_session(handle, index, session);
+        self.host
+            .feeds
+            .set_primary(context.plan, context.now, connection.flows.clone(), handle);
         connection.handle = Some(handle);
         true
     }

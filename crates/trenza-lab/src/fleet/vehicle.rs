@@ -189,7 +189,7 @@ impl Vehicle {
     pub fn sum_stats(&self) -> EndpointStats {
         let mut stats = self.past_stats;
         if let Some(client) = &self.client {
-            stats += client.host.endpoint.stats();
+            stats += client.host.stats();
         }
         stats
     }
@@ -385,7 +385,7 @@ impl Vehicle {
     fn start_or_crash(&mut self, context: &Context, backend: &Backend) {
         let uptimes = &context.plan.vehicles[self.settings.vehicle].uptimes;
         if let Some(client) = self.client.take() {
-            self.past_stats += client.host.endpoint.stats();
+            self.past_stats += client.host.stats();
             tracing::info!("crashed");
             self.uptime += 1;
             self.next_transition = uptimes

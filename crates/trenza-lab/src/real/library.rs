@@ -108,6 +108,8 @@ impl Transport<SendStream, RecvStream> for LibraryTransport<'_, '_> {
         Ok(stream.finish()?)
     }
 
+    fn abort(&mut self, _: SendStream, _: RecvStream) {}
+
     fn read(
         &mut self,
         stream: &mut RecvStream,

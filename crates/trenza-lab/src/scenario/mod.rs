@@ -14,6 +14,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use trenza_proto::resumable::Hedging;
 
 pub use check::{Check, Level, Metric};
 pub use fault::{BlockedDirection, Fault, FaultKind, NodeState, RebindMode};
@@ -54,6 +55,8 @@ pub struct Scenario {
     pub connection_id_loss_percent: Option<f64>,
     /// Limits the input of each node. Only in a simulation.
     pub node_limit: Option<NodeLimit>,
+    /// Replaces the library's default for `realtime` messages.
+    pub hedging: Option<HedgingName>,
     /// Number of backend nodes.
     pub backend_node_count: u16,
     /// Link profiles by name.
@@ -69,6 +72,28 @@ pub struct Scenario {
     /// Bounds on metrics.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub checks: Vec<Check>,
+}
+
+/// The values of `hedging`.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HedgingName {
+    /// See [`Hedging::Off`].
+    Off,
+    /// See [`Hedging::Delayed`].
+    Delayed,
+    /// See [`Hedging::Permanent`].
+    Permanent,
+}
+
+impl From<HedgingName> for Hedging {
+    fn from(name: HedgingName) -> Self {
+        match name {
+            HedgingName::Off => Self::Off,
+            HedgingName::Delayed => Self::Delayed,
+            HedgingName::Permanent => Self::Permanent,
+        }
+    }
 }
 
 /// A queue in front of a node that counts datagrams instead of bytes.

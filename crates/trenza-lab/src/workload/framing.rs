@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::feed::UNKNOWN_ATTEMPT;
 use super::{StreamError, Transport};
 use crate::plan::FlowId;
 
@@ -18,6 +19,19 @@ pub struct Header {
 }
 
 impl Header {
+    /// Starts an attachment of a feed, whose offsets the library keeps.
+    pub fn for_attachment(flow: FlowId) -> Self {
+        Self {
+            flow,
+            attempt: UNKNOWN_ATTEMPT,
+            offset: 0,
+        }
+    }
+
+    pub fn is_attachment(self) -> bool {
+        self.attempt == UNKNOWN_ATTEMPT
+    }
+
     pub fn encode(self) -> Record {
         Record::from(self.flow) << 96 | Record::from(self.attempt) << 64 | Record::from(self.offset)
     }

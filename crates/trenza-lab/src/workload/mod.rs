@@ -3,13 +3,16 @@
 //! The vehicle opens one bidirectional control stream for each flow and writes a header on it. The
 //! control stream carries a flow's messages one way and its receipts the other way. Each video
 //! frame and each file has a unidirectional stream of its own, which also starts with a header.
+//! The messages of a `realtime` flow, a *feed*, travel on the attachments of a resumable stream instead.
 
 pub(crate) mod content;
+mod feed;
 mod framing;
 mod receiver;
 mod sender;
 mod session;
 mod transport;
+mod vehicle_feeds;
 
 use std::net::SocketAddr;
 
@@ -17,13 +20,14 @@ use rangemap::RangeSet;
 
 pub use session::Session;
 pub use transport::{StreamError, Transport};
+pub(crate) use vehicle_feeds::Feeds;
 
 use self::framing::{Input, Output};
 use self::receiver::Receiver;
 use self::sender::{Sender, find_next_generation};
 use crate::plan::{Flow, FlowId, Plan, find_sink_owner};
 use crate::recording::{Event, EventKind};
-use crate::time::{Time, find_current_or_next};
+use crate::time::{NEVER, Time, find_current_or_next};
 
 /// The size of [`Context::buffer`].
 pub const BUFFER_BYTES: usize = 64 << 10;
@@ -97,6 +101,8 @@ impl Progress {
 enum Role<S, R> {
     Sender(Box<Sender<S>>),
     Receiver(Receiver<R>),
+    /// The control stream only identifies the connection.
+    Feed,
 }
 
 /// One end of a flow, with its control stream.
@@ -121,6 +127,7 @@ impl<S, R> FlowEnd<S, R> {
             attempt,
         };
         let (read, written, timeout) = match &mut self.role {
+            Role::Feed => (Ok(()), self.output.flush(transport), NEVER),
             Role::Sender(sender) => {
                 let read = sender.read_receipts(context, scope, transport, &mut self.input);
                 let flushed = self.output.flush(transport);

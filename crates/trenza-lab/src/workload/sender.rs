@@ -9,7 +9,7 @@ use crate::scenario::Pattern;
 use crate::time::{NEVER, Time, find_current_or_next};
 
 /// Most bytes generated for one write, which may accept none of them.
-const MAX_WRITE_BYTES: u64 = 16 << 10;
+pub const MAX_WRITE_BYTES: u64 = 16 << 10;
 /// The next file waits while more than this, and more than one file, has no receipt. Flow control
 /// alone would let hundreds of small files proceed side by side.
 const MAX_UNSAVED_BYTES: u64 = 1 << 20;

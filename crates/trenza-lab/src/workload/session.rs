@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 use trenza_proto::Class;
 
+use super::feed::{NodeFeed, UNKNOWN_ATTEMPT};
 use super::framing::{Header, Input, Output};
 use super::receiver::Receiver;
 use super::sender::Sender;
@@ -19,9 +20,11 @@ pub struct Session<S, R> {
     is_backend: bool,
     attempt: u32,
     flows: SmallVec<[FlowEnd<S, R>; 1]>,
-    /// Control streams that the backend has yet to accept. Until the first header it accepts all,
-    /// since the first stream may be of a class that no working link carries.
-    missing_control_count: usize,
+    /// Whether a control stream or an attachment may still arrive. The wait for one also shows the
+    /// connection's error, which a feed does not.
+    expects_streams: bool,
+    /// The backend's attachments of feeds.
+    feeds: Vec<NodeFeed<S, R>>,
     /// Control streams whose header is incomplete.
     new_controls: Vec<(S, Input<R>)>,
     /// Streams of frames or files whose header is incomplete, or whose flow is not known yet.
@@ -33,9 +36,10 @@ impl<S, R> Session<S, R> {
     pub fn accept() -> Self {
         Self {
             is_backend: true,
-            attempt: 0,
+            attempt: UNKNOWN_ATTEMPT,
             flows: SmallVec::new(),
-            missing_control_count: usize::MAX,
+            expects_streams: true,
+            feeds: Vec::new(),
             new_controls: Vec::new(),
             new_items: Vec::new(),
         }
@@ -51,7 +55,6 @@ impl<S, R> Session<S, R> {
         let mut session = Self {
             is_backend: false,
             attempt,
-            missing_control_count: 0,
             ..Self::accept()
         };
         for (flow, progress) in flows {
@@ -90,10 +93,14 @@ impl<S, R> Session<S, R> {
         };
         transport.set_class(&mut send, flow.transport_class().min(lowest_class));
         let role = match flow.is_uplink() == self.is_backend {
+            _ if flow.is_feed() => Role::Feed,
             true => Role::Receiver(Receiver::new(plan, &flow, header.offset, progress)),
             false => Role::Sender(Box::new(Sender::new(progress))),
         };
-        let index = self.flows.len();
+        let (index, flow_count) = (
+            self.flows.len(),
+            plan.count_connection_flows(flow.vehicle as usize),
+        );
         self.flows.push(FlowEnd {
             flow,
             output: Output::new(send),
@@ -101,6 +108,10 @@ impl<S, R> Session<S, R> {
             role,
             has_failed: false,
         });
+        self.flows
+            .reserve_exact(flow_count.saturating_sub(index + 1));
+        self.expects_streams =
+            index + 1 < flow_count || self.flows.iter().any(|end| end.flow.is_feed());
         &mut self.flows[index]
     }
 
@@ -109,6 +120,7 @@ impl<S, R> Session<S, R> {
         let take_progress = |end: FlowEnd<S, R>| match end.role {
             Role::Sender(sender) => sender.progress,
             Role::Receiver(receiver) => receiver.progress,
+            Role::Feed => Progress::default(),
         };
         self.flows.into_iter().map(take_progress).collect()
     }
@@ -145,9 +157,13 @@ impl<S, R> Session<S, R> {
         context: &mut Context,
         transport: &mut impl Transport<S, R>,
     ) -> Result<Time, Box<str>> {
-        if let Err(StreamError::Closed(reason)) = self.accept_controls(context, transport) {
-            return Err(reason);
-        }
+        let accepted = self.accept_controls(context, transport);
+        let mut feed_timeout = NEVER;
+        self.feeds.retain_mut(|feed| {
+            let timeout = feed.poll(context, self.attempt, transport);
+            feed_timeout = feed_timeout.min(timeout.unwrap_or(NEVER));
+            timeout.is_some()
+        });
         let expects_items =
             |end: &FlowEnd<S, R>| matches!(end.role, Role::Receiver(_)) && !end.flow.has_messages();
         if self.flows.iter().any(expects_items) {
@@ -158,7 +174,12 @@ impl<S, R> Session<S, R> {
             .flows
             .iter_mut()
             .map(|end| end.poll(context, self.attempt, transport));
+        let feed_result = match accepted {
+            Err(StreamError::Closed(reason)) => Err(reason),
+            _ => Ok(feed_timeout),
+        };
         results
+            .chain([feed_result])
             .reduce(|first, second| Ok(first?.min(second?)))
             .unwrap_or(Ok(NEVER))
     }
@@ -171,16 +192,26 @@ impl<S, R> Session<S, R> {
         let mut index = 0;
         loop {
             let Some((_, input)) = self.new_controls.get_mut(index) else {
-                if self.missing_control_count == 0 {
+                if !self.expects_streams {
                     self.new_controls.shrink_to_fit();
                     return Ok(());
                 }
                 let (send, receive) = transport.accept_bidirectional()?;
-                self.missing_control_count -= 1;
                 self.new_controls.push((send, Input::new(receive)));
                 continue;
             };
             match read_header(context, transport, input) {
+                Ok(Some(header)) if header.is_attachment() => {
+                    let (mut send, input) = self.new_controls.remove(index);
+                    transport.set_class(&mut send, Class::Realtime);
+                    transport.set_default_class(Class::Realtime);
+                    self.feeds.reserve_exact(1);
+                    self.feeds.push(NodeFeed::new(
+                        context.plan.get_flow(header.flow),
+                        send,
+                        input.stream,
+                    ));
+                }
                 Ok(Some(header)) => {
                     let streams = self.new_controls.remove(index);
                     self.attach_flow(context, transport, header, streams);
@@ -214,14 +245,8 @@ impl<S, R> Session<S, R> {
                 EventKind::Saved(0..header.offset),
             );
         }
-        let vehicle = self
-            .add_flow(context.plan, transport, header, streams, progress)
-            .flow
-            .vehicle;
+        self.add_flow(context.plan, transport, header, streams, progress);
         if self.flows.len() == 1 {
-            let flow_count = context.plan.count_connection_flows(vehicle as usize);
-            self.flows.reserve_exact(flow_count - 1);
-            self.missing_control_count = (flow_count - 1).saturating_sub(self.new_controls.len());
             self.attempt = header.attempt;
             self.record_event(context, EventKind::Accepted);
         }

@@ -29,6 +29,8 @@ pub trait Transport<S, R> {
     fn write(&mut self, stream: &mut S, data: &[u8]) -> Result<usize, StreamError>;
     /// Ends a stream normally.
     fn finish(&mut self, stream: S) -> Result<(), StreamError>;
+    /// Abandons both halves of a stream.
+    fn abort(&mut self, send: S, receive: R);
     /// Reads at least one byte, or returns `None` at the normal end.
     fn read(&mut self, stream: &mut R, buffer: &mut [u8]) -> Result<Option<usize>, StreamError>;
     /// Sets the class of a stream.

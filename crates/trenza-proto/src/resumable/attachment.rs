@@ -111,6 +111,23 @@ impl<P> Attachment<P> {
         !self.output.is_empty()
     }
 
+    pub fn update_detector(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
+        let was_overdue = self.detector.is_overdue();
+        self.detector
+            .update(now, || pipes.get_hop_status(&self.pipe));
+        let is_overdue = self.detector.is_overdue();
+        self.is_verified &= !is_overdue;
+        if is_overdue != was_overdue {
+            tracing::debug!(
+                self.sequence,
+                self.epoch,
+                self.sent_position,
+                is_overdue,
+                "attachment"
+            );
+        }
+    }
+
     pub fn queue_prefix(&mut self, prefix: &[u8]) {
         self.output.extend_from_slice(prefix);
     }

@@ -17,7 +17,9 @@ const DATAGRAM_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the bytes that a hedge repeats, and the time to notice a fault behind the gateway.
 const HEDGED_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval of reports that only free the sender's buffer.
-const DEFAULT_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const DEFAULT_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A distributed stream has no hop behind the gateway, so fewer bytes than this need no early report.
+const MIN_REPORTED_BYTES: u64 = 2000;
 /// The RTT that an expiry allows for before there is a sample. It covers a satellite link.
 const INITIAL_EXPIRY_RTT: Duration = Duration::from_millis(700);
 
@@ -76,10 +78,7 @@ impl<P> Stream<P> {
     fn select_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> Selection {
         if self.hedger.mode() != Hedging::Off {
             for attachment in &mut self.attachments {
-                attachment
-                    .detector
-                    .update(now, || pipes.get_hop_status(&attachment.pipe));
-                attachment.is_verified &= !attachment.detector.is_overdue();
+                attachment.update_detector(now, pipes);
             }
             self.update_metered();
         }
@@ -235,6 +234,11 @@ impl<P> Stream<P> {
         let attachment = &self.attachments[index];
         let interval = match self.hedger.mode() {
             Hedging::Off => DEFAULT_REPORT_INTERVAL,
+            _ if self.kind == StreamKind::Distributed
+                && self.send.end() - self.send.start() < MIN_REPORTED_BYTES =>
+            {
+                DEFAULT_REPORT_INTERVAL
+            }
             Hedging::Delayed if attachment.detector.hop().is_none() && !self.is_node() => {
                 DETECTION_REPORT_INTERVAL
             }
