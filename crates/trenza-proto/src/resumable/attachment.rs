@@ -44,6 +44,8 @@ pub(super) struct Attachment<P> {
     /// Whether to ask for a report even if nothing is unconfirmed.
     pub needs_probe: bool,
     sent_position: u64,
+    /// That of the latest frame of data.
+    payload_length: u64,
     requested_position: u64,
     blocked_limit: u64,
     last_request: Instant,
@@ -93,6 +95,7 @@ impl<P> Attachment<P> {
             sent_position: send_offset,
             requested_position: send_offset,
             blocked_limit: 0,
+            payload_length: 0,
             last_request: Instant::ZERO,
             last_data: Instant::ZERO,
             last_sent_report: Instant::ZERO,
@@ -181,7 +184,12 @@ impl<P> Attachment<P> {
             .min(MAX_FRAME_PAYLOAD);
         if length > 0 {
             self.sent_position += length;
-            self.queue_frame(&Frame::Data(length));
+            let is_repeated = std::mem::replace(&mut self.payload_length, length) == length;
+            self.queue_frame(&if is_repeated {
+                Frame::RepeatLength
+            } else {
+                Frame::Data(length)
+            });
             buffer.copy_range(start..self.sent_position, &mut self.output);
         }
         if self.sent_position == buffer.end() {

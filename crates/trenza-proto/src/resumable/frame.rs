@@ -23,6 +23,7 @@ const RESET: u8 = 0x0a;
 const CLOSE: u8 = 0x0b;
 const END_ACK: u8 = 0x0c;
 const REJECT: u8 = 0x0d;
+const REPEAT_LENGTH: u8 = 0x0e;
 const ATTACH: u8 = 0x10;
 const SESSION_REQUEST: u8 = 0x11;
 const SESSION: u8 = 0x12;
@@ -49,6 +50,8 @@ pub struct Attach {
 pub enum Frame {
     /// This many of the stream's bytes follow.
     Data(u64),
+    /// As many bytes follow as in the previous `Data`, so a feed's samples cost one byte each.
+    RepeatLength,
     /// The attachment continues at this offset.
     Offset(u64),
     /// The direction ends at the attachment's offset.
@@ -112,6 +115,7 @@ impl Frame {
         match *self {
             Self::Data(length) => put_fields(output, DATA, &[length]),
             Self::Offset(offset) => put_fields(output, OFFSET, &[offset]),
+            Self::RepeatLength => output.push(REPEAT_LENGTH),
             Self::Fin => output.push(FIN),
             Self::ReportRequest => output.push(REPORT_REQUEST),
             Self::Report {
@@ -151,6 +155,7 @@ impl Frame {
         Ok(match frame_type {
             DATA => Self::Data(fields.read_integer()?),
             OFFSET => Self::Offset(fields.read_integer()?),
+            REPEAT_LENGTH => Self::RepeatLength,
             FIN => Self::Fin,
             REPORT_REQUEST => Self::ReportRequest,
             REPORT..BLOCKED => Self::Report {
@@ -292,6 +297,7 @@ impl Fields<'_> {
 pub struct Decoder {
     /// The start of a frame whose end has not arrived.
     partial_frame: Vec<u8>,
+    payload_length: u64,
     remaining_payload: u64,
 }
 
@@ -321,7 +327,10 @@ impl Decoder {
                 *input = &input[fields.0.position() - earlier_length..];
                 self.partial_frame = Vec::new();
                 if let Frame::Data(length) = frame {
-                    self.remaining_payload = length;
+                    self.payload_length = length;
+                }
+                if matches!(frame, Frame::Data(_) | Frame::RepeatLength) {
+                    self.remaining_payload = self.payload_length;
                 }
                 Ok(Some(frame))
             }

@@ -91,13 +91,13 @@ impl<P> Stream<P> {
             Frame::EndAck if self.phase != Phase::Open => self.enter_phase(Phase::Drained),
             _ if self.phase != Phase::Open => {}
             // Requests wait behind a backlog, whose deadline must still see steady progress.
-            Frame::Data(_)
+            Frame::Data(_) | Frame::RepeatLength
                 if self.backlog.is_some()
                     && now >= attachment.last_sent_report + PROGRESS_INTERVAL =>
             {
                 attachment.report_time = now;
             }
-            Frame::Data(_) => {}
+            Frame::Data(_) | Frame::RepeatLength => {}
             Frame::Offset(offset) => {
                 attachment.receive_offset = offset;
                 self.receive.skip_to(offset)?;
