@@ -5,9 +5,11 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use trenza_proto::Class;
+use trenza_proto::resumable::{Attach, Frame, Hedging, ResumableId, SessionId, StreamKind};
 
 use super::*;
 use crate::time::SECOND;
+use crate::workload::content::fill_content;
 use crate::workload::{BUFFER_BYTES, Context, Progress, Session, StreamError, Transport};
 
 #[derive(Default)]
@@ -68,6 +70,7 @@ impl Transport<Half, Half> for Pipe {
         }
     }
 
+    fn abort(&mut self, _: Half, _: Half) {}
     fn set_class(&mut self, _: &mut Half, _: Class) {}
     fn set_deadline(&mut self, _: &mut Half, _: Time) {}
     fn count_unacknowledged_bytes(&self) -> u64 {
@@ -75,6 +78,17 @@ impl Transport<Half, Half> for Pipe {
     }
 
     fn set_default_class(&mut self, _: Class) {}
+}
+
+/// In the `standard` class, the monitor's messages travel on its control stream.
+fn create_plan_without_feeds() -> Plan {
+    let mut scenario = create_plan("").scenario;
+    scenario
+        .traffic_profiles
+        .get_mut("monitor")
+        .unwrap()
+        .priority = 1;
+    Plan::new(scenario, 1.0, None).unwrap()
 }
 
 /// The vehicle writes what `flow` generates in 2 s, `damage` runs, the backend reads, and the
@@ -99,7 +113,7 @@ fn transfer_flow(plan: &Plan, flow: FlowId, damage: impl FnOnce(&mut Pipe)) -> R
 
 /// Applies `damage` to the first stream that carries the payload of `flow`.
 fn count_errors(flow: FlowId, damage: fn(&mut Stream)) -> f64 {
-    let plan = create_plan("");
+    let plan = create_plan_without_feeds();
     let recording = transfer_flow(&plan, flow, |pipe| {
         damage(
             &mut pipe
@@ -114,7 +128,7 @@ fn count_errors(flow: FlowId, damage: fn(&mut Stream)) -> f64 {
 
 #[test]
 fn intact_streams_have_no_error_and_are_saved() {
-    let plan = create_plan("");
+    let plan = create_plan_without_feeds();
     for flow in [MONITOR, UPLOAD, VIDEO] {
         let recording = transfer_flow(&plan, flow, |_| {});
         assert_eq!(
@@ -174,7 +188,7 @@ fn damaged_header_is_reported() {
 
 #[test]
 fn receipt_for_bytes_that_never_arrived_is_reported() {
-    let plan = create_plan("");
+    let plan = create_plan_without_feeds();
     let recording = transfer_flow(&plan, MONITOR, |pipe| {
         let (downlink, uplink) = &pipe.bidirectional[0];
         uplink.borrow_mut().bytes.truncate(16 + 1000);
@@ -188,4 +202,56 @@ fn receipt_for_bytes_that_never_arrived_is_reported() {
         measure_metric(&plan, &recording, Metric::SavedUnreadBytes),
         0.0
     );
+}
+
+/// A node reads an attachment whose frames are valid, after `damage` to the payload.
+fn count_feed_errors(damage: fn(&mut Vec<u8>), last_frame: Frame) -> f64 {
+    let plan = create_plan("");
+    let mut payload = vec![0; 1000];
+    fill_content(plan.get_flow(MONITOR).seed, 300, &mut payload);
+    damage(&mut payload);
+    let mut bytes = (u128::from(u32::MAX) << 64).to_be_bytes().to_vec();
+    let attach = Attach {
+        id: ResumableId {
+            session: SessionId([0; 16]),
+            number: 0,
+        },
+        kind: StreamKind::Distributed,
+        hedging: Hedging::Delayed,
+        sequence: 0,
+        send_offset: 300,
+        received_offset: 0,
+    };
+    Frame::Attach(attach).encode(&mut bytes);
+    Frame::Data(payload.len() as u64).encode(&mut bytes);
+    bytes.extend(payload);
+    last_frame.encode(&mut bytes);
+
+    let (mut pipe, mut events) = (Pipe::default(), Vec::new());
+    pipe.open_bidirectional().unwrap().0.borrow_mut().bytes = bytes.into();
+    let mut context = Context {
+        now: 2 * SECOND,
+        plan: &plan,
+        events: &mut events,
+        buffer: &mut vec![0; BUFFER_BYTES],
+    };
+    Session::accept().poll(&mut context, &mut pipe).unwrap();
+    let mut recording = Recording::new(&plan);
+    recording.add_events(events);
+    measure_metric(&plan, &recording, Metric::IntegrityErrorCount)
+}
+
+#[test]
+fn damage_to_a_feed_is_reported() {
+    assert_eq!(count_feed_errors(|_| {}, Frame::ReportRequest), 0.0);
+    assert_eq!(count_feed_errors(|_| {}, Frame::Fin), 1.0);
+    let damages: [fn(&mut Vec<u8>); 4] = [
+        |payload| payload[500] ^= 1,
+        |payload| _ = payload.remove(500),
+        |payload| payload.insert(500, payload[500]),
+        |payload| payload[500..516].rotate_left(8),
+    ];
+    for damage in damages {
+        assert_eq!(count_feed_errors(damage, Frame::ReportRequest), 1.0);
+    }
 }
