@@ -151,6 +151,7 @@ impl StatusSource for Agent {
             uploads: self.uploads.get_status(),
             spool: self.spool.as_deref().map(Spool::get_status),
             realtime: self.endpoint.realtime_status().into(),
+            credentials: self.endpoint.credential_status().into(),
             transport: self.endpoint.stats().into(),
         })
     }

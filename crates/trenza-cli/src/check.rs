@@ -10,6 +10,7 @@ use trenza::PeerIdentity;
 use trenza::proto::tls::{PeerRoles, PeerVerifier, build_client_tls};
 
 use crate::config::{AnyConfig, Name, Role, TlsFiles};
+use crate::status::describe_expiry;
 
 pub fn run(path: &Path) -> Result<()> {
     let describe = || path.display().to_string();
@@ -21,7 +22,16 @@ pub fn run(path: &Path) -> Result<()> {
             (config.tls, Role::Gateway)
         }
     };
-    check_credentials(&files, role).with_context(describe)?;
+    let identity = check_credentials(&files, role).with_context(describe)?;
+    let now = UnixTime::now();
+    if trenza::expires_soon(&identity, now) {
+        let remaining_s = identity.not_after.as_secs().saturating_sub(now.as_secs());
+        let (path, expiry) = (
+            files.certificate.display(),
+            describe_expiry(remaining_s.cast_signed()),
+        );
+        writeln!(stderr(), "warning: key tls.certificate: {path} {expiry}")?;
+    }
     for warning in list_warnings(&files) {
         writeln!(stderr(), "warning: {warning}")?;
     }
@@ -61,7 +71,7 @@ fn list_warnings(files: &TlsFiles) -> Vec<String> {
 }
 
 /// Verifies the process's own certificate as peers with the same `ca` will.
-fn check_credentials(files: &TlsFiles, role: Role) -> Result<()> {
+fn check_credentials(files: &TlsFiles, role: Role) -> Result<PeerIdentity> {
     let credentials = files.to_credential_files().load().context("key tls")?;
     let describe_lists = || {
         let path = files.revocation_list.as_deref().unwrap_or(Path::new(""));
@@ -102,7 +112,7 @@ fn check_credentials(files: &TlsFiles, role: Role) -> Result<()> {
     }
     let key_path = files.private_key.display();
     build_client_tls(&credentials).with_context(|| format!("key tls.private_key: {key_path}"))?;
-    Ok(())
+    Ok(identity)
 }
 
 /// A `server_name` with which peers would accept `identity`. Only a gateway's is ever compared.

@@ -124,6 +124,7 @@ impl StatusSource for Connector {
             vehicle_count: self.shared.authorizer.count_vehicles(),
             services: self.shared.services.get_status(),
             resumable: self.shared.acceptor.stats().into(),
+            credentials: self.endpoint.credential_status().into(),
             transport: self.endpoint.stats().into(),
         })
     }

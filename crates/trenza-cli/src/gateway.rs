@@ -194,6 +194,7 @@ impl StatusSource for Gateway {
             connectors: self.node.connector_services.get_connector_status(),
             uploads: self.node.uploads.get_status(),
             realtime: self.endpoint.realtime_status().into(),
+            credentials: self.endpoint.credential_status().into(),
             transport: self.endpoint.stats().into(),
         })
     }

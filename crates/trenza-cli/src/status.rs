@@ -3,6 +3,7 @@
 
 pub mod command;
 mod connector;
+mod credentials;
 pub mod http;
 mod metrics;
 mod text;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use trenza::{EndpointStats, LinkHealth, LinkStats};
 
 pub use self::connector::*;
+pub use self::credentials::{CredentialStatus, describe_expiry};
 use crate::config::{ClassName, Name, Protocol};
 
 /// A process that can report its status.
@@ -31,6 +33,14 @@ pub enum Status {
 }
 
 impl Status {
+    fn credentials(&self) -> &CredentialStatus {
+        match self {
+            Self::Agent(agent) => &agent.credentials,
+            Self::Gateway(gateway) => &gateway.credentials,
+            Self::Connector(connector) => &connector.credentials,
+        }
+    }
+
     /// Whether a gateway accepts connections, or every connection of an agent has a working link and
     /// its `realtime` data is within the bound.
     pub fn is_ready(&self) -> bool {
@@ -57,6 +67,8 @@ pub struct AgentStatus {
     pub spool: Option<SpoolStatus>,
     #[serde(default)]
     pub realtime: RealtimeStatus,
+    #[serde(default)]
+    pub credentials: CredentialStatus,
     pub transport: TransportStatus,
 }
 
@@ -83,6 +95,8 @@ pub struct GatewayStatus {
     #[serde(default)]
     pub connectors: Vec<RemoteConnectorStatus>,
     pub uploads: UploadStatus,
+    #[serde(default)]
+    pub credentials: CredentialStatus,
     pub transport: TransportStatus,
 }
 

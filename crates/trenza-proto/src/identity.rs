@@ -33,6 +33,13 @@ impl PeerIdentity {
         &self.name
     }
 
+    /// When the owner's own certificate becomes valid, or the epoch if it cannot be parsed.
+    pub fn find_not_before(&self) -> UnixTime {
+        let certificate = self.certificates.first().and_then(parse_without_extensions);
+        let seconds = certificate.map_or(0, |parsed| parsed.validity().not_before.timestamp());
+        UnixTime::since_unix_epoch(Duration::from_secs(seconds.try_into().unwrap_or(0)))
+    }
+
     /// A server name that the certificate's subject alternative names match, if there is one.
     /// Clients never match the common name.
     pub fn find_server_name(&self) -> Option<ServerName<'static>> {

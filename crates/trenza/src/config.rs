@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use trenza_proto::tls::PeerRoles;
+use trenza_proto::tls::{ALPN, PeerRoles};
 
 use crate::{ClassSet, CredentialSource, CustomLink, ServerLimits, TransportConfig};
 
@@ -57,6 +57,8 @@ pub struct ClientConfig {
     pub credentials: CredentialSource,
     /// The key usages that the certificates of both ends must have.
     pub roles: PeerRoles,
+    /// The ALPN protocol, of 1 to 255 bytes, which must be the same at both ends. By default `trenza/1`.
+    pub alpn_protocol: Vec<u8>,
     /// The links, whose indexes are the [`InterfaceId`](crate::InterfaceId)s. By default one, of
     /// [`LinkSource::Any`].
     pub links: Vec<LinkConfig>,
@@ -89,6 +91,7 @@ impl ClientConfig {
             server_name: server_name.into(),
             credentials: credentials.into(),
             roles: PeerRoles::default(),
+            alpn_protocol: ALPN.to_vec(),
             links: vec![LinkConfig::new("default", LinkSource::Any)],
             state_directory: None,
             transport: TransportConfig::default(),
@@ -107,6 +110,8 @@ pub struct ServerConfig {
     pub credentials: CredentialSource,
     /// The key usages that the certificates of both ends must have.
     pub roles: PeerRoles,
+    /// The ALPN protocol, of 1 to 255 bytes, which must be the same at both ends. By default `trenza/1`.
+    pub alpn_protocol: Vec<u8>,
     /// Names this node in connection IDs; each node of a cluster has its own.
     pub node_id: u16,
     /// Holds the secret with which a restarted server resets its old connections at once.
@@ -143,6 +148,7 @@ impl ServerConfig {
             listen,
             credentials: credentials.into(),
             roles: PeerRoles::default(),
+            alpn_protocol: ALPN.to_vec(),
             node_id: 0,
             state_directory: None,
             worker_count: core_count.min(MAX_WORKER_COUNT),

@@ -35,7 +35,9 @@ mod worker;
 
 pub use config::{ClientConfig, LinkConfig, LinkSource, ServerConfig};
 pub use connection::Connection;
-pub use credentials::{CLOSE_CODE_UNAUTHORIZED, CredentialFiles, CredentialSource};
+pub use credentials::{
+    CLOSE_CODE_UNAUTHORIZED, CredentialFiles, CredentialSource, CredentialStatus, expires_soon,
+};
 pub use endpoint::Endpoint;
 pub use error::EndpointError;
 pub use events::{ConnectionEvent, Events};
@@ -48,7 +50,7 @@ pub use stream::{
 pub use trenza_proto as proto;
 #[cfg(feature = "pki")]
 pub use trenza_proto::pki;
-pub use trenza_proto::tls::Credentials;
+pub use trenza_proto::tls::{Credentials, PeerRoles, PeerVerifier};
 pub use trenza_proto::{
     Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
     ErrorCode, GatewayId, InterfaceId, LinkHealth, LinkStats, PathEvent, PathId, PathStats,

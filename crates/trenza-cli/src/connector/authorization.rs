@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
@@ -72,9 +72,11 @@ impl Authorizer {
         }
         let identity = PeerIdentity::new(chain.clone());
         let name = Name::from_vehicle(&identity).context(Refusal::Unauthorized)?;
-        (state.verifier.verify_vehicle(&chain, UnixTime::now()))
-            .with_context(|| format!("vehicle {name}"))
-            .context(Refusal::Unauthorized)?;
+        (state
+            .verifier
+            .verify_vehicle(&chain, state.verifier.current_time()?))
+        .with_context(|| format!("vehicle {name}"))
+        .context(Refusal::Unauthorized)?;
         let account = state.accounts.entry(name).or_insert_with_key(|name| {
             Arc::new(Account {
                 vehicle: Vehicle::new(name.as_str()),
@@ -128,7 +130,9 @@ impl Authorizer {
                 Vec::from_iter(state.credentials.values().cloned()),
             )
         };
-        let now = UnixTime::now();
+        let Ok(now) = verifier.current_time() else {
+            return;
+        };
         for credential in credentials {
             let identity = &credential.identity;
             if (has_changed || now > identity.not_after)

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use trenza::resumable::Stats;
 
-use super::{ConnectionState, ServiceStatus, TransportStatus};
+use super::{ConnectionState, CredentialStatus, ServiceStatus, TransportStatus};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct ConnectorStatus {
@@ -16,6 +16,8 @@ pub struct ConnectorStatus {
     pub vehicle_count: usize,
     pub services: Vec<ServiceStatus>,
     pub resumable: ResumableStatus,
+    #[serde(default)]
+    pub credentials: CredentialStatus,
     pub transport: TransportStatus,
 }
 

@@ -11,8 +11,8 @@ use prometheus_client::registry::Registry;
 use strum::VariantArray;
 
 use super::{
-    AgentStatus, ConnectionState, ConnectorStatus, GatewayStatus, LinkState, ResumableStatus,
-    ServiceStatus, Status, Traffic, TransportStatus, UploadStatus, count_vehicles,
+    AgentStatus, ConnectionState, ConnectorStatus, CredentialStatus, GatewayStatus, LinkState,
+    ResumableStatus, ServiceStatus, Status, Traffic, TransportStatus, UploadStatus, count_vehicles,
 };
 
 type Labels = Vec<(&'static str, String)>;
@@ -37,6 +37,14 @@ const REALTIME: &[Definition<super::RealtimeStatus>] = &[
     ("realtime_age_seconds", Gauge, "Age of the oldest unacknowledged realtime byte", |r| r.age_ms / 1000.0),
     ("realtime_late", Gauge, "1 if that age is past the recovery bound", |r| r.late.into()),
     ("realtime_uses_backup", Gauge, "1 if a backup link carries that data", |r| r.uses_backup.into()),
+];
+
+#[rustfmt::skip]
+const CREDENTIALS: &[Definition<CredentialStatus>] = &[
+    ("certificate_remaining_seconds", Gauge, "Time until this process's certificate expires", |c| c.expires_in_s as f64),
+    ("certificate_expiring_peers", Gauge, "Connected peers whose certificates expire soon", |c| c.expiring_peer_count as f64),
+    ("certificate_refusals", Counter, "Handshakes in which a client's certificate was refused", |c| c.refusal_count as f64),
+    ("system_clock_ignored", Gauge, "1 if the system clock is implausible", |c| c.ignores_system_clock.into()),
 ];
 
 #[rustfmt::skip]
@@ -119,6 +127,7 @@ impl Collector for Status {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut writer = MetricWriter(encoder);
         writer.write_unlabelled(READY, self)?;
+        writer.write_unlabelled(CREDENTIALS, self.credentials())?;
         let (transport, uploads) = match self {
             Self::Agent(agent) => {
                 writer.write_agent(agent)?;

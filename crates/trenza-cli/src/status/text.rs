@@ -20,6 +20,7 @@ pub fn format_status(status: &Status) -> String {
         Status::Gateway(gateway) => format_gateway(gateway),
         Status::Connector(connector) => format_connector(connector),
     };
+    sections.push(status.credentials().format_text());
     sections.retain(|section| !section.is_empty());
     sections.join("\n\n")
 }

@@ -1,5 +1,6 @@
 //! Tests that run real `trenza` processes.
 
+mod certificate_time;
 mod connector;
 mod crash;
 mod demo;

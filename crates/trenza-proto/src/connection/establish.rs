@@ -244,6 +244,11 @@ impl Connection {
         Some(tls.session.peer_certificates().unwrap_or_default())
     }
 
+    /// The time that the peer has confirmed in its handshake, while the TLS session is kept.
+    pub(crate) fn find_confirmed_time(&self) -> Option<u64> {
+        self.tls.as_ref()?.session.find_confirmed_time()
+    }
+
     /// Puts path 0 on its link, which the handshake has validated and measured.
     fn attach_first_path(&mut self, shared: &mut Shared) {
         let (Some(handshake), Some((peer, _))) = (&self.handshake, self.registration.peer) else {

@@ -71,6 +71,10 @@ impl TlsSession {
         tls: Arc<ServerTls>,
         parameters: &TransportParameters,
     ) -> Result<Self, TransportError> {
+        let parameters = TransportParameters {
+            unix_time: tls.get_reliable_time(),
+            ..parameters.clone()
+        };
         let (clock, parameters) = (tls.config.time_provider.clone(), parameters.encode());
         let connection = ServerConnection::new(tls.config.clone(), Version::V1, parameters.clone());
         let mut session = Self::new(connection.map(Connection::from), clock)?;
@@ -159,6 +163,14 @@ impl TlsSession {
     /// The peer's chain, which is authenticated only once the handshake is complete.
     pub fn peer_certificates(&self) -> Option<&[CertificateDer<'static>]> {
         self.connection.peer_certificates()
+    }
+
+    /// The time that the peer has confirmed, in seconds since 1970. A time past the expiry of its own
+    /// certificate is no confirmation, and would make every later handshake fail.
+    pub fn find_confirmed_time(&self) -> Option<u64> {
+        let time = self.peer_parameters().ok()??.unix_time?;
+        (!self.is_handshaking() && time <= find_expiry(self.peer_certificates()?).as_secs())
+            .then_some(time)
     }
 
     /// The number of session tickets that a client has received.

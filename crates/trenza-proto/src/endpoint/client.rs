@@ -347,6 +347,7 @@ impl Endpoint {
     pub fn set_client_tls(&mut self, tls: Arc<rustls::ClientConfig>) {
         if let Role::Client(client) = &mut self.role {
             client.config.tls = tls;
+            client.dials.refusals = Default::default();
         }
     }
 

@@ -22,9 +22,9 @@ use ticket_store::TicketStore;
 use ticketer::Ticketer;
 #[cfg(feature = "pki")]
 pub(crate) use verifier::CONNECTOR_USAGE_ARCS;
-pub use verifier::{PeerRoles, PeerVerifier};
+pub use verifier::{PeerRoles, PeerVerifier, VerifierContext};
 
-/// The application protocol that both configurations name.
+/// The application protocol that both configurations name by default.
 pub const ALPN: &[u8] = b"trenza/1";
 
 /// One replaces the ticket that the handshake used, and one that of a handshake that lost a race.
@@ -75,16 +75,17 @@ fn build_client_with_clock(
     credentials: &Credentials,
     clock: Arc<dyn TimeProvider>,
 ) -> Result<ClientConfig, Error> {
-    build_client_with_roles(credentials, PeerRoles::default(), clock)
+    let mut verifier = PeerVerifier::new(credentials)?;
+    verifier.clock = clock;
+    build_client_with_verifier(credentials, verifier)
 }
 
-/// As [`build_client_tls`], for the client of `roles` and with the time from `clock`.
-pub fn build_client_with_roles(
+/// As [`build_client_tls`], with the trust, the roles and the clock of `verifier`.
+pub fn build_client_with_verifier(
     credentials: &Credentials,
-    roles: PeerRoles,
-    clock: Arc<dyn TimeProvider>,
+    verifier: PeerVerifier,
 ) -> Result<ClientConfig, Error> {
-    let verifier = PeerVerifier::new(credentials)?.with_roles(roles);
+    let clock = verifier.clock.clone();
     let store = Arc::new(TicketStore::new(Arc::new(verifier), clock.clone()));
     let mut config = ClientConfig::builder_with_details(build_provider(), clock)
         .with_protocol_versions(&[&TLS13])?
@@ -106,17 +107,18 @@ pub fn build_server_with_clock(
     ticket_secret: Option<[u8; 32]>,
     clock: Arc<dyn TimeProvider>,
 ) -> Result<ServerTls, Error> {
-    build_server_with_roles(credentials, PeerRoles::default(), ticket_secret, clock)
+    let mut verifier = PeerVerifier::new(credentials)?;
+    verifier.clock = clock;
+    build_server_with_verifier(credentials, ticket_secret, verifier)
 }
 
-/// As [`build_server_with_clock`], for the server of `roles`.
-pub fn build_server_with_roles(
+/// As [`build_server_tls`], with the trust, the roles and the clock of `verifier`.
+pub fn build_server_with_verifier(
     credentials: &Credentials,
-    roles: PeerRoles,
     ticket_secret: Option<[u8; 32]>,
-    clock: Arc<dyn TimeProvider>,
+    verifier: PeerVerifier,
 ) -> Result<ServerTls, Error> {
-    let verifier = PeerVerifier::new(credentials)?.with_roles(roles);
+    let clock = verifier.clock.clone();
     let mut config = ServerConfig::builder_with_details(build_provider(), clock.clone())
         .with_protocol_versions(&[&TLS13])?
         .with_client_cert_verifier(Arc::new(verifier.clone()))

@@ -41,13 +41,17 @@ impl ServerTls {
         self.verifier.roles == PeerRoles::VehicleToGateway
     }
 
+    /// The time to confirm to clients, in seconds since 1970.
+    pub(crate) fn get_reliable_time(&self) -> Option<u64> {
+        Some(self.verifier.get_reliable_time()?.as_secs())
+    }
+
     /// Applies the certificate checks of a full handshake to the `chain` of a resumed session.
     pub(crate) fn verify_resumed_chain(
         &self,
         chain: &[CertificateDer<'static>],
     ) -> Result<(), Error> {
-        let now = self.config.time_provider.current_time();
-        let now = now.ok_or(Error::FailedToGetCurrentTime)?;
+        let now = self.verifier.current_time()?;
         if !self.lock_verified(now).chains.contains(chain) {
             self.verifier.verify_client(chain, now)?;
             self.lock_verified(now).chains.insert(chain.to_vec());

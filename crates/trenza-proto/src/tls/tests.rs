@@ -322,11 +322,13 @@ fn only_a_gateway_and_a_connector_complete_a_connector_handshake() {
             .flat_map(|&client| all_roles.map(|server| (client, server)))
         {
             let mut cluster = Cluster::with_certificates((client, 1), (server, 1));
-            let clock = cluster.clock.clone();
-            cluster.client = build_client_with_roles(&cluster.vehicle, roles, clock.clone())
+            let verifier = PeerVerifier::new(&cluster.vehicle)
+                .unwrap()
+                .with_roles(roles);
+            cluster.client = build_client_with_verifier(&cluster.vehicle, verifier.clone())
                 .unwrap()
                 .into();
-            cluster.server = build_server_with_roles(&cluster.gateway, roles, None, clock)
+            cluster.server = build_server_with_verifier(&cluster.gateway, None, verifier)
                 .unwrap()
                 .into();
             assert_eq!(

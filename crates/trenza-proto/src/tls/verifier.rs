@@ -8,6 +8,7 @@ use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
 use rustls::{
     CertRevocationListError, CertificateError, DigitallySignedStruct, DistinguishedName, Error,
     OtherError, PeerIncompatible, RootCertStore, SignatureScheme,
@@ -41,6 +42,16 @@ pub enum PeerRoles {
     GatewayToConnector,
 }
 
+/// The clock of a [`PeerVerifier`]'s owner, and what else that owner knows or needs to know.
+pub trait VerifierContext: TimeProvider {
+    /// Whether the true time may be far later than the current one. The start of a certificate's
+    /// validity then counts as evidence of the time, because an authority has signed it.
+    fn is_time_a_lower_bound(&self) -> bool;
+
+    /// Reports that a handshake has failed because of the client's `certificate`.
+    fn record_refused_client(&self, certificate: &CertificateDer<'_>, error: &Error);
+}
+
 /// Applies the certificate checks of a full handshake: issuer, validity period, extended key
 /// usage and revocation. Use it on live connections after credentials change or time passes.
 #[derive(Clone, Debug)]
@@ -49,6 +60,8 @@ pub struct PeerVerifier {
     revocation_lists: Arc<[CertRevocationList<'static>]>,
     algorithms: WebPkiSupportedAlgorithms,
     pub(super) roles: PeerRoles,
+    pub(super) clock: Arc<dyn TimeProvider>,
+    context: Option<Arc<dyn VerifierContext>>,
 }
 
 impl PeerVerifier {
@@ -67,12 +80,38 @@ impl PeerVerifier {
                 .map_err(|error| CertRevocationListError::Other(OtherError(Arc::new(error))))?,
             algorithms: build_provider().signature_verification_algorithms,
             roles: PeerRoles::default(),
+            clock: Arc::new(DefaultTimeProvider),
+            context: None,
         })
     }
 
     /// Sets the roles that [`Self::verify_client`] and [`Self::verify_server`] require.
     pub fn with_roles(self, roles: PeerRoles) -> Self {
         Self { roles, ..self }
+    }
+
+    /// Replaces the system clock with that of `context`. A server then tells its clients the time.
+    pub fn with_context(self, context: Arc<dyn VerifierContext>) -> Self {
+        Self {
+            clock: context.clone(),
+            context: Some(context),
+            ..self
+        }
+    }
+
+    /// The time by which handshakes judge certificates now.
+    pub fn current_time(&self) -> Result<UnixTime, Error> {
+        self.clock
+            .current_time()
+            .ok_or(Error::FailedToGetCurrentTime)
+    }
+
+    /// The current time, if a context vouches for it.
+    pub(super) fn get_reliable_time(&self) -> Option<UnixTime> {
+        let context = self.context.as_ref()?;
+        context
+            .current_time()
+            .filter(|_| !context.is_time_a_lower_bound())
     }
 
     /// Checks that `chain` is valid for a vehicle at `now`.
@@ -142,7 +181,17 @@ impl PeerVerifier {
             revocation,
             Some(&|path| self.check_revocation_lists(path)),
         );
-        result.map(drop).map_err(convert_error)
+        match result {
+            Err(webpki::Error::CertNotValidYet { not_before, .. })
+                if self
+                    .context
+                    .as_ref()
+                    .is_some_and(|context| context.is_time_a_lower_bound()) =>
+            {
+                self.verify_chain(chain, usage, not_before)
+            }
+            result => result.map(drop).map_err(convert_error),
+        }
     }
 
     /// webpki consults only the first list of each issuer, so this searches all of them.
@@ -172,8 +221,11 @@ impl ClientCertVerifier for PeerVerifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.verify_client(&join_chain(end_entity, intermediates), now)?;
-        Ok(ClientCertVerified::assertion())
+        let result = self.verify_client(&join_chain(end_entity, intermediates), now);
+        if let (Err(error), Some(context)) = (&result, &self.context) {
+            context.record_refused_client(end_entity, error);
+        }
+        result.map(|()| ClientCertVerified::assertion())
     }
 
     fn verify_tls12_signature(

@@ -18,6 +18,7 @@ const MAX_DATAGRAM_FRAME_SIZE: u64 = 0x20;
 const INITIAL_MAX_PATH_ID: u64 = 0x3e;
 const FLEET_EXTENSION: u64 = 0x2a7e_5a00;
 const OVERLOAD_FRAME: u64 = 0x2a7e_5a06;
+const UNIX_TIME: u64 = 0x2a7e_5a20;
 const ADDRESS_DISCOVERY: u64 = 0x9f81_a176;
 const MIN_ACK_DELAY: u64 = 0xff04_de1b;
 
@@ -54,6 +55,8 @@ macro_rules! define_parameters {
             pub fleet_extension: bool,
             /// The sender also understands OVERLOAD frames.
             pub overload_frame: bool,
+            /// The server's time in seconds since 1970, for a client whose clock is wrong.
+            pub unix_time: Option<u64>,
         }
 
         impl Default for TransportParameters {
@@ -72,6 +75,7 @@ macro_rules! define_parameters {
                     address_discovery: None,
                     fleet_extension: false,
                     overload_frame: false,
+                    unix_time: None,
                 }
             }
         }
@@ -84,6 +88,7 @@ macro_rules! define_parameters {
                     (MIN_ACK_DELAY, self.min_ack_delay),
                     (INITIAL_MAX_PATH_ID, self.initial_max_path_id.map(u64::from)),
                     (ADDRESS_DISCOVERY, self.address_discovery),
+                    (UNIX_TIME, self.unix_time),
                 ]
                 .into_iter()
             }
@@ -100,6 +105,7 @@ macro_rules! define_parameters {
                         self.initial_max_path_id = Some(parse_integer(value, ANY)?.try_into().ok()?);
                     }
                     ADDRESS_DISCOVERY => self.address_discovery = Some(parse_integer(value, 0..=2)?),
+                    UNIX_TIME => self.unix_time = Some(parse_integer(value, ANY)?),
                     _ => {}
                 }
                 Some(())
@@ -125,8 +131,8 @@ define_parameters! {
 impl TransportParameters {
     /// The content of the TLS extension.
     pub fn encode(&self) -> Vec<u8> {
-        // 15 integers of at most 17 bytes, and 6 other parameters of at most 22.
-        let mut buffer = [0; 15 * 17 + 6 * 22];
+        // 16 integers of at most 17 bytes, and 6 other parameters of at most 22.
+        let mut buffer = [0; 16 * 17 + 6 * 22];
         let mut writer = Writer::new(&mut buffer);
         for (id, value) in self.list_integers() {
             if let Some(value) = value {

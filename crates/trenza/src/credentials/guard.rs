@@ -6,17 +6,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::time_provider::DefaultTimeProvider;
 use tokio::sync::watch;
 use trenza_proto::tls::{
-    PeerRoles, PeerVerifier, ServerTls, build_client_with_roles, build_server_with_roles,
+    PeerRoles, PeerVerifier, ServerTls, build_client_with_verifier, build_server_with_verifier,
 };
 use trenza_proto::{Endpoint, Instant};
 
+use super::CredentialMonitor;
 use super::key_log::open_key_log;
 use super::renewals::Renewals;
 use crate::worker::Worker;
-use crate::{CredentialFiles, CredentialSource, Credentials, EndpointError, PeerIdentity};
+use crate::{
+    CredentialFiles, CredentialSource, CredentialStatus, Credentials, EndpointError, PeerIdentity,
+};
 
 /// The application error code that closes the connections of a revoked or expired peer.
 pub const CLOSE_CODE_UNAUTHORIZED: u64 = 0x7472_0001;
@@ -30,7 +32,9 @@ pub(crate) struct TlsSettings {
     pub server_name: Option<ServerName<'static>>,
     pub ticket_secret: Option<[u8; 32]>,
     pub roles: PeerRoles,
+    pub alpn_protocol: Vec<u8>,
     pub key_log: bool,
+    pub monitor: Arc<CredentialMonitor>,
 }
 
 impl TlsSettings {
@@ -38,9 +42,9 @@ impl TlsSettings {
         &self,
         credentials: &Credentials,
     ) -> Result<Arc<rustls::ClientConfig>, EndpointError> {
-        let mut tls =
-            build_client_with_roles(credentials, self.roles, Arc::new(DefaultTimeProvider))
-                .map_err(EndpointError::Credentials)?;
+        let mut tls = build_client_with_verifier(credentials, self.build_verifier(credentials)?)
+            .map_err(EndpointError::Credentials)?;
+        tls.alpn_protocols = self.list_protocols()?;
         if self.key_log {
             tls.key_log = open_key_log()?;
         }
@@ -48,13 +52,35 @@ impl TlsSettings {
     }
 
     pub fn build_server(&self, credentials: &Credentials) -> Result<Arc<ServerTls>, EndpointError> {
-        let clock = Arc::new(DefaultTimeProvider);
-        let mut tls = build_server_with_roles(credentials, self.roles, self.ticket_secret, clock)
-            .map_err(EndpointError::Credentials)?;
+        let mut tls = build_server_with_verifier(
+            credentials,
+            self.ticket_secret,
+            self.build_verifier(credentials)?,
+        )
+        .map_err(EndpointError::Credentials)?;
+        let config = Arc::make_mut(&mut tls.config);
+        config.alpn_protocols = self.list_protocols()?;
         if self.key_log {
-            Arc::make_mut(&mut tls.config).key_log = open_key_log()?;
+            config.key_log = open_key_log()?;
         }
         Ok(Arc::new(tls))
+    }
+
+    fn build_verifier(&self, credentials: &Credentials) -> Result<PeerVerifier, EndpointError> {
+        let verifier = PeerVerifier::new(credentials).map_err(EndpointError::Credentials)?;
+        Ok(verifier
+            .with_roles(self.roles)
+            .with_context(self.monitor.clone()))
+    }
+
+    fn list_protocols(&self) -> Result<Vec<Vec<u8>>, EndpointError> {
+        // RFC 7301 section 3.1.
+        match self.alpn_protocol.len() {
+            1..=255 => Ok(vec![self.alpn_protocol.clone()]),
+            length => Err(EndpointError::Config(format!(
+                "alpn_protocol has {length} bytes; expected 1 to 255"
+            ))),
+        }
     }
 }
 
@@ -73,6 +99,8 @@ struct GuardState {
     verified: HashSet<Vec<CertificateDer<'static>>>,
     /// Those in use, which need not come from the files.
     credentials: Credentials,
+    /// The owner of `credentials`.
+    identity: PeerIdentity,
     renewals: Renewals,
 }
 
@@ -91,7 +119,7 @@ impl Guard {
         credentials: Credentials,
         workers: &[Arc<Worker>],
     ) -> Result<Arc<Self>, EndpointError> {
-        let verifier = PeerVerifier::new(&credentials).map_err(EndpointError::Credentials)?;
+        let verifier = settings.build_verifier(&credentials)?;
         for worker in workers {
             worker.lock().0.endpoint.take_presented_identities();
         }
@@ -102,11 +130,12 @@ impl Guard {
         let state = Mutex::new(GuardState {
             files,
             verified: HashSet::new(),
+            identity: PeerIdentity::new(credentials.certificates.clone()),
             credentials,
             renewals: Renewals::default(),
         });
         Ok(Arc::new(Self {
-            verifier: watch::Sender::new(verifier.with_roles(settings.roles)),
+            verifier: watch::Sender::new(verifier),
             settings,
             workers: workers.iter().map(Arc::downgrade).collect(),
             state,
@@ -153,6 +182,21 @@ impl Guard {
         self.verifier.subscribe()
     }
 
+    pub fn get_status(&self) -> CredentialStatus {
+        self.settings.monitor.get_status()
+    }
+
+    /// Gives the clock the time that a gateway has confirmed, and returns its reading.
+    fn update_clock(&self) -> UnixTime {
+        let (clock, mut confirmed_s) = (&self.settings.monitor.clock, None);
+        self.update_endpoints(|endpoint, _| confirmed_s = endpoint.take_confirmed_time());
+        match confirmed_s {
+            Some(seconds) => clock.confirm_time(Duration::from_secs(seconds)),
+            None => clock.save_confirmed_time(false),
+        }
+        clock.now()
+    }
+
     fn update_endpoints(&self, mut change: impl FnMut(&mut Endpoint, Instant)) {
         for worker in self.workers.iter().filter_map(Weak::upgrade) {
             worker.update(|state, now| change(&mut state.endpoint, now));
@@ -177,7 +221,7 @@ impl Guard {
         state: &mut GuardState,
         credentials: &Credentials,
     ) -> Result<(), EndpointError> {
-        let verifier = PeerVerifier::new(credentials).map_err(EndpointError::Credentials)?;
+        let verifier = self.settings.build_verifier(credentials)?;
         if self.settings.server_name.is_some() {
             let tls = self.settings.build_client(credentials)?;
             let is_renewed = credentials.certificates != state.credentials.certificates;
@@ -192,22 +236,31 @@ impl Guard {
             let tls = self.settings.build_server(credentials)?;
             self.update_endpoints(|endpoint, _| endpoint.set_server_tls(tls.clone()));
         }
-        self.verifier
-            .send_replace(verifier.with_roles(self.settings.roles));
+        self.verifier.send_replace(verifier);
         state.verified.clear();
         state.credentials = credentials.clone();
+        state.identity = PeerIdentity::new(credentials.certificates.clone());
+        self.settings.monitor.clock.set_identity(&state.identity);
         Ok(())
     }
 
     /// A peer is verified once for each set of credentials. That includes a new peer, whose
     /// handshake may have started under the previous set.
     fn close_unauthorized_peers(&self, state: &mut GuardState) {
-        let now = UnixTime::now();
+        let now = self.update_clock();
         let (mut peers, mut presented) = (Vec::new(), Vec::new());
         self.update_endpoints(|endpoint, _| {
             peers.extend(endpoint.list_peer_identities());
             presented.extend(endpoint.take_presented_identities());
         });
+        // A gateway's own endpoint already reports the certificate that it shows to connectors.
+        let is_shared = self.settings.server_name.is_some()
+            && self.settings.roles == PeerRoles::GatewayToConnector;
+        if !is_shared {
+            self.settings
+                .monitor
+                .update_status(&state.identity, peers.iter().map(|(peer, _)| peer.clone()));
+        }
         let has_renewal = state.renewals.update(&peers, presented);
         if self.settings.server_name.is_some() {
             self.follow_gateway_renewals(state, now, &peers, has_renewal);

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use trenza_proto::{self as proto, InterfaceConfig};
 
 use super::{Endpoint, Role, Shared};
-use crate::credentials::{Guard, TlsSettings};
+use crate::credentials::{CredentialMonitor, Guard, TlsSettings};
 use crate::network::{Monitor, Resolver, parse_gateways};
 use crate::secret::load_secret;
 use crate::worker::{Driver, Worker, create_inbox};
@@ -33,6 +33,8 @@ impl Endpoint {
             server_name: Some(server_name.clone()),
             ticket_secret: None,
             roles: config.roles,
+            alpn_protocol: config.alpn_protocol,
+            monitor: CredentialMonitor::new(&identity, config.state_directory.as_deref()),
             key_log: config.key_log,
         };
         let interfaces = config.links.iter().map(|link| InterfaceConfig {

@@ -15,8 +15,8 @@ use crate::credentials::Guard;
 use crate::network::{GatewayEntry, parse_gateways};
 use crate::worker::Worker;
 use crate::{
-    Class, Connection, ConnectionError, Credentials, EndpointError, EndpointStats, ErrorCode,
-    GatewayId, InterfaceStatus, LinkStats,
+    Class, Connection, ConnectionError, CredentialStatus, Credentials, EndpointError,
+    EndpointStats, ErrorCode, GatewayId, InterfaceStatus, LinkStats,
 };
 
 /// A client, whose connections share its links, or a server with a thread for each core.
@@ -187,6 +187,11 @@ impl Endpoint {
     /// nothing. It blocks for about 0.1 ms for each peer.
     pub fn set_credentials(&self, credentials: Credentials) -> Result<(), EndpointError> {
         self.0.guard.set_credentials(&credentials)
+    }
+
+    /// The expiry of this endpoint's certificate and of its peers', and the clients that it has refused.
+    pub fn credential_status(&self) -> CredentialStatus {
+        self.0.guard.get_status()
     }
 
     /// The verifier of the current credentials, for chains that peers pass on from their own peers.

@@ -10,11 +10,11 @@ use trenza_proto as proto;
 
 use super::{Endpoint, Role, Shared};
 use crate::config::MAX_WORKER_COUNT;
-use crate::credentials::{Guard, TlsSettings};
+use crate::credentials::{CredentialMonitor, Guard, TlsSettings};
 use crate::io::{Backend, UdpIo, register_reader};
 use crate::secret::load_secret;
 use crate::worker::{Command, Driver, Handler, Inbox, Server, Worker, create_inbox};
-use crate::{Connection, Credentials, EndpointError, ServerConfig};
+use crate::{Connection, Credentials, EndpointError, PeerIdentity, ServerConfig};
 
 /// What lives until the last of a server's threads has ended.
 struct Group {
@@ -76,6 +76,8 @@ fn start_server(
         server_name: None,
         ticket_secret,
         roles: config.roles,
+        alpn_protocol: config.alpn_protocol.clone(),
+        monitor: CredentialMonitor::new(&PeerIdentity::new(credentials.certificates.clone()), None),
         key_log: config.key_log,
     };
     let (epoch, proto_config) = (

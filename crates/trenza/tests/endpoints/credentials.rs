@@ -233,3 +233,30 @@ fn revocation_closes_a_standby_connection_that_the_server_has_not_accepted() {
         expect_unauthorized(&standby).await;
     });
 }
+
+#[test]
+fn both_ends_must_name_the_same_alpn_protocol() {
+    run_test(async {
+        let authority = Authority::generate().unwrap();
+        let mut config = build_server_config(&authority);
+        config.alpn_protocol = b"telemetry/2".to_vec();
+        let server = Endpoint::server(config).unwrap();
+        let start_client = |protocol: &[u8]| {
+            let mut config = build_client_config(&authority, "ambulance-001", &server);
+            config.alpn_protocol = protocol.to_vec();
+            Endpoint::client(config)
+        };
+        Pair::connect(&start_client(b"telemetry/2").unwrap(), &server).await;
+        let result = start_client(b"trenza/1")
+            .unwrap()
+            .connect(Class::Standard)
+            .await;
+        assert!(
+            result
+                .unwrap_err()
+                .to_string()
+                .contains("NoApplicationProtocol")
+        );
+        assert!(start_client(b"").is_err() && start_client(&[b'a'; 256]).is_err());
+    });
+}

@@ -24,6 +24,7 @@ impl StatusSource for FixedFleet {
             services: Vec::new(),
             connectors: Vec::new(),
             uploads: Default::default(),
+            credentials: Default::default(),
             transport: Default::default(),
         })
     }

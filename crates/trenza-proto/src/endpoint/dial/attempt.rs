@@ -35,6 +35,9 @@ impl Client {
     ) -> Result<ConnectionHandle, ConnectionError> {
         let Dial { class, purpose, .. } = self.dials.active[position];
         let shared = &mut core.shared;
+        self.dials
+            .refusals
+            .check_address(shared.now, route.remote)?;
         let handle = core.connections.create_handle(shared).ok_or(
             ErrorCode::INTERNAL_ERROR.with_reason("the endpoint has too many connections"),
         )?;
@@ -143,6 +146,12 @@ impl Client {
         };
         let (now, links) = (core.shared.now, &core.shared.links);
         self.directory.record_handshake(now, winner.route);
+        self.dials.refusals.record_success(winner.route.remote);
+        let time = core
+            .connections
+            .get(handle)
+            .and_then(Connection::find_confirmed_time);
+        self.dials.confirmed_time = time.or(self.dials.confirmed_time);
         if let Some(link) = links
             .find(gateway, winner.route)
             .filter(|_| dial.follows_primary())
@@ -221,6 +230,19 @@ impl Client {
         };
         self.request_advance();
         let dial = &mut self.dials.active[position];
+        let attempt = dial
+            .attempts
+            .iter()
+            .find(|attempt| attempt.handle == handle);
+        if let Some((attempt, error)) = attempt.zip(
+            core.connections
+                .get(handle)
+                .and_then(Connection::close_reason),
+        ) {
+            self.dials
+                .refusals
+                .record_failure(core.shared.now, attempt.route.remote, error);
+        }
         dial.attempts.retain(|attempt| attempt.handle != handle);
         if dial.attempts.is_empty() {
             dial.next_attempt_time = Instant::ZERO;

@@ -4,6 +4,7 @@
 //! others wait for it, and then use the link that won, a few at a time and in order of class.
 
 mod attempt;
+mod refusals;
 mod routes;
 mod window;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use self::refusals::Refusals;
 use self::window::DialWindow;
 use super::client::Client;
 use super::directory::{Directory, Gateways};
@@ -77,6 +79,9 @@ pub(super) struct Dials {
     active: Vec<Dial>,
     next_id: u64,
     window: DialWindow,
+    pub(super) refusals: Refusals,
+    /// From the latest handshake, in seconds since 1970, until the endpoint's owner takes it.
+    confirmed_time: Option<u64>,
 }
 
 impl Dials {
@@ -387,6 +392,15 @@ impl Endpoint {
         client
             .dials
             .add(class, deadline, Purpose::Application, targets)
+    }
+
+    /// Client: the time, in seconds since 1970, of the latest gateway that has completed a handshake
+    /// since the previous call.
+    pub fn take_confirmed_time(&mut self) -> Option<u64> {
+        match &mut self.role {
+            Role::Client(client) => client.dials.confirmed_time.take(),
+            Role::Server(_) => None,
+        }
     }
 
     /// Client: gives up a dial. Its result may already be waiting as an event.

@@ -73,6 +73,7 @@ proptest! {
             address_discovery: flag.then_some(values[2] % 3),
             fleet_extension: flag,
             overload_frame: !flag,
+            unix_time: flag.then_some(values[3]),
         };
         prop_assert_eq!(TransportParameters::decode(&parameters.encode(), Side::Server), Ok(parameters));
     }

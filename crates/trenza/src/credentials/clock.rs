@@ -1,0 +1,228 @@
+//! The time by which certificates are judged, on a host whose clock may be unset or wrong
+//! (journal/certificate-time.md).
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use rustls::pki_types::UnixTime;
+use rustls::time_provider::TimeProvider;
+
+use crate::PeerIdentity;
+
+/// A step of the system clock counts once it has lasted this long.
+const STEP_DELAY: Duration = Duration::from_secs(30);
+/// A smaller difference between two clocks is drift, rounding or delay.
+const TOLERANCE: Duration = Duration::from_secs(2);
+/// The system clock is taken for unset if it is this far behind a gateway's.
+const MAX_LAG: Duration = Duration::from_secs(600);
+/// A clock that is further past the own certificate's expiry is wrong, or else no gateway accepts
+/// that certificate anyway.
+const MAX_EXPIRED_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
+/// The confirmed time is saved whenever it has advanced by this much.
+const SAVE_INTERVAL: Duration = Duration::from_secs(3600);
+/// Holds the confirmed time in seconds since 1970, in decimal.
+const FILE_NAME: &str = "confirmed-time";
+
+#[derive(Debug)]
+pub(crate) struct Clock {
+    start: Instant,
+    state_directory: Option<PathBuf>,
+    estimator: Mutex<Estimator>,
+    /// What this process last wrote to the file.
+    saved_time: Mutex<Option<Duration>>,
+}
+
+/// The clock's logic. Each `*_epoch` is what one source implies for the Unix time at `Clock::start`.
+#[derive(Debug, Default)]
+struct Estimator {
+    /// From the system clock, without its latest step while that is recent.
+    system_epoch: Duration,
+    /// The uptime at which that step was first seen.
+    step_uptime: Option<Duration>,
+    /// From the latest gateway that has confirmed the time.
+    confirmed_epoch: Option<Duration>,
+    /// The validity period of the endpoint's own certificate.
+    not_before: Duration,
+    not_after: Duration,
+}
+
+#[derive(Debug, PartialEq)]
+enum Estimate {
+    System(Duration),
+    /// The system clock is implausible, and the true time is this or later.
+    LowerBound(Duration),
+}
+
+impl Clock {
+    /// A clock for the owner of `identity`, which keeps confirmations in `state_directory`.
+    pub fn new(identity: &PeerIdentity, state_directory: Option<&Path>) -> Self {
+        let clock = Self {
+            start: Instant::now(),
+            state_directory: state_directory.map(Path::to_owned),
+            estimator: Mutex::new(Estimator {
+                system_epoch: read_system_time(),
+                confirmed_epoch: state_directory.and_then(load_confirmed_time),
+                ..Estimator::default()
+            }),
+            saved_time: Mutex::default(),
+        };
+        clock.set_identity(identity);
+        clock
+    }
+
+    pub fn set_identity(&self, identity: &PeerIdentity) {
+        let mut estimator = self.estimator.lock();
+        estimator.not_before = Duration::from_secs(identity.find_not_before().as_secs());
+        estimator.not_after = Duration::from_secs(identity.not_after.as_secs());
+    }
+
+    pub fn now(&self) -> UnixTime {
+        let (Estimate::System(time) | Estimate::LowerBound(time)) = self.estimate_time();
+        UnixTime::since_unix_epoch(time)
+    }
+
+    /// Whether the system clock is ignored, so that [`Self::now`] may be far behind the true time.
+    pub fn is_lower_bound(&self) -> bool {
+        matches!(self.estimate_time(), Estimate::LowerBound(_))
+    }
+
+    /// Takes the `time` of an authenticated gateway, even if an earlier one's was later.
+    pub fn confirm_time(&self, time: Duration) {
+        self.estimator
+            .lock()
+            .confirm_time(self.start.elapsed(), time);
+        self.save_confirmed_time(true);
+    }
+
+    /// Writes the confirmed time if the file is out of date. It blocks.
+    pub fn save_confirmed_time(&self, is_new: bool) {
+        let (Some(directory), Some(epoch)) =
+            (&self.state_directory, self.estimator.lock().confirmed_epoch)
+        else {
+            return;
+        };
+        let (time, mut saved) = (epoch + self.start.elapsed(), self.saved_time.lock());
+        if saved.map_or(is_new, |saved| {
+            time + TOLERANCE < saved || time > saved + SAVE_INTERVAL
+        }) {
+            *saved = Some(time);
+            if let Err(error) = write_confirmed_time(directory, time) {
+                tracing::warn!(?directory, %error, "cannot write {FILE_NAME}");
+            }
+        }
+    }
+
+    fn estimate_time(&self) -> Estimate {
+        let mut estimator = self.estimator.lock();
+        estimator.estimate_time(self.start.elapsed(), read_system_time())
+    }
+}
+
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(self.now())
+    }
+}
+
+impl Estimator {
+    fn confirm_time(&mut self, uptime: Duration, time: Duration) {
+        self.confirmed_epoch = Some(time.saturating_sub(uptime));
+    }
+
+    fn estimate_time(&mut self, uptime: Duration, system_time: Duration) -> Estimate {
+        let confirmed = self.confirmed_epoch.map(|epoch| epoch + uptime);
+        let floor = self.not_before.max(confirmed.unwrap_or_default());
+        let is_plausible = |time: Duration| {
+            time >= self.not_before
+                && time + MAX_LAG >= floor
+                && (time <= self.not_after + MAX_EXPIRED_DURATION || confirmed.is_none())
+        };
+        let mut time = self.system_epoch + uptime;
+        if time.abs_diff(system_time) <= TOLERANCE
+            || !is_plausible(time)
+            || time > self.not_after
+            || uptime >= *self.step_uptime.get_or_insert(uptime) + STEP_DELAY
+        {
+            (self.system_epoch, self.step_uptime) = (system_time.saturating_sub(uptime), None);
+            time = system_time;
+        }
+        match is_plausible(time) {
+            true => Estimate::System(time.max(floor)),
+            false => Estimate::LowerBound(floor),
+        }
+    }
+}
+
+fn read_system_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// An unreadable file counts as absent, and the next confirmation replaces it.
+fn load_confirmed_time(directory: &Path) -> Option<Duration> {
+    let text = std::fs::read_to_string(directory.join(FILE_NAME)).ok()?;
+    Some(Duration::from_secs(text.trim().parse::<u32>().ok()?.into()))
+}
+
+fn write_confirmed_time(directory: &Path, time: Duration) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    writeln!(file, "{}", time.as_secs())?;
+    file.as_file().sync_all()?;
+    file.persist(directory.join(FILE_NAME))?;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Estimate::{LowerBound, System};
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// The certificate is valid from 10,000 s to 90,000 s.
+    fn create_estimator(system_time_s: u32) -> Estimator {
+        Estimator {
+            system_epoch: system_time_s * SECOND,
+            not_before: 10_000 * SECOND,
+            not_after: 90_000 * SECOND,
+            ..Estimator::default()
+        }
+    }
+
+    #[test]
+    fn a_step_counts_only_once_it_has_lasted() {
+        let mut estimator = create_estimator(20_000);
+        for (uptime_s, system_time_s, expected_s) in [
+            (1, 900_000, 20_001),
+            (4, 20_004, 20_004),
+            (40, 0, 20_040),
+            (41, 20_041, 20_041),
+            (50, 30_000, 20_050),
+            (80, 30_030, 30_030),
+        ] {
+            let estimate = estimator.estimate_time(uptime_s * SECOND, system_time_s * SECOND);
+            assert_eq!(estimate, System(expected_s * SECOND), "at {uptime_s} s");
+        }
+    }
+
+    #[test]
+    fn an_unset_clock_follows_the_certificate_and_the_latest_confirmation() {
+        let mut estimator = create_estimator(0);
+        assert_eq!(
+            estimator.estimate_time(SECOND, SECOND),
+            LowerBound(10_000 * SECOND)
+        );
+        for (confirmed_s, expected_s) in [(50_000, 50_004), (20_000, 20_004)] {
+            estimator.confirm_time(SECOND, confirmed_s * SECOND);
+            assert_eq!(
+                estimator.estimate_time(5 * SECOND, 5 * SECOND),
+                LowerBound(expected_s * SECOND)
+            );
+        }
+        assert_eq!(
+            estimator.estimate_time(6 * SECOND, 30_000 * SECOND),
+            System(30_000 * SECOND)
+        );
+    }
+}

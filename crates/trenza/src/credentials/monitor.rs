@@ -1,0 +1,164 @@
+//! Warns of certificates that expire soon or were refused, and keeps that for the status.
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::time_provider::TimeProvider;
+use tracing::{info, warn};
+use trenza_proto::tls::VerifierContext;
+
+use super::clock::Clock;
+use crate::PeerIdentity;
+
+/// A certificate expires soon within this time, or a third of its validity period if that is shorter.
+const WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+const WARNING_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+const MAX_REFUSED_PEER_COUNT: usize = 32;
+/// The longest common name (RFC 5280 appendix A.1).
+const MAX_NAME_LENGTH: usize = 64;
+
+/// The state of an endpoint's own certificate, and of those of its peers.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct CredentialStatus {
+    /// The time by which certificates were last judged.
+    pub time: UnixTime,
+    /// Whether the system clock is implausible, and `time` is only a lower bound.
+    pub ignores_system_clock: bool,
+    /// When the endpoint's own chain expires.
+    pub not_after: UnixTime,
+    /// Whether that is within 30 days, and within a third of the chain's validity period.
+    pub expires_soon: bool,
+    /// The connected peers of which the same is true, earliest expiry first.
+    pub expiring_peers: Vec<Arc<PeerIdentity>>,
+    /// Handshakes in which a server has refused the client's certificate.
+    pub refusal_count: u64,
+    /// The unauthenticated name and the reason of the latest 32 such clients, newest first.
+    pub refused_peers: VecDeque<(String, String)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct CredentialMonitor {
+    pub clock: Clock,
+    state: Mutex<State>,
+}
+
+#[derive(Debug)]
+struct State {
+    status: CredentialStatus,
+    /// When all warnings were last repeated.
+    warning_time: Instant,
+}
+
+impl CredentialMonitor {
+    /// A monitor for the owner of `identity`. A client keeps the confirmed time in `state_directory`.
+    pub fn new(identity: &PeerIdentity, state_directory: Option<&Path>) -> Arc<Self> {
+        let clock = Clock::new(identity, state_directory);
+        let status = CredentialStatus {
+            time: clock.now(),
+            ignores_system_clock: false,
+            not_after: identity.not_after,
+            expires_soon: false,
+            expiring_peers: Vec::new(),
+            refusal_count: 0,
+            refused_peers: VecDeque::new(),
+        };
+        let state = Mutex::new(State {
+            status,
+            warning_time: Instant::now(),
+        });
+        Arc::new(Self { clock, state })
+    }
+
+    pub fn get_status(&self) -> CredentialStatus {
+        self.state.lock().status.clone()
+    }
+
+    /// Judges the endpoint's own `identity` and its `peers`, and logs what has changed.
+    pub fn update_status(
+        &self,
+        identity: &PeerIdentity,
+        peers: impl Iterator<Item = Arc<PeerIdentity>>,
+    ) {
+        let (now, is_lower_bound) = (self.clock.now(), self.clock.is_lower_bound());
+        let mut expiring = Vec::from_iter(peers.filter(|peer| expires_soon(peer, now)));
+        expiring.sort_by(|left, right| get_sort_key(left).cmp(&get_sort_key(right)));
+        expiring.dedup_by(|left, right| get_sort_key(left) == get_sort_key(right));
+
+        let State {
+            status,
+            warning_time,
+        } = &mut *self.state.lock();
+        if warning_time.elapsed() >= WARNING_INTERVAL || status.not_after != identity.not_after {
+            (*warning_time, status.expires_soon) = (Instant::now(), false);
+            status.expiring_peers.clear();
+        }
+        let get_remaining_s =
+            |identity: &PeerIdentity| identity.not_after.as_secs().saturating_sub(now.as_secs());
+        let has_warned = std::mem::replace(&mut status.expires_soon, expires_soon(identity, now));
+        if status.expires_soon && !has_warned {
+            warn!(
+                remaining_s = get_remaining_s(identity),
+                "this process's certificate expires soon"
+            );
+        }
+        for peer in &expiring {
+            if status
+                .expiring_peers
+                .binary_search_by_key(&get_sort_key(peer), |known| get_sort_key(known))
+                .is_err()
+            {
+                warn!(peer = ?peer.name(), remaining_s = get_remaining_s(peer), "a peer's certificate expires soon");
+            }
+        }
+        match (status.ignores_system_clock, is_lower_bound) {
+            (false, true) => warn!(
+                unix_time = now.as_secs(),
+                "the system clock is implausible; certificates are judged by the last known time"
+            ),
+            (true, false) => info!("the system clock is plausible again"),
+            _ => {}
+        }
+        (status.time, status.ignores_system_clock) = (now, is_lower_bound);
+        (status.not_after, status.expiring_peers) = (identity.not_after, expiring);
+    }
+}
+
+impl TimeProvider for CredentialMonitor {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(self.clock.now())
+    }
+}
+
+impl VerifierContext for CredentialMonitor {
+    fn is_time_a_lower_bound(&self) -> bool {
+        self.clock.is_lower_bound()
+    }
+
+    fn record_refused_client(&self, certificate: &CertificateDer<'_>, error: &rustls::Error) {
+        let identity = PeerIdentity::new(vec![certificate.clone().into_owned()]);
+        let name = String::from_iter(identity.name().chars().take(MAX_NAME_LENGTH));
+        let status = &mut self.state.lock().status;
+        status.refusal_count += 1;
+        warn!(peer = ?name, %error, "refused a peer's certificate");
+        status.refused_peers.retain(|(other, _)| *other != name);
+        status.refused_peers.push_front((name, error.to_string()));
+        status.refused_peers.truncate(MAX_REFUSED_PEER_COUNT);
+    }
+}
+
+/// Whether `identity` expires within 30 days of `now`, and within a third of its validity period.
+pub fn expires_soon(identity: &PeerIdentity, now: UnixTime) -> bool {
+    let not_after = identity.not_after.as_secs();
+    let remaining_s = not_after.saturating_sub(now.as_secs());
+    remaining_s <= WARNING_PERIOD.as_secs()
+        && remaining_s <= not_after.saturating_sub(identity.find_not_before().as_secs()) / 3
+}
+
+fn get_sort_key(identity: &PeerIdentity) -> (u64, &str) {
+    (identity.not_after.as_secs(), identity.name())
+}
