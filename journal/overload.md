@@ -90,3 +90,21 @@ A slower growth of the handshake rate gave 9.0 s.
 - A queue too short to raise the RTT, such as a policer's, is not detected.
 - A full node keeps its connections. It can fill up to where a NAT rebinding causes stalls: 1 to 3 of 12 seeds, by build, of `node_added_beside_a_full_one` do.
 - If the RTT of most vehicles rises at once for another reason, the gateway reports an overload until their minimum RTT expires, after 10 to 20 s.
+
+## Links that begin in the queue
+
+With the monitor checked over the whole of `node_added_beside_a_full_one`, 8 of 40 seeds had a monitor stall past the bound. Both copies of a sample were dropped
+at the node's full queue, and a repair takes one RTT, which was then 1 s. My first guess was the new standby dials, but those go to the other node.
+
+Packet counts for each half second showed the cause. At 8 s the worker admitted 143 connections in 2 s, although no packet had met less than 120 ms of queue for 6 s.
+More than half of the vehicles had started while the queue stood, so their links' minimum RTT included it, and the delay that two thirds of the links have read as zero.
+
+A link's baseline is now its first RTT less the worker's queue at that time, for 10 s. Without that limit, an overestimate would show a queue for ever.
+
+| 40 seeds | Seeds with a monitor stall | Monitor age p99, mean | Status stalls, mean |
+| --- | --- | --- | --- |
+| Before | 8 | 774 ms | 1,489 |
+| After | 0 | 534 ms | 1,356 |
+
+The second row also has a change that mirrors less on the backup during an overload; I did not separate the two. The other three scenarios with a packet limit kept their
+ages, reconnect times and goodput. Status flows still stall here, because the only node cannot carry them.

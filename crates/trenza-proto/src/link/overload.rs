@@ -21,6 +21,9 @@ const ADMISSION_CREDIT: Duration = Duration::from_millis(200);
 /// A growing queue raises the RTT's variation too, so `jitter` follows it by only 1 ms a second.
 const JITTER_GROWTH_DIVISOR: u32 = 1000;
 const MIN_RATE_PERIOD: Duration = Duration::from_millis(20);
+/// For this long, a new link's baseline RTT is corrected by the worker's queue at its first sample. The
+/// correction is an estimate, and must not go on showing a queue that has drained.
+const BASELINE_CORRECTION_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct LinkSample {
     /// The latest RTT, less its minimum and its usual jitter.
@@ -41,6 +44,8 @@ pub(crate) struct LinkOverload {
     sample_time: Instant,
     sampled_bytes: u64,
     jitter: Duration,
+    /// Server: the minimum RTT at the first sample less the worker's queue, and when that estimate expires.
+    initial_baseline: Option<(Duration, Instant)>,
 }
 
 impl LinkOverload {
@@ -105,11 +110,15 @@ impl LinkOverload {
     }
 
     /// Once after each `round_start`: the link's contribution to the worker's measurement.
+    ///
+    /// The minimum RTT of a link that began in the worker's queue of `worker_delay` includes that queue.
+    /// Without a correction, a storm of new vehicles would hide the queue that it has built.
     pub(crate) fn take_sample(
         &mut self,
         now: Instant,
         round_start: Instant,
         total_bytes: u64,
+        worker_delay: Duration,
         rtt: &RttEstimator,
     ) -> Option<LinkSample> {
         (self.sample_time < round_start).then(|| {
@@ -118,8 +127,16 @@ impl LinkOverload {
             self.jitter = rtt
                 .variation()
                 .min(self.jitter + duration / JITTER_GROWTH_DIVISOR);
+            let (initial_baseline, expiry) = *self.initial_baseline.get_or_insert((
+                rtt.min().saturating_sub(worker_delay),
+                now + BASELINE_CORRECTION_LIFETIME,
+            ));
+            let baseline = match now < expiry {
+                true => rtt.min().min(initial_baseline),
+                false => rtt.min(),
+            };
             LinkSample {
-                queue_delay: rtt.latest().saturating_sub(rtt.min() + 2 * self.jitter),
+                queue_delay: rtt.latest().saturating_sub(baseline + 2 * self.jitter),
                 byte_rate: (bytes as f64 / duration.max(MIN_RATE_PERIOD).as_secs_f64()) as u64,
             }
         })

@@ -58,6 +58,8 @@ pub(super) struct Meter {
     start_time: Instant,
     start_datagram_count: u64,
     samples: Vec<LinkSample>,
+    /// The result of the previous round.
+    queue_delay: Duration,
     /// How many of the latest quiet links were all delayed.
     delayed_run: i32,
     /// The average share of quiet links that are delayed while there is no queue.
@@ -73,9 +75,13 @@ impl Meter {
     /// Counts the first RTT sample that `link` has in the round. Returns its delay if a queue has formed.
     pub(super) fn record_sample(&mut self, now: Instant, link: &mut Link) -> Option<Duration> {
         let total_bytes = link.sent_bytes + link.received_bytes;
-        let sample = link
-            .overload
-            .take_sample(now, self.start_time, total_bytes, &link.rtt)?;
+        let sample = link.overload.take_sample(
+            now,
+            self.start_time,
+            total_bytes,
+            self.queue_delay,
+            &link.rtt,
+        )?;
         let (queue_delay, is_quiet) = (sample.queue_delay, sample.byte_rate < MAX_QUIET_RATE);
         self.samples.push(sample);
         if is_quiet {
@@ -149,6 +155,7 @@ impl Meter {
         self.usual_share += (share - self.usual_share) * weight;
         self.usual_input_rate += (input_rate - self.usual_input_rate) * weight;
         (self.start_time, self.start_datagram_count) = (now, datagram_count);
+        self.queue_delay = measurement.queue_delay;
         Some(measurement)
     }
 }

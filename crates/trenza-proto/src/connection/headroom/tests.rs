@@ -1,5 +1,6 @@
 use super::meter::MIN_ROUND_DURATION;
 use super::*;
+use crate::congestion::RttEstimator;
 use crate::link::ProbeRole;
 use crate::{CongestionAlgorithm, InterfaceId, Route};
 
@@ -165,4 +166,18 @@ fn frequent_short_pauses_do_not_limit_uploads() {
         worker.run_rounds(3, |_| false);
     }
     assert_eq!(worker.headroom.bulk_rate, MAX_BULK_RATE);
+}
+
+#[test]
+fn links_that_begin_in_the_queue_do_not_hide_it() {
+    let mut worker = Worker::start(false);
+    worker.has_storm = true;
+    worker.run_rounds(4, |_| true);
+    for link in &mut worker.links[CLIENT_COUNT / 10..] {
+        (link.rtt, link.overload) = (RttEstimator::new(BASE_RTT), Default::default());
+    }
+    worker.run_rounds(ROUNDS_PER_SECOND, |_| true);
+    assert!(worker.headroom.report.queue_delay > DELAY / 2);
+    worker.run_rounds(ROUNDS_PER_SECOND, |_| false);
+    assert_eq!(worker.headroom.report.queue_delay, Duration::ZERO);
 }
