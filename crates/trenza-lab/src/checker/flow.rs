@@ -9,7 +9,7 @@ use super::connection::{Connection, measure_delay};
 use super::history::History;
 use super::ideal::IdealSender;
 use super::tally::Selection;
-use crate::plan::{MIN_UPLINK_RATE, PART_BYTES, Route};
+use crate::plan::{MIN_UPLINK_RATE, PART_BYTES, Protocol, Route};
 use crate::recording::EventKind;
 use crate::scenario::{FlowClass, Metric};
 use crate::time::{
@@ -198,8 +198,12 @@ impl FlowChecker<'_, '_, '_> {
         }
         // A flow that ended in the vehicle's crash has no sender or no receiver at the end.
         let has_both_ends = self.vehicle_crash.is_none();
+        let has_receipts = history.flow.route.protocol() != Some(Protocol::Udp);
         saved.extend(stored.iter().flat_map(|_| history.read.iter().cloned()));
-        for mut selection in self.select(Metric::SavedPercent).filter(|_| has_both_ends) {
+        for mut selection in self
+            .select(Metric::SavedPercent)
+            .filter(|_| has_both_ends && has_receipts)
+        {
             let window = selection.window.clone();
             for (_, range) in history
                 .first_reads
