@@ -47,3 +47,15 @@ Worst age toward the service over 12 runs (`docs/connector.md` has the method):
 | Rolling restart | A reset for each node | 35 to 56 ms | 26 to 33 ms |
 
 Video is not hedged, and stopped for 2.5 to 3.1 s at a crash or pause. SRT's default timeout of 5 s covers that.
+
+## Cost
+
+The connector took 0.34 cores for the monitors of 120 vehicles, 0.8 for 600 and 1.1 for 960, on different machines. A gateway saves
+as much kernel time, by sharing packets among vehicles instead of writing to a socket for each, as its second QUIC connection costs. Both profiles
+are flat: the largest function of ours has 4 to 6%.
+
+| Change, at 600 vehicles on three machines | Connector's cores | Kept |
+| --- | --- | --- |
+| None | 0.81, 0.79, 1.07 | |
+| A waker for each attachment, so that an idle standby attachment is not read under another worker's lock | 0.84, 0.80, 0.98 | No. Lock contention was a wrong guess |
+| That, and two workers instead of four | 0.68, 0.75, 0.93 | Not as the default: by extrapolation, 2,400 vehicles would saturate two |
