@@ -2,30 +2,33 @@
 
 mod dialer;
 mod forward;
+mod report;
 mod upload;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use tokio::net::UnixStream;
 use tracing::info;
 use trenza::{Class, ClientConfig, Endpoint, InterfaceStatus, LinkSource, LinkStats};
 
 use self::dialer::Dialer;
 use self::forward::Forward;
+use self::report::Reporter;
 use self::upload::UploadRelay;
 use crate::check::warn_about_credentials;
 use crate::config::{AgentConfig, ClassName, Config, LinkConfig, Role};
 use crate::control::{ControlHandler, ControlListener};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
+use crate::protocol::AGENT_STOP_REASON;
 use crate::status::{
     AgentLinkStatus, AgentStatus, LinkState, LinkStatus, Status, StatusSource, http,
 };
 use crate::upload::{Manifest, Spool};
 
-/// How long a stopping agent waits for connectors to confirm its resets: three satellite round trips.
+/// How long a stopping agent waits for its resets and last report to be confirmed: three satellite round trips.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Agent {
@@ -34,6 +37,7 @@ pub struct Agent {
     forwards: Vec<Arc<Forward>>,
     uploads: UploadRelay,
     spool: Option<Arc<Spool>>,
+    reporter: Reporter,
 }
 
 /// Runs the agent until SIGTERM or SIGINT.
@@ -59,8 +63,9 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     signals.wait_for_termination(reload).await;
     info!("agent stopping");
     let stop_forwards = join_all(agent.forwards.iter().map(|forward| forward.stop()));
-    let _ = tokio::time::timeout(STOP_TIMEOUT, stop_forwards).await;
-    endpoint.shutdown(0, "the agent is stopping").await;
+    let _ = tokio::time::timeout(STOP_TIMEOUT, join(stop_forwards, agent.send_last_report())).await;
+    endpoint.shutdown(0, AGENT_STOP_REASON).await;
+    agent.save_usage().await;
     Ok(())
 }
 
@@ -99,15 +104,27 @@ impl Agent {
             .transpose()?;
 
         let agent = Arc::new(Agent {
+            reporter: Reporter::open(&config),
             config,
             endpoint,
             forwards,
             uploads,
             spool,
         });
+        agent.spawn_reporter();
         http::spawn_server(http_listener, agent.clone());
         tokio::spawn(control.serve(agent.clone()));
         Ok(agent)
+    }
+
+    fn describe_links(&self, link_stats: &[LinkStats]) -> Vec<AgentLinkStatus> {
+        let interfaces = self.endpoint.interfaces().into_iter();
+        let links = interfaces.zip(&self.config.links).enumerate();
+        Vec::from_iter(links.map(|(index, (interface, config))| {
+            let stats = link_stats.iter();
+            let stats = stats.filter(|stats| usize::from(stats.route.interface.0) == index);
+            describe_link(config, interface, stats)
+        }))
     }
 }
 
@@ -134,18 +151,10 @@ fn build_link_config(link: &LinkConfig) -> trenza::LinkConfig {
 
 impl StatusSource for Agent {
     fn get_status(&self) -> Status {
-        let link_stats = self.endpoint.link_stats();
-        let interfaces = self.endpoint.interfaces().into_iter();
-        let links = interfaces.zip(&self.config.links).enumerate();
         Status::Agent(AgentStatus {
             metrics_listen: self.config.metrics_listen,
-            links: links
-                .map(|(index, (interface, config))| {
-                    let stats = link_stats.iter();
-                    let stats = stats.filter(|stats| usize::from(stats.route.interface.0) == index);
-                    describe_link(config, interface, stats)
-                })
-                .collect(),
+            links: self.describe_links(&self.endpoint.link_stats()),
+            usage: self.reporter.get_usage(),
             forwards: self.forwards.iter().map(|f| f.get_status()).collect(),
             upload_connection: self.uploads.get_dialer().map(Dialer::get_status),
             uploads: self.uploads.get_status(),

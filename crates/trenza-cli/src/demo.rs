@@ -72,6 +72,7 @@ impl Demo {
             seed,
         })?;
         testbed.add_connectors(1)?;
+        testbed.configure_peers()?;
         testbed.start()?;
         let vehicles = (0..testbed.agents.len()).map(|index| Vehicle::start(&testbed, index));
         let vehicles: Vec<_> = vehicles.collect::<Result<_>>()?;

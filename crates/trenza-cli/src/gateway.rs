@@ -14,10 +14,10 @@ use anyhow::{Result, bail};
 use tokio::net::UnixStream;
 use tokio_util::task::TaskTracker;
 use tracing::info;
-use trenza::{Endpoint, ServerConfig};
+use trenza::{Endpoint, PeerRoles, ServerConfig};
 
 use self::connectors::{ConnectorServices, DialSettings};
-use self::fleet::Fleet;
+use self::fleet::{Cluster, Fleet};
 use crate::check::warn_about_credentials;
 use crate::config::{Config, GatewayConfig, GatewayServiceConfig, Role};
 use crate::control::{ControlHandler, ControlListener};
@@ -33,7 +33,8 @@ const BACKGROUND_THREAD_COUNT: usize = 4;
 struct Node {
     services: Arc<Services>,
     connector_services: ConnectorServices,
-    fleet: Fleet,
+    fleet: Arc<Fleet>,
+    cluster: Arc<Cluster>,
     uploads: UploadReceiver,
     /// Holds a token for each open connection.
     connections: TaskTracker,
@@ -66,6 +67,7 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     let control = ControlListener::bind(&config.state_directory)?;
     let http_listener = http::bind_listener(&mut config.metrics_listen)?;
     let server_config = build_server_config(&config, key_log)?;
+    let fleet = Arc::new(Fleet::open(config.node_id, &config.state_directory));
     let node = Arc::new(Node {
         services: Arc::default(),
         connector_services: ConnectorServices::new(DialSettings {
@@ -73,7 +75,8 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
             transport: server_config.transport.clone(),
             key_log,
         }),
-        fleet: Fleet::default(),
+        cluster: Cluster::new(&config, &fleet),
+        fleet: Arc::clone(&fleet),
         uploads: UploadReceiver::open(config.upload_store.as_ref(), &config.state_directory)?,
         connections: TaskTracker::new(),
     });
@@ -82,6 +85,7 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     let endpoint = Endpoint::server_with_handler(server_config, {
         move |connection| connection::serve(Arc::clone(&handler_node), connection)
     })?;
+    node.cluster.start(&endpoint);
     warn_about_credentials(&config.tls, Role::Gateway);
     let gateway = Arc::new(Gateway {
         listen: endpoint.local_address().unwrap_or(config.listen),
@@ -91,6 +95,7 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
         is_draining: AtomicBool::new(false),
     });
     tokio::spawn(Arc::clone(&gateway).sample_fleet());
+    tokio::spawn(Arc::clone(&fleet).save_periodically());
     http::spawn_server(http_listener, gateway.clone());
     tokio::spawn(control.serve(Arc::clone(&gateway)));
     info!(listen = %gateway.listen, node_id = gateway.config.node_id, "gateway started");
@@ -113,6 +118,7 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     info!(connection_count, "gateway stopping");
     let endpoint = &gateway.endpoint;
     endpoint.shutdown(0, "the gateway is stopping").await;
+    fleet.save_table().await;
     Ok(())
 }
 
@@ -120,6 +126,7 @@ fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerCo
     let defaults = ServerConfig::new(config.listen, config.tls.to_credential_files());
     Ok(ServerConfig {
         node_id: config.node_id,
+        roles: PeerRoles::Cluster,
         state_directory: Some(config.state_directory.clone()),
         worker_count: (config.workers).map_or(defaults.worker_count, |count| count.get().into()),
         limits: config.limits,
@@ -161,11 +168,12 @@ impl Gateway {
         }
     }
 
-    /// Applies the credentials and `[[services]]` again; other keys need a restart.
+    /// Applies the credentials, `peers` and `[[services]]` again; other keys need a restart.
     fn reload(&self, path: &Path) -> Result<()> {
         self.endpoint.reload_credentials()?;
         let config = GatewayConfig::load(path)?;
         self.node.replace_services(&config.services);
+        self.node.cluster.set_peers(&config);
         Ok(())
     }
 
@@ -183,12 +191,15 @@ impl Gateway {
 
 impl StatusSource for Gateway {
     fn get_status(&self) -> Status {
+        let nodes = self.node.cluster.list_nodes(self.listen);
         Status::Gateway(GatewayStatus {
             node_id: self.config.node_id,
             listen: self.listen,
             metrics_listen: self.config.metrics_listen,
             draining: self.is_draining.load(Relaxed),
-            vehicles: self.node.fleet.get_vehicles(),
+            vehicles: self.node.fleet.list_vehicles(&nodes),
+            nodes,
+            time_ms: fleet::read_clock_ms(),
             stall_count: self.node.fleet.get_stall_count(),
             services: self.node.get_service_status(),
             connectors: self.node.connector_services.get_connector_status(),

@@ -17,6 +17,7 @@ mod gateway;
 mod protocol;
 mod relay;
 mod service;
+mod state_file;
 mod status;
 pub mod testbed;
 mod upload;

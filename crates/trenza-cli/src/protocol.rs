@@ -19,6 +19,9 @@ pub const MAX_MESSAGE_LENGTH: u32 = 4096;
 /// The QUIC application error code of a stream whose oldest UDP datagram has expired.
 pub const EXPIRY_CODE: u64 = 5;
 
+/// The reason with which an agent that shuts down closes its connections.
+pub const AGENT_STOP_REASON: &str = "the agent is stopping";
+
 /// How long a new stream waits for the peer to allow it.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -40,6 +43,8 @@ pub enum Request {
     },
     /// The stream carries one file.
     Upload(Manifest),
+    /// The next message is a [`VehicleReport`](crate::status::VehicleReport).
+    Report,
     /// The agent has finished with the connection. The gateway closes it once it has also passed
     /// on everything that it received, which an earlier close by the agent would discard.
     Retire,

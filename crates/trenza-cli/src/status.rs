@@ -4,11 +4,12 @@
 pub mod command;
 mod connector;
 mod credentials;
+mod fleet;
 pub mod http;
 mod metrics;
+mod report;
 mod text;
 
-use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ use trenza::{EndpointStats, LinkHealth, LinkStats};
 
 pub use self::connector::*;
 pub use self::credentials::{CredentialStatus, describe_expiry};
+pub use self::fleet::*;
+pub use self::report::*;
 use crate::config::{ClassName, Name, Protocol};
 
 /// A process that can report its status.
@@ -61,6 +64,8 @@ impl Status {
 pub struct AgentStatus {
     pub metrics_listen: Option<SocketAddr>,
     pub links: Vec<AgentLinkStatus>,
+    #[serde(default)]
+    pub usage: MonthlyUsage,
     pub forwards: Vec<ForwardStatus>,
     pub upload_connection: Option<ConnectionStatus>,
     pub uploads: UploadStatus,
@@ -85,9 +90,15 @@ pub struct GatewayStatus {
     pub listen: SocketAddr,
     pub metrics_listen: Option<SocketAddr>,
     pub draining: bool,
-    /// Worst first.
+    /// The Unix time of this status.
+    #[serde(default)]
+    pub time_ms: i64,
+    /// This node and the others that it knows of.
+    #[serde(default)]
+    pub nodes: Vec<NodeStatus>,
+    /// The vehicles of all `nodes`, worst first.
     pub vehicles: Arc<[VehicleStatus]>,
-    /// Stalls of all vehicles since the node started.
+    /// Times that a vehicle of this node fell silent since the node started.
     pub stall_count: u64,
     #[serde(default)]
     pub realtime: RealtimeStatus,
@@ -129,6 +140,14 @@ pub struct AgentLinkStatus {
     pub error: Option<String>,
     #[serde(flatten)]
     pub link: LinkStatus,
+}
+
+impl AgentLinkStatus {
+    /// Why the link is down or unusable.
+    pub fn get_error(&self) -> Option<&str> {
+        let size_error = "drops UDP payloads of 1,200 bytes; raise its MTU";
+        (self.error.as_deref()).or(self.link.undersized.then_some(size_error))
+    }
 }
 
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
@@ -306,73 +325,4 @@ impl From<EndpointStats> for TransportStatus {
             received_bytes: stats.received_bytes,
         }
     }
-}
-
-#[derive(Clone, Debug, Deserialize, Serialize)]
-pub struct VehicleStatus {
-    pub name: String,
-    pub state: VehicleState,
-    pub state_duration_s: u64,
-    pub connection_count: usize,
-    pub stall_count: u64,
-    pub receive_bits_per_s: u64,
-    pub send_bits_per_s: u64,
-    pub links: Vec<VehicleLinkStatus>,
-}
-
-#[derive(Clone, Debug, Deserialize, Serialize)]
-pub struct VehicleLinkStatus {
-    #[serde(flatten)]
-    pub link: LinkStatus,
-    pub receive_bits_per_s: u64,
-    pub send_bits_per_s: u64,
-}
-
-/// Worst first. An offline vehicle is last because it is usually on another node, or parked.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Deserialize,
-    Eq,
-    Ord,
-    PartialEq,
-    PartialOrd,
-    Serialize,
-    strum::Display,
-    strum::VariantArray,
-)]
-#[serde(rename_all = "lowercase")]
-#[strum(serialize_all = "lowercase")]
-pub enum VehicleState {
-    /// No link works.
-    Stalled,
-    /// Some link does not work.
-    Degraded,
-    Healthy,
-    Offline,
-}
-
-/// Orders by state, then by longest current stall, fewest healthy links and most stalls. RTT and
-/// loss are left out, because they would reorder the rows at every sample.
-pub fn sort_worst_first(vehicles: &mut [VehicleStatus]) {
-    vehicles.sort_by_cached_key(|vehicle| {
-        let links = vehicle.links.iter().map(|status| &status.link);
-        let healthy = links.filter(|link| link.state == LinkState::Healthy && !link.backup);
-        let stall_count = Reverse(vehicle.stall_count);
-        let is_stalled = vehicle.state == VehicleState::Stalled;
-        (
-            vehicle.state,
-            Reverse(is_stalled.then_some(vehicle.state_duration_s)),
-            healthy.count(),
-            stall_count,
-            vehicle.name.clone(),
-        )
-    });
-}
-
-/// The number of `vehicles` in each state, worst first.
-fn count_vehicles(vehicles: &[VehicleStatus]) -> impl Iterator<Item = (VehicleState, usize)> {
-    let states = <VehicleState as strum::VariantArray>::VARIANTS.iter();
-    states.map(|&state| (state, vehicles.iter().filter(|v| v.state == state).count()))
 }

@@ -104,6 +104,15 @@ impl Testbed {
         nodes.try_for_each(Node::start)
     }
 
+    /// Sets each gateway's `peers`. Gateways cannot use the addresses that the agents list, because
+    /// the relay accepts only the vehicles' links.
+    pub fn configure_peers(&mut self) -> Result<()> {
+        let routes = self.network.relay.routes().iter();
+        let table =
+            toml! { peers = (Vec::from_iter(routes.map(|route| route.target.to_string()))) };
+        (self.gateways.iter_mut()).try_for_each(|gateway| gateway.merge_config(table.clone()))
+    }
+
     /// The directory with the configurations, logs, `pki` and the `uploads` store.
     pub fn directory(&self) -> &Path {
         self.directory.path()

@@ -43,18 +43,28 @@ impl PeerIdentity {
     /// A server name that the certificate's subject alternative names match, if there is one.
     /// Clients never match the common name.
     pub fn find_server_name(&self) -> Option<ServerName<'static>> {
-        let certificate = parse_certificate(self.certificates.first()?)?;
-        let extension = certificate.subject_alternative_name().ok()??;
-        let mut names = extension.value.general_names.iter();
-        names.find_map(|name| match *name {
+        list_server_names(&self.certificates).into_iter().next()
+    }
+}
+
+/// For each subject alternative name of the first certificate in `chain`, a server name that matches it.
+pub(crate) fn list_server_names(chain: &[CertificateDer<'_>]) -> Vec<ServerName<'static>> {
+    let certificate = chain.first().and_then(parse_certificate);
+    let extension =
+        (certificate.as_ref()).and_then(|parsed| parsed.subject_alternative_name().ok()?);
+    let names = extension
+        .iter()
+        .flat_map(|extension| &extension.value.general_names);
+    Vec::from_iter(names.filter_map(|name| {
+        match *name {
             GeneralName::DNSName(name) => name.replacen("*.", "wildcard.", 1).try_into().ok(),
             GeneralName::IPAddress(bytes) => (<[u8; 4]>::try_from(bytes).map(IpAddr::from))
                 .or(<[u8; 16]>::try_from(bytes).map(IpAddr::from))
                 .map(ServerName::from)
                 .ok(),
             _ => None,
-        })
-    }
+        }
+    }))
 }
 
 pub(crate) fn parse_certificate<'a>(

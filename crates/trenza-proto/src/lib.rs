@@ -47,7 +47,8 @@ pub use connection::ConnectionRef;
 pub use connection_id::{FilterInstruction, Steering};
 pub use datagram::SendDatagramError;
 pub use endpoint::{
-    ClientConfig, Endpoint, Handover, InterfaceConfig, NodeUsage, ServerConfig, ServerLimits,
+    ClientConfig, Endpoint, Handover, InterfaceConfig, InterfaceTraffic, NodeUsage, ServerConfig,
+    ServerLimits,
 };
 pub use error::{ConnectionError, ErrorCode, TransportError};
 pub use event::{ConnectionEvent, Event, PathEvent};

@@ -53,7 +53,7 @@ pub use trenza_proto::pki;
 pub use trenza_proto::tls::{Credentials, PeerRoles, PeerVerifier};
 pub use trenza_proto::{
     Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
-    ErrorCode, GatewayId, InterfaceId, LinkHealth, LinkStats, PathEvent, PathId, PathStats,
-    PeerIdentity, QlogSink, ReadError, RealtimeStatus, Route, SendDatagramError, ServerLimits,
-    StreamId, TransportConfig, TransportError, WriteError,
+    ErrorCode, GatewayId, InterfaceId, InterfaceTraffic, LinkHealth, LinkStats, PathEvent, PathId,
+    PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus, Route, SendDatagramError,
+    ServerLimits, StreamId, TransportConfig, TransportError, WriteError,
 };

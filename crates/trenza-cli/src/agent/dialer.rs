@@ -31,7 +31,7 @@ pub struct Dialer {
     /// What the connection is for, in logs.
     purpose: String,
     endpoint: Endpoint,
-    class: Class,
+    pub class: Class,
     current: watch::Sender<Option<Lease>>,
     /// The connection of `current`, for resumable streams, which need no lease.
     connection: watch::Sender<Option<Connection>>,
@@ -73,7 +73,7 @@ impl Dialer {
     /// Starts a client whose resumable streams follow this dialer's connections. The dialer leaves
     /// each gateway that reaches no connector for them.
     pub fn create_resumable_client(self: &Arc<Self>, config: ClientConfig) -> Client {
-        let client = Client::with_primary(&self.endpoint, config, self.connection.subscribe());
+        let client = Client::with_primary(&self.endpoint, config, self.watch_connection());
         let (dialer, mut connection_ids) = (Arc::clone(self), client.watch_unreachable());
         tokio::spawn(async move {
             while connection_ids.changed().await.is_ok() {
@@ -81,6 +81,11 @@ impl Dialer {
             }
         });
         client
+    }
+
+    /// The current connection, for a user that does not keep it from being retired.
+    pub fn watch_connection(&self) -> watch::Receiver<Option<Connection>> {
+        self.connection.subscribe()
     }
 
     /// Returns once another connection has replaced that of `lease`.

@@ -1,10 +1,12 @@
 //! A `[[forwards]]` entry: a local listener whose traffic goes to one service.
 
+mod feed;
 mod resumable;
 mod udp_flow;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpStream};
@@ -23,10 +25,11 @@ use crate::status::ForwardStatus;
 pub struct Forward {
     /// `listen` is the bound address.
     config: ForwardConfig,
-    dialer: Arc<Dialer>,
+    pub dialer: Arc<Dialer>,
     client: Client,
     shutdown: CancellationToken,
     counters: TrafficCounters,
+    last_refusal: Mutex<Option<(Instant, Refusal)>>,
 }
 
 impl Forward {
@@ -43,6 +46,7 @@ impl Forward {
                 client,
                 shutdown: CancellationToken::new(),
                 counters: TrafficCounters::default(),
+                last_refusal: Mutex::default(),
             })
         };
         let describe = || format!("cannot bind {}_listen {}", config.protocol, config.listen);
@@ -115,10 +119,14 @@ impl Forward {
     fn record_close(&self, client: SocketAddr, result: Result<()>) {
         self.counters.record_close(result.is_err());
         let service = self.config.service.as_str();
-        match result.map_err(Refusal::decode) {
-            Ok(()) => {}
-            Err(error) if error.is::<Refusal>() => warn!(service, %client, %error, "refused"),
-            Err(error) => info!(service, %client, %error, "forwarding aborted"),
+        let Err(error) = result.map_err(Refusal::decode) else {
+            return;
+        };
+        if let Some(refusal) = error.downcast_ref() {
+            *self.last_refusal.lock().unwrap() = Some((Instant::now(), *refusal));
+            warn!(service, %client, %error, "refused");
+        } else {
+            info!(service, %client, %error, "forwarding aborted");
         }
     }
 }

@@ -141,6 +141,9 @@ pub struct LinkConfig {
     pub interface: Option<String>,
     #[serde(default)]
     pub backup: bool,
+    /// Whether the fleet view calls the vehicle healthy without this link.
+    #[serde(default)]
+    pub optional: bool,
     #[serde(default = "ClassName::list_all")]
     pub classes: Vec<ClassName>,
 }

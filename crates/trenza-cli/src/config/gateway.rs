@@ -9,7 +9,7 @@ use object_store::path::Path as ObjectPath;
 use serde::Deserialize;
 use trenza::ServerLimits;
 
-use super::{Config, GatewayServiceConfig, TlsFiles, ensure_unique, resolve_paths};
+use super::{Config, GatewayServiceConfig, HostPort, TlsFiles, ensure_unique, resolve_paths};
 
 /// A gateway node's configuration.
 #[derive(Debug, Deserialize, PartialEq)]
@@ -22,6 +22,8 @@ pub struct GatewayConfig {
     /// Off by default; see [`trenza::ServerConfig::xdp_interface`].
     pub xdp_interface: Option<String>,
     pub metrics_listen: Option<SocketAddr>,
+    /// The nodes of the fleet view. Without it, they are learned from the vehicles.
+    pub peers: Option<Vec<HostPort>>,
     pub qlog_directory: Option<PathBuf>,
     pub upload_store: Option<StoreLocation>,
     #[serde(default = "get_default_drain_timeout")]

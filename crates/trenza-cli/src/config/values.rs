@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 const MAX_NAME_LENGTH: usize = 64;
 
 /// The name of a service or a link. It is safe in logs, metric labels and terminals.
-#[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(try_from = "String")]
 pub struct Name(String);
 

@@ -40,7 +40,9 @@ impl Display {
     }
 
     pub fn print_introduction(&self, testbed: &Testbed, vehicles: &[Vehicle]) {
-        self.print_line("\nFleet pages:");
+        self.print_line(
+            "\nEach gateway's page shows the whole fleet. The gateways and their vehicles:",
+        );
         for index in 0..testbed.gateways.len() {
             let connected = vehicles
                 .iter()

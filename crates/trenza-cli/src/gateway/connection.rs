@@ -5,15 +5,18 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use tokio_util::task::TaskTracker;
 use tracing::{debug, warn};
-use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection};
+use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection, ConnectionError};
 
 use super::Node;
-use super::fleet::VehicleLimits;
+use super::fleet::{VehicleLimits, is_plausible_gateway};
 use crate::config::{ClassName, Name};
 use crate::connector::protocol::{Certificate, RelayHeader};
-use crate::protocol::{MAX_MESSAGE_LENGTH, Refusal, Request, Stream, read_message};
+use crate::protocol::{
+    AGENT_STOP_REASON, MAX_MESSAGE_LENGTH, Refusal, Request, Stream, read_message,
+};
 use crate::relay::poll_budget::PollBudget;
 use crate::service::{Origin, PlainStreams, VehicleStreamId};
+use crate::status::{MAX_REPORT_LENGTH, VehicleReport};
 use crate::upload::Manifest;
 
 struct Session {
@@ -29,6 +32,12 @@ struct Session {
 pub async fn serve(node: Arc<Node>, connection: Connection) {
     let _token = node.connections.token();
     let identity = connection.peer_identity();
+    if identity
+        .as_ref()
+        .is_some_and(|identity| node.cluster.is_peer(identity))
+    {
+        return node.cluster.serve_peer(connection);
+    }
     let Some(name) = identity.and_then(|identity| Name::from_vehicle(&identity).ok()) else {
         let reason = "the certificate has no valid vehicle name";
         warn!(reason, "connection refused");
@@ -54,9 +63,14 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         () = accept_streams => {}
         () = session.streams.wait() => session.connection.close(0, "retired"),
     }
-    let reason = session.connection.close_reason().map(|e| e.to_string());
+    let error = session.connection.close_reason();
+    let has_stopped = matches!(&error, Some(ConnectionError::PeerApplication { reason, .. }) if reason == AGENT_STOP_REASON);
+    let reason = error.map(|error| error.to_string());
     debug!(vehicle = %name, reason, "connection closed");
-    session.node.fleet.unregister_connection(name.as_str());
+    session
+        .node
+        .fleet
+        .unregister_connection(name.as_str(), has_stopped);
 }
 
 impl Session {
@@ -70,6 +84,7 @@ impl Session {
                 self.streams.close();
                 return;
             }
+            Ok(Request::Report) => Box::pin(self.receive_report(&mut stream)).await,
             Ok(request) => self.serve_service(Box::new(request), &mut stream).await,
             Err(error) if error.is::<std::io::Error>() => Err(error),
             Err(error) => Err(error.context(Refusal::InvalidRequest)),
@@ -99,6 +114,21 @@ impl Session {
         (self.node.uploads)
             .receive(name, budget, manifest, stream)
             .await;
+    }
+
+    async fn receive_report(&self, stream: &mut Stream) -> Result<()> {
+        let mut report: Box<VehicleReport> =
+            read_message(&mut stream.receive, MAX_REPORT_LENGTH).await?;
+        let source = self.find_origin(ClassName::Standard)?.address.ip();
+        report
+            .gateways
+            .retain(|address| is_plausible_gateway(*address, source));
+        self.node
+            .fleet
+            .record_report(&self.limits.vehicle.name, report);
+        // Dropping the stream before its end would tell the agent that the report has failed.
+        stream.receive.read(&mut [0]).await?;
+        Ok(stream.send.finish()?)
     }
 
     /// Serves a request for a service, here or through a connector.

@@ -1,26 +1,35 @@
-//! The vehicles that are or were connected to this node.
+//! The fleet: this node's own vehicles, merged with those of the other nodes.
 
+mod cluster;
+mod discovery;
 mod link_activity;
+mod local_vehicle;
+mod table;
 
 use std::collections::HashMap;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tokio::sync::Semaphore;
 use tracing::{info, warn};
 use trenza::{LinkStats, PeerIdentity};
 
-use self::link_activity::LinkActivity;
+pub use self::cluster::Cluster;
+pub use self::discovery::is_plausible_gateway;
+use self::local_vehicle::LocalVehicle;
+use self::table::Table;
 use crate::service::Vehicle;
-use crate::status::{
-    LinkState, LinkStatus, VehicleLinkStatus, VehicleState, VehicleStatus, sort_worst_first,
-};
+use crate::state_file::StateFile;
+use crate::status::{NodeStatus, VehicleReport, VehicleState, VehicleStatus, sort_worst_first};
 use crate::upload::VEHICLE_BUFFER_BUDGET;
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a vehicle without connections stays listed.
-const OFFLINE_RETENTION: Duration = Duration::from_secs(3600);
+/// The table is saved this often, and sooner if a vehicle appears, falls silent, returns or stops.
+const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// What each vehicle adds to the least time between saves. It limits the writes to 300 kB/s.
+const SAVE_DELAY_PER_VEHICLE: Duration = Duration::from_millis(5);
 
 /// The limits that all connections of one vehicle share.
 pub struct VehicleLimits {
@@ -28,133 +37,187 @@ pub struct VehicleLimits {
     pub upload_budget: Semaphore,
 }
 
-struct Entry {
+/// What the workers record about a vehicle between two samples.
+#[derive(Clone)]
+struct Registration {
     limits: Arc<VehicleLimits>,
     connection_count: usize,
-    state: VehicleState,
-    state_since: Instant,
-    stall_count: u64,
-    link_activity: LinkActivity,
+    has_stopped: bool,
+    /// With the time of its arrival.
+    new_report: Option<(i64, Box<VehicleReport>)>,
 }
 
-#[derive(Default)]
 pub struct Fleet {
-    entries: Mutex<HashMap<String, Entry>>,
-    /// The latest sample, worst first.
-    vehicles: Mutex<Arc<[VehicleStatus]>>,
+    node_id: u16,
+    /// The only lock that workers take, so traffic never waits for the table.
+    registrations: Mutex<HashMap<String, Registration>>,
+    local_vehicles: Mutex<HashMap<String, LocalVehicle>>,
+    table: Mutex<Table>,
+    file: StateFile,
     stall_count: AtomicU64,
 }
 
-impl Fleet {
-    pub fn register_connection(&self, name: &str) -> Arc<VehicleLimits> {
-        let mut entries = self.entries.lock().unwrap();
-        let entry = (entries.entry(name.to_owned())).or_insert_with(|| Entry::new(name));
-        entry.connection_count += 1;
-        Arc::clone(&entry.limits)
-    }
+/// The Unix time in milliseconds, without the steps that the system clock has made since the start.
+pub fn read_clock_ms() -> i64 {
+    static START: LazyLock<(Instant, Duration)> =
+        LazyLock::new(|| (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default()));
+    (START.1 + START.0.elapsed()).as_millis() as i64
+}
 
-    pub fn unregister_connection(&self, name: &str) {
-        if let Some(entry) = self.entries.lock().unwrap().get_mut(name) {
-            entry.connection_count -= 1;
+impl Fleet {
+    /// Starts with the vehicles that the node's previous process knew.
+    pub fn open(node_id: u16, state_directory: &Path) -> Self {
+        let (file, vehicles) = StateFile::open(state_directory.join("fleet.json"));
+        Self {
+            node_id,
+            registrations: Mutex::default(),
+            local_vehicles: Mutex::default(),
+            table: Mutex::new(Table::restore(read_clock_ms(), vehicles)),
+            file,
+            stall_count: AtomicU64::default(),
         }
     }
 
-    pub fn get_vehicles(&self) -> Arc<[VehicleStatus]> {
-        Arc::clone(&self.vehicles.lock().unwrap())
+    pub fn register_connection(&self, name: &str) -> Arc<VehicleLimits> {
+        let mut registrations = self.registrations.lock().unwrap();
+        let entry = registrations.entry(name.to_owned());
+        let registration = entry.or_insert_with(|| Registration {
+            limits: Arc::new(VehicleLimits {
+                vehicle: Vehicle::new(name),
+                upload_budget: Semaphore::new(VEHICLE_BUFFER_BUDGET),
+            }),
+            connection_count: 0,
+            has_stopped: false,
+            new_report: None,
+        });
+        registration.connection_count += 1;
+        registration.has_stopped = false;
+        Arc::clone(&registration.limits)
+    }
+
+    /// `has_stopped` says that the agent closed the connection because it shut down.
+    pub fn unregister_connection(&self, name: &str, has_stopped: bool) {
+        if let Some(registration) = self.registrations.lock().unwrap().get_mut(name) {
+            registration.connection_count -= 1;
+            registration.has_stopped |= has_stopped;
+        }
+    }
+
+    pub fn record_report(&self, name: &str, report: Box<VehicleReport>) {
+        if let Some(registration) = self.registrations.lock().unwrap().get_mut(name) {
+            registration.has_stopped = report.stopping;
+            registration.new_report = Some((read_clock_ms(), report));
+        }
+    }
+
+    /// Every vehicle of the cluster of `nodes`, worst first.
+    pub fn list_vehicles(&self, nodes: &[NodeStatus]) -> Arc<[VehicleStatus]> {
+        let (now_ms, is_complete) = (read_clock_ms(), nodes.iter().all(|node| node.answering));
+        let stored = self.table.lock().unwrap().list_vehicles();
+        let mut vehicles: Vec<_> = (stored.iter())
+            .map(|vehicle| table::compute_current_status(now_ms, vehicle, is_complete))
+            .collect();
+        sort_worst_first(&mut vehicles);
+        vehicles.into()
     }
 
     pub fn get_stall_count(&self) -> u64 {
         self.stall_count.load(Relaxed)
     }
 
-    /// Updates every vehicle's state from the endpoint's `link_stats`.
+    /// Updates this node's vehicles from their reports and the endpoint's `link_stats`.
     pub fn sample(&self, link_stats: &[LinkStats]) {
-        let mut links = HashMap::<&str, Vec<LinkStatus>>::new();
-        for stats in link_stats.iter().filter(|stats| stats.path_count > 0) {
+        let mut links = HashMap::<&str, Vec<&LinkStats>>::new();
+        for stats in link_stats.iter().filter(|s| s.path_count > 0 && !s.standby) {
             if let Some(name) = stats.identity.as_deref().map(PeerIdentity::name) {
-                links.entry(name).or_default().push(stats.into());
+                links.entry(name).or_default().push(stats);
             }
         }
-        let now = Instant::now();
-        let mut vehicles = Vec::new();
-        self.entries.lock().unwrap().retain(|name, entry| {
-            let previous_stall_count = entry.stall_count;
+        let registrations = self.take_registrations();
+        let now_ms = read_clock_ms();
+        let mut vehicles = self.local_vehicles.lock().unwrap();
+        for registration in registrations {
+            let limits = Arc::clone(&registration.limits);
+            let (name, is_connected) = (&limits.vehicle.name, registration.connection_count > 0);
             let links = links.remove(name.as_str()).unwrap_or_default();
-            vehicles.push(entry.update(now, links));
-            if entry.stall_count > previous_stall_count {
-                self.stall_count.fetch_add(1, Relaxed);
+            let links = links.into_iter().map(Into::into).collect();
+            let vehicle = vehicles.entry(name.clone()).or_default();
+            if let Some(status) = vehicle.update(now_ms, registration, links) {
+                self.publish_status(status);
             }
-            entry.state != VehicleState::Offline || now - entry.state_since < OFFLINE_RETENTION
+            if !is_connected {
+                vehicles.remove(name);
+                info!(vehicle = name, "vehicle disconnected");
+            }
+        }
+    }
+
+    /// Takes the new reports, and forgets the vehicles whose last connection and stream have ended.
+    fn take_registrations(&self) -> Vec<Registration> {
+        let known = self.local_vehicles.lock().unwrap();
+        let mut taken = Vec::with_capacity(known.len());
+        self.registrations
+            .lock()
+            .unwrap()
+            .retain(|_, registration| {
+                let is_in_use = Arc::strong_count(&registration.limits) > 1;
+                let new_report = registration.new_report.take();
+                taken.push(Registration {
+                    new_report,
+                    ..registration.clone()
+                });
+                is_in_use
+            });
+        taken.retain(|registration| {
+            let vehicle = &registration.limits.vehicle.name;
+            let (is_known, is_connected) = (
+                known.contains_key(vehicle),
+                registration.connection_count > 0,
+            );
+            if is_connected && !is_known {
+                info!(vehicle, "vehicle connected");
+            }
+            is_connected || is_known || registration.new_report.is_some()
         });
-        sort_worst_first(&mut vehicles);
-        *self.vehicles.lock().unwrap() = vehicles.into();
+        taken
     }
-}
 
-impl Entry {
-    fn new(name: &str) -> Self {
-        let now = Instant::now();
-        Self {
-            limits: Arc::new(VehicleLimits {
-                vehicle: Vehicle::new(name),
-                upload_budget: Semaphore::new(VEHICLE_BUFFER_BUDGET),
-            }),
-            connection_count: 0,
-            state: VehicleState::Offline,
-            state_since: now,
-            stall_count: 0,
-            link_activity: LinkActivity::default(),
+    fn publish_status(&self, mut status: VehicleStatus) {
+        status.node_id = self.node_id;
+        let (vehicle, is_stalled) = (status.name.clone(), status.state == VehicleState::Stalled);
+        let mut table = self.table.lock().unwrap();
+        let was_stalled = table.get_state(&vehicle) == Some(VehicleState::Stalled);
+        // Silence is no stall if another node has newer data.
+        if !table.merge_status(status) || is_stalled == was_stalled {
+            return;
         }
-    }
-
-    fn update(&mut self, now: Instant, links: Vec<LinkStatus>) -> VehicleStatus {
-        let links = self.link_activity.update(now, links);
-        self.set_state(now, self.classify(&links));
-        VehicleStatus {
-            name: self.limits.vehicle.name.clone(),
-            state: self.state,
-            state_duration_s: (now - self.state_since).as_secs(),
-            connection_count: self.connection_count,
-            stall_count: self.stall_count,
-            receive_bits_per_s: links.iter().map(|link| link.receive_bits_per_s).sum(),
-            send_bits_per_s: links.iter().map(|link| link.send_bits_per_s).sum(),
-            links,
-        }
-    }
-
-    fn classify(&self, links: &[VehicleLinkStatus]) -> VehicleState {
-        let count = |state| {
-            links
-                .iter()
-                .filter(|status| status.link.state == state)
-                .count()
-        };
-        let failed_count = count(LinkState::Failed);
-        if self.connection_count == 0 {
-            VehicleState::Offline
-        } else if failed_count > 0 && count(LinkState::Healthy) + count(LinkState::Suspect) == 0 {
-            VehicleState::Stalled
-        } else if failed_count > 0 {
-            VehicleState::Degraded
+        if is_stalled {
+            self.stall_count.fetch_add(1, Relaxed);
+            warn!(vehicle, "vehicle stalled");
         } else {
-            VehicleState::Healthy
+            info!(vehicle, "vehicle resumed");
         }
     }
 
-    fn set_state(&mut self, now: Instant, state: VehicleState) {
-        let vehicle = &self.limits.vehicle.name;
-        match (self.state, state) {
-            (previous, _) if previous == state => return,
-            (_, VehicleState::Stalled) => {
-                self.stall_count += 1;
-                warn!(vehicle, "vehicle stalled");
+    pub async fn save_periodically(self: Arc<Self>) {
+        let mut save_time = Instant::now();
+        loop {
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let needs_save = self.table.lock().unwrap().take_needs_save();
+            if needs_save || save_time.elapsed() >= MAX_SAVE_INTERVAL {
+                save_time = Instant::now();
+                let vehicle_count = self.save_table().await;
+                tokio::time::sleep(SAVE_DELAY_PER_VEHICLE * vehicle_count as u32).await;
             }
-            (_, VehicleState::Offline) => info!(vehicle, "vehicle disconnected"),
-            (VehicleState::Offline, _) => info!(vehicle, "vehicle connected"),
-            (VehicleState::Stalled, _) => info!(vehicle, "vehicle resumed"),
-            _ => {}
         }
-        self.state = state;
-        self.state_since = now;
+    }
+
+    /// Returns the number of vehicles.
+    pub async fn save_table(&self) -> usize {
+        self.table.lock().unwrap().remove_expired(read_clock_ms());
+        let vehicles = self.table.lock().unwrap().list_vehicles();
+        let vehicle_count = vehicles.len();
+        self.file.save(vehicles).await;
+        vehicle_count
     }
 }

@@ -55,6 +55,10 @@ pub fn spawn_server(listener: Option<TcpListener>, source: Source) {
             asset("text/javascript", include_str!("page/fleet.js")),
         )
         .route(
+            "/render.js",
+            asset("text/javascript", include_str!("page/render.js")),
+        )
+        .route(
             "/fleet.css",
             asset("text/css", include_str!("page/fleet.css")),
         )
@@ -114,7 +118,9 @@ async fn serve_fleet(State(source): State<Source>, Query(query): Query<FleetQuer
     Json(serde_json::json!({
         "node_id": gateway.node_id,
         "draining": gateway.draining,
-        "counts": count_vehicles(&gateway.vehicles).collect::<Vec<_>>(),
+        "time_ms": gateway.time_ms,
+        "nodes": gateway.nodes,
+        "counts": count_vehicles(gateway.vehicles.iter()).collect::<Vec<_>>(),
         "match_count": matches.len(),
         "page": page,
         "page_count": page_count,

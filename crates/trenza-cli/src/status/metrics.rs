@@ -169,14 +169,32 @@ impl MetricWriter<'_> {
     }
 
     fn write_gateway(&mut self, gateway: &GatewayStatus) -> fmt::Result {
-        let counts = count_vehicles(&gateway.vehicles);
+        // Each node counts its own vehicles, so that the sum over all nodes is the fleet.
+        let vehicles = gateway
+            .vehicles
+            .iter()
+            .filter(|vehicle| vehicle.node_id == gateway.node_id);
+        let counts = count_vehicles(vehicles.clone());
         self.write(
             VEHICLES,
             counts.map(|(state, count)| (build_label("state", state), count)),
         )?;
         let counts = LinkState::VARIANTS.iter().map(|state| {
-            let links = gateway.vehicles.iter().flat_map(|vehicle| &vehicle.links);
-            let count = links.filter(|status| status.link.state == *state).count();
+            let connected = vehicles
+                .clone()
+                .filter(|vehicle| vehicle.connection_count > 0);
+            let states = connected.flat_map(|vehicle| {
+                // A silent vehicle's last report still calls its links healthy.
+                let is_silent = vehicle.state == super::VehicleState::Stalled;
+                vehicle.links.iter().map(move |link| {
+                    if is_silent {
+                        LinkState::Failed
+                    } else {
+                        link.state
+                    }
+                })
+            });
+            let count = states.filter(|other| other == state).count();
             (build_label("state", state), count)
         });
         self.write(LINKS, counts)?;

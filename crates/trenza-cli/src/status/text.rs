@@ -1,5 +1,7 @@
 //! The report that `trenza status` prints for people.
 
+mod fleet;
+
 use std::collections::BTreeSet;
 
 use comfy_table::{Table, presets};
@@ -7,12 +9,10 @@ use indicatif::DecimalBytes;
 
 use super::{
     AgentStatus, ConnectionState, ConnectionStatus, ConnectorStatus, GatewayStatus, LinkState,
-    ServiceStatus, Status, Traffic, UploadStatus, VehicleLinkStatus, count_vehicles,
+    ServiceStatus, Status, Traffic, UploadStatus,
 };
 
 const TRAFFIC_COLUMNS: &str = "ACTIVE,FAILED,SENT,RECEIVED";
-/// The text report lists only the worst vehicles.
-const MAX_VEHICLE_ROWS: usize = 50;
 
 pub fn format_status(status: &Status) -> String {
     let mut sections = match status {
@@ -55,6 +55,17 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
         ];
         [&cells[..], &format_traffic(&forward.traffic)].concat()
     });
+    let usage = agent.usage.iter().rev().flat_map(|(month, links)| {
+        links.iter().map(move |(link, usage)| {
+            let [sent, received] = [usage.sent_bytes, usage.received_bytes].map(DecimalBytes);
+            vec![
+                month.to_string(),
+                link.to_string(),
+                sent.to_string(),
+                received.to_string(),
+            ]
+        })
+    });
     let mut uploads = format_uploads(&agent.uploads);
     if let Some(connection) = &agent.upload_connection {
         uploads += &format!("; {}", format_connection(connection));
@@ -72,6 +83,7 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
             &format!("FORWARD,LISTEN,CLASS,SESSION,STATE,{TRAFFIC_COLUMNS}"),
             forwards,
         ),
+        format_table("MONTH,LINK,SENT,RECEIVED", usage),
         format_realtime(&agent.realtime),
         uploads,
         format_errors(agent),
@@ -98,17 +110,8 @@ fn format_realtime(realtime: &super::RealtimeStatus) -> String {
 /// Why links are down and connections are absent. Connections often share one cause, listed once.
 fn format_errors(agent: &AgentStatus) -> String {
     let links = agent.links.iter();
-    let link_errors = links.filter_map(|status| {
-        let size_error = status
-            .link
-            .undersized
-            .then_some("drops UDP payloads of 1,200 bytes; raise its MTU");
-        Some(format!(
-            "Link {}: {}",
-            status.name,
-            status.error.as_deref().or(size_error)?
-        ))
-    });
+    let link_errors =
+        links.filter_map(|status| Some(format!("Link {}: {}", status.name, status.get_error()?)));
     let connection_errors: BTreeSet<_> = agent
         .list_connections()
         .filter(|connection| connection.state == ConnectionState::Connecting)
@@ -123,36 +126,16 @@ fn format_errors(agent: &AgentStatus) -> String {
 }
 
 fn format_gateway(gateway: &GatewayStatus) -> Vec<String> {
-    let counts = count_vehicles(&gateway.vehicles).map(|(state, count)| format!("{count} {state}"));
-    let mut summary = format!(
-        "Node {} {} on {}\nVehicles: {}",
-        gateway.node_id,
-        if gateway.draining {
-            "draining"
-        } else {
-            "listening"
-        },
-        gateway.listen,
-        counts.collect::<Vec<_>>().join(", ")
+    let state = if gateway.draining {
+        "draining"
+    } else {
+        "listening"
+    };
+    let realtime = format_realtime(&gateway.realtime);
+    let summary = format!(
+        "Node {} {state} on {}\n{realtime}",
+        gateway.node_id, gateway.listen
     );
-    if gateway.vehicles.len() > MAX_VEHICLE_ROWS {
-        summary += &format!(" (the worst {MAX_VEHICLE_ROWS} follow; --json lists all)");
-    }
-    summary += &format!("\n{}", format_realtime(&gateway.realtime));
-    let vehicles = gateway
-        .vehicles
-        .iter()
-        .take(MAX_VEHICLE_ROWS)
-        .map(|vehicle| {
-            let links: Vec<_> = vehicle.links.iter().map(summarize_link).collect();
-            vec![
-                vehicle.name.clone(),
-                vehicle.state.to_string(),
-                vehicle.stall_count.to_string(),
-                format_rate(vehicle.receive_bits_per_s),
-                links.join(", "),
-            ]
-        });
     let connectors = gateway.connectors.iter().map(|connector| {
         let error = (connector.last_error.clone())
             .filter(|_| connector.state == ConnectionState::Connecting);
@@ -167,7 +150,8 @@ fn format_gateway(gateway: &GatewayStatus) -> Vec<String> {
     });
     vec![
         summary,
-        format_table("VEHICLE,STATE,STALLS,RECEIVING,LINKS", vehicles),
+        fleet::format_nodes(&gateway.nodes),
+        fleet::format_vehicles(&gateway.vehicles),
         format_services(&gateway.services),
         format_table("CONNECTOR,ADDRESS,STATE,ERROR", connectors),
         format_uploads(&gateway.uploads),
@@ -209,13 +193,6 @@ fn format_services(services: &[ServiceStatus]) -> String {
         [&cells[..], &format_traffic(&service.traffic)].concat()
     });
     format_table(&format!("SERVICE,ADDRESS,{TRAFFIC_COLUMNS}"), rows)
-}
-
-fn summarize_link(VehicleLinkStatus { link, .. }: &VehicleLinkStatus) -> String {
-    match link.state {
-        LinkState::Healthy => format!("{:.0} ms {:.1}%", link.rtt_ms, link.loss_rate * 100.0),
-        state => state.to_string(),
-    }
 }
 
 fn format_connection(connection: &ConnectionStatus) -> String {

@@ -5,6 +5,7 @@ mod connector;
 mod crash;
 mod demo;
 mod emulate;
+mod fleet;
 mod gateway_choice;
 mod identity;
 mod interfaces;

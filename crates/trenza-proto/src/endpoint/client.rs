@@ -54,6 +54,7 @@ pub(super) struct Interface {
 pub(super) struct Client {
     pub(super) config: ClientConfig,
     pub(super) interfaces: Vec<Interface>,
+    pub(super) traffic: Vec<super::InterfaceTraffic>,
     pub(super) directory: Directory,
     pub(super) gateways: Vec<Gateway>,
     pub(super) dials: Dials,
@@ -70,6 +71,7 @@ impl Client {
     pub(super) fn new(config: ClientConfig) -> Self {
         Self {
             interfaces: vec![Interface::default(); config.interfaces.len()],
+            traffic: vec![Default::default(); config.interfaces.len()],
             config,
             directory: Directory::default(),
             gateways: Vec::new(),

@@ -23,6 +23,7 @@ mod server;
 mod standby;
 mod table;
 mod temporary;
+mod traffic;
 mod transmit;
 
 use std::collections::VecDeque;
@@ -34,6 +35,7 @@ pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
 pub use node_usage::NodeUsage;
 pub(crate) use node_usage::SharedCounter;
 pub use server::Handover;
+pub use traffic::InterfaceTraffic;
 
 use crate::connection::{ConnectionRef, MemoryBudget, Notice, Shared};
 use crate::connection_id::{IdCodec, LOCAL_ID_LENGTH, LocalId};

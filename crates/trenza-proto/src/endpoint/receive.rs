@@ -74,6 +74,7 @@ impl Endpoint {
         shared.advance_time(now);
         shared.stats.received_datagrams += 1;
         shared.stats.received_bytes += datagram.len() as u64;
+        self.count_received_traffic(route, datagram.len());
         self.route_datagram(route, datagram, Origin::Network);
     }
 

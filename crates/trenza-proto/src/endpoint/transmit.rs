@@ -24,6 +24,7 @@ impl Endpoint {
         let stats = &mut self.core.shared.stats;
         stats.sent_datagrams += transmit.length.div_ceil(transmit.segment_size) as u64;
         stats.sent_bytes += transmit.length as u64;
+        self.count_sent_traffic(&transmit);
         Some(transmit)
     }
 

@@ -18,6 +18,7 @@ mod send_buffer;
 mod sessions;
 mod stream;
 mod types;
+mod write_times;
 
 pub use budget::{Budget, BudgetLimits, Counters, Stats};
 pub use deadline::Deadline;

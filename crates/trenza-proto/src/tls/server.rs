@@ -38,7 +38,7 @@ impl ServerTls {
 
     /// Whether a client's certificate identifies one host. All gateways may have the same.
     pub(crate) fn has_unique_clients(&self) -> bool {
-        self.verifier.roles == PeerRoles::VehicleToGateway
+        self.verifier.roles != PeerRoles::GatewayToConnector
     }
 
     /// The time to confirm to clients, in seconds since 1970.

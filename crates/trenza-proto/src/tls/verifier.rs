@@ -16,6 +16,7 @@ use rustls::{
 use webpki::{CertRevocationList, EndEntityCert, KeyUsage, OwnedCertRevocationList, VerifiedPath};
 
 use super::{Credentials, build_provider};
+use crate::identity::list_server_names;
 
 /// The extended key usage of a connector. Its last seven arcs are a random GUID, under the arc
 /// that Microsoft reserves for identifiers that are generated without registration.
@@ -40,6 +41,9 @@ pub enum PeerRoles {
     VehicleToGateway,
     /// The client has `serverAuth`. The server has the connector's key usage, and any name.
     GatewayToConnector,
+    /// The server is a [node of the client's cluster](PeerVerifier::verify_cluster_node). The client
+    /// is such a node or a vehicle, which the application must [tell apart](PeerVerifier::shares_server_name).
+    Cluster,
 }
 
 /// The clock of a [`PeerVerifier`]'s owner, and what else that owner knows or needs to know.
@@ -59,6 +63,8 @@ pub struct PeerVerifier {
     roots: Arc<RootCertStore>,
     revocation_lists: Arc<[CertRevocationList<'static>]>,
     algorithms: WebPkiSupportedAlgorithms,
+    /// Those of the owner's certificate.
+    server_names: Arc<[ServerName<'static>]>,
     pub(super) roles: PeerRoles,
     pub(super) clock: Arc<dyn TimeProvider>,
     context: Option<Arc<dyn VerifierContext>>,
@@ -79,6 +85,7 @@ impl PeerVerifier {
             revocation_lists: (lists.collect::<Result<_, _>>())
                 .map_err(|error| CertRevocationListError::Other(OtherError(Arc::new(error))))?,
             algorithms: build_provider().signature_verification_algorithms,
+            server_names: list_server_names(&credentials.certificates).into(),
             roles: PeerRoles::default(),
             clock: Arc::new(DefaultTimeProvider),
             context: None,
@@ -131,10 +138,34 @@ impl PeerVerifier {
         verify_server_name(&ParsedCertificate::try_from(end_entity)?, name)
     }
 
+    /// Whether `chain`, which this does not verify, has one of the owner's server names.
+    pub fn shares_server_name(&self, chain: &[CertificateDer<'_>]) -> bool {
+        let certificate = chain
+            .first()
+            .and_then(|der| ParsedCertificate::try_from(der).ok());
+        certificate.is_some_and(|certificate| {
+            (self.server_names.iter()).any(|name| verify_server_name(&certificate, name).is_ok())
+        })
+    }
+
+    /// Checks that `chain` is valid at `now` for a gateway with one of the owner's server names.
+    pub fn verify_cluster_node(
+        &self,
+        chain: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<(), Error> {
+        if !self.shares_server_name(chain) {
+            return Err(CertificateError::NotValidForName.into());
+        }
+        self.verify_chain(chain, KeyUsage::server_auth(), now)
+    }
+
     /// Checks that `chain` is valid for the client's role at `now`.
     pub fn verify_client(&self, chain: &[CertificateDer<'_>], now: UnixTime) -> Result<(), Error> {
         match self.roles {
             PeerRoles::VehicleToGateway => self.verify_vehicle(chain, now),
+            PeerRoles::Cluster => (self.verify_vehicle(chain, now))
+                .or_else(|error| self.verify_cluster_node(chain, now).or(Err(error))),
             // A certificate without the extension may be a vehicle's, so the usage must be listed.
             PeerRoles::GatewayToConnector => {
                 self.verify_chain(chain, KeyUsage::required(SERVER_AUTH_USAGE), now)
@@ -151,6 +182,7 @@ impl PeerVerifier {
     ) -> Result<(), Error> {
         match self.roles {
             PeerRoles::VehicleToGateway => self.verify_gateway(chain, name, now),
+            PeerRoles::Cluster => self.verify_cluster_node(chain, now),
             PeerRoles::GatewayToConnector => {
                 self.verify_chain(chain, KeyUsage::required(CONNECTOR_USAGE), now)
             }

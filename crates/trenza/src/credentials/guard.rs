@@ -253,9 +253,9 @@ impl Guard {
             peers.extend(endpoint.list_peer_identities());
             presented.extend(endpoint.take_presented_identities());
         });
-        // A gateway's own endpoint already reports the certificate that it shows to connectors.
+        // A gateway's own endpoint already reports the certificate that it shows as a client.
         let is_shared = self.settings.server_name.is_some()
-            && self.settings.roles == PeerRoles::GatewayToConnector;
+            && self.settings.roles != PeerRoles::VehicleToGateway;
         if !is_shared {
             self.settings
                 .monitor

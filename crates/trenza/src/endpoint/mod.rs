@@ -16,7 +16,7 @@ use crate::network::{GatewayEntry, parse_gateways};
 use crate::worker::Worker;
 use crate::{
     Class, Connection, ConnectionError, CredentialStatus, Credentials, EndpointError,
-    EndpointStats, ErrorCode, GatewayId, InterfaceStatus, LinkStats,
+    EndpointStats, ErrorCode, GatewayId, InterfaceStatus, InterfaceTraffic, LinkStats,
 };
 
 /// A client, whose connections share its links, or a server with a thread for each core.
@@ -154,6 +154,18 @@ impl Endpoint {
             Role::Client { statuses, .. } => statuses.borrow().clone(),
             Role::Server { .. } => Vec::new(),
         }
+    }
+
+    /// What each of a client's links has carried since the start, in the configured order.
+    pub fn interface_traffic(&self) -> Vec<InterfaceTraffic> {
+        let state = self.0.workers[0].lock_state();
+        state.endpoint.interface_traffic().to_vec()
+    }
+
+    /// The known addresses of a client's [`gateways`](crate::ClientConfig::gateways).
+    pub fn gateway_addresses(&self) -> Vec<SocketAddr> {
+        let state = self.0.workers[0].lock_state();
+        state.endpoint.list_gateway_addresses().concat()
     }
 
     /// The open connections that the application holds.

@@ -1,11 +1,13 @@
 //! The end of resumable streams that opens them, and keeps them attached.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -72,6 +74,7 @@ struct Shared {
     unreachable: watch::Receiver<Option<u64>>,
     /// Each stream's task holds a receiver.
     running_streams: watch::Sender<()>,
+    drivers: Mutex<HashMap<ResumableId, Driver>>,
     _tasks: JoinSet<()>,
 }
 
@@ -139,6 +142,15 @@ impl Client {
         self.0.counters.stats()
     }
 
+    /// The age of the oldest written byte that the far end has not confirmed, or zero without one. It
+    /// includes the confirmation's way back, and up to 300 ms between two confirmations.
+    pub fn unconfirmed_age(&self) -> Duration {
+        let drivers = self.0.drivers.lock();
+        let ages =
+            (drivers.values()).map(|driver| driver.lock().stream.unconfirmed_age(read_clock()));
+        ages.max().unwrap_or_default()
+    }
+
     /// Waits until every stream has ended, and its peer knows that or is unreachable for good.
     pub async fn wait_until_idle(&self) {
         self.0.running_streams.closed().await;
@@ -165,6 +177,7 @@ impl Client {
         );
         driver.set_connections(connections.borrow_and_update().clone());
         let halves = create_halves(&driver);
+        shared.drivers.lock().insert(id, driver.clone());
         tokio::spawn(async move {
             let follow_connections = async {
                 while connections.changed().await.is_ok() {
@@ -177,6 +190,7 @@ impl Client {
                 () = follow_connections => {}
                 () = driver.run() => {}
             }
+            shared.drivers.lock().remove(&id);
             if driver.lock().stream.error() == Some(Rejection::UnknownSession.into())
                 && shared
                     .session
@@ -219,6 +233,7 @@ impl Client {
             session_demand,
             unreachable,
             running_streams: watch::Sender::new(()),
+            drivers: Mutex::default(),
             _tasks: tasks,
         }))
     }

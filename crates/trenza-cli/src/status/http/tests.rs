@@ -2,8 +2,7 @@ use std::process::Command;
 
 use super::*;
 use crate::status::{
-    GatewayStatus, LinkState, LinkStatus, VehicleLinkStatus, VehicleState, VehicleStatus,
-    sort_worst_first,
+    GatewayStatus, LinkState, VehicleLinkStatus, VehicleState, VehicleStatus, sort_worst_first,
 };
 
 const VEHICLE_COUNT: usize = 2400;
@@ -16,6 +15,8 @@ impl StatusSource for FixedFleet {
         Status::Gateway(GatewayStatus {
             realtime: Default::default(),
             node_id: 7,
+            nodes: Vec::new(),
+            time_ms: 0,
             listen: ([127, 0, 0, 1], 4433).into(),
             metrics_listen: None,
             draining: false,
@@ -37,16 +38,15 @@ fn create_vehicle(index: usize) -> VehicleStatus {
         _ if index.is_multiple_of(500) => (VehicleState::Degraded, 1),
         _ => (VehicleState::Healthy, 0),
     };
-    let create_link = |link_index: u8| LinkStatus {
+    let create_link = |link_index: u8| VehicleLinkStatus {
         state: match link_index < failed_count {
             true => LinkState::Failed,
             false => LinkState::Healthy,
         },
         backup: link_index == 3,
-        remote: Some(([198, 51, link_index, index as u8], 4000).into()),
-        rtt_ms: [48.0, 71.0, 30.0, 650.0][usize::from(link_index)],
-        loss_rate: 0.012,
-        ..LinkStatus::default()
+        name: format!("link-{link_index}"),
+        rtt_ms: [48, 71, 30, 650][usize::from(link_index)],
+        ..VehicleLinkStatus::default()
     };
     VehicleStatus {
         name: match index {
@@ -55,15 +55,10 @@ fn create_vehicle(index: usize) -> VehicleStatus {
         },
         state,
         state_duration_s: index as u64,
+        node_id: 7,
         connection_count: 4,
-        stall_count: (state == VehicleState::Stalled).into(),
-        receive_bits_per_s: 2_500_000,
-        send_bits_per_s: 40_000,
-        links: Vec::from_iter((0..4).map(create_link).map(|link| VehicleLinkStatus {
-            receive_bits_per_s: if link.backup { 0 } else { 833_333 },
-            send_bits_per_s: 0,
-            link,
-        })),
+        links: (0..4).map(create_link).collect(),
+        ..VehicleStatus::default()
     }
 }
 
@@ -73,8 +68,7 @@ fn create_fleet(vehicle_count: usize) -> FixedFleet {
     FixedFleet(vehicles.into())
 }
 
-/// Returns the document after Chromium has run its script. With `TRENZA_SCREENSHOT` set to a file
-/// name, it also saves a picture there.
+/// Returns the document after Chromium has run its script.
 fn render_page(address: SocketAddr, query: &str) -> String {
     let profile = tempfile::tempdir().unwrap();
     let mut command = Command::new("chromium");
@@ -94,17 +88,14 @@ fn render_page(address: SocketAddr, query: &str) -> String {
     if rustix::process::geteuid().is_root() {
         command.arg("--no-sandbox");
     }
-    if let (Ok(path), "") = (std::env::var("TRENZA_SCREENSHOT"), query) {
-        command.arg(format!("--screenshot={path}"));
-    }
     let output = command.arg(format!("http://{address}/{query}")).output();
     String::from_utf8(output.expect("chromium must be on PATH").stdout).unwrap()
 }
 
 fn list_row_names(document: &str) -> Vec<&str> {
-    let cells = document.split("<td class=\"name\">").skip(1);
+    let cells = document.split("<b class=\"name\">").skip(1);
     cells
-        .map(|cell| cell.split_once("</td>").unwrap().0)
+        .map(|cell| cell.split_once("</b>").unwrap().0)
         .collect()
 }
 
@@ -128,7 +119,7 @@ async fn fleet_page_shows_2400_vehicles_worst_first() {
         "4 degraded",
         "2395 healthy",
         "Page 1 of 24",
-        "650 ms, 1.2%",
+        "link-3 650 ms",
     ] {
         assert!(document.contains(expected), "no {expected:?} in {document}");
     }

@@ -1,4 +1,6 @@
-// Polls one page of vehicles. Values reach the document only as text nodes.
+// Polls one page of vehicles, and updates the document in place.
+import { createElement, renderNode, renderVehicle } from "./render.js";
+
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 
@@ -7,65 +9,67 @@ const parameters = new URLSearchParams(location.search);
 let page = Math.max(0, parseInt(parameters.get("page"), 10) || 0);
 let latestRequestId = 0;
 let refreshTimer;
+// The listed vehicles' elements, by name.
+let rows = new Map();
 
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
+// Makes the children of `parent` equal to `children`, but keeps its nodes, which may be selected or focused.
+function updateChildren(parent, children) {
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+  children.forEach((child, index) => {
+    const existing = parent.childNodes[index];
+    if (!existing) {
+      parent.append(child);
+    } else if (child.nodeType === Node.TEXT_NODE) {
+      if (existing.data !== child.data) existing.data = child.data;
+    } else {
+      if (existing.className !== child.className) existing.className = child.className;
+      updateChildren(existing, [...child.childNodes]);
+    }
+  });
 }
 
-function formatRate(bitsPerSecond) {
-  return bitsPerSecond < 1e6
-    ? `${Math.round(bitsPerSecond / 1e3)} kbit/s`
-    : `${(bitsPerSecond / 1e6).toFixed(1)} Mbit/s`;
+// Moving a row or changing a text drops the selection and the focus in it, so this restores them.
+function preserveSelection(updateDocument) {
+  const selection = getSelection();
+  const listEnds = () => [selection.anchorNode, selection.anchorOffset, selection.focusNode, selection.focusOffset];
+  const [focused, ends, isCollapsed] = [document.activeElement, listEnds(), selection.isCollapsed];
+  updateDocument();
+  if (focused !== document.activeElement) focused.focus({ preventScroll: true });
+  if (isCollapsed || listEnds().every((value, index) => value === ends[index])) return;
+  const [anchor, anchorOffset, focus, focusOffset] = ends;
+  const clampOffset = (node, offset) => Math.min(offset, node.length ?? node.childNodes.length);
+  selection.setBaseAndExtent(anchor, clampOffset(anchor, anchorOffset), focus, clampOffset(focus, focusOffset));
 }
 
-function formatDuration(seconds) {
-  if (seconds < 120) return `${seconds} s`;
-  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+function createRow() {
+  const row = createElement("details", "vehicle");
+  row.addEventListener("toggle", refreshFleet);
+  return row;
 }
 
-function renderLink(link) {
-  const address = link.remote.replace(/:\d+$/, "") + (link.backup ? " (backup)" : "");
-  const quality = [
-    `${Math.round(link.rtt_ms)} ms`,
-    `${(link.loss_rate * 100).toFixed(1)}%`,
-    formatRate(link.receive_bits_per_s),
-  ].join(", ");
-  const isWorking = link.state === "healthy" || link.state === "suspect";
-  const summary = createElement("b", "", isWorking ? quality : link.state);
-  return createElement("span", `badge link ${link.state}`, address, summary);
-}
-
-function renderVehicle(vehicle) {
-  const state = createElement("span", `badge ${vehicle.state}`, vehicle.state);
-  const duration = createElement("small", "", ` ${formatDuration(vehicle.state_duration_s)}`);
-  return createElement(
-    "tr",
-    "",
-    createElement("td", "name", vehicle.name),
-    createElement("td", "", state, duration),
-    createElement("td", "number", vehicle.stall_count),
-    createElement("td", "number", formatRate(vehicle.receive_bits_per_s)),
-    createElement("td", "number", formatRate(vehicle.send_bits_per_s)),
-    createElement("td", "", ...vehicle.links.map(renderLink)),
-  );
+function updateRows({ vehicles, time_ms: nowMs }) {
+  const previousRows = rows;
+  rows = new Map(vehicles.map(({ name }) => [name, previousRows.get(name) ?? createRow()]));
+  for (const [name, row] of previousRows) if (!rows.has(name)) row.remove();
+  const list = getElement("vehicles");
+  vehicles.forEach((vehicle, index) => {
+    const row = rows.get(vehicle.name);
+    updateChildren(row, renderVehicle(vehicle, nowMs, row.open));
+    if (list.children[index] !== row) list.insertBefore(row, list.children[index] ?? null);
+  });
 }
 
 function renderFleet(fleet) {
   page = fleet.page;
-  getElement("node").textContent = `node ${fleet.node_id}${fleet.draining ? ", draining" : ""}`;
-  getElement("counts").replaceChildren(
-    ...fleet.counts.map(([state, count]) =>
-      createElement("span", `badge ${count > 0 ? state : ""}`, `${count} ${state}`),
-    ),
-  );
-  getElement("position").textContent = `Page ${page + 1} of ${fleet.page_count}`;
+  const renderCount = ([state, count]) =>
+    createElement("span", `badge ${count > 0 ? state : ""}`, `${count} ${state}`);
+  updateChildren(getElement("counts"), fleet.counts.map(renderCount));
+  updateChildren(getElement("nodes"), fleet.nodes.map((node) => renderNode(node, fleet)));
+  updateChildren(getElement("position"), [new Text(`Page ${page + 1} of ${fleet.page_count}`)]);
   getElement("previous").disabled = page === 0;
   getElement("next").disabled = page + 1 === fleet.page_count;
   getElement("empty").hidden = fleet.match_count > 0;
-  getElement("vehicles").replaceChildren(...fleet.vehicles.map(renderVehicle));
+  updateRows(fleet);
 }
 
 async function fetchFleet(query) {
@@ -87,9 +91,9 @@ async function refreshFleet() {
   getElement("error").hidden = !result.error;
   if (result.error) {
     getElement("error").textContent =
-      `The gateway does not answer (${result.error.message}). The table is out of date.`;
+      `The gateway does not answer (${result.error.message}). The list is out of date.`;
   } else {
-    renderFleet(result);
+    preserveSelection(() => renderFleet(result));
   }
   refreshTimer = setTimeout(refreshFleet, REFRESH_INTERVAL_MS);
 }

@@ -17,6 +17,7 @@ use super::hedging::Hedger;
 use super::receive_buffer::{DATAGRAM_HEADER_LENGTH, INITIAL_WINDOW, ReceiveBuffer};
 use super::routing::Router;
 use super::send_buffer::SendBuffer;
+use super::write_times::WriteTimes;
 use super::{
     Attach, Budget, Frame, Hedging, MAX_DATAGRAM_LENGTH, ResumableId, StreamError, StreamKind,
 };
@@ -45,6 +46,8 @@ pub struct Stream<P> {
     is_metered: bool,
     /// Node of a distributed stream: the end offset and the time of each unconfirmed write.
     node_writes: VecDeque<(u64, Instant)>,
+    /// Only at the client.
+    write_times: WriteTimes,
     /// Since when no attachment is established.
     detached_since: Option<Instant>,
     /// When a relay first could not reach the peer, since the stream was last attached.
@@ -127,6 +130,7 @@ impl<P> Stream<P> {
             hedger: Hedger::new(hedging),
             is_metered: false,
             node_writes: VecDeque::new(),
+            write_times: WriteTimes::default(),
             detached_since: Some(now),
             unreachable_since: None,
             superseded_time: None,
@@ -155,6 +159,9 @@ impl<P> Stream<P> {
         self.check_writable(false)?;
         let length = data.len().min(self.send.get_capacity());
         self.send.append(&data[..length]);
+        if length > 0 {
+            self.record_write_time(now);
+        }
         if self.is_node() && length > 0 && self.send.has_unconfirmed() {
             self.node_writes.push_back((self.send.end(), now));
         }
@@ -183,6 +190,7 @@ impl<P> Stream<P> {
             self.send.append(header);
             self.send.append(datagram);
             backlog.push(now, self.send.end());
+            self.record_write_time(now);
         }
         Ok(())
     }
@@ -219,6 +227,11 @@ impl<P> Stream<P> {
     /// distributed stream, their application has read them.
     pub fn confirmed_offset(&self) -> u64 {
         self.send.confirmed_position().min(self.send.end())
+    }
+
+    /// Client: the time since the write of the oldest byte that is neither confirmed nor expired.
+    pub fn unconfirmed_age(&self, now: Instant) -> std::time::Duration {
+        self.write_times.compute_age(now, self.send.start())
     }
 
     /// Node of a distributed stream: advances the written offset past the bytes that the client has
@@ -282,6 +295,12 @@ impl<P> Stream<P> {
     pub fn stop_reading(&mut self) {
         if self.receive.read(&mut []).is_some() {
             self.abandon();
+        }
+    }
+
+    fn record_write_time(&mut self, now: Instant) {
+        if self.router.is_some() {
+            (self.write_times).record_write(now, self.send.start(), self.send.end());
         }
     }
 

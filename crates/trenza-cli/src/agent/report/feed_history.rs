@@ -1,0 +1,114 @@
+//! The recent ages and stalls of a vehicle's feed.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use crate::status::{FeedStatus, Stall};
+
+const MAX_STALL_COUNT: usize = 5;
+/// The feed's age is the maximum of this period, so that a feed near the bound does not flap.
+const AGE_WINDOW: Duration = Duration::from_secs(3);
+/// A feed that has sent nothing for this time has no age.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct FeedHistory {
+    /// The time and the age of each sample, and whether it was late.
+    samples: VecDeque<(Instant, Duration, bool)>,
+    sent_bytes: u64,
+    last_activity: Option<Instant>,
+    /// The latest sample at which a link worked.
+    last_coverage: Option<Instant>,
+    /// Newest first.
+    stalls: VecDeque<Range<Instant>>,
+    pub stall_count: u64,
+}
+
+impl FeedHistory {
+    /// `rtt` is the unloaded RTT of the best working link, if there is one.
+    pub fn record_sample(
+        &mut self,
+        now: Instant,
+        age: Duration,
+        sent_bytes: u64,
+        rtt: Option<Duration>,
+    ) {
+        let bound = Duration::from_secs(1) + 3 * rtt.unwrap_or_default();
+        self.samples.retain(|(time, ..)| now - *time < AGE_WINDOW);
+        self.samples.push_back((now, age, age > bound));
+        if std::mem::replace(&mut self.sent_bytes, sent_bytes) != sent_bytes || !age.is_zero() {
+            self.last_activity = Some(now);
+        }
+        if rtt.is_some() {
+            self.last_coverage = Some(now);
+        }
+        let delay = age.max(now - self.last_coverage.unwrap_or(now));
+        match self.stalls.front_mut() {
+            _ if delay <= bound => {}
+            Some(latest) if now - delay <= latest.end => latest.end = now,
+            _ => {
+                self.stalls.truncate(MAX_STALL_COUNT - 1);
+                self.stalls.push_front(now - delay..now);
+                self.stall_count += 1;
+            }
+        }
+    }
+
+    pub fn get_status(&self, now: Instant) -> FeedStatus {
+        let is_active = self
+            .last_activity
+            .is_some_and(|time| now - time < IDLE_TIMEOUT);
+        let ages = self
+            .samples
+            .iter()
+            .map(|(_, age, _)| age.as_millis() as u64);
+        FeedStatus {
+            age_ms: ages.max().filter(|_| is_active),
+            late: self.samples.iter().any(|(.., is_late)| *is_late),
+            ..FeedStatus::default()
+        }
+    }
+
+    pub fn list_stalls(&self, now: Instant) -> Vec<Stall> {
+        Vec::from_iter(self.stalls.iter().map(|stall| Stall {
+            age_ms: (now - stall.start).as_millis() as u64,
+            duration_ms: (stall.end - stall.start).as_millis() as u64,
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_feed_and_an_outage_without_a_feed_are_one_stall_each() {
+        let (start, mut history) = (Instant::now(), FeedHistory::default());
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        for second in 0..=100 {
+            let age_s = if (10..=50).contains(&second) {
+                second - 10
+            } else {
+                0
+            };
+            let rtt = (!(81..=85).contains(&second)).then_some(Duration::from_millis(50));
+            history.record_sample(
+                get_time(second),
+                Duration::from_secs(age_s),
+                second.min(60),
+                rtt,
+            );
+            let status = history.get_status(get_time(second));
+            match second {
+                5 | 55 => assert_eq!((status.age_ms, status.late), (Some(0), false)),
+                50 => assert_eq!((status.age_ms, status.late), (Some(40_000), true)),
+                75 | 85 => assert_eq!((status.age_ms, status.late), (None, false)),
+                _ => {}
+            }
+        }
+        let stalls = history.list_stalls(get_time(100));
+        let stalls = Vec::from_iter(stalls.iter().map(|stall| (stall.age_ms, stall.duration_ms)));
+        assert_eq!(stalls, [(20_000, 5000), (90_000, 40_000)]);
+    }
+}

@@ -1,0 +1,335 @@
+//! Each node polls every other for its vehicles, on the port and with the certificate that it has
+//! for vehicles. No traffic depends on this.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::{debug, info, warn};
+use trenza::{
+    CLOSE_CODE_UNAUTHORIZED, Class, ClientConfig, Connection, CredentialFiles, Endpoint,
+    LinkConfig, LinkSource, PeerIdentity, PeerRoles, PeerVerifier,
+};
+
+use super::discovery::select_addresses;
+use super::{Fleet, read_clock_ms};
+use crate::backoff::Backoff;
+use crate::config::{GatewayConfig, HostPort};
+use crate::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
+use crate::status::{MAX_GATEWAY_COUNT, NodeStatus, VehicleStatus};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node whose latest answer is older is shown as not answering.
+const MAX_DATA_AGE: Duration = Duration::from_secs(3);
+/// Either end gives up the connection after this time without a message.
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_REDIAL_DELAY: Duration = Duration::from_secs(8);
+/// The least time between dials of all the addresses that vehicles list and that never answered.
+const UNVERIFIED_DIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// Holds the whole table of about 100,000 vehicles.
+const MAX_UPDATE_LENGTH: u32 = 256 << 20;
+/// The server name in the handshake. [`PeerRoles::Cluster`] compares certificates instead.
+const SERVER_NAME: &str = "gateway";
+
+#[derive(Deserialize, Serialize)]
+struct PollRequest {
+    /// What the sender's vehicles list, for a node that has no vehicle yet.
+    gateways: Vec<SocketAddr>,
+}
+
+#[derive(Deserialize, Serialize)]
+struct Update<Vehicle> {
+    node_id: u16,
+    instance: u64,
+    /// The sender's clock.
+    time_ms: i64,
+    vehicles: Vec<Vehicle>,
+}
+
+#[derive(Default)]
+struct PeerState {
+    /// The node's ID and the time of its latest answer.
+    answer: Option<(u16, Instant)>,
+    is_own_address: bool,
+    error: Option<String>,
+}
+
+struct Peer {
+    state: Arc<Mutex<PeerState>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+#[derive(Default)]
+struct Addresses {
+    /// The `peers` key, which replaces the other two.
+    configured: Option<Vec<HostPort>>,
+    from_vehicles: Vec<SocketAddr>,
+    from_peer: Vec<SocketAddr>,
+}
+
+pub struct Cluster {
+    fleet: Arc<Fleet>,
+    /// A random value by which a node recognizes an address as its own.
+    instance: u64,
+    credentials: CredentialFiles,
+    verifier: OnceLock<watch::Receiver<PeerVerifier>>,
+    /// The runtime of the background threads.
+    runtime: Handle,
+    addresses: Mutex<Addresses>,
+    peers: Mutex<BTreeMap<String, Peer>>,
+    next_unverified_dial: tokio::sync::Mutex<Instant>,
+}
+
+impl Cluster {
+    pub fn new(config: &GatewayConfig, fleet: &Arc<Fleet>) -> Arc<Self> {
+        let cluster = Arc::new(Self {
+            fleet: Arc::clone(fleet),
+            instance: rand::random(),
+            credentials: config.tls.to_credential_files(),
+            verifier: OnceLock::new(),
+            runtime: Handle::current(),
+            addresses: Mutex::default(),
+            peers: Mutex::default(),
+            next_unverified_dial: Instant::now().into(),
+        });
+        cluster.set_peers(config);
+        cluster
+    }
+
+    /// Starts polling. Connections of `endpoint` wait for this call.
+    pub fn start(self: &Arc<Self>, endpoint: &Endpoint) {
+        self.verifier.get_or_init(|| endpoint.watch_verifier());
+        let cluster = Arc::clone(self);
+        tokio::spawn(async move {
+            loop {
+                cluster.update_peers();
+                sleep(POLL_INTERVAL).await;
+            }
+        });
+    }
+
+    pub fn set_peers(&self, config: &GatewayConfig) {
+        self.addresses.lock().unwrap().configured = config.peers.clone();
+    }
+
+    /// This node, which listens on `listen`, and each other node once.
+    pub fn list_nodes(&self, listen: SocketAddr) -> Vec<NodeStatus> {
+        let mut nodes = vec![NodeStatus {
+            node_id: Some(self.fleet.node_id),
+            address: listen.to_string(),
+            answering: true,
+            data_age_s: Some(0),
+            error: None,
+        }];
+        for (address, peer) in &*self.peers.lock().unwrap() {
+            let state = peer.state.lock().unwrap();
+            let data_age = state.answer.map(|(_, time)| time.elapsed());
+            nodes.extend((!state.is_own_address).then(|| NodeStatus {
+                node_id: state.answer.map(|(node_id, _)| node_id),
+                address: address.clone(),
+                answering: data_age.is_some_and(|age| age < MAX_DATA_AGE),
+                data_age_s: data_age.map(|age| age.as_secs()),
+                error: state.error.clone(),
+            }));
+        }
+        nodes.sort_by_key(|node| (node.node_id.is_none(), node.node_id, node.data_age_s));
+        nodes.dedup_by(|left, right| left.node_id.is_some() && left.node_id == right.node_id);
+        nodes
+    }
+
+    /// Whether `identity` claims to be a node of this cluster. It is then never served as a vehicle.
+    pub fn is_peer(&self, identity: &PeerIdentity) -> bool {
+        let verifier = self.verifier.wait().borrow();
+        verifier.shares_server_name(&identity.certificates)
+    }
+
+    /// Answers another node's polls, away from the worker's thread.
+    pub fn serve_peer(self: &Arc<Self>, connection: Connection) {
+        let cluster = Arc::clone(self);
+        self.runtime.spawn(async move {
+            if let Err(error) = cluster.answer_polls(&connection).await {
+                debug!(error = format!("{error:#}"), "a node has stopped polling");
+            }
+            let reason = "a certificate with a gateway's name is not valid for a vehicle";
+            connection.close(CLOSE_CODE_UNAUTHORIZED, reason);
+        });
+    }
+
+    async fn answer_polls(&self, connection: &Connection) -> Result<()> {
+        let identity = connection.peer_identity().context("no certificate")?;
+        let verifier = self.verifier.wait().borrow().clone();
+        // The handshake also admits a vehicle's key usage.
+        verifier.verify_cluster_node(&identity.certificates, verifier.current_time()?)?;
+        let (mut send, mut receive) = timeout(MESSAGE_TIMEOUT, connection.accept_bi()).await??;
+        let (node_id, mut version) = (self.fleet.node_id, None);
+        while let Ok(request) = timeout(
+            MESSAGE_TIMEOUT,
+            read_message(&mut receive, MAX_MESSAGE_LENGTH),
+        )
+        .await
+        {
+            let PollRequest { mut gateways } = request?;
+            gateways.truncate(MAX_GATEWAY_COUNT);
+            if !gateways.is_empty() {
+                self.addresses.lock().unwrap().from_peer = gateways;
+            }
+            let vehicles = self
+                .fleet
+                .table
+                .lock()
+                .unwrap()
+                .list_changes(node_id, &mut version);
+            let update = Update {
+                node_id,
+                instance: self.instance,
+                time_ms: read_clock_ms(),
+                vehicles,
+            };
+            write_message(&mut send, &update).await?;
+        }
+        connection.close(0, "no poll has arrived");
+        Ok(())
+    }
+
+    /// Keeps one task for each address.
+    fn update_peers(self: &Arc<Self>) {
+        let vehicles = self.fleet.table.lock().unwrap().list_vehicles();
+        let mut addresses = self.addresses.lock().unwrap();
+        addresses.from_vehicles = select_addresses(&vehicles);
+        let expected: BTreeSet<_> = match (&addresses.configured, &addresses.from_vehicles[..]) {
+            (Some(configured), _) => configured.iter().map(ToString::to_string).collect(),
+            (None, []) => addresses
+                .from_peer
+                .iter()
+                .map(ToString::to_string)
+                .collect(),
+            (None, listed) => listed.iter().map(ToString::to_string).collect(),
+        };
+        let is_configured = addresses.configured.is_some();
+        let mut peers = self.peers.lock().unwrap();
+        peers.retain(|address, _| expected.contains(address));
+        for address in expected {
+            peers.entry(address.clone()).or_insert_with(|| {
+                let state = Arc::default();
+                let task = Arc::clone(self).follow_peer(address, is_configured, Arc::clone(&state));
+                Peer {
+                    state,
+                    _task: AbortOnDropHandle::new(tokio::spawn(task)),
+                }
+            });
+        }
+    }
+
+    async fn follow_peer(
+        self: Arc<Self>,
+        address: String,
+        is_configured: bool,
+        state: Arc<Mutex<PeerState>>,
+    ) {
+        let mut backoff = Backoff::new(MAX_REDIAL_DELAY);
+        let (mut endpoint, mut is_verified) = (None, is_configured);
+        loop {
+            let poll = async {
+                if !is_verified {
+                    self.wait_for_dial_turn().await;
+                }
+                let connection = self.dial_peer(&address, &mut endpoint).await?;
+                is_verified = true;
+                self.poll_peer(&address, &connection, &state, &mut backoff)
+                    .await
+            };
+            let Err(error) = poll.await else {
+                state.lock().unwrap().is_own_address = true;
+                return;
+            };
+            let error = format!("{error:#}");
+            if state.lock().unwrap().error.replace(error.clone()).is_none() {
+                warn!(
+                    address,
+                    error, "a node does not answer; the fleet view is incomplete"
+                );
+            }
+            backoff.sleep().await;
+        }
+    }
+
+    /// Limits what vehicles can make this node send to addresses of their choice.
+    async fn wait_for_dial_turn(&self) {
+        let mut next_time = self.next_unverified_dial.lock().await;
+        sleep_until(*next_time).await;
+        *next_time = Instant::now() + UNVERIFIED_DIAL_INTERVAL;
+    }
+
+    async fn dial_peer(
+        &self,
+        address: &str,
+        endpoint: &mut Option<Endpoint>,
+    ) -> Result<Connection> {
+        let endpoint = match endpoint {
+            Some(endpoint) => endpoint,
+            None => {
+                let mut config =
+                    ClientConfig::new([address], SERVER_NAME, self.credentials.clone());
+                config.roles = PeerRoles::Cluster;
+                config.links = vec![LinkConfig::new(
+                    format!("to node {address}"),
+                    LinkSource::Any,
+                )];
+                config.connect_timeout = CONNECT_TIMEOUT;
+                config.transport.idle_timeout = MESSAGE_TIMEOUT;
+                endpoint.insert(Endpoint::client(config)?)
+            }
+        };
+        Ok(endpoint.connect(Class::Standard).await?)
+    }
+
+    /// Polls until an error occurs, or the node turns out to be this one.
+    async fn poll_peer(
+        &self,
+        address: &str,
+        connection: &Connection,
+        state: &Mutex<PeerState>,
+        backoff: &mut Backoff,
+    ) -> Result<()> {
+        let (mut send, mut receive) = connection.open_bi().await?;
+        let mut offset_ms = i64::MAX;
+        loop {
+            let gateways = self.addresses.lock().unwrap().from_vehicles.clone();
+            write_message(&mut send, &PollRequest { gateways }).await?;
+            let update = timeout(
+                MESSAGE_TIMEOUT,
+                read_message(&mut receive, MAX_UPDATE_LENGTH),
+            );
+            let update: Update<VehicleStatus> = update.await.context("no answer to a poll")??;
+            if update.instance == self.instance {
+                return Ok(());
+            }
+            let node_id = update.node_id;
+            ensure!(
+                node_id != self.fleet.node_id,
+                "it has this node's node_id {node_id}"
+            );
+            // The least delayed update gives the best estimate of the difference between the clocks.
+            offset_ms = offset_ms.min(read_clock_ms().saturating_sub(update.time_ms));
+            (self.fleet.table.lock().unwrap()).merge_vehicles(update.vehicles, offset_ms);
+            let answered = PeerState {
+                answer: Some((node_id, Instant::now())),
+                ..PeerState::default()
+            };
+            let previous = std::mem::replace(&mut *state.lock().unwrap(), answered);
+            if previous.answer.is_none() || previous.error.is_some() {
+                info!(address, node_id, "a node answers");
+            }
+            backoff.reset();
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Finds the other nodes' addresses in the vehicles' reports, which are not trusted.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use crate::status::{MAX_GATEWAY_COUNT, VehicleStatus};
+
+/// A vehicle that was last heard this long before the latest one may list a node that was removed.
+const MAX_VOTE_AGE_MS: i64 = 600_000;
+
+/// Whether a vehicle whose packets come from `source` can have a gateway at `address`.
+pub fn is_plausible_gateway(address: SocketAddr, source: IpAddr) -> bool {
+    let ip = address.ip().to_canonical();
+    let is_link_scoped = match ip {
+        IpAddr::V4(ip) => ip.is_link_local() || ip.is_broadcast(),
+        IpAddr::V6(ip) => ip.is_unicast_link_local(),
+    };
+    let is_foreign_loopback = ip.is_loopback() && !source.to_canonical().is_loopback();
+    !(is_link_scoped || is_foreign_loopback || ip.is_multicast() || ip.is_unspecified())
+        && address.port() != 0
+}
+
+/// The addresses that the most vehicles list, so that one vehicle cannot displace the real nodes.
+pub fn select_addresses(vehicles: &[Arc<VehicleStatus>]) -> Vec<SocketAddr> {
+    let latest_ms = vehicles.iter().map(|vehicle| vehicle.packet_time_ms).max();
+    let recent = (vehicles.iter()).filter(|v| Some(v.packet_time_ms + MAX_VOTE_AGE_MS) > latest_ms);
+    let lists = recent.filter_map(|vehicle| Some(&vehicle.report.as_ref()?.gateways));
+    let mut vote_counts = HashMap::<SocketAddr, usize>::new();
+    // A vehicle's only address is that of the node to which it reports.
+    for address in lists.filter(|addresses| addresses.len() > 1).flatten() {
+        *vote_counts.entry(*address).or_default() += 1;
+    }
+    let mut addresses = Vec::from_iter(vote_counts.keys().copied());
+    addresses.sort_by_key(|address| (Reverse(vote_counts[address]), *address));
+    addresses.truncate(MAX_GATEWAY_COUNT);
+    addresses
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::VehicleReport;
+
+    #[test]
+    fn a_remote_vehicle_cannot_name_host_or_link_scoped_addresses() {
+        let is_plausible =
+            |text: &str| is_plausible_gateway(text.parse().unwrap(), [192, 0, 2, 9].into());
+        assert!(is_plausible("192.0.2.1:4433") && is_plausible("[2001:db8::1]:4433"));
+        for address in [
+            "127.0.0.1:53",
+            "[::ffff:127.0.0.1]:53",
+            "0.0.0.0:53",
+            "169.254.0.1:53",
+            "224.0.0.1:53",
+            "255.255.255.255:53",
+            "[fe80::1]:53",
+            "192.0.2.1:0",
+        ] {
+            assert!(!is_plausible(address), "{address}");
+        }
+    }
+
+    #[test]
+    fn one_vehicle_cannot_displace_the_addresses_of_two() {
+        let vehicles = [1..33, 101..104, 101..104].map(|ports| {
+            let gateways = ports.map(|port| ([192, 0, 2, 1], port).into()).collect();
+            let report = Some(Arc::new(VehicleReport {
+                gateways,
+                ..Default::default()
+            }));
+            Arc::new(VehicleStatus {
+                report,
+                ..Default::default()
+            })
+        });
+        let ports = Vec::from_iter(select_addresses(&vehicles).iter().map(SocketAddr::port));
+        assert_eq!(
+            (&ports[..3], ports.len()),
+            (&[101, 102, 103][..], MAX_GATEWAY_COUNT)
+        );
+    }
+}

@@ -1,0 +1,234 @@
+//! The newest status of each vehicle, whichever node wrote it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use crate::status::{VehicleState, VehicleStatus};
+
+/// A node writes each of its vehicles' status at least this often. Reports come slightly sooner.
+pub const REFRESH_INTERVAL_MS: i64 = 6000;
+pub const SILENCE_REASON: &str = "silent: no coverage on any link, or no power";
+/// A status of this age has missed its refresh, so its node no longer has the vehicle or is absent.
+const STALE_AGE_MS: i64 = REFRESH_INTERVAL_MS + 4000;
+/// How long a vehicle that never returns stays listed. It covers a billing month.
+const RETENTION_MS: i64 = 40 * 24 * 3600 * 1000;
+
+#[derive(Default)]
+pub struct Table {
+    /// Each status with the `version` that stored it.
+    rows: HashMap<String, (u64, Arc<VehicleStatus>)>,
+    version: u64,
+    needs_save: bool,
+}
+
+impl Table {
+    /// A table with saved `vehicles`. If the clock has gone back, so do their times.
+    pub fn restore(now_ms: i64, vehicles: Vec<VehicleStatus>) -> Self {
+        let latest_ms = vehicles.iter().map(|vehicle| vehicle.update_time_ms).max();
+        let mut table = Self::default();
+        table.merge_vehicles(
+            vehicles,
+            now_ms.saturating_sub(latest_ms.unwrap_or(0)).min(0),
+        );
+        table
+    }
+
+    /// Merges `vehicles`, whose times are `offset_ms` behind this node's clock.
+    pub fn merge_vehicles(&mut self, vehicles: Vec<VehicleStatus>, offset_ms: i64) {
+        for mut status in vehicles {
+            let times = [
+                &mut status.state_time_ms,
+                &mut status.packet_time_ms,
+                &mut status.update_time_ms,
+            ];
+            for time_ms in times.into_iter().chain(&mut status.report_time_ms) {
+                *time_ms = time_ms.saturating_add(offset_ms);
+            }
+            self.merge_status(status);
+        }
+    }
+
+    /// Stores `status` unless the table has a newer one, and returns whether it did.
+    pub fn merge_status(&mut self, status: VehicleStatus) -> bool {
+        let old = self.rows.get(&status.name).map(|(_, old)| old);
+        if old.is_some_and(|old| !is_newer(&status, old)) {
+            return false;
+        }
+        self.needs_save |= old.is_none_or(|old| {
+            (old.state != status.state && !(old.state.is_current() && status.state.is_current()))
+                || old.report.is_some() != status.report.is_some()
+        });
+        self.version += 1;
+        (self.rows).insert(status.name.clone(), (self.version, Arc::new(status)));
+        true
+    }
+
+    pub fn get_state(&self, name: &str) -> Option<VehicleState> {
+        Some(self.rows.get(name)?.1.state)
+    }
+
+    pub fn list_vehicles(&self) -> Vec<Arc<VehicleStatus>> {
+        Vec::from_iter(self.rows.values().map(|(_, status)| Arc::clone(status)))
+    }
+
+    /// What `node_id` has written since `version`, which this advances. Without a version, it is the
+    /// whole table, so that a new node also learns the vehicles of nodes that are down.
+    pub fn list_changes(&self, node_id: u16, version: &mut Option<u64>) -> Vec<Arc<VehicleStatus>> {
+        let Some(known) = version.replace(self.version) else {
+            return self.list_vehicles();
+        };
+        (self.rows.values())
+            .filter(|(version, status)| *version > known && status.node_id == node_id)
+            .map(|(_, status)| Arc::clone(status))
+            .collect()
+    }
+
+    pub fn take_needs_save(&mut self) -> bool {
+        std::mem::take(&mut self.needs_save)
+    }
+
+    pub fn remove_expired(&mut self, now_ms: i64) {
+        (self.rows).retain(|_, (_, status)| now_ms - status.packet_time_ms < RETENTION_MS);
+    }
+}
+
+/// A vehicle reports to one node at a time, but may have connections to several.
+fn is_newer(new: &VehicleStatus, old: &VehicleStatus) -> bool {
+    let lead_ms = new.packet_time_ms - old.packet_time_ms;
+    // A node that was paused or cut off may get a report after its successor has reached another.
+    if let Some((new, old)) = new.report.as_ref().zip(old.report.as_ref())
+        && new.instance == old.instance
+        && new.sequence != old.sequence
+    {
+        return new.sequence > old.sequence;
+    }
+    match (new.report_time_ms, old.report_time_ms) {
+        _ if new.node_id == old.node_id => new.update_time_ms >= old.update_time_ms,
+        (Some(new_time_ms), Some(old_time_ms)) => new_time_ms > old_time_ms,
+        (Some(_), None) => lead_ms > -STALE_AGE_MS,
+        (None, Some(_)) => lead_ms > STALE_AGE_MS,
+        (None, None) => lead_ms > 0,
+    }
+}
+
+/// What `stored` means at `now_ms`. `is_complete` says that every node answers, so a vehicle that
+/// none of them refreshes is silent.
+pub fn compute_current_status(
+    now_ms: i64,
+    stored: &VehicleStatus,
+    is_complete: bool,
+) -> VehicleStatus {
+    let mut status = stored.clone();
+    let is_final = matches!(status.state, VehicleState::Stalled | VehicleState::Offline);
+    if !is_final && now_ms - status.update_time_ms > STALE_AGE_MS {
+        let (state, reason) = match is_complete {
+            true => (VehicleState::Stalled, SILENCE_REASON),
+            false => (
+                VehicleState::Unknown,
+                "silent, or on a node that does not answer",
+            ),
+        };
+        (status.state, status.reasons) = (state, vec![reason.into()]);
+        (status.state_time_ms, status.connection_count) = (status.packet_time_ms, 0);
+    }
+    if !status.state.is_current() {
+        (status.receive_bits_per_s, status.send_bits_per_s) = (0, 0);
+    }
+    status.state_duration_s = u64::try_from(now_ms - status.state_time_ms).unwrap_or(0) / 1000;
+    status
+}
+
+#[cfg(test)]
+mod tests {
+    use VehicleState::{Healthy, Offline, Stalled, Unknown};
+
+    use super::*;
+
+    fn create_status(
+        node_id: u16,
+        state: VehicleState,
+        report_s: Option<i64>,
+        packet_s: i64,
+    ) -> VehicleStatus {
+        VehicleStatus {
+            node_id,
+            state,
+            report_time_ms: report_s.map(|seconds| seconds * 1000),
+            packet_time_ms: packet_s * 1000,
+            update_time_ms: 100_000,
+            ..VehicleStatus::default()
+        }
+    }
+
+    #[test]
+    fn the_same_node_wins_in_either_order_of_arrival() {
+        for (loser, winner) in [
+            // The vehicle moved, with and without reports.
+            ((Stalled, Some(50), 52), (Healthy, Some(55), 55)),
+            ((Stalled, None, 52), (Healthy, None, 55)),
+            // A connection stayed on, or went to, a node that gets no reports.
+            ((Healthy, Some(50), 100), (Healthy, Some(95), 95)),
+            ((Healthy, None, 100), (Healthy, Some(10), 95)),
+            // The agent was replaced with one that sends no reports.
+            ((Offline, Some(50), 50), (Healthy, None, 100)),
+        ] {
+            let loser = create_status(1, loser.0, loser.1, loser.2);
+            let winner = create_status(2, winner.0, winner.1, winner.2);
+            for order in [[&loser, &winner], [&winner, &loser]] {
+                let table = Table::restore(100_000, order.map(Clone::clone).into());
+                assert_eq!(table.list_vehicles()[0].node_id, 2, "{order:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_delayed_report_does_not_replace_its_successor() {
+        let vehicles = [(2, Offline, 50), (1, Healthy, 60)].map(|(sequence, state, time_s)| {
+            let report = crate::status::VehicleReport {
+                sequence,
+                ..Default::default()
+            };
+            VehicleStatus {
+                report: Some(report.into()),
+                ..create_status(sequence as u16, state, Some(time_s), time_s)
+            }
+        });
+        assert_eq!(
+            Table::restore(100_000, vehicles.into()).get_state(""),
+            Some(Offline)
+        );
+    }
+
+    #[test]
+    fn a_node_whose_clock_is_ahead_does_not_keep_a_vehicle() {
+        let mut table = Table::default();
+        table.merge_vehicles(
+            vec![create_status(1, Stalled, Some(3650), 3650)],
+            -3_600_000,
+        );
+        assert!(table.merge_status(create_status(2, Healthy, Some(55), 55)));
+    }
+
+    #[test]
+    fn a_status_without_a_refresh_is_never_healthy() {
+        for (stored, is_complete, expected) in [
+            (Healthy, true, Stalled),
+            (Healthy, false, Unknown),
+            (Stalled, false, Stalled),
+            (Offline, true, Offline),
+        ] {
+            let (status, now_ms) = (create_status(1, stored, None, 100), 30 * 86_400_000);
+            let mut table = Table::restore(now_ms, vec![status]);
+            table.remove_expired(now_ms);
+            let status = &table.list_vehicles()[0];
+            assert_eq!(
+                compute_current_status(105_000, status, is_complete).state,
+                stored
+            );
+            assert_eq!(
+                compute_current_status(now_ms, status, is_complete).state,
+                expected
+            );
+        }
+    }
+}

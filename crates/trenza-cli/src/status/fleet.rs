@@ -1,0 +1,124 @@
+//! The vehicles and nodes of a cluster, as one gateway knows them.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use strum::VariantArray;
+
+use super::{VehicleLinkStatus, VehicleReport};
+
+/// Fields that end with `_time_ms` are Unix times on the clock of the gateway that gives the status.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct VehicleStatus {
+    pub name: String,
+    /// The node that has, or last had, the vehicle's feed.
+    pub node_id: u16,
+    pub state: VehicleState,
+    /// Why the state is not `healthy`, most important first.
+    pub reasons: Vec<String>,
+    pub state_duration_s: u64,
+    pub connection_count: usize,
+    pub stall_count: u64,
+    pub receive_bits_per_s: u64,
+    pub send_bits_per_s: u64,
+    pub links: Arc<[VehicleLinkStatus]>,
+    /// `None` for an agent of version 1.
+    pub report: Option<Arc<VehicleReport>>,
+    pub report_time_ms: Option<i64>,
+    pub state_time_ms: i64,
+    /// When the node last received a packet from the vehicle.
+    pub packet_time_ms: i64,
+    /// When the node wrote this status.
+    pub update_time_ms: i64,
+}
+
+impl VehicleStatus {
+    /// The feed's age, if the vehicle's latest report is current and has one.
+    pub fn get_feed_age_ms(&self) -> Option<u64> {
+        let report = self.report.as_ref().filter(|_| self.state.is_current())?;
+        report.feed.age_ms
+    }
+}
+
+/// Worst first.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    Deserialize,
+    Eq,
+    Ord,
+    PartialEq,
+    PartialOrd,
+    Serialize,
+    strum::Display,
+    VariantArray,
+)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum VehicleState {
+    /// Nothing arrives from the vehicle.
+    Stalled,
+    /// Its feed is past the recovery bound, or cannot reach its service.
+    Late,
+    /// Its node does not answer, or its report is overdue.
+    #[default]
+    Unknown,
+    /// Some link does not work, or its certificate expires soon.
+    Degraded,
+    Healthy,
+    /// Its agent has shut down cleanly.
+    Offline,
+}
+
+impl VehicleState {
+    /// Whether the vehicle's links and feed are known as they are now.
+    pub fn is_current(self) -> bool {
+        matches!(self, Self::Late | Self::Degraded | Self::Healthy)
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct NodeStatus {
+    /// `None` until the node has answered.
+    pub node_id: Option<u16>,
+    pub address: String,
+    pub answering: bool,
+    /// The time since the node's latest answer.
+    pub data_age_s: Option<u64>,
+    /// Why the node does not answer.
+    pub error: Option<String>,
+}
+
+/// Orders by state, then by longest silence, oldest late feed, fewest working links and most stalls.
+/// RTT, loss and a timely feed's age are left out, because they would reorder the rows all the time.
+pub fn sort_worst_first(vehicles: &mut [VehicleStatus]) {
+    vehicles.sort_by_cached_key(|vehicle| {
+        let delay_s = match vehicle.state {
+            VehicleState::Stalled => vehicle.state_duration_s,
+            VehicleState::Late => vehicle.get_feed_age_ms().unwrap_or(u64::MAX) / 1000,
+            _ => 0,
+        };
+        let links = vehicle.links.iter();
+        (
+            vehicle.state,
+            Reverse(delay_s),
+            links
+                .filter(|link| link.is_working() && !link.backup)
+                .count(),
+            Reverse(vehicle.stall_count),
+            vehicle.name.clone(),
+        )
+    });
+}
+
+/// The number of `vehicles` in each state, worst first.
+pub(super) fn count_vehicles<'a>(
+    vehicles: impl Iterator<Item = &'a VehicleStatus> + Clone,
+) -> impl Iterator<Item = (VehicleState, usize)> {
+    let count = move |state| vehicles.clone().filter(|v| v.state == state).count();
+    (VehicleState::VARIANTS.iter()).map(move |&state| (state, count(state)))
+}

@@ -1,0 +1,118 @@
+// Builds the elements that describe a vehicle or a node. Values reach them only as text nodes.
+
+export function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function formatQuantity(value, units) {
+  const index = Math.min(Math.floor(Math.log10(Math.max(value, 1)) / 3), units.length - 1);
+  return `${Number((value / 1000 ** index).toPrecision(3))} ${units[index]}`;
+}
+
+const formatBytes = (bytes) => formatQuantity(bytes, ["B", "kB", "MB", "GB", "TB"]);
+const formatRate = (rate) => formatQuantity(rate, ["bit/s", "kbit/s", "Mbit/s"]);
+const TIME_FORMAT = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "medium" });
+const formatTime = (timeMs) => TIME_FORMAT.format(Math.min(Math.max(timeMs, 0), 1e15));
+
+function formatDuration(seconds) {
+  if (seconds < 120) return `${Math.max(0, Math.floor(seconds))} s`;
+  if (seconds < 7200) return `${Math.floor(seconds / 60)} min`;
+  return seconds < 172800 ? `${Math.floor(seconds / 3600)} h` : `${Math.floor(seconds / 86400)} days`;
+}
+
+function formatDelay(delayMs) {
+  if (delayMs >= 10000) return formatDuration(delayMs / 1000);
+  return `${(Math.max(1, Math.ceil(delayMs / 100)) / 10).toFixed(1)} s`;
+}
+
+const isWorking = (link) => link.state === "healthy" || link.state === "suspect";
+const isCurrent = (vehicle) => ["late", "degraded", "healthy"].includes(vehicle.state);
+
+function describeFeed(vehicle) {
+  const feed = vehicle.report?.feed;
+  if (vehicle.state === "stalled" || feed?.error) return "no data arrives";
+  if (vehicle.state === "offline") return "";
+  if (!feed || !isCurrent(vehicle)) return "feed age unknown";
+  return feed.age_ms === null ? "feed idle" : `feed ${formatDelay(feed.age_ms)} old`;
+}
+
+function renderLink(link) {
+  const color = isWorking(link) ? "healthy" : link.optional ? "" : "failed";
+  const fault = link.state === "down" ? "down" : "no answer";
+  const summary = isWorking(link) ? `✓ ${link.name} ${link.rtt_ms} ms` : `✗ ${link.name} ${fault}`;
+  return createElement("span", `badge link ${color}`, summary);
+}
+
+function describeLink(link) {
+  const quality = [
+    `${link.rtt_ms} ms`,
+    `${(link.loss_rate * 100).toFixed(1)}% loss`,
+    `sending ${formatRate(link.receive_bits_per_s)}`,
+  ];
+  const facts = [link.state, link.reason ?? [], isWorking(link) ? quality : []].flat();
+  return `${link.name}${link.backup ? " (backup)" : ""}: ${facts.join(", ")}`;
+}
+
+function describeUsage([link, { sent_bytes: sent, received_bytes: received }]) {
+  return `${link}: ${formatBytes(sent + received)} (${formatBytes(sent)} sent)`;
+}
+
+function listSections(vehicle, nowMs) {
+  const { report, report_time_ms: reportMs } = vehicle;
+  const formatAge = (timeMs) => `${formatDuration((nowMs - timeMs) / 1000)} ago`;
+  const links = [isCurrent(vehicle) ? "Links" : "Links, last known", vehicle.links.map(describeLink)];
+  const facts = [`Node ${vehicle.node_id}`, `Last heard ${formatTime(vehicle.packet_time_ms)}`];
+  if (!report) return [links, ["Vehicle", [...facts, "Its agent sends no reports"]]];
+  const stalls = report.stalls.map(
+    (stall) => `${formatTime(reportMs - stall.age_ms)} for ${formatDelay(stall.duration_ms)}`,
+  );
+  const expiry = `Certificate valid until ${formatTime(reportMs + report.certificate_expires_in_s * 1000)}`;
+  const months = Object.entries(report.usage).reverse();
+  return [
+    links,
+    [`Stalls: ${report.stall_count}`, stalls],
+    ...months.map(([month, usage]) => [`Data in ${month}`, Object.entries(usage).map(describeUsage)]),
+    ["Vehicle", [...facts, `Reported ${formatAge(reportMs)}`, expiry]],
+  ];
+}
+
+function renderSection([title, lines]) {
+  const list = createElement("ul", "", ...lines.map((line) => createElement("li", "", line)));
+  return createElement("section", "", createElement("h2", "", title), list);
+}
+
+// A stall of the last ten minutes explains a complaint about a feed that is timely again.
+function describeRecentStall(vehicle, nowMs) {
+  const stall = vehicle.report?.stalls[0];
+  if (!stall || !["degraded", "healthy"].includes(vehicle.state)) return [];
+  const ageS = (nowMs - vehicle.report_time_ms + stall.age_ms - stall.duration_ms) / 1000;
+  return ageS < 600 ? [`a stall of ${formatDelay(stall.duration_ms)} ended ${formatDuration(ageS)} ago`] : [];
+}
+
+export function renderVehicle(vehicle, nowMs, isOpen) {
+  const state = createElement("span", `badge ${vehicle.state}`, vehicle.state);
+  const duration = createElement("small", "", ` for ${formatDuration(vehicle.state_duration_s)}`);
+  const reasons = [...vehicle.reasons, ...describeRecentStall(vehicle, nowMs)];
+  const summary = createElement(
+    "summary",
+    "",
+    createElement("b", "name", vehicle.name),
+    createElement("span", "state", state, duration),
+    createElement("span", "feed", describeFeed(vehicle)),
+    createElement("span", "reasons", reasons.join("\n")),
+    createElement("span", "links", ...(isCurrent(vehicle) ? vehicle.links.map(renderLink) : [])),
+  );
+  const sections = isOpen ? listSections(vehicle, nowMs).map(renderSection) : [];
+  return [summary, createElement("div", "details", ...sections)];
+}
+
+export function renderNode(node, fleet) {
+  const name = `Node ${node.node_id ?? `at ${node.address}`}`;
+  const age = node.data_age_s === null ? "no data" : `data ${formatDuration(node.data_age_s)} old`;
+  if (!node.answering) return createElement("span", "badge failed", `✗ ${name} does not answer: ${age}`);
+  const ownText = fleet.draining ? "this node, draining" : "this node";
+  return createElement("span", "badge", `✓ ${name}: ${node.node_id === fleet.node_id ? ownText : age}`);
+}
