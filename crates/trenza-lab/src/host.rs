@@ -99,6 +99,10 @@ impl Host {
         stats
     }
 
+    pub fn has_sessions(&self) -> bool {
+        self.slots.iter().any(Option::is_some)
+    }
+
     pub fn next_timeout(&self) -> Time {
         let endpoint = self
             .endpoint

@@ -152,7 +152,9 @@ fn run_scenario(arguments: &RunArguments) -> Result<bool> {
         arguments.scale,
         arguments.trace_directory.as_deref(),
     )?;
-    arguments.programs.check_support(&plan)?;
+    if !arguments.simulate {
+        arguments.programs.check_support(&plan)?;
+    }
     // A path that cannot be written fails before the run, and no earlier report outlives a failure.
     let create_file = |path: &PathBuf| {
         std::fs::File::create(path).with_context(|| format!("cannot create {}", path.display()))

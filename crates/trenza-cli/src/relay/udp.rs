@@ -2,7 +2,6 @@
 //! retransmitted until a deadline (journal/udp-forwarding.md).
 
 mod backlog;
-mod deadline;
 mod resumable;
 mod socket;
 mod writer;
@@ -16,8 +15,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 use trenza::{Connection, RecvStream, SendStream};
 
+use self::backlog::estimate_rtt;
 pub use self::backlog::{Backlog, QueueBudget, QueueReceiver, QueueSender};
-use self::deadline::estimate_rtt;
 pub use self::resumable::ResumableFlow;
 pub use self::socket::{DatagramSocket, Peer, create_socket};
 pub use self::writer::DatagramWriter;

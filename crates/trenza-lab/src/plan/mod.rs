@@ -61,7 +61,7 @@ pub struct Plan {
     pub vehicles: Vec<VehiclePlan>,
     /// The backend.
     pub nodes: Vec<NodePlan>,
-    /// Whether an operator may have drained nodes. No scenario fault does.
+    /// Whether an operator or a `node_upgrade` may have drained nodes.
     pub has_operator: bool,
     /// The classes whose services are behind a connector, if the shipped programs carry the flows.
     pub connector_classes: Option<Vec<FlowClass>>,
@@ -158,7 +158,10 @@ impl Plan {
             cells: BTreeMap::new(),
             window_boundaries: Vec::new(),
             flow_count: 0,
-            has_operator: false,
+            has_operator: scenario
+                .faults
+                .iter()
+                .any(|fault| matches!(fault.kind, FaultKind::NodeUpgrade { .. })),
             connector_classes: None,
             group_flows: scenario.vehicle_groups.iter().map(copy_flows).collect(),
             fault_shifts: Vec::new(),

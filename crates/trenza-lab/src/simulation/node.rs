@@ -28,6 +28,9 @@ pub struct Node {
     pub address: SocketAddr,
     config: Arc<ServerConfig>,
     transitions: VecDeque<(Time, NodeTransition)>,
+    /// Each lasts from the start of a drain to its timeout.
+    upgrades: VecDeque<Period>,
+    drain_timeout: Time,
     host: Option<Host>,
     is_paused: bool,
     uplink_partitions: Vec<Period>,
@@ -59,6 +62,8 @@ impl Node {
             address,
             config: config.into(),
             transitions: plan.nodes[index].list_transitions().into(),
+            upgrades: plan.nodes[index].upgrades.clone().into(),
+            drain_timeout: NEVER,
             host: None,
             is_paused: false,
             uplink_partitions: plan.list_partitions(index, BlockedDirection::Uplink),
@@ -101,6 +106,14 @@ impl Node {
         let Some(host) = self.host.as_mut().filter(|_| !self.is_paused) else {
             return;
         };
+        if let Some(upgrade) = self
+            .upgrades
+            .pop_front_if(|upgrade| upgrade.start <= context.now)
+        {
+            host.endpoint
+                .start_draining(Instant::from_nanos(context.now));
+            self.drain_timeout = upgrade.end;
+        }
         while let Some((_, mut datagram)) = self
             .socket_buffer
             .pop_front_if(|(arrival, _)| *arrival <= context.now)
@@ -136,6 +149,12 @@ impl Node {
         while host.poll(context).is_some() || host.transmit(context, &mut send) {}
         let arrival = self.socket_buffer.front().map_or(NEVER, |(time, _)| *time);
         self.timeout = self.timeout.min(host.next_timeout()).min(arrival);
+        if self.drain_timeout <= context.now || self.drain_timeout != NEVER && !host.has_sessions()
+        {
+            self.apply_transition(context, NodeTransition::Start);
+        }
+        let next_upgrade = self.upgrades.front().map_or(NEVER, |upgrade| upgrade.start);
+        self.timeout = self.timeout.min(next_upgrade).min(self.drain_timeout);
     }
 
     fn apply_transition(&mut self, context: &Context, transition: NodeTransition) {
@@ -143,7 +162,8 @@ impl Node {
         self.is_paused = transition == NodeTransition::Pause;
         match transition {
             NodeTransition::Start => {
-                let labels = [self.index, self.transitions.len() + 1];
+                self.drain_timeout = NEVER;
+                let labels = [self.index, self.transitions.len() + self.upgrades.len() + 1];
                 let seed = context
                     .plan
                     .create_generator(Concern::NodeEndpoint, labels)

@@ -11,21 +11,19 @@ impl ConnectionRef<'_> {
     pub fn hop_status(&self, id: StreamId) -> Option<HopStatus> {
         let (now, paths, links) = (self.shared.now, &self.connection.paths, &self.shared.links);
         let class = self.connection.streams.get_class(id)?;
-        let (latest_path, latest_link) = paths
+        let latest_link = paths
             .iter()
-            .filter_map(|path| Some((path, &links[path.link_id()?])))
-            .max_by_key(|(_, link)| link.health.last_progress())?;
-        let (path, link) = Ranking::for_data(now, paths, links, class)
+            .filter_map(|path| Some(&links[path.link_id()?]))
+            .max_by_key(|link| link.health.last_progress())?;
+        let link = Ranking::for_data(now, paths, links, class)
             .best()
-            .map_or((latest_path, latest_link), |best| {
-                (&paths[best.path_index], &links[best.link])
-            });
+            .map_or(latest_link, |best| &links[best.link]);
         Some(HopStatus {
             acknowledged_offset: self.acknowledged_offset(id)?,
             silence: now - latest_link.health.last_progress(),
             rtt: link.rtt.smoothed(),
             min_rtt: link.rtt.min(),
-            is_metered: path.policy.backup,
+            is_metered: self.realtime_status().uses_backup,
         })
     }
 }

@@ -1,15 +1,15 @@
 //! The datagrams of a flow from their arrival to their acknowledgment, across streams.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
 use tokio::time::Instant;
-use trenza::Connection;
+use trenza::proto::resumable::{Deadline, Expiry};
+use trenza::{Connection, LinkHealth, proto};
 
-use super::deadline::{Deadline, estimate_rtt};
 use crate::protocol::UdpRequest;
 use crate::relay::TrafficCounters;
 
@@ -80,9 +80,11 @@ impl Backlog {
             first_index: 0,
             written_count: 0,
             deadline: Deadline::new(
-                Instant::now(),
-                request.deadline_ms,
-                request.max_extension_ms,
+                convert_time(Instant::now()),
+                Expiry {
+                    deadline: Duration::from_millis(request.deadline_ms.into()),
+                    max_extension: Duration::from_millis(request.max_extension_ms.into()),
+                },
             ),
         }
     }
@@ -100,10 +102,11 @@ impl Backlog {
     }
 
     pub fn compute_expiry(&self, now: Instant) -> Option<Instant> {
-        Some(
-            self.deadline
-                .compute_expiry(now, self.get_oldest_arrival()?),
-        )
+        let arrival = self.get_oldest_arrival()?;
+        let expiry = self
+            .deadline
+            .compute_expiry(convert_time(now), convert_time(arrival));
+        Some(arrival + (expiry - convert_time(arrival)))
     }
 
     /// Waits for the next datagram that the current stream has not taken. Cancel-safe.
@@ -132,7 +135,11 @@ impl Backlog {
         let now = Instant::now();
         let oldest_arrival = self.get_oldest_arrival().unwrap_or(now);
         let rtt = estimate_rtt(connection);
-        let retained_age = self.deadline.compute_retained_age(now, oldest_arrival, rtt);
+        let retained_age = self.deadline.compute_retained_age(
+            convert_time(now),
+            convert_time(oldest_arrival),
+            rtt,
+        );
         let count = self
             .datagrams
             .partition_point(|datagram| now - datagram.arrival > retained_age);
@@ -179,7 +186,28 @@ impl Backlog {
         self.datagrams.drain(..count);
         self.first_index = self.first_index.saturating_add(count as u64);
         self.written_count = self.written_count.saturating_sub(count);
-        self.deadline
-            .record_progress(Instant::now(), arrival, self.get_oldest_arrival());
+        self.deadline.record_progress(
+            convert_time(Instant::now()),
+            convert_time(arrival),
+            self.get_oldest_arrival().map(convert_time),
+        );
     }
+}
+
+/// The unloaded RTT of the fastest working link, or else of the slowest link that may return.
+pub fn estimate_rtt(connection: &Connection) -> Duration {
+    let paths = connection.paths();
+    let links = paths.iter().map(|path| &path.link);
+    let working_links = links
+        .clone()
+        .filter(|link| matches!(link.health, LinkHealth::Healthy | LinkHealth::Suspect));
+    (working_links.map(|link| link.min_rtt).min())
+        .or(links.map(|link| link.min_rtt).max())
+        .unwrap_or_default()
+}
+
+/// Only differences matter. The first call maps to the middle of the range, because datagrams may precede it.
+fn convert_time(time: Instant) -> proto::Instant {
+    static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+    proto::Instant::from_nanos(u64::MAX / 2) + (time - *EPOCH) - (*EPOCH - time)
 }

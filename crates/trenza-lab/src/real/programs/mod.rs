@@ -68,7 +68,7 @@ impl ProgramOptions {
     pub fn check_support(&self, plan: &Plan) -> Result<()> {
         if !self.is_enabled {
             let has_upgrade = plan.nodes.iter().any(|node| !node.upgrades.is_empty());
-            ensure!(!has_upgrade, "node_upgrade needs --programs");
+            ensure!(!has_upgrade, "node_upgrade needs --programs or --simulate");
         } else if plan.scenario.stream_receive_window_bytes.is_some() {
             eprintln!(
                 "warning: the programs have no setting for stream_receive_window_bytes, and tune their windows"

@@ -96,8 +96,6 @@ impl<P> Stream<P> {
             router.record_loss(now, route, attachment.is_established);
         }
         pipes.close(attachment.pipe);
-        // The latest report may have been lost with the pipe.
-        self.request_reports(now);
     }
 
     pub(super) fn handle_pipe_error(
@@ -120,13 +118,6 @@ impl<P> Stream<P> {
         if is_peer_gone {
             self.fail(StreamError::PeerGone, Phase::Drained);
         }
-    }
-
-    /// Makes a report due on every attachment.
-    pub(super) fn request_reports(&mut self, now: Instant) {
-        self.attachments
-            .iter_mut()
-            .for_each(|attachment| attachment.report_time = now);
     }
 
     /// Drains the stream if it has waited long enough for its peer. Returns when to call again.

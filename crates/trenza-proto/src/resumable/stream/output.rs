@@ -65,7 +65,10 @@ impl<P> Stream<P> {
             return Ok(Instant::NEVER);
         }
         if self.receive.update_window(now) {
-            self.request_reports(now);
+            // Nothing would make a blocked sender ask again, so every attachment gets the update.
+            self.attachments
+                .iter_mut()
+                .for_each(|attachment| attachment.report_time = now);
         }
         let selection = self.select_attachments(now, pipes);
         for index in 0..self.attachments.len() {
