@@ -218,6 +218,11 @@ impl Connection {
         }
     }
 
+    /// Whether a packet has arrived since `time`, and no other instance has put the connection in doubt.
+    pub(crate) fn is_peer_alive_since(&self, time: Instant) -> bool {
+        self.timers.last_received >= time && self.timers.restart_verdict == Instant::NEVER
+    }
+
     /// Shortens the liveness check if `instance` is a later one of the connection's own process.
     pub(crate) fn check_abandonment(&mut self, shared: &Shared, instance: u64) {
         let own = self.registration.instance;

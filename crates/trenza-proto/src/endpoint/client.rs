@@ -163,7 +163,6 @@ impl Client {
             return;
         }
         limit.spend(core.shared.now, 1, 1);
-        self.temporary.discard_spares();
         for (_, member) in &core.shared.links.peers[gateway].members {
             if let Some(connection) = core
                 .connections

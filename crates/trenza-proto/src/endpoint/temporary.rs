@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use super::Core;
 use super::client::Client;
-use crate::link::Link;
 use crate::{Class, ConnectionHandle, Instant};
 
 /// After a change of the primary gateway, its former standby connection stays this long, so that the
 /// new connections find its links measured, and the first `realtime` one needs no handshake.
 const SPARE_LIFETIME: Duration = Duration::from_secs(3);
+/// After a longer silence, its gateway may have restarted, although other connections keep its links healthy.
+const MAX_SPARE_SILENCE: Duration = Duration::from_millis(300);
 /// How long a notification waits for its acknowledgment.
 const NOTIFICATION_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -17,8 +18,6 @@ struct Entry {
     handle: ConnectionHandle,
     expiry: Instant,
     is_spare: bool,
-    /// Cleared once the gateway may have lost the connection.
-    may_serve_dial: bool,
 }
 
 #[derive(Default)]
@@ -31,15 +30,7 @@ impl TemporaryConnections {
             handle,
             expiry: now + SPARE_LIFETIME,
             is_spare: true,
-            may_serve_dial: true,
         });
-    }
-
-    /// A gateway has restarted, and may not know them any more.
-    pub(super) fn discard_spares(&mut self) {
-        self.0
-            .iter_mut()
-            .for_each(|entry| entry.may_serve_dial = false);
     }
 
     /// Keeps a connection until both ends know each other's instance.
@@ -48,7 +39,6 @@ impl TemporaryConnections {
             handle,
             expiry: now + NOTIFICATION_LIFETIME,
             is_spare: false,
-            may_serve_dial: false,
         });
     }
 }
@@ -73,12 +63,8 @@ impl Client {
         else {
             return false;
         };
-        entry.may_serve_dial &= core
-            .shared
-            .links
-            .list_peer_links(gateway)
-            .any(Link::is_working);
-        if entry.may_serve_dial
+        if entry.is_spare
+            && connection.is_peer_alive_since(now - MAX_SPARE_SILENCE)
             && self.directory.primary() == Some(gateway)
             && !connection.is_draining()
             && !connection.registration.is_outdated

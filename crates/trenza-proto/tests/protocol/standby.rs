@@ -314,3 +314,18 @@ fn gateway_that_is_partitioned_while_a_vehicle_restarts_is_told_afterwards() {
     network.run_for(Duration::from_secs(25));
     assert!(network.borrow_server(old.server).close_reason().is_some());
 }
+
+#[test]
+fn redial_gets_no_spare_connection_of_a_gateway_that_has_restarted() {
+    let mut network = build_cluster(2).start();
+    let old = network.connect(Class::Realtime);
+    network.run_for(Duration::from_secs(5));
+    network.nodes[0].workers.clear();
+    expect_gateway_failure(&mut network, old, 3200);
+    Arc::make_mut(&mut network.nodes[1].config).secret = [9; 32];
+    network.restart_node(1);
+    network.connect(Class::Standard);
+    let new = network.connect(Class::Realtime);
+    network.run_for(Duration::from_secs(6));
+    assert_eq!(network.borrow_client(new.client).close_reason(), None);
+}
