@@ -6,6 +6,10 @@ use crate::Instant;
 
 /// The loss rate averages about this many packets.
 const LOSS_AVERAGE_PACKETS: f32 = 256.0;
+/// That takes half a minute on a slow link, so the loss rate also stays within `MAX_LOSS_LAG` of an
+/// average of this many packets. Random loss of up to 5% rarely reaches that limit.
+const RECENT_LOSS_PACKETS: f32 = 32.0;
+const MAX_LOSS_LAG: f32 = 0.1;
 
 /// What the controller stores with a sent packet.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,6 +53,7 @@ pub(super) struct Batch {
 pub(super) struct Flight {
     pub bytes: u64,
     pub loss_rate: f32,
+    recent_loss_rate: f32,
     /// Packets are application-limited until one that was sent after this time is acknowledged.
     app_limited_time: Option<Instant>,
     last_send_time: Instant,
@@ -69,7 +74,7 @@ impl Flight {
 
     pub fn on_acknowledged(&mut self, packet: SentInfo) {
         self.remove_packet(packet);
-        self.loss_rate -= self.loss_rate / LOSS_AVERAGE_PACKETS;
+        self.update_loss_rate(0.0);
         self.app_limited_time.take_if(|time| packet.time > *time);
         let batch = &mut self.batch;
         batch.acknowledged_count += 1;
@@ -84,7 +89,7 @@ impl Flight {
 
     pub fn on_lost(&mut self, packet: SentInfo) {
         self.remove_packet(packet);
-        self.loss_rate += (1.0 - self.loss_rate) / LOSS_AVERAGE_PACKETS;
+        self.update_loss_rate(1.0);
         self.batch.lost_count += 1;
         self.batch.newest_loss_time = self.batch.newest_loss_time.max(packet.time);
     }
@@ -95,5 +100,15 @@ impl Flight {
 
     pub fn take_batch(&mut self) -> Batch {
         std::mem::take(&mut self.batch)
+    }
+
+    /// `sample` is 1 for a lost packet and 0 for an acknowledged one.
+    fn update_loss_rate(&mut self, sample: f32) {
+        self.recent_loss_rate += (sample - self.recent_loss_rate) / RECENT_LOSS_PACKETS;
+        self.loss_rate += (sample - self.loss_rate) / LOSS_AVERAGE_PACKETS;
+        self.loss_rate = self.loss_rate.clamp(
+            self.recent_loss_rate - MAX_LOSS_LAG,
+            self.recent_loss_rate + MAX_LOSS_LAG,
+        );
     }
 }

@@ -91,11 +91,17 @@ trait Controller {
     /// The highest rate at which successive packets leave.
     fn pacing_rate(&self) -> f32;
 
+    /// The rate of urgent packets while the queue is above its target.
+    fn compute_bypass_rate(&self) -> f32 {
+        BYPASS_SHARE * self.rate()
+    }
+
     fn on_feedback(&mut self, feedback: &Feedback);
 
-    /// The bytes sent since the newest packet that is known to have arrived; infinite if unknown.
-    fn count_trailing_bytes(&self) -> f32 {
-        f32::INFINITY
+    /// Whether an urgent packet may pass a full window, because the link still delivers. The window may
+    /// be full of packets that a longer route delays, or that the peer has refused.
+    fn has_urgent_credit(&self) -> bool {
+        false
     }
 
     /// The seconds after which a packet that is not acknowledged stops the sender.
@@ -103,18 +109,13 @@ trait Controller {
         f32::INFINITY
     }
 
-    /// The seconds by which classes above bulk may exceed the target queue, to fill the link's bursts.
-    fn compute_burst_allowance(&self) -> f32 {
-        0.0
-    }
-
     /// The seconds for which a packet sent at `now` is predicted to wait behind this sender's packets.
     fn predict_queue(&self, _now: Instant) -> f32 {
         0.0
     }
 
-    /// The seconds by which the bottleneck queue is predicted to exceed its target.
-    fn compute_excess_queue(&self, _now: Instant) -> f32 {
+    /// The seconds by which the bottleneck queue is predicted to exceed the target of `class`.
+    fn compute_excess_queue(&self, _now: Instant, _class: Class) -> f32 {
         f32::NEG_INFINITY
     }
 
@@ -181,7 +182,7 @@ impl Congestion {
     fn with_controller(controller: AnyController, now: Instant) -> Self {
         Self {
             pacer: Pacer::new(now, controller.get().pacing_rate(), INITIAL_BALANCE),
-            bypass_pacer: Pacer::new(now, BYPASS_SHARE * controller.get().rate(), 0.0),
+            bypass_pacer: Pacer::new(now, controller.get().compute_bypass_rate(), 0.0),
             controller,
             flight: Flight::default(),
             silence: Silence::default(),
@@ -195,14 +196,10 @@ impl Congestion {
     pub fn next_send_time(&self, now: Instant, class: Class) -> Instant {
         let urgent = class == Class::Realtime;
         let controller = self.controller.get();
-        let (mut flight_bytes, mut overdraft) = (self.flight.bytes as f32, 0.0);
-        if urgent {
-            // Earlier packets have left the queue, though another connection may take long to
-            // declare them lost.
-            flight_bytes = flight_bytes.min(controller.count_trailing_bytes());
-            overdraft = URGENT_OVERDRAFT;
-        }
-        if flight_bytes >= controller.window() + overdraft {
+        let overdraft = if urgent { URGENT_OVERDRAFT } else { 0.0 };
+        if self.flight.bytes as f32 >= controller.window() + overdraft
+            && !(urgent && controller.has_urgent_credit())
+        {
             return Instant::NEVER;
         }
         let pacer_time =
@@ -212,7 +209,7 @@ impl Congestion {
                     self.silence
                         .next_send_time(now, controller.compute_ack_timeout(), overdraft),
                 );
-        let excess = self.compute_excess_queue(now, class);
+        let excess = controller.compute_excess_queue(now, class);
         if excess <= 0.0 {
             return pacer_time;
         }
@@ -226,7 +223,7 @@ impl Congestion {
     /// The bytes that may go in one batch, if `next_send_time` allows any: at least one packet.
     pub fn burst_allowance(&self, now: Instant) -> usize {
         let controller = self.controller.get();
-        let queue_room = -controller.compute_excess_queue(now) * controller.rate();
+        let queue_room = -controller.compute_excess_queue(now, Class::Bulk) * controller.rate();
         let room = self.pacer.compute_balance(now).min(queue_room);
         (room + PACKET_SIZE)
             .min(controller.window() - self.flight.bytes as f32)
@@ -257,7 +254,12 @@ impl Congestion {
         }
         self.silence
             .on_sent(now, size, ack_timeout, extra_ack_delay);
-        if self.compute_excess_queue(now, Class::Realtime) > 0.0 {
+        if self
+            .controller
+            .get()
+            .compute_excess_queue(now, Class::Realtime)
+            > 0.0
+        {
             self.bypass_pacer.on_sent(now, size);
         }
         SendState {
@@ -325,7 +327,7 @@ impl Congestion {
         });
         self.pacer.set_rate(now, controller.pacing_rate());
         self.bypass_pacer
-            .set_rate(now, BYPASS_SHARE * controller.rate());
+            .set_rate(now, controller.compute_bypass_rate());
     }
 
     /// Records that the link answers again at the same address after a silence.
@@ -380,15 +382,5 @@ impl Congestion {
     /// The recent share of lost packets.
     pub fn loss_rate(&self) -> f32 {
         self.flight.loss_rate
-    }
-
-    /// The seconds by which the queue is predicted to exceed the target of `class`.
-    fn compute_excess_queue(&self, now: Instant, class: Class) -> f32 {
-        let controller = self.controller.get();
-        let excess = controller.compute_excess_queue(now);
-        match class {
-            Class::Bulk => excess,
-            _ => excess - controller.compute_burst_allowance(),
-        }
     }
 }

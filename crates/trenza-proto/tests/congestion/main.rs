@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use harness::{Case, Outcome, cases::list_cases, run_case};
 use trenza_proto::CongestionAlgorithm::{self, Competitive, Cubic, MaxFilter, Model};
+use trenza_proto::Instant;
+use trenza_proto::congestion::{Congestion, SentInfo};
 
 /// Asserts `is_expected` of the default controller on each case whose name starts with `group`.
 fn check_group(group: &str, is_expected: impl Fn(&Outcome) -> bool) {
@@ -130,6 +132,73 @@ fn shares_a_link_with_cubic_and_with_itself() {
         check_algorithm(algorithm, group, 3, |outcome| {
             outcome.utilization.min(outcome.competitor_utilization) > 0.25
         });
+    }
+}
+
+#[test]
+fn yields_to_cubic_without_holding_back_the_feed() {
+    check_group("cubic", |outcome| {
+        outcome.utilization > 0.03 && outcome.feed_share > 0.95
+    });
+    check_group("joined", |outcome| outcome.feed_share > 0.85);
+}
+
+#[test]
+fn bounds_a_queue_that_many_senders_share() {
+    check_group("crowd", |outcome| {
+        outcome.utilization + outcome.competitor_utilization > 0.95
+            && outcome.get_delay_quantile(0.5) < 400.0
+    });
+}
+
+#[test]
+fn keeps_no_standing_queue_on_a_weak_link() {
+    // At 16 kbit/s the limit is three of the feed's packets.
+    check_group("weak", |outcome| {
+        outcome.utilization > 0.6 && outcome.get_delay_quantile(0.5) < 390.0
+    });
+}
+
+#[test]
+fn estimate_follows_a_steep_fall() {
+    check_group("estimate", |outcome| {
+        (0.7..1.5).contains(&outcome.rate_ratio)
+    });
+}
+
+#[test]
+fn regains_its_rate_after_a_weak_period() {
+    check_group("recovered", |outcome| outcome.utilization > 0.8);
+}
+
+#[test]
+fn does_not_hold_back_the_feed_on_a_longer_route() {
+    check_group("detour", |outcome| outcome.feed_share > 0.98);
+}
+
+#[test]
+fn loss_rate_follows_a_step_within_a_hundred_packets() {
+    let now = Instant::ZERO;
+    let mut congestion = Congestion::new(Model, now);
+    for (lost_count, expected) in [(2, 0.25..0.5), (0, 0.0..0.15)] {
+        for index in 0..100 {
+            let state = congestion.on_sent(now, 200);
+            let packet = SentInfo {
+                time: now,
+                size: 200,
+                state,
+            };
+            if index % 5 < lost_count {
+                congestion.on_lost(now, packet);
+            } else {
+                congestion.on_acknowledged(now, packet);
+            }
+        }
+        let loss_rate = congestion.loss_rate();
+        assert!(
+            expected.contains(&loss_rate),
+            "{lost_count} of 5 lost: {loss_rate}"
+        );
     }
 }
 

@@ -5,8 +5,8 @@
 //! packets that were sent into an empty modelled queue.
 
 use crate::Instant;
-use crate::congestion::INITIAL_RTT;
 use crate::congestion::filter::WindowedMinimum;
+use crate::congestion::{INITIAL_RTT, count_seconds};
 
 const MINIMUM_PERIOD: f32 = 10.0;
 /// On an erratic link, a delay that no sample undercuts for one to two periods belongs to the route.
@@ -33,8 +33,8 @@ const MAX_MEAN_SAMPLES: f32 = 5.0;
 const ERRATIC_MEAN_SAMPLES: f32 = 2.0;
 /// Two samples are enough to measure an elevation of this size.
 const OBVIOUS_ELEVATION: Margin = Margin(0.0, 10.0);
-/// Measurements that differ by more than this share of their distance from the minimum disagree.
-const MAX_SMOOTH_CHANGE: f32 = 0.25;
+/// The baseline does not follow a delay that changes by more than this many seconds per second.
+const MAX_SLOPE: f32 = 0.02;
 /// A rise of this many seconds may be a queue that the model missed because the rate fell.
 const LARGE_RISE: f32 = 0.03;
 /// More noise than this comes from a radio link that stalls, not from jitter.
@@ -100,6 +100,7 @@ pub struct Baseline {
     pending: Delay,
     pending_count: u8,
     last_measurement: Delay,
+    last_measurement_time: Instant,
     /// When a measurement last showed a large rise.
     last_rise: Instant,
     /// Low samples have moved `delay` by this much since the last measurement.
@@ -166,10 +167,11 @@ impl Baseline {
 
     /// The part of `sample` that is queueing delay or noise.
     pub fn compute_queue(&self, sample: Delay, rate: f32) -> f32 {
-        // `rate` may be far too low, which would exaggerate the baseline's transmission time.
+        // `rate` may be far too low, which would exaggerate the baseline's transmission time. The
+        // minimum may have expired behind a long queue, which must not hide that queue.
         sample
             .subtract(self.delay, rate)
-            .min(sample.rtt - self.get_minimum())
+            .min(sample.rtt - self.get_minimum().min(self.delay.rtt))
     }
 
     /// How far `delay` is above the minimum RTT, beyond what jitter explains.
@@ -219,7 +221,14 @@ impl Baseline {
     }
 
     /// Adds a `sample` that met an empty modelled queue. Enough of them complete a measurement.
-    pub fn add_empty_sample(&mut self, now: Instant, sample: Delay, rate: f32) -> Option<Finding> {
+    /// With `follows_slope`, the baseline follows a growing delay, such as a loss-based flow's queue.
+    pub fn add_empty_sample(
+        &mut self,
+        now: Instant,
+        sample: Delay,
+        rate: f32,
+        follows_slope: bool,
+    ) -> Option<Finding> {
         self.pending_count += 1;
         self.pending
             .move_toward(sample, f32::from(self.pending_count).recip());
@@ -233,7 +242,15 @@ impl Baseline {
         if self.compute_queue(self.pending, rate) > LARGE_RISE {
             self.last_rise = now;
         }
-        Some(self.apply_measurement(self.pending, previous, rate))
+        let elapsed = count_seconds(std::mem::replace(&mut self.last_measurement_time, now), now);
+        // The delay of a new route is constant. One that keeps growing may be this sender's queue, on a
+        // link that has become slower than an application-limited flow.
+        let max_change = if follows_slope {
+            elapsed
+        } else {
+            MAX_SLOPE * elapsed.min(RECENT_PERIOD)
+        };
+        Some(self.apply_measurement(self.pending, previous, max_change, rate))
     }
 
     /// Forgets the part of the baseline that was another sender's queue.
@@ -254,7 +271,14 @@ impl Baseline {
         JITTER.compute(self.noise).min(MAX_JITTER)
     }
 
-    fn apply_measurement(&mut self, measured: Delay, previous: Delay, rate: f32) -> Finding {
+    /// `measured` confirms an elevated `previous` if they differ by at most `max_change` plus the tolerance.
+    fn apply_measurement(
+        &mut self,
+        measured: Delay,
+        previous: Delay,
+        max_change: f32,
+        rate: f32,
+    ) -> Finding {
         let tolerance = TOLERANCE.compute(self.noise);
         let change = self.compute_queue(measured, rate);
         let decrease = std::mem::take(&mut self.recent_decrease) - change;
@@ -267,20 +291,22 @@ impl Baseline {
             return Finding::Unchanged;
         }
         let is_elevated = self.compute_elevation(measured, rate) > 0.0;
+        // `rate` may be wrong, so the smaller difference counts.
+        let difference = (measured.rtt - previous.rtt)
+            .abs()
+            .min(measured.subtract(previous, rate).abs());
+        let is_constant = difference <= tolerance + max_change;
         if is_elevated && self.is_erratic() {
             if let Some(rtt) = self
                 .recent_minimum
                 .get()
-                .filter(|rtt| *rtt > self.delay.rtt)
+                .filter(|rtt| *rtt > self.delay.rtt && is_constant)
             {
                 self.delay = Delay { rtt, size: 0.0 };
             }
             return Finding::Erratic;
         }
-        // The delay of a new route or of another sender's queue is smooth.
-        let smooth_limit = tolerance + MAX_SMOOTH_CHANGE * (measured.rtt - self.get_minimum());
-        let is_abrupt = is_elevated && (measured.rtt - previous.rtt).abs() > smooth_limit;
-        if is_abrupt || self.compute_queue(previous, rate) <= tolerance {
+        if (is_elevated && !is_constant) || self.compute_queue(previous, rate) <= tolerance {
             return Finding::Higher;
         }
         let is_previous_lower = previous.subtract(measured, rate) < 0.0;

@@ -1,7 +1,6 @@
-//! Hands control to CUBIC while a loss-based flow fills the queue, since a delay-based sender would
-//! starve beside it.
+//! Detects other flows in the bottleneck queue, and either yields to them or hands control to CUBIC.
 //!
-//! The sign of such a flow is a baseline that rises again and again. A new route raises it once.
+//! The sign of such flows is a baseline that rises again and again. A new route raises it once.
 
 use super::baseline::{Baseline, Delay, Finding, Margin};
 use crate::Instant;
@@ -12,6 +11,8 @@ use crate::congestion::{Controller, Feedback, PACKET_SIZE, offset_instant};
 const MIN_ELEVATION: Margin = Margin(0.016, 4.0);
 /// CUBIC takes over at this score. A raised baseline adds 1, and one near the minimum takes 1 away.
 const SCORE_LIMIT: f32 = 4.5;
+/// A sender that may not compete yields above this score.
+const YIELD_SCORE: f32 = 2.0;
 /// A change of less than one packet plus this share of the elevation is no evidence.
 const LEVEL_SHARE: f32 = 0.02;
 /// What an inconclusive measurement adds, or a steady one takes away.
@@ -28,6 +29,8 @@ const MAX_START_FACTOR: f32 = 5.0;
 
 #[derive(Clone, Debug, Default)]
 pub struct Competition {
+    /// Whether CUBIC may take over. Otherwise the sender yields.
+    may_compete: bool,
     score: f32,
     /// The highest rate since the suspicion arose.
     peak_rate: f32,
@@ -40,6 +43,26 @@ pub struct Competition {
 }
 
 impl Competition {
+    pub fn new(may_compete: bool) -> Self {
+        Self {
+            may_compete,
+            ..Self::default()
+        }
+    }
+
+    pub fn may_compete(&self) -> bool {
+        self.may_compete
+    }
+
+    pub fn reset(&mut self) {
+        *self = Self::new(self.may_compete);
+    }
+
+    /// Whether drains have to be deep enough to empty a queue that several of these senders share.
+    pub fn is_yielding(&self) -> bool {
+        !self.may_compete && self.score > YIELD_SCORE
+    }
+
     pub fn get_active_cubic(&self) -> Option<&Cubic> {
         self.turn_end.and(self.cubic.as_deref())
     }
@@ -87,8 +110,12 @@ impl Competition {
         // A sender that keeps its rate gains nothing from CUBIC, which would only fill the queue.
         let is_needed = self.is_established() || current_rate < MAX_YIELDED_SHARE * self.peak_rate;
         if self.score <= 0.0 {
-            *self = Self::default();
-        } else if self.score == SCORE_LIMIT && finding == Finding::Raised && is_needed {
+            self.reset();
+        } else if self.may_compete
+            && self.score == SCORE_LIMIT
+            && finding == Finding::Raised
+            && is_needed
+        {
             let (now, rtt) = (feedback.now, feedback.smoothed_rtt);
             let rate = (self.peak_rate / 2.0).clamp(rate, MAX_START_FACTOR * rate);
             self.cubic

@@ -10,8 +10,6 @@ use crate::congestion::{PACKET_SIZE, count_seconds, offset_instant};
 /// The time between drains: at least this many seconds and this many RTTs.
 const PERIOD: f32 = 1.5;
 const PERIOD_RTTS: f32 = 4.5;
-/// The next drain comes after this share of the period if the last one lowered the baseline.
-const RETRY_SHARE: f32 = 0.3;
 /// How long the queue stays empty: enough for the samples of one measurement.
 const DURATION: Margin = Margin(0.025, 14.0);
 const MARGIN: Margin = Margin(0.0012, 0.45);
@@ -20,7 +18,9 @@ const MARGIN: Margin = Margin(0.0012, 0.45);
 const ELEVATION_SHARE: f32 = 0.3;
 /// Bounds the gap in delivery.
 const MAX_MARGIN: f32 = 0.025;
-/// After this many seconds plus two RTTs, no queue of this sender's can be left.
+/// The same bound while other flows share the queue. It is within a video frame's usual deadline.
+const MAX_YIELD_MARGIN: f32 = 0.3;
+/// After this many seconds plus the longest and the latest RTT, no queue of this sender's can be left.
 const TIMEOUT: f32 = 0.2;
 
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +31,7 @@ pub struct Drain {
     margin: f32,
     /// The longest RTT since `start`.
     peak_rtt: f32,
+    latest_rtt: f32,
 }
 
 impl Default for Drain {
@@ -40,6 +41,7 @@ impl Default for Drain {
             end: Instant::NEVER,
             margin: MARGIN.0,
             peak_rtt: 0.0,
+            latest_rtt: 0.0,
         }
     }
 }
@@ -53,21 +55,20 @@ impl Drain {
     }
 
     pub fn add_sample(&mut self, now: Instant, rtt: f32) {
-        if now >= self.start {
-            self.peak_rtt = self.peak_rtt.max(rtt);
-        }
+        self.latest_rtt = rtt;
+        self.peak_rtt = if now < self.start {
+            rtt
+        } else {
+            self.peak_rtt.max(rtt)
+        };
     }
 
-    /// Whether a packet sent at `time` belongs to a drain that the model will never complete,
-    /// because it takes another sender's queue for its own.
-    pub fn is_overdue(&self, time: Instant) -> bool {
-        time > self.start && count_seconds(self.start, time) > TIMEOUT + 2.0 * self.peak_rtt
+    /// The age of the drain at `time`, in multiples of the time in which this sender's queue empties.
+    pub fn count_timeouts(&self, time: Instant) -> f32 {
+        count_seconds(self.start.min(time), time) / (TIMEOUT + self.peak_rtt + self.latest_rtt)
     }
 
     pub fn restart(&mut self, start: Instant) {
-        if start > self.start {
-            self.peak_rtt = 0.0;
-        }
         (self.start, self.end) = (start, Instant::NEVER);
     }
 
@@ -81,18 +82,26 @@ impl Drain {
 
     pub fn on_empty_queue(&mut self, now: Instant, baseline: &Baseline, rate: f32) {
         if now >= self.start && self.end == Instant::NEVER {
-            self.end = offset_instant(now, DURATION.compute(baseline.noise()) + PACKET_SIZE / rate);
+            let duration = DURATION.compute(baseline.noise()) + (self.margin - MAX_MARGIN).max(0.0);
+            self.end = offset_instant(now, duration + PACKET_SIZE / rate);
         }
     }
 
-    /// Repeats a drain that gave too few samples for a finding.
-    pub fn on_acknowledged(&mut self, now: Instant, send_time: Instant) {
+    /// Repeats a drain that gave too few samples for a finding. While it leaves a long queue, its timeout goes on.
+    pub fn on_acknowledged(&mut self, now: Instant, send_time: Instant, has_long_queue: bool) {
         if send_time >= self.end {
-            self.restart(now);
+            self.restart(if has_long_queue { self.start } else { now });
         }
     }
 
-    pub fn on_finding(&mut self, now: Instant, finding: Finding, baseline: &Baseline, rate: f32) {
+    pub fn on_finding(
+        &mut self,
+        now: Instant,
+        finding: Finding,
+        baseline: &Baseline,
+        rate: f32,
+        is_yielding: bool,
+    ) {
         let elevation = baseline.compute_elevation(baseline.delay(), rate);
         let mut margin = MARGIN.compute(baseline.noise()) + ELEVATION_SHARE * elevation;
         match finding {
@@ -100,10 +109,14 @@ impl Drain {
             Finding::Higher => self.restart(self.start.min(now)),
             Finding::Lowered => {
                 margin = margin.max(2.0 * self.margin);
-                self.restart(offset_instant(now, RETRY_SHARE * compute_period(baseline)));
+                self.postpone(now, baseline);
             }
         }
         self.margin = margin.min(MAX_MARGIN);
+        if is_yielding {
+            // Senders that add their targets to each other's queue would raise it without limit.
+            self.margin = self.margin.max(elevation.min(MAX_YIELD_MARGIN));
+        }
     }
 }
 

@@ -15,6 +15,9 @@ const HEAVY_LOSS: f32 = 0.3;
 /// and this many seconds.
 const MAX_INTERVAL_PACKETS: u32 = 400;
 const MAX_INTERVAL: f32 = 1.0;
+/// A limit without a queue shows its losses within an RTT and this many seconds. Later ones are from a
+/// deep queue or a change of the route.
+const MAX_LOSS_DELAY: f32 = 1.0;
 /// Loss is excessive if it passes the random loss by this much plus this many standard deviations.
 const LOSS_TOLERANCE: f32 = 0.01;
 const DEVIATION_COUNT: f32 = 2.25;
@@ -99,7 +102,10 @@ impl LossLimit {
     }
 
     pub fn on_feedback(&mut self, feedback: &Feedback, rate: f32) {
-        let batch = feedback.batch;
+        let mut batch = feedback.batch;
+        if count_seconds(batch.newest_loss_time, feedback.now) > MAX_LOSS_DELAY + feedback.min_rtt {
+            batch.lost_count = 0;
+        }
         self.recovery_count = self.recovery_count.map(|count| {
             if batch.lost_count > 0 {
                 0

@@ -8,6 +8,8 @@ mod baseline;
 mod capacity;
 mod competition;
 mod drain;
+mod floor;
+mod lead;
 mod loss;
 mod queue;
 mod target;
@@ -16,10 +18,10 @@ mod window;
 use tracing::trace;
 
 use super::{
-    Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, MIN_RTT, PACKET_SIZE,
-    SentInfo, count_seconds, offset_instant,
+    BYPASS_SHARE, Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, MIN_RTT,
+    PACKET_SIZE, SentInfo, count_seconds, offset_instant,
 };
-use crate::Instant;
+use crate::{Class, Instant};
 use baseline::{Baseline, Delay, Finding};
 use capacity::Capacity;
 use competition::Competition;
@@ -34,17 +36,10 @@ const PACING_GAIN: f32 = 1.5;
 const PROBE_PACING_GAIN: f32 = 2.5;
 /// Spreads the initial window of a new address, less its first burst, over the whole round trip.
 const RESUME_PACING_GAIN: f32 = 0.7;
-/// On a slow, noisy link the estimate takes a second to follow a rising rate. Classes above bulk may
-/// therefore lead the simulated queue by this many packets, less seconds that leave none to a fast link,
-/// up to a multiple of the noise and a maximum (journal/video-on-traces.md).
-const LEAD_PACKETS: f32 = 3.0;
-const LEAD_DEDUCTION: f32 = 0.015;
-const LEAD_NOISE_FACTOR: f32 = 12.0;
-const MAX_LEAD: f32 = 0.06;
-/// The queue of a slower link may hold only four packets.
-const MIN_LEAD_RATE: f32 = 40_000.0;
-/// A raised baseline raises the rate by at most this factor.
-const MAX_RESTORE_FACTOR: f32 = 1.3;
+/// A drain withholds the allowance of classes above bulk after this many of its timeouts.
+const ALLOWANCE_TIMEOUTS: f32 = 2.0;
+/// A raised baseline starts a probe if the rate has fallen by more than this factor.
+const MIN_PROBE_FACTOR: f32 = 1.3;
 /// With a shorter RTT, the initial window says nothing about the rate.
 const MIN_INITIAL_RTT: f32 = 0.001;
 /// An RTT within this many seconds, plus half the old RTT, confirms that a path is the same.
@@ -92,12 +87,10 @@ pub(super) struct Model {
     target: Target,
     drain: Drain,
     loss: LossLimit,
-    /// Whether `competition` gets any evidence of a loss-based flow.
-    may_compete: bool,
     competition: Competition,
     sent_bytes: u64,
-    /// The bytes sent before the newest packet that gave an RTT sample.
-    sampled_bytes: u64,
+    /// One packet, less the bytes sent since the latest acknowledgment.
+    urgent_credit: f32,
     window: Window,
     /// Present until the first acknowledgment at a new address.
     saved_path: Option<SavedPath>,
@@ -119,10 +112,9 @@ impl Model {
             target: Target::new(now),
             drain: Drain::default(),
             loss: LossLimit::new(now),
-            may_compete,
-            competition: Competition::default(),
+            competition: Competition::new(may_compete),
             sent_bytes: 0,
-            sampled_bytes: 0,
+            urgent_credit: 0.0,
             window: Window::new(now),
             saved_path: None,
             resume_time: Instant::ZERO,
@@ -147,7 +139,7 @@ impl Model {
         });
         Self {
             saved_path: self.saved_path.or(current),
-            ..Self::new(now, self.may_compete)
+            ..Self::new(now, self.competition.may_compete())
         }
     }
 
@@ -156,6 +148,13 @@ impl Model {
         self.on_sent(now, size, false);
         self.capacity.on_acknowledged(size.into());
         self.on_app_limited();
+    }
+
+    /// The seconds by which classes above bulk may exceed the target queue.
+    fn compute_allowance(&self) -> f32 {
+        self.baseline
+            .compute_burst_allowance()
+            .max(self.capacity.compute_lead())
     }
 
     fn compute_desired_window(&self) -> f32 {
@@ -202,7 +201,6 @@ impl Model {
         if self.capacity.has_observed(sent_bytes) {
             return;
         }
-        self.sampled_bytes = self.sampled_bytes.max(sent_bytes);
         self.window
             .add_unreported_bytes(feedback.count_prior_flight() - later_bytes as f32);
         let delay = Delay {
@@ -212,7 +210,7 @@ impl Model {
         let is_competing = self.competition.get_active_cubic().is_some();
         if self.competition.is_suspected() && self.baseline.compute_elevation(delay, rate) == 0.0 {
             // No flow is keeping the queue full.
-            self.competition = Competition::default();
+            self.competition.reset();
         }
         if !is_competing {
             let keeps_minimum = self.competition.is_suspected();
@@ -253,14 +251,18 @@ impl Model {
             return;
         }
         self.drain.add_sample(now, rtt);
-        let is_empty = state.predicted_queue <= 0.0 || self.drain.is_overdue(packet.time);
+        // The model never completes a drain if it takes another sender's queue for its own.
+        let max_timeouts = 1.0 + ALLOWANCE_TIMEOUTS * f32::from(self.compute_allowance() > 0.0);
+        let is_empty =
+            state.predicted_queue <= 0.0 || self.drain.count_timeouts(packet.time) > max_timeouts;
         // Beside a known competitor, each round trip spent on confirmation costs a share of the link.
         let is_current =
             self.baseline.can_confirm_rise(packet.time) || self.competition.is_established();
         if is_empty && is_current {
             self.measure_baseline(feedback, delay);
         }
-        self.drain.on_acknowledged(now, packet.time);
+        let has_long_queue = queue > target::compute_long_queue(&self.baseline, rate);
+        self.drain.on_acknowledged(now, packet.time, has_long_queue);
         let has_headroom = self.loss.has_headroom(self.capacity.rate());
         self.target
             .add_observation(now, observation, state, &self.baseline, has_headroom);
@@ -274,24 +276,28 @@ impl Model {
     /// Takes the `delay` of a packet that met none of this sender's packets in the queue.
     fn measure_baseline(&mut self, feedback: &Feedback, delay: Delay) {
         let rate = self.rate();
-        let Some(finding) = self.baseline.add_empty_sample(feedback.now, delay, rate) else {
+        let Some(finding) = self.baseline.add_empty_sample(
+            feedback.now,
+            delay,
+            rate,
+            self.competition.may_compete(),
+        ) else {
             return;
         };
         trace!(?finding, "baseline measured");
+        self.competition
+            .on_finding(feedback, finding, &self.baseline, rate, self.settled_rate);
+        let is_yielding = self.competition.is_yielding();
         self.drain
-            .on_finding(feedback.now, finding, &self.baseline, rate);
-        if self.may_compete {
-            self.competition
-                .on_finding(feedback, finding, &self.baseline, rate, self.settled_rate);
-        }
-        if finding == Finding::Raised {
-            // The rate was lowered to drain a queue that did not exist. The new route may be slower
-            // as well, so most of a large difference is left to a probe.
-            let max_rate = MAX_RESTORE_FACTOR * rate;
-            self.capacity.raise_rate(self.settled_rate.min(max_rate));
-            if self.settled_rate > max_rate {
-                self.target = Target::new(feedback.now);
-            }
+            .on_finding(feedback.now, finding, &self.baseline, rate, is_yielding);
+        let min_factor = if self.competition.may_compete() {
+            1.0
+        } else {
+            MIN_PROBE_FACTOR
+        };
+        if finding == Finding::Raised && self.settled_rate > min_factor * rate {
+            // The rate was lowered to drain a queue that did not exist.
+            self.target = Target::new(feedback.now);
         }
     }
 }
@@ -304,6 +310,10 @@ impl Controller for Model {
 
     fn rate(&self) -> f32 {
         self.capacity.rate().min(self.loss.ceiling())
+    }
+
+    fn compute_bypass_rate(&self) -> f32 {
+        (BYPASS_SHARE * self.rate()).max(self.capacity.floor())
     }
 
     fn pacing_rate(&self) -> f32 {
@@ -325,6 +335,9 @@ impl Controller for Model {
         self.window
             .on_feedback(feedback, self.compute_desired_window());
         self.capacity.on_acknowledged(acknowledged_bytes);
+        if acknowledged_bytes > 0.0 {
+            self.urgent_credit = PACKET_SIZE;
+        }
         if self.competition.get_active_cubic().is_none() {
             self.loss.on_feedback(feedback, self.rate());
         } else if self.competition.advance_turn(feedback) {
@@ -357,35 +370,30 @@ impl Controller for Model {
             .compute_ack_timeout(&self.baseline, target, self.rate())
     }
 
-    fn compute_burst_allowance(&self) -> f32 {
-        let (allowance, rate) = (self.baseline.compute_burst_allowance(), self.rate());
-        if rate < MIN_LEAD_RATE {
-            return allowance;
-        }
-        let lead = (LEAD_PACKETS * PACKET_SIZE / rate - LEAD_DEDUCTION).min(MAX_LEAD);
-        allowance.max(lead.min(LEAD_NOISE_FACTOR * self.baseline.noise()))
-    }
-
-    fn count_trailing_bytes(&self) -> f32 {
-        match self.competition.get_active_cubic() {
-            Some(cubic) => cubic.count_trailing_bytes(),
-            None => (self.sent_bytes - self.sampled_bytes) as f32,
-        }
+    fn has_urgent_credit(&self) -> bool {
+        self.urgent_credit > 0.0 && self.capacity.is_keeping_up()
     }
 
     fn predict_queue(&self, now: Instant) -> f32 {
         self.queue.predict(now, self.sent_bytes, self.rate())
     }
 
-    fn compute_excess_queue(&self, now: Instant) -> f32 {
+    fn compute_excess_queue(&self, now: Instant, class: Class) -> f32 {
         if self.competition.get_active_cubic().is_some() {
             return f32::NEG_INFINITY;
         }
-        let target = self
-            .drain
-            .get_target(now)
-            .unwrap_or_else(|| self.target.compute(&self.baseline));
-        self.predict_queue(now) - target
+        let drain_target = self.drain.get_target(now);
+        let target = drain_target.unwrap_or_else(|| self.target.compute(&self.baseline));
+        // Most drains complete between two video frames. A lasting backlog has to
+        // pause, or its queue would become part of the baseline.
+        let is_paused =
+            drain_target.is_some() && self.drain.count_timeouts(now) > ALLOWANCE_TIMEOUTS;
+        let allowance = if class == Class::Bulk || is_paused {
+            0.0
+        } else {
+            self.compute_allowance()
+        };
+        self.predict_queue(now) - target - allowance
     }
 
     fn on_sent(&mut self, now: Instant, size: u16, _is_flight_empty: bool) -> ControllerState {
@@ -414,6 +422,7 @@ impl Controller for Model {
         self.is_app_limited = false;
         self.sent_bytes += u64::from(size);
         self.burst_bytes += f32::from(size);
+        self.urgent_credit -= f32::from(size);
         ControllerState::Model(state)
     }
 

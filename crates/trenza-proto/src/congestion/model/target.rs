@@ -4,6 +4,7 @@
 use super::baseline::{Baseline, Margin};
 use super::{ModelState, Observation};
 use crate::Instant;
+use crate::congestion::PACKET_SIZE;
 
 /// The target on a link without noise. It bridges a late timer.
 pub const MIN_QUEUE: f32 = 0.0025;
@@ -29,9 +30,16 @@ const PROBE_END: Margin = Margin(0.0, 1.5);
 const SETTLED_FACTOR: f32 = 1.5;
 /// A real queue shrinks to its target in fewer rounds.
 const MAX_EXCESS_ROUNDS: u8 = 3;
+/// A queue is long if it exceeds this multiple of the base target by a packet.
+const LONG_QUEUE_FACTOR: f32 = 2.0;
 
 pub fn compute_base_target(baseline: &Baseline) -> f32 {
     MIN_QUEUE + baseline.noise().min(MAX_NOISE_QUEUE)
+}
+
+/// The seconds of queue that the sender does not build while its estimate of `rate` is right.
+pub fn compute_long_queue(baseline: &Baseline, rate: f32) -> f32 {
+    LONG_QUEUE_FACTOR * compute_base_target(baseline) + PACKET_SIZE / rate
 }
 
 fn compute_max_probe(baseline: &Baseline) -> f32 {

@@ -19,7 +19,7 @@ impl Case {
         Self {
             link: LinkConfig::new(rate, rate, millis(rtt_ms)),
             traffic: create_upload(0..u32::MAX.into()),
-            competitor: None,
+            competitors: Vec::new(),
             changes: Vec::new(),
             warmup: millis(2000 + 20 * rtt_ms),
             duration: millis(62_000 + 20 * rtt_ms),
@@ -77,8 +77,13 @@ impl Case {
         algorithm: Option<CongestionAlgorithm>,
         seconds: Range<u64>,
     ) -> Self {
-        self.competitor = Some((algorithm, create_upload(seconds)));
+        self.competitors.push((algorithm, create_upload(seconds)));
         self.with_period(20_000..120_000)
+    }
+
+    /// `count` more flows with the same controller join the queue, one each second.
+    fn with_crowd(self, count: u64) -> Self {
+        (1..=count).fold(self, |case, start| case.with_competitor(None, start..120))
     }
 
     /// The link has this rate and RTT from 10 s on.
@@ -98,16 +103,16 @@ impl Case {
         self.with_period(20_000..50_000)
     }
 
-    /// From 10 s on, the rate falls by equal factors every 100 ms, to `rate_kbit_s` after `seconds`.
+    /// From 10 s on, the rate falls by equal factors every second, to `rate_kbit_s` after `seconds`.
     fn with_fade(mut self, rate_kbit_s: u64, seconds: u64) -> Self {
         let start_rate = self.link.uplink.capacity.mean_rate() as f64;
-        let (ratio, step_count) = (rate_kbit_s as f64 * 1e3 / start_rate, 10 * seconds);
+        let (ratio, step_count) = (rate_kbit_s as f64 * 1e3 / start_rate, seconds);
         for step in 1..=step_count {
             let mut link = self.link.clone();
             let rate = start_rate * ratio.powf(step as f64 / step_count as f64);
             link.uplink.capacity = Capacity::Rate(rate as u64);
             self.changes
-                .push((millis(10_000 + 100 * step), Change::Link(link.into())));
+                .push((millis(10_000 + 1000 * step), Change::Link(link.into())));
         }
         let end_ms = 10_000 + 1000 * seconds;
         self.with_period(end_ms..end_ms + 20_000)
@@ -218,10 +223,11 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("weak feed 10M to 48k j10", cell().with_noise(1, 10).with_video(0).with_step(48, 30).with_period(13_000..33_000)),
         ("weak feed 10M to 96k j10", cell().with_noise(1, 10).with_video(0).with_step(96, 30).with_period(13_000..53_000)),
         ("weak feed fade 1M to 24k in 40s j10", Case::new(1000, 40).with_noise(1, 10).with_video(0).with_fade(24, 40)),
-        ("estimate feed 10M to 48k j10", cell().with_noise(1, 10).with_video(0).with_step(48, 30).with_period(10_000..11_000)),
+        ("estimate feed 10M to 48k j10", cell().with_noise(1, 10).with_video(0).with_step(48, 30).with_period(10_000..12_000)),
         ("estimate 10M to 48k j10", cell().with_noise(1, 10).with_step(48, 30).with_period(10_000..11_500)),
         ("estimate 10M to 250k j10", cell().with_noise(1, 10).with_step(250, 30).with_period(10_000..10_500)),
         ("recovered 48k to 10M j10", Case::new(48, 30).with_queue(60_000).with_noise(1, 10).with_step(10_000, 30).with_period(13_000..15_000)),
+        ("recovered 16k to 10M j10", Case::new(16, 30).with_queue(60_000).with_noise(1, 10).with_step(10_000, 30).with_period(17_000..19_000)),
         ("detour feed 30ms to 300ms j10", cell().with_noise(1, 10).with_video(0).with_step(10_000, 300).with_period(10_000..15_000)),
         ("detour feed 30ms to 2000ms j10", cell().with_noise(1, 10).with_video(0).with_step(10_000, 2000).with_period(14_000..34_000)),
         ("detour 1M 30ms to 300ms j10", Case::new(1000, 30).with_noise(1, 10).with_step(1000, 300).with_period(10_000..20_000)),
@@ -241,9 +247,16 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("cubic joins, 30ms queue", cell().with_queue(30).with_competitor(Some(Cubic), 5..120)),
         ("cubic joins, 1s queue", cell().with_queue(1000).with_competitor(Some(Cubic), 5..120)),
         ("cubic joins, 60ms j16", Case::new(20_000, 60).with_queue(100).with_noise(0, 16).with_competitor(Some(Cubic), 5..120)),
+        ("joined by cubic, 200ms queue", shared().with_competitor(Some(Cubic), 5..40).with_period(5000..40_000)),
+        ("joined by cubic, 1s queue", cell().with_queue(1000).with_competitor(Some(Cubic), 5..40).with_period(5000..40_000)),
+        ("joined by cubic, 1s queue, feed only", cell().with_queue(1000).with_video(0).with_competitor(Some(Cubic), 5..40).with_period(5000..40_000)),
+        ("joined by cubic, 2M 500ms queue j10", Case::new(2000, 40).with_noise(0, 10).with_queue(500).with_competitor(Some(Cubic), 5..40).with_period(5000..40_000)),
         ("left by cubic", shared().with_competitor(Some(Cubic), 5..30).with_period(45_000..60_000)),
         ("route rises as cubic leaves", shared().with_competitor(Some(Cubic), 0..10).with_step(10_000, 300).with_period(45_000..60_000)),
         ("twin joins", shared().with_competitor(None, 5..120)),
+        ("crowd of 4 on 10M j10", cell().with_noise(0, 10).with_crowd(3)),
+        ("crowd of 12 on 10M j10", cell().with_noise(0, 10).with_crowd(11)),
+        ("crowd of 6 on 2M 60ms j16", Case::new(2000, 60).with_noise(1, 16).with_crowd(5)),
         ("resume outage 40ms 1% j8", Case::new(20_000, 40).with_noise(1, 8).with_outage(None)),
         ("resume port 40ms 1% j8", Case::new(20_000, 40).with_noise(1, 8).with_outage(Some(true))),
         ("resume address 40ms 1% j8", Case::new(20_000, 40).with_noise(1, 8).with_outage(Some(false))),

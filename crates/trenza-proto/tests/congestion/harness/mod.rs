@@ -29,8 +29,8 @@ pub enum Change {
 pub struct Case {
     pub link: LinkConfig,
     pub traffic: Traffic,
-    /// A second flow in the same queue. Without an algorithm it runs the first flow's.
-    pub competitor: Option<(Option<CongestionAlgorithm>, Traffic)>,
+    /// Further flows in the same queue. Without an algorithm, one runs the first flow's.
+    pub competitors: Vec<(Option<CongestionAlgorithm>, Traffic)>,
     /// In order of time.
     pub changes: Vec<(Duration, Change)>,
     /// The measurement starts at this time.
@@ -81,8 +81,8 @@ struct Simulation<'a> {
 pub fn run_case(case: &Case, algorithm: CongestionAlgorithm, seed: u64) -> Outcome {
     let mut flows = vec![Flow::new(0, algorithm, case.traffic.clone())];
     flows[0].has_timestamps = case.has_timestamps;
-    if let Some((other, traffic)) = case.competitor.clone() {
-        flows.push(Flow::new(1, other.unwrap_or(algorithm), traffic));
+    for (other, traffic) in case.competitors.clone() {
+        flows.push(Flow::new(flows.len(), other.unwrap_or(algorithm), traffic));
     }
     let mut simulation = Simulation {
         case,
@@ -174,7 +174,7 @@ impl Simulation<'_> {
         if time < self.case.warmup {
             return;
         }
-        self.delivered_bytes[packet.payload.flow_index] += packet.wire_size();
+        self.delivered_bytes[packet.payload.flow_index.min(1)] += packet.wire_size();
         if packet.payload.flow_index == 0 && packet.payload.feed_time.is_none() {
             self.outcome.longest_gap = self.outcome.longest_gap.max(time - self.last_delivery);
             self.last_delivery = time;
