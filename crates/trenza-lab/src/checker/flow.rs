@@ -9,7 +9,7 @@ use super::connection::{Connection, measure_delay};
 use super::history::History;
 use super::ideal::IdealSender;
 use super::tally::Selection;
-use crate::plan::{MIN_UPLINK_RATE, PART_BYTES, Protocol, Route};
+use crate::plan::{Protocol, Route};
 use crate::recording::EventKind;
 use crate::scenario::{FlowClass, Metric};
 use crate::time::{
@@ -21,8 +21,6 @@ use crate::time::{
 const GOODPUT_MARGIN: Time = 2 * SECOND;
 /// A shorter stall takes less than half of any recovery bound.
 const MIN_STALL: Time = SECOND / 2;
-/// A store shows no progress until a part is complete, which takes this long on the slowest usable link.
-const MAX_PART_DURATION: Time = PART_BYTES * 8 * SECOND / MIN_UPLINK_RATE;
 
 /// A flow with the connections that carried it.
 pub struct FlowChecker<'a, 'b, 'c> {
@@ -80,19 +78,17 @@ impl FlowChecker<'_, '_, '_> {
     fn check_recovery(&mut self, stalls: &[Period]) {
         let flow = self.history.flow;
         let uses_metered = self.uses_metered_links();
-        let silence = if flow.route == Route::Store {
-            MAX_PART_DURATION
-        } else {
-            0
+        // A store shows progress only once a MiB, which takes longer than the bound on most links.
+        if flow.route == Route::Store {
+            return;
+        }
+        // UDP has no signal for an abandoned frame, and an RTT above the deadline abandons all of them.
+        let max_bound = match (flow.route.protocol(), flow.deadline()) {
+            (Some(Protocol::Udp), Some(deadline)) => SECOND + 3 * deadline,
+            _ => NEVER,
         };
-        for stall in stalls
-            .iter()
-            .filter(|stall| measure(stall) >= MIN_STALL + silence)
-        {
-            let mut parts = subtract_periods(stall.clone(), &self.list_excluded_periods());
-            if silence > 0 {
-                parts = self.skip_usable_time(parts, silence);
-            }
+        for stall in stalls.iter().filter(|stall| measure(stall) >= MIN_STALL) {
+            let parts = subtract_periods(stall.clone(), &self.list_excluded_periods());
             let links = self
                 .vehicle
                 .links
@@ -109,7 +105,8 @@ impl FlowChecker<'_, '_, '_> {
             let ratios = links.clone().flat_map(|link| {
                 let usable = parts
                     .iter()
-                    .flat_map(|part| link.list_usable_parts(part.clone()));
+                    .flat_map(|part| link.list_usable_parts(part.clone()))
+                    .filter(|(_, bound)| *bound <= max_bound);
                 usable.map(|(part, bound)| {
                     (
                         measure(&part) as f64 / bound as f64,
@@ -136,7 +133,7 @@ impl FlowChecker<'_, '_, '_> {
                 Some((
                     parts
                         .iter()
-                        .find_map(|part| link.find_recovery_period(part))?,
+                        .find_map(|part| link.find_recovery_period(part, max_bound))?,
                     link.link.interface,
                 ))
             });

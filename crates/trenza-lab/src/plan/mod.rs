@@ -24,7 +24,7 @@ pub use flow::{Flow, FlowId};
 pub use link::{CellPlan, LinkPlan, LinkState};
 pub use partition::Swap;
 pub use route::{PART_BYTES, Protocol, Route};
-pub use usability::{MIN_UPLINK_RATE, Usability};
+pub use usability::Usability;
 
 use crate::scenario::{
     Check, ConnectionLayout, FaultKind, FlowClass, Level, MAX_VEHICLE_COUNT, Scenario,

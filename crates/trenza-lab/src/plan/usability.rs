@@ -12,7 +12,7 @@ use crate::time::{
 
 const MAX_LOSS_PROBABILITY: f64 = 0.05;
 /// A usable link offers at least this many bits a second.
-pub const MIN_UPLINK_RATE: u64 = 200_000;
+const MIN_UPLINK_RATE: u64 = 200_000;
 const TRACE_SLOT: Time = 250 * MILLISECOND;
 const MIN_USABLE_PERIOD: Time = SECOND;
 
@@ -110,10 +110,11 @@ impl Usability {
             .map_or(0, |period| time.saturating_sub(period.start))
     }
 
-    /// The first period within `stall` that is usable throughout and as long as the recovery bound.
-    pub fn find_recovery_period(&self, stall: &Period) -> Option<Period> {
+    /// The first period within `stall` that is usable throughout and as long as the recovery bound,
+    /// where that is at most `max_bound`.
+    pub fn find_recovery_period(&self, stall: &Period, max_bound: Time) -> Option<Period> {
         self.list_usable_parts(stall.clone())
-            .find(|(part, bound)| measure(part) >= *bound)
+            .find(|(part, bound)| measure(part).min(max_bound) >= *bound)
             .map(|(part, bound)| part.start..part.start + bound)
     }
 

@@ -1,7 +1,6 @@
 //! How long a crash excuses a stall, for the library and for the shipped programs.
 
 use super::*;
-use crate::plan::PART_BYTES;
 use crate::scenario::FlowClass;
 use crate::time::{MILLISECOND, SECOND};
 
@@ -112,17 +111,16 @@ fn receipt_for_a_file_that_the_store_lacks_is_false() {
 }
 
 #[test]
-fn stored_upload_may_take_one_part_at_the_slowest_usable_rate() {
-    let mut plan = create_long_plan(1, 0, "");
-    plan.connector_classes = Some(Vec::new());
-    plan.nodes[0].downtimes.clear();
-    let part_s = PART_BYTES * 8 / 200_000;
-    for (stall_s, expected) in [(part_s + 2, 0.0), (part_s + 3, 1.0)] {
-        let mut recording = record_deliveries(&plan, |flow, generated| match flow {
-            UPLOAD if generated >= CRASH => generated.max(CRASH + stall_s * SECOND),
+fn udp_video_stalls_only_on_a_link_that_can_meet_its_deadline() {
+    for (rtt_ms, expected) in [(800, 1.0), (801, 0.0)] {
+        let mut plan = create_plan(&format!(
+            "[[faults]]\nat_s = 5\nkind = 'set_link'\nvalues = {{ rtt_ms = {rtt_ms} }}"
+        ));
+        plan.connector_classes = Some(Vec::new());
+        let recording = record_deliveries(&plan, |flow, generated| match flow {
+            VIDEO if generated >= 10 * SECOND => NEVER,
             _ => generated,
         });
-        recording.events[UPLOAD as usize].drain(..2);
         assert_eq!(
             measure_metric(&plan, &recording, Metric::RecoveryViolationCount),
             expected
