@@ -11,6 +11,8 @@ use crate::Instant;
 /// The wait after a pipe could not be opened, or ended before the peer answered on it.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A feed stays on a working primary for this long, while the next connection opens its other paths.
+const MOVE_DELAY: Duration = Duration::from_millis(300);
 
 pub(super) struct Router {
     /// The application's bytes at the start of each attachment.
@@ -20,6 +22,8 @@ pub(super) struct Router {
     uses_standby: bool,
     next_sequence: u64,
     epoch: u64,
+    /// When the stream moves to a better attachment that is already established.
+    move_time: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +41,7 @@ impl Router {
             uses_standby,
             next_sequence: 0,
             epoch: 0,
+            move_time: None,
         }
     }
 
@@ -50,6 +55,10 @@ impl Router {
             };
             Some(self.find_target(route).map_or(new_target, |target| *target))
         });
+    }
+
+    pub fn move_time(&self) -> Option<Instant> {
+        self.move_time
     }
 
     pub fn take_sequence(&mut self) -> u64 {
@@ -100,7 +109,7 @@ impl Router {
 
     /// Gives the highest epoch to the best attachment, and returns whether the stream has moved. A
     /// working attachment stays the primary until the peer has answered on its replacement.
-    pub fn update_primary<P>(&mut self, attachments: &mut [Attachment<P>]) -> bool {
+    pub fn update_primary<P>(&mut self, now: Instant, attachments: &mut [Attachment<P>]) -> bool {
         let is_current = |attachment: &Attachment<P>| attachment.epoch > 0;
         let rank = |attachment: &Attachment<P>| {
             let is_preferred = self.find_rank(attachment) == Some(0);
@@ -114,8 +123,19 @@ impl Router {
         };
         let best = (0..attachments.len()).max_by_key(|&index| rank(&attachments[index]));
         let Some(best) = best.filter(|&index| !is_current(&attachments[index])) else {
+            self.move_time = None;
             return false;
         };
+        let is_working = |attachment: &Attachment<P>| {
+            is_current(attachment) && attachment.is_established && !attachment.detector.is_overdue()
+        };
+        if self.uses_standby
+            && attachments.iter().any(is_working)
+            && now < *self.move_time.get_or_insert(now + MOVE_DELAY)
+        {
+            return false;
+        }
+        self.move_time = None;
         attachments
             .iter_mut()
             .for_each(|attachment| attachment.epoch = 0);

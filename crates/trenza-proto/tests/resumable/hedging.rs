@@ -95,11 +95,11 @@ fn reports_reveal_a_gateway_that_acknowledges_but_does_not_relay() {
 }
 
 #[test]
-fn a_drained_gateway_loses_its_attachment_within_three_round_trips() {
-    for hedging in [Hedging::Off, Hedging::Delayed] {
+fn a_drained_gateway_loses_its_attachment_three_round_trips_after_the_move_delay() {
+    for (hedging, delay_ms) in [(Hedging::Off, 0), (Hedging::Delayed, 300)] {
         let mut testbed = start_feeds(Network::new(0), StreamKind::Bytes, hedging, 200);
         testbed.apply_fault(Fault::Drain(0));
-        testbed.run_for(6 * testbed.network.one_way_delay);
+        testbed.run_for(6 * testbed.network.one_way_delay + Duration::from_millis(delay_ms));
         assert!(testbed.network.pipes.values().all(|pipe| pipe.gateway != 0));
     }
 }

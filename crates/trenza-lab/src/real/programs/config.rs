@@ -127,7 +127,7 @@ impl Installation {
             gateways = (format_addresses(gateways))
             server_name = GATEWAY_NAME
             links = (Vec::from_iter(links))
-            forwards = (Vec::from_iter(forwards.iter().filter_map(describe_forward)))
+            forwards = (Vec::from_iter(forwards.iter().filter_map(|forward| describe_forward(plan, forward))))
         })?;
         // The emulator needs this secret to tell whose connection ID a packet has (docs/stored-formats.md).
         fs::create_dir_all(node.state_directory())?;
@@ -174,7 +174,7 @@ fn add_services(node: &mut Node, services: &Services) -> Result<()> {
     node.merge_config(toml! { services = (Vec::from_iter(entries)) })
 }
 
-fn describe_forward((address, flow): &(SocketAddr, Flow)) -> Option<Table> {
+fn describe_forward(plan: &Plan, (address, flow): &(SocketAddr, Flow)) -> Option<Table> {
     let protocol = flow.route.protocol()?;
     let mut forward = toml! {
         service = (format_service_name(flow.class(), protocol))
@@ -186,6 +186,9 @@ fn describe_forward((address, flow): &(SocketAddr, Flow)) -> Option<Table> {
             "deadline_ms".into(),
             (deadline.div_ceil(MILLISECOND) as i64).into(),
         );
+    }
+    if let Some(hedging) = plan.scenario.hedging.filter(|_| flow.profile.priority == 0) {
+        forward.insert("hedging".into(), toml::Value::try_from(hedging).ok()?);
     }
     Some(forward)
 }

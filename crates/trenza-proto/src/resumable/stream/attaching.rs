@@ -64,7 +64,7 @@ impl<P> Stream<P> {
         if self
             .router
             .as_mut()
-            .is_some_and(|router| router.update_primary(&mut self.attachments))
+            .is_some_and(|router| router.update_primary(now, &mut self.attachments))
         {
             self.budget.counters.move_count.fetch_add(1, Relaxed);
         }

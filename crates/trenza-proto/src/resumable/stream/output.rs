@@ -49,7 +49,11 @@ impl<P> Stream<P> {
         let retry_time = self
             .find_missing_route()
             .map_or(Instant::NEVER, |(time, _)| time);
-        output_timeout.min(lifetime_timeout).min(retry_time)
+        let move_time = self.router.as_ref().and_then(|router| router.move_time());
+        output_timeout
+            .min(lifetime_timeout)
+            .min(retry_time)
+            .min(move_time.unwrap_or(Instant::NEVER))
     }
 
     /// Returns the next timeout, or the index of an attachment whose pipe has failed.
