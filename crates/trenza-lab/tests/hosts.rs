@@ -102,7 +102,14 @@ fn operate_nodes(uses_programs: bool) -> String {
     let added = start_node(2);
     // A second later than scheduled.
     sleep_until(5);
-    killed.kill().unwrap();
+    let process_id = match uses_programs {
+        true => std::fs::read_to_string(directory.join("run/node-0/pid"))
+            .unwrap()
+            .parse()
+            .unwrap(),
+        false => killed.id() as i32,
+    };
+    kill(Pid::from_raw(process_id), Signal::SIGKILL).unwrap();
     killed.wait().unwrap();
     sleep_until(9);
     let restarted = start_node(0);

@@ -139,7 +139,13 @@ impl BackendProgram {
             command = Command::new(program);
             command.args(arguments);
         }
-        self.node.process = Some(self.node.spawn_logged(&mut command)?);
+        let process = self.node.spawn_logged(&mut command)?;
+        // An operator kills the program itself. If its services ended first, it would pass on their resets.
+        std::fs::write(
+            self.events_path.with_file_name("pid"),
+            process.0.id().to_string(),
+        )?;
+        self.node.process = Some(process);
         Ok(())
     }
 
