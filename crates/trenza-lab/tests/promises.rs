@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use trenza_lab::explore::{find_failure, generate_scenario};
 use trenza_lab::plan::Plan;
 use trenza_lab::report::Report;
-use trenza_lab::scenario::Scenario;
+use trenza_lab::scenario::{Metric, Scenario};
 use trenza_lab::simulation::simulate_with_lookahead;
 use trenza_lab::time::SECOND;
 
@@ -83,6 +83,26 @@ fn promises_hold_for_a_few_vehicles_of_each_fault_scenario() {
         group.vehicle_count = 1;
     }
     assert_promises(&scenarios);
+}
+
+#[test]
+fn feeds_stay_fresh_through_a_crash_a_pause_and_an_upgrade() {
+    ["g1_gateway_crash", "g2_gateway_pause", "g3_rolling_upgrade"]
+        .into_par_iter()
+        .for_each(|name| {
+            let scenario =
+                Scenario::load(&locate_scenarios(&format!("cases/{name}.toml"))).unwrap();
+            let plan = Plan::new(scenario, 0.34, None).unwrap();
+            let report = Report::new(&plan, simulate_with_lookahead(&plan, SECOND).unwrap(), None);
+            let mut goals = report
+                .checks
+                .iter()
+                .filter(|outcome| outcome.check.metric == Metric::MonitorAgeMs);
+            assert!(
+                report.is_success() && goals.all(|age| age.value.unwrap() <= 200.0),
+                "{report}"
+            );
+        });
 }
 
 #[test]
