@@ -192,7 +192,7 @@ impl Capacity {
         if current.filtered_queue > busy_queue {
             self.interval.queued_duration += duration;
         }
-        self.update_rate(baseline, ceiling);
+        self.update_rate(baseline, ceiling, current.queue - state.predicted_queue);
         self.rate = self
             .rate
             .min(CEILING_FACTOR * ceiling)
@@ -200,8 +200,9 @@ impl Capacity {
         self.lead.add_rate(self.rate, send_interval);
     }
 
-    /// Ends the interval when it is long enough, or as soon as it contradicts the estimate.
-    fn update_rate(&mut self, baseline: &Baseline, ceiling: f32) {
+    /// Ends the interval when it is long enough, or as soon as it contradicts the estimate. Its last packet
+    /// met `queue_error` seconds more queue than predicted.
+    fn update_rate(&mut self, baseline: &Baseline, ceiling: f32, queue_error: f32) {
         let (interval, noise) = (self.interval, baseline.noise());
         // Packets that arrive any faster have taken a shorter route.
         let duration = interval.duration.max(interval.min_duration);
@@ -238,6 +239,14 @@ impl Capacity {
         let is_faster = duration < expected_duration;
         // Without a queue the interval shows the sender's rate, not the link's.
         if !is_faster && interval.queued_duration <= duration / 2.0 {
+            return;
+        }
+        // A slower link would have built a queue. Without one, the link was idle for a part of the interval.
+        if is_jump
+            && !is_faster
+            && !interval.has_long_queue
+            && queue_error < (duration - expected_duration) / 2.0
+        {
             return;
         }
         let (caution, gain) = match (is_jump, is_faster) {
