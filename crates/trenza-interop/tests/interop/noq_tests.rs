@@ -1,5 +1,7 @@
 //! noq 1.7 on three paths.
 
+use std::time::Duration;
+
 use noq::{PathStatus, VarInt};
 use trenza::{Class, ConnectionError, ReadError};
 use trenza_emulator::RebindMode;
@@ -13,6 +15,7 @@ const TRANSFER_LENGTH: usize = 1_000_000;
 test_both_sides!(
     every_class_and_datagrams_are_echoed,
     transfer_survives_the_failure_of_two_links,
+    transfer_survives_a_short_outage_and_the_failure_of_the_other_links,
     transfer_survives_rebindings,
     peer_abandons_paths_repeatedly,
     peer_marks_paths_as_backup,
@@ -62,6 +65,28 @@ async fn transfer_survives_the_failure_of_two_links(side: Side) {
         .await;
         stream
             .exchange_with_fault(TRANSFER_LENGTH, || testbed.set_black_hole(2, true))
+            .await;
+    }
+    stream.finish().await;
+}
+
+/// A noq client opens no replacement for an abandoned path.
+async fn transfer_survives_a_short_outage_and_the_failure_of_the_other_links(side: Side) {
+    let (testbed, _peer) = connect_pair(side).await;
+    let mut stream = EchoStream::open(&testbed.connection).await;
+    stream.exchange(TRANSFER_LENGTH / 4).await;
+    testbed.set_black_hole(0, true);
+    let end_outage = async {
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        testbed.set_black_hole(0, false);
+    };
+    tokio::join!(stream.exchange(TRANSFER_LENGTH / 4), end_outage);
+    wait_until("the path to recover", || testbed.count_healthy_paths() == 3).await;
+    for link_index in [1, 2] {
+        stream
+            .exchange_with_fault(TRANSFER_LENGTH / 4, || {
+                testbed.set_black_hole(link_index, true)
+            })
             .await;
     }
     stream.finish().await;

@@ -123,6 +123,7 @@ impl Connection {
                 // Until its own address is heard, an earlier target may be the genuine one.
                 candidate.is_target = is_source || (candidate.is_target && !is_own_address);
             }
+            self.reassign_last_id(shared, index, arrival.route);
             if !self.move_to_validated_target(shared, index) && is_new_target {
                 self.challenge_own_address(shared, index);
             }
@@ -243,6 +244,9 @@ impl Connection {
             return;
         };
         checks.next_review = checks.find_first_activity().max(now) + REVIEW_INTERVAL;
+        if checks.abandon_time > now {
+            checks.next_review = checks.next_review.min(checks.abandon_time);
+        }
         checks
             .validation
             .take_if(|validation| is_open && validation.deadline() <= now);

@@ -9,11 +9,15 @@ use std::time::Duration;
 use super::addresses::VALIDATION_TIMEOUT;
 use super::lifecycle::PATH_UNSTABLE_OR_POOR;
 use super::{Connection, Shared};
+use crate::Side;
 use crate::link::LinkHealth;
 use crate::path::{PathState, Validation};
 
 /// Added to two probe timeouts, so that several challenges are lost before a path is given up.
 const EXTRA_TIMEOUT: Duration = Duration::from_millis(200);
+/// A server cannot replace a path, so it keeps one through an outage of this length. With the challenges
+/// that follow, a longer one would pass the recovery bound (journal/foreign-multipath-peers.md).
+const MAX_TOLERATED_OUTAGE: Duration = Duration::from_millis(800);
 /// Added to the timeout, for how old the answer on another path may be.
 const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
@@ -53,7 +57,16 @@ impl Connection {
             .get_or_insert_with(|| {
                 Validation::new(3, interval, VALIDATION_TIMEOUT.max(3 * timeout))
             });
-        if has_other_answered && validation.get_age(now) >= Some(timeout) {
+        let mut deadline =
+            now + timeout.saturating_sub(validation.get_age(now).unwrap_or_default());
+        if shared.side == Side::Server {
+            let outage_end = link.health.unhealthy_since() + MAX_TOLERATED_OUTAGE;
+            deadline = deadline.max(validation.schedule_burst(now, outage_end, 3) + probe_timeout);
+        }
+        if now < deadline {
+            let checks = self.paths[index].get_checks_mut();
+            checks.abandon_time = deadline;
+        } else if has_other_answered {
             self.abandon_path(shared, id, PATH_UNSTABLE_OR_POOR);
         }
     }

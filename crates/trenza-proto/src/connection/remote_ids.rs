@@ -4,8 +4,8 @@
 
 use super::packet::Packet;
 use super::{Connection, Control, Shared};
-use crate::PathId;
 use crate::path::{Candidate, RemoteId};
+use crate::{PathId, Route};
 
 impl Connection {
     fn take_id(&mut self, path: PathId, local_sequence: Option<u32>) -> Option<RemoteId> {
@@ -82,6 +82,38 @@ impl Connection {
                 }
                 self.take_candidate_id(index, position);
             }
+        }
+    }
+
+    /// Server: gives the peer's last ID to the address of its newest non-probing packet, which came on
+    /// `route`. The path's own address gives up only an ID that it has not used.
+    pub(super) fn reassign_last_id(&mut self, shared: &mut Shared, index: usize, route: Route) {
+        let path = &mut self.paths[index];
+        let (path_id, local_sequence) = (path.id, path.local_sequence);
+        if path.is_at(route) {
+            // The target was a forged copy's address. It may share the ID, as after a NAT rebinding.
+            if path.remote_id.is_none()
+                && let Some(slot) = self.ids.get_mut(path_id)
+                && let Some(id) = slot.take_remote(Some(local_sequence))
+            {
+                for candidate in &mut path.get_checks_mut().candidates {
+                    let shared_id = candidate.own_id.take_if(|own| own.sequence == id.sequence);
+                    candidate.needs_own_id &= shared_id.is_none();
+                }
+                self.replace_remote_id(shared, index, Some(id));
+                self.needs_path_review = true;
+            }
+            return;
+        }
+        let lacks_id = |candidate: &Candidate| {
+            candidate.route == route && candidate.needs_own_id && candidate.own_id.is_none()
+        };
+        if let Some(position) = path.candidates().iter().position(lacks_id)
+            && let Some(slot) = self.ids.get_mut(path_id)
+            && let Some(id) = path.remote_id.take_if(|id| !id.is_used)
+        {
+            slot.release_remote(id.sequence);
+            self.take_candidate_id(index, position);
         }
     }
 

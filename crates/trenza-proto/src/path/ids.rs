@@ -260,13 +260,22 @@ impl IdSlot {
 
     /// The ID with `sequence` has become the path's own, and is given to no candidate from now on.
     pub(crate) fn unpair_remote(&mut self, sequence: u64) {
+        self.set_usage(sequence, Usage::Taken);
+    }
+
+    fn set_usage(&mut self, sequence: u64, new_usage: Usage) {
         if let Some((_, usage)) = self
             .remote
             .iter_mut()
             .find(|(remote, _)| remote.sequence == sequence)
         {
-            *usage = Usage::Taken;
+            *usage = new_usage;
         }
+    }
+
+    /// Makes the ID with `sequence`, which no packet has carried, a spare again.
+    pub(crate) fn release_remote(&mut self, sequence: u64) {
+        self.set_usage(sequence, Usage::Spare);
     }
 
     /// The paired IDs, each with the sequence number of ours.

@@ -110,6 +110,18 @@ impl Validation {
         }
     }
 
+    /// Makes `count` challenges due at `time`, unless one has been sent since. Returns when the first
+    /// challenge from `time` on was or will be sent.
+    pub(crate) fn schedule_burst(&mut self, now: Instant, time: Instant, count: u8) -> Instant {
+        if let Some(sent) = self.outstanding.iter().find(|sent| sent.time >= time) {
+            return sent.time;
+        }
+        if self.next_send_time >= time {
+            (self.next_send_time, self.burst_count) = (time, count);
+        }
+        time.max(now)
+    }
+
     /// Makes a challenge due, without an expiry of the timer.
     pub(crate) fn request_challenge(&mut self) {
         self.burst_count = self.burst_count.max(1);
@@ -215,6 +227,8 @@ pub(crate) struct AddressChecks {
     /// Whether a packet from a candidate arrived again from the path's own address.
     pub(crate) is_raced: bool,
     pub(crate) next_review: Instant,
+    /// When a broken path is abandoned if its own address has not answered.
+    pub(crate) abandon_time: Instant,
 }
 
 impl AddressChecks {

@@ -1,12 +1,13 @@
 //! The connection IDs that probes and migrations use (RFC 9000 sections 5.1.2, 9.5 and 10.3.1).
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use trenza_proto::wire::Frame;
 use trenza_proto::{ConnectionError, ErrorCode, InterfaceId, Route, Side};
 
-use super::start_download;
+use super::{list_data_routes, start_download};
 use crate::network::IPV4;
 use crate::scripted::*;
 
@@ -195,4 +196,74 @@ fn server_uses_a_new_id_from_another_local_address() {
     session.run_for(10 * RTT);
     assert_eq!(session.connection().acknowledged_offset(id), Some(10_000));
     assert_eq!(list_used_ids(&session, route), [1]);
+}
+
+/// A server that holds one ID of its peer, and two packets that replace it and the server's own ID.
+/// The first has the frames in `frame_range`, and the second the others.
+fn start_id_replacement(frame_range: Range<usize>) -> (Session, [Vec<u8>; 2]) {
+    let mut session = Session::new(Side::Server, build_setup());
+    session.parameters.initial_max_path_id = None;
+    let mut session = session.connect();
+    session.peers[0].ids.remove(&(0, 0));
+    let id = build_id(0, 0, 1);
+    let mut frames = vec![
+        Frame::RetireConnectionId {
+            path: None,
+            sequence: 0,
+        },
+        Frame::NewConnectionId {
+            path: None,
+            sequence: 1,
+            retire_prior_to: 1,
+            id,
+            token: build_token(&id),
+        },
+        Frame::Ping,
+    ];
+    let first_frames = Vec::from_iter(frames.drain(frame_range));
+    let packets = [first_frames, frames].map(|frames| session.seal(0, &frames));
+    (session, packets)
+}
+
+#[track_caller]
+fn assert_download_reaches(session: &mut Session, route: Route) {
+    session.run_for(3 * RTT);
+    start_download(session, 100);
+    session.run_for(RTT / 2);
+    assert_eq!(list_data_routes(session), [route]);
+    assert_eq!(list_used_ids(session, route), [1]);
+}
+
+#[test]
+fn last_id_follows_a_rebinding() {
+    // The frames of the first packet, and its source.
+    for (frame_range, route_index) in [(0..2, 1), (0..1, 1), (0..2, 0), (0..2, 2)] {
+        let (mut session, [first, second]) = start_id_replacement(frame_range);
+        let route = session.get_route(1);
+        session.reachable = [route].into();
+        session.deliver(session.get_route(route_index), &first);
+        session.deliver(route, &second);
+        assert_download_reaches(&mut session, route);
+    }
+}
+
+#[test]
+fn last_id_follows_a_single_packet_from_a_rebound_address() {
+    let (mut session, [packet, _]) = start_id_replacement(0..2);
+    let route = session.get_route(1);
+    session.reachable = [route].into();
+    session.deliver(route, &packet);
+    assert_download_reaches(&mut session, route);
+    assert_eq!(list_used_ids(&session, session.get_route(0)), [0; 0]);
+}
+
+#[test]
+fn forged_copy_does_not_keep_the_last_id() {
+    let (mut session, [first, second]) = start_id_replacement(0..2);
+    let route = session.get_route(0);
+    session.deliver(session.get_route(1), &first);
+    session.deliver(route, &first);
+    session.deliver(route, &second);
+    session.run_for(Duration::from_secs(10));
+    assert_download_reaches(&mut session, route);
 }

@@ -1,6 +1,7 @@
 //! What an endpoint does when its peer breaks the rules, or uses their least common parts.
 
 mod addresses;
+mod broken_paths;
 mod challenges;
 mod connection_ids;
 mod floods;
