@@ -14,11 +14,13 @@ use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{Html, IntoResponse, Redirect, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tracing::{info, warn};
 
-use super::{Status, StatusSource, count_vehicles, metrics};
+use super::{
+    NodeStatus, Status, StatusSource, VehicleState, VehicleStatus, count_vehicles, metrics,
+};
 use crate::daemon::listener::{bind_tcp_listener, create_tcp_socket};
 
 /// Vehicles in one answer, so that the page's cost does not grow with the fleet.
@@ -106,6 +108,19 @@ struct FleetQuery {
     page: usize,
 }
 
+#[derive(Serialize)]
+struct FleetPage<'a> {
+    node_id: u16,
+    draining: bool,
+    time_ms: i64,
+    nodes: &'a [NodeStatus],
+    counts: Vec<(VehicleState, usize)>,
+    match_count: usize,
+    page: usize,
+    page_count: usize,
+    vehicles: &'a [&'a VehicleStatus],
+}
+
 async fn serve_fleet(State(source): State<Source>, Query(query): Query<FleetQuery>) -> Response {
     let Status::Gateway(gateway) = source.get_status() else {
         return StatusCode::NOT_FOUND.into_response();
@@ -115,16 +130,16 @@ async fn serve_fleet(State(source): State<Source>, Query(query): Query<FleetQuer
     let matches: Vec<_> = (vehicles.filter(|v| v.name.to_lowercase().contains(&filter))).collect();
     let page_count = matches.len().div_ceil(PAGE_LENGTH).max(1);
     let page = query.page.min(page_count - 1);
-    Json(serde_json::json!({
-        "node_id": gateway.node_id,
-        "draining": gateway.draining,
-        "time_ms": gateway.time_ms,
-        "nodes": gateway.nodes,
-        "counts": count_vehicles(gateway.vehicles.iter()).collect::<Vec<_>>(),
-        "match_count": matches.len(),
-        "page": page,
-        "page_count": page_count,
-        "vehicles": matches.chunks(PAGE_LENGTH).nth(page).unwrap_or_default(),
-    }))
+    Json(FleetPage {
+        node_id: gateway.node_id,
+        draining: gateway.draining,
+        time_ms: gateway.time_ms,
+        nodes: &gateway.nodes,
+        counts: count_vehicles(gateway.vehicles.iter()).collect(),
+        match_count: matches.len(),
+        page,
+        page_count,
+        vehicles: matches.chunks(PAGE_LENGTH).nth(page).unwrap_or_default(),
+    })
     .into_response()
 }

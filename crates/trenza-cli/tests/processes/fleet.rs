@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use serde_json::Value;
 use toml::toml;
-use trenza::{Class, ClientConfig, Connection, CredentialFiles, Endpoint};
+use trenza::{Class, ClientConfig, Connection, CredentialFiles, Endpoint, RecvStream, SendStream};
 use trenza_cli::testbed::{Feed, FeedRate, LinkSpec, Node, Service, Testbed, TestbedConfig};
 use trenza_emulator::{Direction, LinkConfig};
 
@@ -64,14 +64,18 @@ async fn connect_client(testbed: &Testbed, name: &str) -> (Endpoint, Connection)
     (endpoint, connection)
 }
 
-/// Whether any byte answers the JSON `messages` on a new stream.
-async fn is_answered(connection: &Connection, messages: &[&str]) -> bool {
-    let (mut send, mut receive) = connection.open_bi().await.unwrap();
+/// Sends the JSON `messages` on a new stream.
+async fn send_messages(connection: &Connection, messages: &[&str]) -> (SendStream, RecvStream) {
+    let (mut send, receive) = connection.open_bi().await.unwrap();
     for json in messages {
         let message = [&(json.len() as u32).to_be_bytes(), json.as_bytes()].concat();
         send.write_all(&message).await.unwrap();
     }
-    let _ = send.finish();
+    (send, receive)
+}
+
+async fn is_answered(connection: &Connection, messages: &[&str]) -> bool {
+    let (_send, mut receive) = send_messages(connection, messages).await;
     matches!(receive.read(&mut [0]).await, Ok(Some(1)))
 }
 
@@ -114,8 +118,8 @@ fn addresses_that_a_vehicle_lists_get_a_bounded_rate_together() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _client = runtime.block_on(async {
         let client = connect_client(&testbed, "ambulance-001").await;
-        assert!(!is_answered(&client.1, &[r#"{"type":"report"}"#, &report]).await);
-        client
+        let stream = send_messages(&client.1, &[r#"{"type":"report"}"#, &report]).await;
+        (client, stream)
     });
     let (start, mut byte_count) = (Instant::now(), 0);
     while start.elapsed() < Duration::from_secs(15) {

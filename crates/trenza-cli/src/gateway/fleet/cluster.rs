@@ -18,7 +18,7 @@ use trenza::{
     LinkConfig, LinkSource, PeerIdentity, PeerRoles, PeerVerifier,
 };
 
-use super::discovery::select_addresses;
+use super::discovery::{ListedAddresses, select_addresses};
 use super::{Fleet, read_clock_ms};
 use crate::backoff::Backoff;
 use crate::config::{GatewayConfig, HostPort};
@@ -64,6 +64,7 @@ struct PeerState {
 
 struct Peer {
     state: Arc<Mutex<PeerState>>,
+    is_rare: bool,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -71,7 +72,7 @@ struct Peer {
 struct Addresses {
     /// The `peers` key, which replaces the other two.
     configured: Option<Vec<HostPort>>,
-    from_vehicles: Vec<SocketAddr>,
+    from_vehicles: ListedAddresses,
     from_peer: Vec<SocketAddr>,
 }
 
@@ -132,7 +133,8 @@ impl Cluster {
         for (address, peer) in &*self.peers.lock().unwrap() {
             let state = peer.state.lock().unwrap();
             let data_age = state.answer.map(|(_, time)| time.elapsed());
-            nodes.extend((!state.is_own_address).then(|| NodeStatus {
+            let is_hidden = state.is_own_address || (peer.is_rare && state.answer.is_none());
+            nodes.extend((!is_hidden).then(|| NodeStatus {
                 node_id: state.answer.map(|(node_id, _)| node_id),
                 address: address.clone(),
                 answering: data_age.is_some_and(|age| age < MAX_DATA_AGE),
@@ -204,7 +206,10 @@ impl Cluster {
         let vehicles = self.fleet.table.lock().unwrap().list_vehicles();
         let mut addresses = self.addresses.lock().unwrap();
         addresses.from_vehicles = select_addresses(&vehicles);
-        let expected: BTreeSet<_> = match (&addresses.configured, &addresses.from_vehicles[..]) {
+        let expected: BTreeSet<_> = match (
+            &addresses.configured,
+            &addresses.from_vehicles.addresses[..],
+        ) {
             (Some(configured), _) => configured.iter().map(ToString::to_string).collect(),
             (None, []) => addresses
                 .from_peer
@@ -217,14 +222,18 @@ impl Cluster {
         let mut peers = self.peers.lock().unwrap();
         peers.retain(|address, _| expected.contains(address));
         for address in expected {
-            peers.entry(address.clone()).or_insert_with(|| {
+            let mut rare_addresses = addresses.from_vehicles.rare_addresses.iter();
+            let is_rare = !is_configured && rare_addresses.any(|rare| rare.to_string() == address);
+            let peer = peers.entry(address.clone()).or_insert_with(|| {
                 let state = Arc::default();
                 let task = Arc::clone(self).follow_peer(address, is_configured, Arc::clone(&state));
                 Peer {
                     state,
+                    is_rare,
                     _task: AbortOnDropHandle::new(tokio::spawn(task)),
                 }
             });
+            peer.is_rare = is_rare;
         }
     }
 
@@ -302,7 +311,13 @@ impl Cluster {
         let (mut send, mut receive) = connection.open_bi().await?;
         let mut offset_ms = i64::MAX;
         loop {
-            let gateways = self.addresses.lock().unwrap().from_vehicles.clone();
+            let gateways = self
+                .addresses
+                .lock()
+                .unwrap()
+                .from_vehicles
+                .addresses
+                .clone();
             write_message(&mut send, &PollRequest { gateways }).await?;
             let update = timeout(
                 MESSAGE_TIMEOUT,

@@ -10,6 +10,17 @@ use crate::status::{MAX_GATEWAY_COUNT, VehicleStatus};
 /// A vehicle that was last heard this long before the latest one may list a node that was removed.
 const MAX_VOTE_AGE_MS: i64 = 600_000;
 
+/// An address is rare if another has this many times as many votes.
+const RARE_VOTE_RATIO: usize = 10;
+
+#[derive(Default)]
+pub struct ListedAddresses {
+    /// Most votes first.
+    pub addresses: Vec<SocketAddr>,
+    /// Those that so few vehicles list that they count as nodes only once they have answered.
+    pub rare_addresses: Vec<SocketAddr>,
+}
+
 /// Whether a vehicle whose packets come from `source` can have a gateway at `address`.
 pub fn is_plausible_gateway(address: SocketAddr, source: IpAddr) -> bool {
     let ip = address.ip().to_canonical();
@@ -23,7 +34,7 @@ pub fn is_plausible_gateway(address: SocketAddr, source: IpAddr) -> bool {
 }
 
 /// The addresses that the most vehicles list, so that one vehicle cannot displace the real nodes.
-pub fn select_addresses(vehicles: &[Arc<VehicleStatus>]) -> Vec<SocketAddr> {
+pub fn select_addresses(vehicles: &[Arc<VehicleStatus>]) -> ListedAddresses {
     let latest_ms = vehicles.iter().map(|vehicle| vehicle.packet_time_ms).max();
     let recent = (vehicles.iter()).filter(|v| Some(v.packet_time_ms + MAX_VOTE_AGE_MS) > latest_ms);
     let lists = recent.filter_map(|vehicle| Some(&vehicle.report.as_ref()?.gateways));
@@ -35,7 +46,12 @@ pub fn select_addresses(vehicles: &[Arc<VehicleStatus>]) -> Vec<SocketAddr> {
     let mut addresses = Vec::from_iter(vote_counts.keys().copied());
     addresses.sort_by_key(|address| (Reverse(vote_counts[address]), *address));
     addresses.truncate(MAX_GATEWAY_COUNT);
-    addresses
+    let max_count = vote_counts.values().copied().max().unwrap_or(0);
+    let is_rare = |address: &SocketAddr| vote_counts[address] * RARE_VOTE_RATIO <= max_count;
+    ListedAddresses {
+        rare_addresses: addresses.iter().copied().filter(is_rare).collect(),
+        addresses,
+    }
 }
 
 #[cfg(test)]
@@ -63,19 +79,23 @@ mod tests {
     }
 
     #[test]
-    fn one_vehicle_cannot_displace_the_addresses_of_two() {
-        let vehicles = [1..33, 101..104, 101..104].map(|ports| {
-            let gateways = ports.map(|port| ([192, 0, 2, 1], port).into()).collect();
-            let report = Some(Arc::new(VehicleReport {
-                gateways,
-                ..Default::default()
-            }));
-            Arc::new(VehicleStatus {
-                report,
-                ..Default::default()
-            })
-        });
-        let ports = Vec::from_iter(select_addresses(&vehicles).iter().map(SocketAddr::port));
+    fn one_vehicle_cannot_displace_the_addresses_of_ten() {
+        let vehicles = std::iter::once(1..33)
+            .chain(std::iter::repeat_n(101..104, 10))
+            .map(|ports| {
+                let gateways = ports.map(|port| ([192, 0, 2, 1], port).into()).collect();
+                let report = Some(Arc::new(VehicleReport {
+                    gateways,
+                    ..Default::default()
+                }));
+                Arc::new(VehicleStatus {
+                    report,
+                    ..Default::default()
+                })
+            });
+        let listed = select_addresses(&Vec::from_iter(vehicles));
+        assert_eq!(listed.rare_addresses, listed.addresses[3..]);
+        let ports = Vec::from_iter(listed.addresses.iter().map(SocketAddr::port));
         assert_eq!(
             (&ports[..3], ports.len()),
             (&[101, 102, 103][..], MAX_GATEWAY_COUNT)
