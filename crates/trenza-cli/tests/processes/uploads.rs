@@ -176,10 +176,7 @@ fn a_damaged_part_is_detected_and_sent_again() {
         let file = paths
             .iter()
             .find_map(|path| fs::File::options().write(true).open(path).ok());
-        // Several writes, because the gateway cannot tell one that overlaps its own from its own.
-        file.is_some_and(|file| {
-            (0..1024).all(|index| file.write_all_at(&[0; 1024], index << 10).is_ok())
-        })
+        file.is_some_and(|file| file.write_all_at(&[0; 16], 0).is_ok())
     });
     upload.verify().unwrap();
     assert!(

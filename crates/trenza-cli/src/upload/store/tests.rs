@@ -1,4 +1,5 @@
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -98,6 +99,7 @@ fn find_only_file(directory: &TempDir) -> PathBuf {
 
 fn open_only_file(directory: &TempDir) -> File {
     File::options()
+        .read(true)
         .write(true)
         .open(find_only_file(directory))
         .unwrap()
@@ -270,8 +272,6 @@ async fn damage_to_stored_bytes_is_detected_within_an_attempt_and_after_a_resump
     let content = generate_bytes(2 * MIB);
     for is_resumed in [false, true] {
         let attempt = Attempt::store_first_part(&store, &content).await;
-        // The kernel may advance the ctime only with its timer tick.
-        tokio::time::sleep(Duration::from_millis(20)).await;
         open_only_file(&directory)
             .write_all_at(b"damage", 0)
             .unwrap();
@@ -282,6 +282,37 @@ async fn damage_to_stored_bytes_is_detected_within_an_attempt_and_after_a_resump
         assert!(result.unwrap_err().is::<HashMismatch>());
         assert_eq!(list_files(&directory), [""; 0]);
     }
+}
+
+#[tokio::test]
+#[allow(unsafe_code)]
+async fn damage_that_changes_no_metadata_is_detected() {
+    // On tmpfs, a write to a mapped page that has been read causes no fault, and so no new ctime.
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let location = StoreLocation::Directory(directory.path().into());
+    let store = Store::open(&location, tempfile::tempdir().unwrap().path()).unwrap();
+    let content = generate_bytes(2 * MIB);
+    let attempt = Attempt::store_first_part(&store, &content).await;
+    let file = open_only_file(&directory);
+    let (address, protection) = (std::ptr::null_mut(), libc::PROT_READ | libc::PROT_WRITE);
+    // SAFETY: the accesses are to the first byte of a mapping of a file that is not empty.
+    unsafe {
+        let mapping = libc::mmap(
+            address,
+            1,
+            protection,
+            libc::MAP_SHARED,
+            file.as_raw_fd(),
+            0,
+        );
+        assert_ne!(mapping, libc::MAP_FAILED);
+        let byte = mapping.cast::<u8>();
+        byte.write_volatile(byte.read_volatile() ^ 1);
+        libc::munmap(mapping, 1);
+    }
+    let result = attempt.finish(&content[MIB..]).await;
+    assert!(result.unwrap_err().is::<HashMismatch>());
+    assert_eq!(list_files(&directory), [""; 0]);
 }
 
 #[tokio::test]

@@ -4,9 +4,8 @@
 //! attempt takes the file over by renaming it under `flock`. Each write takes that lock and checks
 //! the name, so a gateway that was paused for any length of time changes nothing afterwards.
 
-use std::fs::{self, File, Metadata, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -36,23 +35,6 @@ pub struct PartialFile<'a> {
     /// Covers every byte that has been written, and so may be ahead of `name`.
     checkpoint: Checkpoint,
     checkpoint_time: Instant,
-    /// The file's version after the last write, if this attempt has been its only writer.
-    own_version: Option<FileVersion>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-struct FileVersion {
-    inode: u64,
-    change_time: (i64, i64),
-}
-
-impl From<Metadata> for FileVersion {
-    fn from(metadata: Metadata) -> Self {
-        Self {
-            inode: metadata.ino(),
-            change_time: (metadata.ctime(), metadata.ctime_nsec()),
-        }
-    }
 }
 
 impl<'a> PartialFile<'a> {
@@ -76,7 +58,6 @@ impl<'a> PartialFile<'a> {
         });
         let name = checkpoint.generate_name();
         let path = directory.join(&name);
-        let mut own_version = None;
         match old_path {
             Some(old_path) => take_over_file(space, &old_path, &path, &checkpoint)
                 .await
@@ -86,7 +67,6 @@ impl<'a> PartialFile<'a> {
                 space
                     .create_reserved_file(&directory, size)?
                     .persist(&path)?;
-                own_version = Some(path.metadata()?.into());
             }
         }
         Ok(Self {
@@ -95,7 +75,6 @@ impl<'a> PartialFile<'a> {
             name,
             checkpoint,
             checkpoint_time: Instant::now(),
-            own_version,
         })
     }
 
@@ -121,10 +100,9 @@ impl<'a> PartialFile<'a> {
         let mut file = open_for_writing(&path)?;
         file.try_lock()?;
         // This fails if the file was taken over between the open and the lock.
-        let old_metadata = path.metadata()?;
+        path.metadata()?;
         file.seek(SeekFrom::Start(self.checkpoint.offset))?;
         write_blocks(&mut file, blocks)?;
-        self.record_own_change(old_metadata, &file)?;
         file.unlock()
     }
 
@@ -149,32 +127,21 @@ impl<'a> PartialFile<'a> {
         file.sync_all()?;
         // Reusing these pages for the next writes costs far less than growing the page cache.
         fadvise(&file, 0, None, Advice::DontNeed)?;
-        let old_metadata = file.metadata()?;
         fs::rename(path, self.directory.join(&new_name))?;
         (self.name, self.checkpoint_time) = (new_name, Instant::now());
-        self.record_own_change(old_metadata, &file)
-    }
-
-    fn record_own_change(&mut self, old_metadata: Metadata, file: &File) -> io::Result<()> {
-        self.own_version = match self.own_version == Some(old_metadata.into()) {
-            true => Some(file.metadata()?.into()),
-            false => None,
-        };
         Ok(())
     }
 
-    /// Reads the complete file back, unless this attempt wrote all of it and nothing else has
-    /// changed it since.
+    /// Reads the complete file back, because no metadata shows every change of its content.
     pub fn verify_content(&self) -> Result<()> {
         let file = File::open(self.build_path()).map_err(classify_error)?;
-        if self.own_version != Some(file.metadata()?.into()) {
-            let mut crc = crc32fast::Hasher::new();
-            read_blocks(&file, |block| crc.update(block))?;
-            ensure!(
-                crc.finalize() == self.checkpoint.crc.clone().finalize(),
-                HashMismatch
-            );
-        }
+        let mut crc = crc32fast::Hasher::new();
+        read_blocks(&file, |block| crc.update(block))?;
+        fadvise(&file, 0, None, Advice::DontNeed)?;
+        ensure!(
+            crc.finalize() == self.checkpoint.crc.clone().finalize(),
+            HashMismatch
+        );
         Ok(())
     }
 
