@@ -134,7 +134,7 @@ fn appended_revocation_lists_apply_and_survive_the_next_revocation() {
     let der = create_openssl_command(&testbed, "crl -in ca.crl -outform DER").output();
     std::fs::write(&path, [older.as_bytes(), &der.unwrap().stdout].concat()).unwrap();
     assert_failure(&mut check, "binary data");
-    for separator in ["", "\r\n\u{feff}", "\n"] {
+    for separator in ["", "\r\n\u{feff}", "\n \t", "\nnewer: ", "\n"] {
         std::fs::write(&path, [older.trim_end(), separator, &newer].concat()).unwrap();
         assert_failure(&mut check, "Revoked");
     }

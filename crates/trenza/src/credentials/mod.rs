@@ -91,8 +91,8 @@ impl CredentialFiles {
 
 fn read_sections<T: PemObject>(path: &Path, label: &str) -> Result<Vec<T>, EndpointError> {
     let parse = |contents: Vec<u8>| {
-        // The parser ignores a section that does not start a line, as when files with a byte order
-        // mark or without a final newline are concatenated. It would ignore DER data too.
+        // The parser ignores a section that does not start a line, as when it is indented, or follows
+        // a byte order mark or a file without a final newline. It would ignore DER data too.
         if contents.contains(&DER_OBJECT_IDENTIFIER_TAG) {
             return Err(io::Error::other(format!(
                 "binary data where a {label} in PEM format is expected"
@@ -100,7 +100,7 @@ fn read_sections<T: PemObject>(path: &Path, label: &str) -> Result<Vec<T>, Endpo
         }
         let text = String::from_utf8_lossy(&contents)
             .replace('\u{feff}', "\n")
-            .replace("----------BEGIN", "-----\n-----BEGIN");
+            .replace("-----BEGIN", "\n-----BEGIN");
         match T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>() {
             Ok(sections) if !sections.is_empty() => Ok(sections),
             Ok(_) => Err(io::Error::other(format!(
