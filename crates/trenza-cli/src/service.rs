@@ -88,6 +88,13 @@ impl Service {
         Ok(socket)
     }
 
+    /// Counts the service as unavailable if its refusals have ended the flow on `socket`.
+    pub fn record_flow_end(&self, socket: &DatagramSocket) {
+        if socket.is_refused() {
+            *self.failure_time.lock().unwrap() = Some(Instant::now());
+        }
+    }
+
     /// Empty unless the service has `proxy_protocol` set.
     pub fn build_proxy_header(&self, origin: &Origin, destination: SocketAddr) -> Result<Vec<u8>> {
         if !self.config.proxy_protocol {
@@ -112,7 +119,10 @@ impl Service {
     }
 
     fn record_attempt<T>(&self, result: std::io::Result<T>) -> Result<T> {
-        *self.failure_time.lock().unwrap() = result.is_err().then(Instant::now);
+        // A UDP socket connects whether or not the service listens.
+        if result.is_err() || self.config.protocol == Protocol::Tcp {
+            *self.failure_time.lock().unwrap() = result.is_err().then(Instant::now);
+        }
         let ServiceConfig { name, address, .. } = &self.config;
         let result = result.with_context(|| format!("service \"{name}\" at {address}"));
         result.context(Refusal::ServiceUnreachable)

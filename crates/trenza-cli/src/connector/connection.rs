@@ -207,7 +207,9 @@ impl ResumableRequest {
         };
         let replies =
             stream::repeat(()).then(|()| async { (socket.receive().await.0, Instant::now()) });
-        flow.relay(replies, receiver, writer).await?;
+        flow.relay(replies, receiver, writer)
+            .await
+            .inspect_err(|_| service.record_flow_end(&socket))?;
         record.finish(sender.finish().map_err(Into::into))
     }
 }

@@ -61,6 +61,7 @@ impl PlainStreams {
             let prefix = service.build_proxy_header(origin, flow.socket.peer_addr()?)?;
             flow.relay(request, &prefix, StreamId(id.stream), stream)
                 .await
+                .inspect_err(|_| service.record_flow_end(&flow.socket))
         };
         // A flow counts once, although each direction has a stream.
         match request.carries_uplink() {

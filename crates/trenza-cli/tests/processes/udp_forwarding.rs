@@ -1,6 +1,6 @@
 //! UDP forwarding, with real ffmpeg video.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::Path;
 use std::process::Command;
 use std::thread::sleep;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Feed, FeedRate, Process, Service, Testbed, WAIT_TIMEOUT};
+use trenza_cli::testbed::{Feed, FeedRate, Node, Process, Service, Testbed, WAIT_TIMEOUT};
 use trenza_emulator::{Direction, LinkConfig, RebindMode};
 
 use crate::operations::*;
@@ -277,6 +277,38 @@ fn expiries_in_an_overloaded_direction_drop_nothing_in_the_other() {
         let has_uplink_failed = get_status(&testbed.agents[0])["forwards"][4]["failed_count"] != 0;
         assert_eq!(has_uplink_failed, overloaded == 0);
     }
+}
+
+/// Gives each of two `nodes` its own socket as the service "udp-0".
+pub fn add_separate_udp_services(nodes: &mut [Node], ip: IpAddr) -> [UdpSocket; 2] {
+    [0, 1].map(|index| {
+        let address = SocketAddr::from((ip, 31000 + index as u16));
+        let services = toml! { services = [{ name = "udp-0", udp = (address.to_string()) }] };
+        nodes[index].remove_config_key("services").unwrap();
+        nodes[index].merge_config(services).unwrap();
+        let socket = UdpSocket::bind(address).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        socket
+    })
+}
+
+/// Closes the one of `services` that a flow to `forward` reaches, and waits until it reaches the other.
+pub fn assert_flow_leaves_a_closed_service(forward: SocketAddr, services: [UdpSocket; 2]) {
+    let (client, mut services) = (bind_socket((forward.ip(), 0).into()), Vec::from(services));
+    wait_until("a datagram at each service", || {
+        client.send_to(b"sample", forward).unwrap();
+        services.retain(|service| service.recv(&mut [0; 8]).is_err());
+        services.is_empty()
+    });
+}
+
+#[test]
+fn a_flow_leaves_a_gateway_whose_service_refuses_datagrams() {
+    let mut testbed = create_clean_testbed(2, 1, 200);
+    let [forward, _] = add_udp_forward(&mut testbed, 0, None);
+    let services = add_separate_udp_services(&mut testbed.gateways, forward.ip());
+    testbed.start().unwrap();
+    assert_flow_leaves_a_closed_service(forward, services);
 }
 
 #[test]

@@ -3,8 +3,11 @@
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
@@ -14,6 +17,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
+use super::IDLE_TIMEOUT;
 use crate::daemon::listener::bind_address;
 use crate::relay::dialer::ServiceDialer;
 
@@ -21,6 +25,8 @@ use crate::relay::dialer::ServiceDialer;
 const RECEIVE_BUFFER_LENGTH: usize = 4 << 20;
 /// Room for both `in_pktinfo` and `in6_pktinfo`, which a dual-stack socket reports together.
 const CONTROL_BUFFER_LENGTH: usize = 128;
+/// A service that refuses datagrams for less time, as in a restart, keeps its flows.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 thread_local! {
     static PAYLOAD_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]);
@@ -39,6 +45,8 @@ pub struct DatagramSocket {
     /// Present if the socket is connected to a service.
     dialer: Option<ServiceDialer>,
     is_obsolete: AtomicBool,
+    /// From the first to the latest of the ICMP errors that are under [`IDLE_TIMEOUT`] apart.
+    refusal_period: Mutex<Option<Range<Instant>>>,
 }
 
 pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
@@ -54,6 +62,7 @@ impl DatagramSocket {
             socket: UdpSocket::from_std(socket.into())?,
             dialer,
             is_obsolete: AtomicBool::new(false),
+            refusal_period: Mutex::default(),
         })
     }
 
@@ -78,9 +87,16 @@ impl DatagramSocket {
         self.socket.peer_addr()
     }
 
-    /// Whether the service's address has refused a datagram, and a new socket would try another.
+    /// Whether the service's address has refused a datagram and a new socket would try another, or
+    /// the socket [is refused](Self::is_refused).
     pub fn is_obsolete(&self) -> bool {
         self.is_obsolete.load(Relaxed)
+    }
+
+    /// Whether the service has refused datagrams for [`REFUSAL_TIMEOUT`].
+    pub fn is_refused(&self) -> bool {
+        let period = self.refusal_period.lock().unwrap().clone();
+        period.is_some_and(|period| period.end - period.start >= REFUSAL_TIMEOUT)
     }
 
     /// Receives the next datagram without holding a buffer in the meantime. Cancel-safe.
@@ -174,13 +190,21 @@ impl DatagramSocket {
             error.kind(),
             ConnectionRefused | HostUnreachable | NetworkUnreachable
         );
-        if is_icmp_error
-            && let (Some(dialer), Ok(address)) = (&self.dialer, self.peer_addr())
-            && dialer.demote_address(address)
-        {
-            self.is_obsolete.store(true, Relaxed);
+        if is_icmp_error && let (Some(dialer), Ok(address)) = (&self.dialer, self.peer_addr()) {
+            self.record_refusal(Instant::now());
+            if dialer.demote_address(address) || self.is_refused() {
+                self.is_obsolete.store(true, Relaxed);
+            }
         }
         is_icmp_error
+    }
+
+    fn record_refusal(&self, now: Instant) {
+        let mut period = self.refusal_period.lock().unwrap();
+        let recent = period
+            .take()
+            .filter(|period| now - period.end < IDLE_TIMEOUT);
+        *period = Some(recent.map_or(now, |period| period.start)..now);
     }
 }
 

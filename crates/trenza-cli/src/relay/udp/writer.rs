@@ -3,12 +3,13 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tokio::time::{Instant, sleep_until};
 use tracing::warn;
 
 use super::{DatagramSocket, Peer};
 use crate::config::ClassName;
+use crate::protocol::Refusal;
 use crate::relay::{TrafficCounters, add_to_counter};
 
 /// A backlog is delivered at this multiple of its original rate. UDP has no flow control, so
@@ -96,10 +97,10 @@ impl<'a> DatagramWriter<'a> {
         while !self.try_flush() {
             self.socket.writable().await?;
         }
-        ensure!(
-            !self.socket.is_obsolete(),
-            "the flow continues at the service's next address"
-        );
+        if self.socket.is_obsolete() {
+            ensure!(!self.socket.is_refused(), Refusal::ServiceUnreachable);
+            bail!("the flow continues at the service's next address");
+        }
         Ok(())
     }
 

@@ -6,9 +6,10 @@ use rustix::process::Signal;
 use toml::toml;
 use trenza_cli::testbed::{Node, Service, Testbed};
 
-use super::{create_connector_testbed, start_connector_testbed};
+use super::{add_forward, create_connector_testbed, start_connector_testbed};
 use crate::gateway_choice::{spawn_with_hosts_file, write_hosts_file};
 use crate::operations::*;
+use crate::udp_forwarding::{add_separate_udp_services, assert_flow_leaves_a_closed_service};
 
 /// Replaces the services of `node` with one, the monitor's, which has `key` set to `value`.
 fn set_monitor_service(node: &mut Node, key: &str, value: impl Into<toml::Value>) {
@@ -81,6 +82,15 @@ fn sessions_leave_a_connector_whose_service_refuses() {
             .contains("cannot connect to the service")
     );
     assert_delivery(&old.client, &old.server);
+}
+
+#[test]
+fn a_flow_leaves_a_connector_whose_service_refuses_datagrams() {
+    let mut testbed = create_connector_testbed(2, 2);
+    let [forward, _] = add_forward(&mut testbed, "udp", "realtime", 0, toml::Table::new());
+    let services = add_separate_udp_services(&mut testbed.connectors, forward.ip());
+    testbed.start().unwrap();
+    assert_flow_leaves_a_closed_service(forward, services);
 }
 
 #[test]
