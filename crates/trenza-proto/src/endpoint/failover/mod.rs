@@ -60,6 +60,18 @@ fn get_last_activity(link: &Link) -> Instant {
     link.health.last_received().max(last_answer) - link.rtt.min() / 2
 }
 
+/// From when no regular link to `gateway` counts as working. After a very long RTT sample, a link's own
+/// failure takes many seconds, so its silence for the failure timeout is enough.
+fn get_suspicion_time(links: &Links, gateway: PeerId) -> Instant {
+    let working =
+        (links.list_peer_links(gateway)).filter(|link| !link.policy.backup && link.is_working());
+    let times = working.map(|link| match link.probe_timeout() > FAILURE_TIMEOUT {
+        true => link.health.last_progress() + FAILURE_TIMEOUT,
+        false => Instant::NEVER,
+    });
+    times.max().unwrap_or(Instant::ZERO)
+}
+
 /// Asks for a probe on `link` unless one was sent since `time`.
 fn request_probe(links: &mut Links, link: LinkId, time: Instant) {
     links[link].health.request_probe(time);
@@ -76,7 +88,12 @@ impl Client {
             let is_in_use = core.list_members(gateway).any(|connection| {
                 connection.registration.is_held || connection.registration.is_standby
             });
-            if !is_in_use || core.has_regular_link(gateway) {
+            if !is_in_use {
+                continue;
+            }
+            let suspicion_time = get_suspicion_time(&core.shared.links, gateway);
+            if suspicion_time > now {
+                deadline = deadline.min(suspicion_time);
                 continue;
             }
             let mut monitor = monitor.unwrap_or_else(|| FailoverMonitor {
@@ -111,7 +128,8 @@ impl Client {
             .filter(|other| core.has_established_member(*other))
             .collect();
         let (now, links) = (core.shared.now, &mut core.shared.links);
-        let has_backup = links.list_peer_links(gateway).any(Link::is_working);
+        let has_backup =
+            (links.list_peer_links(gateway)).any(|link| link.policy.backup && link.is_working());
         let last_activity = links.list_peer_links(gateway).map(get_last_activity).max();
         let mut comparison = Comparison::default();
         for (index, evidence) in monitor.evidence.iter_mut().enumerate() {
