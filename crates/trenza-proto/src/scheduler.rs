@@ -246,8 +246,7 @@ fn is_clearly_sooner(now: Instant, links: &Links, backup: Choice, regular: Choic
     regular.arrival > limit && {
         let shared_delay =
             BackupEstimate::new(now, link, &links[backup.link], 0).compute_shared_delay();
-        link.rtt.latest().max(link.health.unmeasured_delay())
-            > limit + link.rtt.min() / 2 + shared_delay
+        link.get_latest_delay() > limit + link.rtt.min() / 2 + shared_delay
     }
 }
 

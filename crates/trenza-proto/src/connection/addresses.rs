@@ -15,6 +15,9 @@ use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation, Valida
 
 /// RFC 9000 section 8.2.4: three times the initial PTO.
 pub(super) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// An address that keeps sending gets this much longer to respond, since its RTT may be several seconds.
+const ACTIVE_VALIDATION_EXTENSION: Duration = Duration::from_secs(6);
+const MAX_ACTIVE_SILENCE: Duration = Duration::from_secs(1);
 /// How often a candidate checks whether another connection has validated its address.
 pub(super) const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -254,10 +257,12 @@ impl Connection {
             for candidate in &mut checks.candidates {
                 // A first challenge that had to wait for a connection ID is not sent to a silent address.
                 let silence = now - candidate.last_received;
+                let extension =
+                    ACTIVE_VALIDATION_EXTENSION * u32::from(silence < MAX_ACTIVE_SILENCE);
                 if candidate
                     .validation
                     .take_if(|validation| {
-                        validation.deadline() <= now || silence > 2 * VALIDATION_TIMEOUT
+                        validation.deadline() + extension <= now || silence > 2 * VALIDATION_TIMEOUT
                     })
                     .is_some()
                 {

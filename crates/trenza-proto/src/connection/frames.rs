@@ -69,7 +69,12 @@ impl Connection {
                 }
             }
             Frame::Ack(ack) => {
-                self.handle_ack(shared, arrival.route, &ack, arrival.receive_time.take())?
+                self.handle_ack(shared, arrival.route, &ack, arrival.receive_time.take())?;
+                if let (Side::Client, Some(link)) =
+                    (shared.side, self.paths[arrival.path_index].link_id())
+                {
+                    super::mirror::refresh_backup_mappings(shared, link);
+                }
             }
             Frame::ReceiveTime(time) => arrival.receive_time = Some(time),
             Frame::ImmediateAck => {

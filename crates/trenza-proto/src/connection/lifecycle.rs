@@ -163,14 +163,16 @@ impl Connection {
         }
     }
 
-    /// A standby link's paths wait until it is needed, which saves metered bytes.
+    /// A standby link's paths wait until it is needed, which saves metered bytes. The server may need
+    /// that of a `realtime` connection without our knowing.
     fn announce_rebound_paths(&mut self, shared: &Shared) {
         for path in &mut self.paths {
             let Some(link) = path.link_id().map(|link| &shared.links[link]) else {
                 continue;
             };
             if path.announcement.epoch != link.address_epoch
-                && link.probe_role != ProbeRole::Standby
+                && (link.probe_role != ProbeRole::Standby
+                    || self.streams.default_class() == crate::Class::Realtime)
             {
                 path.announcement.epoch = link.address_epoch;
                 path.announce(get_announcement_count(shared, link));

@@ -10,7 +10,7 @@ use tracing::debug;
 use super::packet::Packet;
 use super::redundancy::has_room_for_repetition;
 use super::{Connection, Shared};
-use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkId};
+use crate::link::{Link, LinkId, ProbeRole};
 use crate::recovery::SentFrame;
 use crate::scheduler::{AGE_MARGIN, BackupDemand, BackupEstimate, Ranking};
 use crate::stream::SentStreamFrame;
@@ -30,14 +30,26 @@ pub(super) struct MirrorState {
     deadline: Instant,
 }
 
-fn request_backup_probe(shared: &mut Shared, id: LinkId) {
-    let (health, since) = (
-        &mut shared.links[id].health,
-        shared.now - BACKUP_PROBE_INTERVAL,
-    );
-    if health.last_probe() < since {
-        health.request_probe(since);
-        shared.links.mark_ready(id);
+/// Client: follows an acknowledgment on the link `id`. When all regular links are late, the server is
+/// about to mirror on a backup, and only a packet from us reveals that its NAT mapping has changed.
+pub(super) fn refresh_backup_mappings(shared: &mut Shared, id: LinkId) {
+    let (now, links) = (shared.now, &mut shared.links);
+    let is_prompt = |link: &Link| {
+        let limit = link.rtt.min() + AGE_MARGIN + link.overload.get_queue_delay(now);
+        link.is_working() && link.get_latest_delay() < limit
+    };
+    let peer = links[id].peer;
+    if is_prompt(&links[id])
+        || links
+            .list_peer_links(peer)
+            .any(|link| !link.policy.backup && is_prompt(link))
+    {
+        return;
+    }
+    for id in links.peers[peer].links.clone() {
+        if links[id].probe_role == ProbeRole::Standby {
+            links.request_backup_probe(now, id);
+        }
     }
 }
 
@@ -109,7 +121,7 @@ impl Connection {
         let estimate = BackupEstimate::new(now, regular, &shared.links[backup.link], backlog);
         let limit = estimate.compute_age_limit();
         if now - write_time > AGE_MARGIN && estimate.needs_backup_sample() {
-            request_backup_probe(shared, backup.link);
+            shared.links.request_backup_probe(now, backup.link);
         }
         if now - write_time >= limit {
             state.demand.extend(now);
@@ -125,7 +137,7 @@ impl Connection {
             .filter(|path| path.policy.backup && path.policy.classes.contains(Class::Realtime));
         for id in backups.filter_map(|path| path.sending_link_id()) {
             if !shared.links[id].is_working() {
-                request_backup_probe(shared, id);
+                shared.links.request_backup_probe(shared.now, id);
             }
         }
     }

@@ -149,6 +149,7 @@ impl Connection {
             length,
             "data sent"
         );
+        shared.links[link].reservation.on_data_sent(class, length);
         (length > 0).then_some(Transmit {
             route,
             length,

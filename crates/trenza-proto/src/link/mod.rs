@@ -140,7 +140,7 @@ pub(crate) struct Link {
     pub(crate) busy_since: Instant,
     /// The least RTT so far. `rtt.min()` follows a longer route, and also a queue that lasts.
     pub(crate) least_rtt: Duration,
-    slow_link: reservation::SlowLinkDetector,
+    pub(crate) reservation: reservation::Reservation,
     /// When the link last started to work.
     pub(crate) working_since: Instant,
     pub(crate) sent_bytes: u64,
@@ -192,7 +192,7 @@ impl Link {
             last_prompt_packet: now,
             busy_since: Instant::NEVER,
             least_rtt: Duration::MAX,
-            slow_link: Default::default(),
+            reservation: Default::default(),
             working_since: Instant::ZERO,
             sent_bytes: 0,
             received_bytes: 0,
@@ -231,6 +231,11 @@ impl Link {
     pub(crate) fn one_way_delay(&self) -> Duration {
         let rtt = self.rtt.smoothed().max(self.health.unmeasured_delay());
         rtt.saturating_sub(self.rtt.min() / 2)
+    }
+
+    /// The latest RTT, also while packets are too late to count as samples.
+    pub(crate) fn get_latest_delay(&self) -> Duration {
+        self.rtt.latest().max(self.health.unmeasured_delay())
     }
 
     /// Whether the link has lacked data within the last round trip.
@@ -277,6 +282,9 @@ impl Link {
 
     /// When the link may next send data other than stall probes, of which `class` is the highest.
     pub(crate) fn next_send_time(&self, now: Instant, class: Class) -> Instant {
+        if class == Class::Realtime && self.may_feed_follow_probes(now) {
+            return now;
+        }
         let time = self.congestion.next_send_time(now, class);
         time.max(self.restart_limiter.next_send_time(class))
     }
@@ -285,7 +293,7 @@ impl Link {
     pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize, is_tracked: bool) {
         self.sent_bytes += length as u64;
         if !is_tracked {
-            self.slow_link.add_packet(length);
+            self.reservation.on_untracked_sent(length);
             self.stall_probes.on_uncontrolled_packet_sent(now, length);
         }
         self.restart_limiter.on_packet_sent(now, length);
@@ -296,12 +304,7 @@ impl Link {
         if self.rtt.has_sample() {
             self.least_rtt = self.least_rtt.min(self.rtt.min());
         }
-        let delay = (now - packet.time).saturating_sub(
-            self.least_rtt
-                .saturating_add(self.overload.get_queue_delay(now)),
-        );
-        self.slow_link
-            .on_acknowledged(now, packet.size.into(), delay);
+        self.update_reservation(now, packet.size.into(), now - packet.time);
         self.stall_probes.on_packet_acknowledged(now, queue);
         self.restart_limiter
             .on_packet_acknowledged(now, packet.size, queue, self.rtt.min());

@@ -158,6 +158,15 @@ impl Links {
         }
     }
 
+    /// Asks for a probe of a backup link that may soon be needed, unless it has had one lately.
+    pub(crate) fn request_backup_probe(&mut self, now: Instant, id: LinkId) {
+        let since = now - super::BACKUP_PROBE_INTERVAL;
+        if self[id].health.last_probe() < since {
+            self[id].health.request_probe(since);
+            self.mark_ready(id);
+        }
+    }
+
     pub(crate) fn mark_ready(&mut self, id: LinkId) {
         if !std::mem::replace(&mut self[id].is_ready, true) {
             self.ready.push_back(id);

@@ -77,7 +77,8 @@ impl Validation {
 
     pub(crate) fn on_challenge_sent(&mut self, challenge: SentChallenge) {
         if self.outstanding.len() == MAX_OUTSTANDING_CHALLENGES {
-            self.outstanding.remove(0);
+            // The first ones stay, because only they are answered in time if the RTT is several seconds.
+            self.outstanding.remove(MAX_OUTSTANDING_CHALLENGES / 3);
         }
         self.outstanding.push(challenge);
         self.deadline = self.deadline.min(challenge.time + self.timeout);

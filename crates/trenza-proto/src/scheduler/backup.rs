@@ -21,7 +21,7 @@ const GATEWAY_QUEUE_FACTOR: u32 = 3;
 const BACKUP_JITTER: Duration = Duration::from_millis(80);
 /// A backup is kept for as long again as it was needed, within these limits.
 const MIN_HOLD: Duration = Duration::from_millis(300);
-const MAX_HOLD: Duration = Duration::from_secs(3);
+const MAX_HOLD: Duration = Duration::from_secs(2);
 
 /// What the sender knows about the choice between its regular links and one backup.
 #[derive(Clone, Copy, Debug)]
@@ -172,7 +172,7 @@ mod tests {
 
     #[test]
     fn demand_outlasts_its_cause_by_its_own_length_within_limits() {
-        for (late_ms, expected_hold_ms) in [(0, 300), (1000, 1000), (40_000, 3000)] {
+        for (late_ms, expected_hold_ms) in [(0, 300), (1000, 1000), (40_000, 2000)] {
             let mut demand = BackupDemand::default();
             for time_ms in (1000..=1000 + late_ms).step_by(20) {
                 demand.extend(at_ms(time_ms));

@@ -13,8 +13,6 @@ use crate::rate_limit::RateLimit;
 use crate::{ConnectionHandle, Instant};
 
 const LONG_BUDGET_DIVISOR: u64 = 4;
-/// The bytes per second that probes get even on a link that the feed fills.
-const GUARANTEED_RATE: u64 = 1000;
 const PROMPT_ACK_INTERVAL: Duration = Duration::from_millis(30);
 /// What the smallest probe takes of `BASE_RATE`.
 const TURN_DURATION: Duration = Duration::from_millis(4);
@@ -43,7 +41,6 @@ pub(crate) struct ProbeQueue {
     budget: RateLimit<50>,
     /// The part of `budget` for probes above the minimum length, which bypass higher classes too.
     long_budget: RateLimit<1000>,
-    guaranteed_budget: RateLimit<50>,
     /// The rate of `budget`, once a stall has set it.
     rate: Option<NonZeroU64>,
     last_probe_time: Instant,
@@ -125,11 +122,6 @@ impl ProbeQueue {
             .map_or(Instant::NEVER, |_| self.budget.available_time())
     }
 
-    /// When a probe is next within `GUARANTEED_RATE`.
-    pub(crate) fn next_guaranteed_time(&self) -> Instant {
-        self.guaranteed_budget.available_time()
-    }
-
     pub(super) fn set_budget(&mut self, rate: u64) {
         self.rate = NonZeroU64::new(rate);
     }
@@ -146,10 +138,6 @@ impl ProbeQueue {
 
     pub(super) fn on_probe_sent(&mut self, now: Instant, length: usize, is_late: bool) {
         self.last_probe_time = now;
-        if self.guaranteed_budget.is_available(now) {
-            self.guaranteed_budget
-                .spend(now, length as u64 + IP_OVERHEAD, GUARANTEED_RATE);
-        }
         let factor = if is_late { 1 } else { EARLY_COST_FACTOR };
         self.charge_budget(now, factor * (length as u64 + IP_OVERHEAD));
     }

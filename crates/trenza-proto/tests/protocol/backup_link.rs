@@ -1,5 +1,7 @@
 //! Failing over to a slow backup link with more traffic than it can take at once.
 
+mod weak_links;
+
 use std::time::Duration;
 
 use trenza_emulator::Direction;

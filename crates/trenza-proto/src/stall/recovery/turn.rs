@@ -93,7 +93,10 @@ impl StallRecovery<'_> {
             &self.links[link_id],
         );
         // On a failed link every packet is overdue at once, so each repetition would take the whole share.
-        if link.is_working() && link.stall_probes.has_long_budget(self.now) {
+        if link.is_working()
+            && !link.is_reserved(self.now)
+            && link.stall_probes.has_long_budget(self.now)
+        {
             turn.share = policy::compute_share(
                 link.stall_probes.budget(),
                 link.get_stall_rtt(),
@@ -244,6 +247,9 @@ impl StallRecovery<'_> {
 
     /// Charges a packet of `length` bytes. Other connections' first attempts come next on every link.
     pub(crate) fn finish_packet(&mut self, turn: &ProbeTurn, length: usize) {
+        self.links[turn.link]
+            .reservation
+            .on_probe_sent(self.now, length);
         let probes = &mut self.links[turn.link].stall_probes;
         probes.on_probe_sent(self.now, length, turn.is_late);
         if turn.share > MIN_LENGTH {
