@@ -97,14 +97,14 @@ impl ConnectorServices {
             drop(service);
             // The end of this stream makes the agent ask for a session again.
             return tokio::select! {
-                result = pipe::join_streams(stream, &mut relayed, is_plain, &counters) => result,
+                result = pipe::join_streams(stream, &mut relayed, &counters) => result,
                 () = self.wait_for_better_connector(&name, &connector) => Ok(()),
             };
         }
         let _permit = vehicle.reserve_socket()?;
         let record = service.counters.start_record();
         let (_, mut relayed) = Box::pin(self.open_stream(&service, vehicle, header)).await?;
-        let result = pipe::join_streams(stream, &mut relayed, is_plain, &service.counters).await;
+        let result = pipe::join_streams(stream, &mut relayed, &service.counters).await;
         // An attachment always ends in an abort, which says nothing about its resumable stream.
         record.finish(if is_plain { result } else { Ok(()) })
     }

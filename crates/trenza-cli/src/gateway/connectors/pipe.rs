@@ -11,14 +11,10 @@ use crate::relay::stream::{ByteReceiver, PauseGuard};
 pub async fn join_streams(
     vehicle: &mut Stream,
     connector: &mut Stream,
-    is_plain: bool,
     counters: &TrafficCounters,
 ) -> Result<()> {
-    // A connector discards the stale bytes of an attachment by their offset.
-    let guard = match is_plain {
-        true => vehicle.receive.create_pause_guard(),
-        false => PauseGuard::default(),
-    };
+    // An attachment needs it too: the agent may have crashed, and its program repeated the request.
+    let guard = vehicle.receive.create_pause_guard();
     let result = tokio::try_join!(
         copy_bytes(&mut vehicle.receive, &mut connector.send, guard, |length| {
             counters.record_received_bytes(length)

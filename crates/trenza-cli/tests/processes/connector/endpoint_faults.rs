@@ -1,5 +1,10 @@
 //! A resumable stream ends in a reset when the process at either of its ends does.
 
+use std::io::Write;
+use std::net::Shutdown;
+use std::thread::sleep;
+use std::time::Duration;
+
 use rustix::process::Signal;
 use trenza_cli::testbed::{Connection, Service, Testbed};
 
@@ -74,4 +79,21 @@ fn a_short_pause_of_the_connector_closes_nothing() {
         assert_delivery(&connection.client, &connection.server);
         assert_delivery(&connection.server, &connection.client);
     }
+}
+
+#[test]
+fn a_gateway_that_resumes_delivers_no_request_of_an_agent_that_has_crashed() {
+    let mut testbed = start_connector_testbed(1, 1);
+    let mut open = testbed.connect(0, Service::Records).unwrap();
+    testbed.gateways[0].send_signal(Signal::STOP).unwrap();
+    sleep(Duration::from_millis(100));
+    open.client.write_all(b"abandoned").unwrap();
+    open.client.shutdown(Shutdown::Write).unwrap();
+    sleep(Duration::from_secs(2));
+    testbed.agents[0].kill();
+    assert_read_reset(&open.client);
+
+    testbed.gateways[0].send_signal(Signal::CONT).unwrap();
+    testbed.agents[0].start().unwrap();
+    assert_read_reset(&open.server);
 }
