@@ -96,7 +96,7 @@ impl Dialer {
     }
 
     /// Moves to another gateway, because that of the connection `id` cannot serve the forward.
-    fn report_refusal(&self, id: Option<u64>) {
+    pub fn report_refusal(&self, id: Option<u64>) {
         self.refused.send_modify(|latest| *latest = id.max(*latest));
     }
 

@@ -64,11 +64,20 @@ impl UploadRelay {
             .acquire_many(compute_buffer_cost(manifest.size))
             .await?;
         let lease = dialer.acquire().await?;
-        tokio::select! {
-            result = relay_on(&lease, manifest, client) => result,
+        let reply = tokio::select! {
+            result = relay_on(&lease, manifest, client) => result?,
             // Resuming on the next node lets the draining one exit.
             () = dialer.wait_for_replacement(&lease) => bail!("moving to another gateway"),
+        };
+        // The failure may be this node's own, such as a lost mount.
+        if let Reply::Failed {
+            kind: FailureKind::NotStored,
+            ..
+        } = reply
+        {
+            dialer.report_refusal(Some(lease.connection.id()));
         }
+        Ok(reply)
     }
 }
 

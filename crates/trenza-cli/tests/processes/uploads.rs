@@ -165,6 +165,27 @@ fn a_sender_that_resets_its_connection_frees_its_upload() {
 }
 
 #[test]
+fn uploads_leave_a_gateway_that_has_lost_its_store() {
+    let mut testbed = create_clean_testbed(2, 1, 200);
+    let mounts = ["mount-0", "mount-1"].map(|name| testbed.directory().join(name));
+    fs::create_dir(testbed.directory().join("uploads")).unwrap();
+    for (gateway, mount) in testbed.gateways.iter_mut().zip(&mounts) {
+        std::os::unix::fs::symlink("uploads", mount).unwrap();
+        let config = toml! { upload_store = (mount.to_str().unwrap()) };
+        gateway.merge_config(config).unwrap();
+    }
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/upload_connection/state", "connected");
+    let index = find_upload_gateway(&testbed);
+    fs::remove_file(&mounts[index]).unwrap();
+    Upload::start(&testbed, 0, "scan.dcm", 2 * MIB)
+        .unwrap()
+        .verify()
+        .unwrap();
+    assert!(testbed.gateways[index].read_log().contains("upload failed"));
+}
+
+#[test]
 fn a_damaged_part_is_detected_and_sent_again() {
     let mut testbed = create_clean_testbed(1, 1, 50);
     testbed.start().unwrap();
