@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use super::addresses::VALIDATION_TIMEOUT;
 use super::lifecycle::PATH_UNSTABLE_OR_POOR;
-use super::{Connection, Shared};
+use super::packet::Packet;
+use super::{Connection, Control, Shared};
 use crate::Side;
 use crate::link::LinkHealth;
 use crate::path::{PathState, Validation};
@@ -68,6 +69,33 @@ impl Connection {
             checks.abandon_time = deadline;
         } else if has_other_answered {
             self.abandon_path(shared, id, PATH_UNSTABLE_OR_POOR);
+            self.challenge_remaining_paths(shared);
+        }
+    }
+
+    /// Sends the packets that `write_abandon_copies` fills, without waiting for these links to fail again.
+    fn challenge_remaining_paths(&mut self, shared: &Shared) {
+        for index in 0..self.paths.len() {
+            let link = self.paths[index].link_id();
+            let interval = self.get_standard_timeout(shared, link);
+            let path = &mut self.paths[index];
+            if path.state == PathState::Open && link.is_some() {
+                path.get_checks_mut()
+                    .validation
+                    .get_or_insert_with(|| Validation::new(2, interval, VALIDATION_TIMEOUT))
+                    .request_challenge();
+            }
+        }
+    }
+
+    /// Adds the unacknowledged PATH_ABANDON frames to a validation packet. Other packets wait for a
+    /// congestion window that only the peer's acknowledgments can open, and those wait for these frames.
+    pub(super) fn write_abandon_copies(&mut self, shared: &mut Shared, packet: &mut Packet<'_>) {
+        for index in 0..self.paths.len() {
+            let path = &self.paths[index];
+            if path.state == PathState::Abandoned && !self.peer.fleet_extension {
+                self.write_control_frame(shared, Control::Abandon(path.id), packet);
+            }
         }
     }
 }

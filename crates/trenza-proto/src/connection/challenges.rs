@@ -106,6 +106,7 @@ impl Connection {
                 |connection, shared, packet| {
                     write_validation_frames(packet, &responses, challenge);
                     connection.write_announcement(shared, index, packet);
+                    connection.write_abandon_copies(shared, packet);
                     // RFC 9000 section 9.3.3: a non-probing frame moves the path back from a forged address.
                     if has_response && !connection.write_own_ack(shared, index, packet) {
                         packet.writer.put_frame(&Frame::Ping);

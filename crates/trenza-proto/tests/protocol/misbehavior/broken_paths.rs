@@ -46,3 +46,24 @@ fn broken_path_is_abandoned_within_the_recovery_bound() {
         assert!(delay < Duration::from_secs(1), "path {path}: {delay:?}");
     }
 }
+
+#[test]
+fn abandonment_reaches_a_peer_that_acknowledges_on_the_broken_path() {
+    for side in SIDES {
+        let mut session = Session::start(side);
+        session.open_path(1);
+        let (route, start) = (session.get_route(1), session.now);
+        (session.reachable, session.is_acknowledging) = ([route].into(), false);
+        start_download(&mut session, 60_000);
+        session.run_for(Duration::from_secs(3));
+        let delays = session.collect(|packet, frame| {
+            let is_match = matches!(frame, Frame::PathAbandon { .. }) && packet.route == route;
+            is_match.then_some(packet.time - start)
+        });
+        // The first frames may be lost.
+        assert!(
+            delays.len() >= 4 && delays[0] < milliseconds(1000),
+            "{side:?}: {delays:?}"
+        );
+    }
+}

@@ -152,6 +152,9 @@ impl Session {
             && received.frames().any(|frame| frame.is_ack_eliciting())
         {
             let mut payload = encode_ack(received.path, received.number..received.number + 1);
+            if !self.is_acknowledging {
+                payload = vec![0; 4];
+            }
             for frame in received.frames() {
                 if let Frame::PathChallenge(data) = frame {
                     payload.extend(encode_frames(&[Frame::PathResponse(data)]));

@@ -72,6 +72,8 @@ pub struct Session {
     pub events: Vec<ConnectionEvent>,
     /// Packets to other routes are logged, but get no reply.
     pub reachable: HashSet<Route>,
+    /// Without this a peer answers only challenges, like one that acknowledges on a broken path.
+    pub is_acknowledging: bool,
     replies: VecDeque<(Instant, Route, Vec<u8>)>,
     accounts: HashMap<Route, Account>,
 }
@@ -94,6 +96,7 @@ impl Session {
             received: Vec::new(),
             events: Vec::new(),
             reachable: HashSet::new(),
+            is_acknowledging: true,
             replies: VecDeque::new(),
             accounts: HashMap::new(),
         };
