@@ -125,6 +125,8 @@ trait Controller {
 
     fn forget_unused_window(&mut self, _bytes_in_flight: f32) {}
 
+    fn on_untimed_ack(&mut self, _now: Instant, _received_bytes: u64) {}
+
     fn on_app_limited(&mut self) {}
 
     fn on_outage_end(&mut self, _now: Instant) {}
@@ -307,6 +309,14 @@ impl Congestion {
     /// Removes a packet from flight whose fate says nothing about congestion.
     pub fn on_discarded(&mut self, packet: SentInfo) {
         self.flight.remove_packet(packet);
+    }
+
+    /// Precedes `on_ack_end` for a peer that sends no receive times, on a link without a feed.
+    /// `received_bytes` is the link's total.
+    pub fn on_untimed_ack(&mut self, now: Instant, received_bytes: u64) {
+        self.controller
+            .get_mut()
+            .on_untimed_ack(now, received_bytes);
     }
 
     /// Updates the controller after the packets of one ACK frame or loss timer, or after a path

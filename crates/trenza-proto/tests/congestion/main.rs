@@ -144,6 +144,20 @@ fn yields_to_cubic_without_holding_back_the_feed() {
 }
 
 #[test]
+fn matches_cubic_while_a_foreign_peer_fills_the_return_queue() {
+    for (name, case) in list_cases() {
+        if name.starts_with("duplex") {
+            let [model, cubic] = [Model, Cubic].map(|algorithm| {
+                (0..3)
+                    .map(|seed| run_case(&case, algorithm, seed).utilization / 3.0)
+                    .sum::<f64>()
+            });
+            assert!(model > 0.8 * cubic, "{name}: {model} against {cubic}");
+        }
+    }
+}
+
+#[test]
 fn bounds_a_queue_that_many_senders_share() {
     check_group("crowd", |outcome| {
         outcome.utilization + outcome.competitor_utilization > 0.95

@@ -23,6 +23,8 @@ const MAX_YIELDED_SHARE: f32 = 0.8;
 /// other flow is still there.
 const TURN: f32 = 4.0;
 const TURN_RTTS: f32 = 20.0;
+/// A turn outlasts a transfer in the opposite direction by an RTT and this many seconds.
+const RETURN_LOAD_TURN: f32 = 1.0;
 /// CUBIC takes minutes to reach a fair share of a deep queue, so it starts at half the earlier rate. The
 /// link may have become slower too, so that is at most this multiple of the present rate.
 const MAX_START_FACTOR: f32 = 5.0;
@@ -122,6 +124,19 @@ impl Competition {
                 .get_or_insert_with(|| Box::new(Cubic::new(now, rate * rtt)));
             self.turn_end = Some(offset_instant(now, TURN.max(TURN_RTTS * rtt)));
         }
+    }
+
+    /// Starts or extends a short turn if the RTT shows a queue, which may be on the way back.
+    pub fn on_return_load(&mut self, feedback: &Feedback, baseline: &Baseline, rate: f32) {
+        let (now, rtt) = (feedback.now, feedback.smoothed_rtt);
+        if rtt < feedback.min_rtt + MIN_ELEVATION.compute(baseline.noise()) {
+            return;
+        }
+        if self.turn_end.is_none() {
+            self.reset();
+            self.cubic = Some(Box::new(Cubic::new(now, rate * rtt)));
+        }
+        self.turn_end = Some(offset_instant(now, RETURN_LOAD_TURN + rtt));
     }
 
     /// Passes `feedback` to CUBIC during its turn. Returns whether the turn has ended.

@@ -12,6 +12,7 @@ mod floor;
 mod lead;
 mod loss;
 mod queue;
+mod return_load;
 mod target;
 mod window;
 
@@ -28,6 +29,7 @@ use competition::Competition;
 use drain::Drain;
 use loss::LossLimit;
 use queue::QueueModel;
+use return_load::ReturnLoad;
 use target::Target;
 use window::Window;
 
@@ -38,7 +40,7 @@ const PROBE_PACING_GAIN: f32 = 2.5;
 const RESUME_PACING_GAIN: f32 = 0.7;
 /// A drain withholds the allowance of classes above bulk after this many of its timeouts.
 const ALLOWANCE_TIMEOUTS: f32 = 2.0;
-/// A raised baseline starts a probe if the rate has fallen by more than this factor.
+/// A raised baseline starts a probe if it has risen, or the rate has fallen, by more than this factor.
 const MIN_PROBE_FACTOR: f32 = 1.3;
 /// With a shorter RTT, the initial window says nothing about the rate.
 const MIN_INITIAL_RTT: f32 = 0.001;
@@ -88,6 +90,7 @@ pub(super) struct Model {
     drain: Drain,
     loss: LossLimit,
     competition: Competition,
+    return_load: ReturnLoad,
     sent_bytes: u64,
     /// One packet, less the bytes sent since the latest acknowledgment.
     urgent_credit: f32,
@@ -113,6 +116,7 @@ impl Model {
             drain: Drain::default(),
             loss: LossLimit::new(now),
             competition: Competition::new(may_compete),
+            return_load: ReturnLoad::default(),
             sent_bytes: 0,
             urgent_credit: 0.0,
             window: Window::new(now),
@@ -275,7 +279,7 @@ impl Model {
 
     /// Takes the `delay` of a packet that met none of this sender's packets in the queue.
     fn measure_baseline(&mut self, feedback: &Feedback, delay: Delay) {
-        let rate = self.rate();
+        let (rate, previous_rtt) = (self.rate(), self.baseline.rtt());
         let Some(finding) = self.baseline.add_empty_sample(
             feedback.now,
             delay,
@@ -295,7 +299,8 @@ impl Model {
         } else {
             MIN_PROBE_FACTOR
         };
-        if finding == Finding::Raised && self.settled_rate > min_factor * rate {
+        let is_new_route = self.baseline.rtt() > MIN_PROBE_FACTOR * previous_rtt;
+        if finding == Finding::Raised && (is_new_route || self.settled_rate > min_factor * rate) {
             // The rate was lowered to drain a queue that did not exist.
             self.target = Target::new(feedback.now);
         }
@@ -332,11 +337,16 @@ impl Controller for Model {
 
     fn on_feedback(&mut self, feedback: &Feedback) {
         let acknowledged_bytes = feedback.batch.acknowledged_bytes as f32;
+        let is_loss_based = self.competition.get_active_cubic().is_some();
         self.window
-            .on_feedback(feedback, self.compute_desired_window());
+            .on_feedback(feedback, self.compute_desired_window(), is_loss_based);
         self.capacity.on_acknowledged(acknowledged_bytes);
         if acknowledged_bytes > 0.0 {
             self.urgent_credit = PACKET_SIZE;
+        }
+        if self.return_load.take_detection() {
+            self.competition
+                .on_return_load(feedback, &self.baseline, self.rate());
         }
         if self.competition.get_active_cubic().is_none() {
             self.loss.on_feedback(feedback, self.rate());
@@ -428,6 +438,11 @@ impl Controller for Model {
 
     fn forget_unused_window(&mut self, bytes_in_flight: f32) {
         self.window.forget_unused_bytes(bytes_in_flight);
+    }
+
+    fn on_untimed_ack(&mut self, now: Instant, received_bytes: u64) {
+        self.return_load
+            .update(now, received_bytes, self.sent_bytes);
     }
 
     fn on_app_limited(&mut self) {

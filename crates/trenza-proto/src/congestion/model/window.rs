@@ -100,12 +100,13 @@ impl Window {
         self.validated_bytes = self.validated_bytes.min(bytes_in_flight + INITIAL_WINDOW);
     }
 
-    pub fn on_feedback(&mut self, feedback: &Feedback, desired_size: f32) {
+    /// `is_loss_based` says that `desired_size` responds to loss by itself.
+    pub fn on_feedback(&mut self, feedback: &Feedback, desired_size: f32, is_loss_based: bool) {
         let batch = feedback.batch;
         if let Some(newest) = batch.newest_acknowledged {
             let is_lossy = batch.lost_count > batch.acknowledged_count;
             self.overflow_count = self.overflow_count.saturating_add(1) * u8::from(is_lossy);
-            if self.overflow_count >= MIN_OVERFLOW_COUNT {
+            if self.overflow_count >= MIN_OVERFLOW_COUNT && !is_loss_based {
                 self.restart(feedback.now);
             }
             // A window that the sender does not use proves nothing (RFC 9002 section 7.8).

@@ -20,6 +20,7 @@ impl Case {
             link: LinkConfig::new(rate, rate, millis(rtt_ms)),
             traffic: create_upload(0..u32::MAX.into()),
             competitors: Vec::new(),
+            has_reverse_competitors: false,
             changes: Vec::new(),
             warmup: millis(2000 + 20 * rtt_ms),
             duration: millis(62_000 + 20 * rtt_ms),
@@ -79,6 +80,13 @@ impl Case {
     ) -> Self {
         self.competitors.push((algorithm, create_upload(seconds)));
         self.with_period(20_000..120_000)
+    }
+
+    /// The peer sends no receive times, and fills the queue of the opposite direction with CUBIC.
+    fn with_foreign_download(mut self) -> Self {
+        (self.has_timestamps, self.has_reverse_competitors) = (false, true);
+        self.link.downlink.queue_bytes = self.link.uplink.queue_bytes;
+        self.with_competitor(Some(Cubic), 0..120)
     }
 
     /// `count` more flows with the same controller join the queue, one each second.
@@ -253,6 +261,9 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("joined by cubic, 2M 500ms queue j10", Case::new(2000, 40).with_noise(0, 10).with_queue(500).with_competitor(Some(Cubic), 5..40).with_period(5000..40_000)),
         ("left by cubic", shared().with_competitor(Some(Cubic), 5..30).with_period(45_000..60_000)),
         ("route rises as cubic leaves", shared().with_competitor(Some(Cubic), 0..10).with_step(10_000, 300).with_period(45_000..60_000)),
+        ("duplex 20M 30ms, first 8 s", Case::new(20_000, 30).with_queue(200).with_foreign_download().with_period(0..8000)),
+        ("duplex 20M 30ms", Case::new(20_000, 30).with_queue(200).with_foreign_download().with_period(0..40_000)),
+        ("duplex 5M 60ms j10, 1s queue", Case::new(5000, 60).with_noise(0, 10).with_queue(1000).with_foreign_download().with_period(0..40_000)),
         ("twin joins", shared().with_competitor(None, 5..120)),
         ("crowd of 4 on 10M j10", cell().with_noise(0, 10).with_crowd(3)),
         ("crowd of 12 on 10M j10", cell().with_noise(0, 10).with_crowd(11)),

@@ -31,6 +31,8 @@ pub struct Case {
     pub traffic: Traffic,
     /// Further flows in the same queue. Without an algorithm, one runs the first flow's.
     pub competitors: Vec<(Option<CongestionAlgorithm>, Traffic)>,
+    /// Whether those flows send in the opposite direction, and so delay the first flow's ACKs.
+    pub has_reverse_competitors: bool,
     /// In order of time.
     pub changes: Vec<(Duration, Change)>,
     /// The measurement starts at this time.
@@ -132,7 +134,11 @@ impl Simulation<'_> {
         let mut has_ack = false;
         while let Some(delivery) = self.link.poll(time) {
             let message = delivery.packet.payload;
-            if delivery.direction == Direction::Uplink {
+            if !self.case.has_timestamps {
+                let received_bytes = self.link.stats(Direction::Downlink).delivered_bytes;
+                self.flows[0].congestion.on_untimed_ack(now, received_bytes);
+            }
+            if delivery.direction == self.get_directions(message)[0] {
                 self.flows[message.flow_index].handle_packet(now, message);
                 self.record_delivery(time, &delivery.packet);
             } else {
@@ -140,10 +146,22 @@ impl Simulation<'_> {
                 has_ack = true;
             }
         }
-        for ack in self.flows.iter_mut().filter_map(|flow| flow.poll_ack(now)) {
-            self.link.send(time, Direction::Downlink, wrap_message(ack));
+        for index in 0..self.flows.len() {
+            if let Some(ack) = self.flows[index].poll_ack(now) {
+                self.link
+                    .send(time, self.get_directions(ack)[1], wrap_message(ack));
+            }
         }
         has_ack
+    }
+
+    /// The directions of the data and of the ACKs of the flow to which `message` belongs.
+    fn get_directions(&self, message: Message) -> [Direction; 2] {
+        if self.case.has_reverse_competitors && message.flow_index > 0 {
+            [Direction::Downlink, Direction::Uplink]
+        } else {
+            [Direction::Uplink, Direction::Downlink]
+        }
     }
 
     /// Returns the time of the senders' next timer.
@@ -167,7 +185,7 @@ impl Simulation<'_> {
             self.record_feed_delay(time, message, queue);
         }
         self.link
-            .send(time, Direction::Uplink, wrap_message(message));
+            .send(time, self.get_directions(message)[0], wrap_message(message));
     }
 
     fn record_delivery(&mut self, time: Duration, packet: &Packet<Message>) {
