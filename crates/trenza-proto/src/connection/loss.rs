@@ -95,6 +95,10 @@ impl Connection {
         shared.acknowledged = packets;
         self.declare_losses(shared, index, link_id);
         let link = &mut shared.links[link_id];
+        if !self.peer.fleet_extension && !link.queue.carries_realtime(shared.now) {
+            link.congestion
+                .on_untimed_ack(shared.now, link.received_bytes);
+        }
         link.congestion
             .on_ack_end(shared.now, &link.rtt, has_sample);
         self.trace.record_metrics(shared.now, id, link);
@@ -367,7 +371,12 @@ impl Connection {
             return;
         };
         let was_overdue = sent.is_overdue(&packet);
-        sent.record_loss(now, &packet);
+        let watch_duration = link
+            .reordering
+            .get_watch_duration(now, link.congestion.loss_rate());
+        if sent.record_loss(now, &packet, watch_duration) {
+            link.reordering.on_confirmed_loss();
+        }
         sent.retain_lost_chunks(&packet);
         self.trace
             .record_lost(now, self.paths[index].id, packet.number);
@@ -390,7 +399,9 @@ impl Connection {
             || link
                 .mtu
                 .may_be_too_large(packet.info.time, packet.info.size);
-        match (packet.is_in_flight, is_signal && !may_be_too_large) {
+        let is_congestion =
+            is_signal && !may_be_too_large && !link.reordering.is_loss_spurious(now);
+        match (packet.is_in_flight, is_congestion) {
             (true, true) => link.congestion.on_lost(now, packet.info),
             (true, false) => link.congestion.on_discarded(packet.info),
             (false, _) => {}

@@ -19,7 +19,7 @@ const REPEAT_COUNT: u8 = 2;
 const MAX_REPORTED_RANGES: usize = 64;
 /// Ranges among this many packets are kept, in case an outage has dropped all of their reports.
 const RETAINED_PACKET_COUNT: u64 = 256;
-const MAX_RANGES: usize = 256;
+const MAX_RANGES: usize = 512;
 /// How long a missing packet is still accepted. Copies that an observer forwards on a faster network
 /// overtake the other packets by up to the link's delay.
 const REORDERING_PERIOD: Duration = Duration::from_secs(1);
@@ -215,15 +215,18 @@ impl ReceivedPackets {
         let is_recent = |range: &Range<u64>| {
             is_complete || range.end > self.reported[0] || range.end == self.next_expected
         };
-        writer.put_ack(
-            path,
-            delay,
-            self.ranges
-                .iter()
-                .rev()
-                .take_while(is_recent)
-                .take(MAX_REPORTED_RANGES),
-        )
+        let ranges = self.ranges.iter().rev().take_while(is_recent);
+        // The oldest of too many ranges hold the late arrivals, which show the peer that it is not losing packets.
+        let omitted_count = if self.ranges.len() > MAX_REPORTED_RANGES && !is_complete {
+            ranges.clone().count().saturating_sub(MAX_REPORTED_RANGES)
+        } else {
+            0
+        };
+        let omitted = MAX_REPORTED_RANGES / 2..MAX_REPORTED_RANGES / 2 + omitted_count;
+        let reported = ranges
+            .enumerate()
+            .filter_map(|(index, range)| (!omitted.contains(&index)).then_some(range));
+        writer.put_ack(path, delay, reported)
     }
 
     pub(crate) fn write_ack(

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use smallvec::SmallVec;
@@ -14,6 +15,10 @@ use crate::{ErrorCode, Instant, StreamId, TransportError};
 
 /// Bounds the memory of a path that is never acknowledged again.
 const MAX_RETAINED_CHUNKS: usize = 1024;
+
+/// One byte would suffice for the unacknowledged range, but the peer cannot decode it in a packet that
+/// 128 later ones have overtaken.
+const MIN_NUMBER_LENGTH: usize = 2;
 
 /// Distance between skipped packet numbers.
 const SKIP_DISTANCE: Range<u64> = 64..2048;
@@ -85,7 +90,8 @@ impl SentPackets {
     pub(crate) fn peek_number(&self) -> (u64, usize) {
         (
             self.next_number,
-            packet_number_length(self.next_number, self.largest_acknowledged()),
+            packet_number_length(self.next_number, self.largest_acknowledged())
+                .max(MIN_NUMBER_LENGTH),
         )
     }
 
@@ -159,15 +165,24 @@ impl SentPackets {
         self.release_memory();
     }
 
-    /// Remembers one lost packet for as long again as its verdict took, to see whether it was only late.
-    pub(crate) fn record_loss(&mut self, now: Instant, packet: &SentPacket) {
+    /// Remembers one lost packet for as long again as its verdict took, and at least for `min_duration`,
+    /// to see whether it was only late. Returns whether it replaces one that was not.
+    pub(crate) fn record_loss(
+        &mut self,
+        now: Instant,
+        packet: &SentPacket,
+        min_duration: Duration,
+    ) -> bool {
         let sent_time = packet.info.time;
         let is_replaceable = self
             .loss_sample
-            .is_none_or(|(_, time)| sent_time - time > now - sent_time);
-        if is_replaceable && Some(packet.number) < self.largest_acknowledged() {
-            self.loss_sample = Some((packet.number, sent_time));
-        }
+            .is_none_or(|(_, time)| sent_time - time > min_duration.max(now - sent_time));
+        is_replaceable
+            && Some(packet.number) < self.largest_acknowledged()
+            && self
+                .loss_sample
+                .replace((packet.number, sent_time))
+                .is_some()
     }
 
     /// The send time of the remembered lost packet, if `ack` covers it.

@@ -13,6 +13,7 @@ mod network;
 mod paths;
 mod queues;
 mod recovery;
+mod reordering;
 mod scheduling;
 mod scripted;
 mod shared_modem;
