@@ -66,3 +66,23 @@ another handshake is the same evidence, so that extends the old connection. Writ
 - A search was cancelled by its own handshake, whose link counted as another gateway answering before the connection was confirmed. It then restarted for ever.
 - A connection left from a search served a redial after its node had died again. The failover monitor had already run in that round, and no timer woke it: no gateway for 140 s.
   2 of the first 1,500 random gateway schedules showed it.
+- Healthy links did not prove such a connection alive either, because newer connections to the restarted node shared them. It now needs an answer of its own within 300 ms.
+- Two ways for a dead gateway to keep a "working" link. After a queue of over 10 s, packets were forgotten before they were overdue. And a link whose last connection was reset
+  has no path to probe, so a redial waited for its gateway for 27 s. One inflated RTT sample also delayed a verdict by 20 s.
+- The notice of a vehicle's restart stopped after 15 s, so a gateway that was partitioned for longer never learned of it.
+
+## What is left
+
+`explore --fault-kinds node_partition,node_state_change` ran 1,500 to 20,000 new schedules after each fix. Outages of just over 20 s remain where an only link's RTT is several seconds,
+or three gateways fail in a row behind a 650 ms link: the verdict takes 1 s + 4 RTT, and a search's handshake must fit its round.
+
+The standby does not speed up the other 74 connections. A shortened `peak` (48 s, crash at 31 s) with `--tun` on one 32-vCPU machine, three alternating runs each:
+
+| Scale | Version | Monitors back, s | All flows back, s | Valid |
+| --- | --- | --- | --- | --- |
+| 0.7 | 6558d14 | 2.7, 2.5, 2.7 | 8.7, 7.6, 7.6 | Yes |
+| 0.7 | f5963b9, with hedged feeds and all other changes | 0.23, 0.23, 0.24 | 9.1, 9.5, 9.9 | Yes |
+| 1 (58 s, crash at 38 s) | 6558d14 | 3.3, 3.1, 3.5 | over 20, over 20, 16.5 | No: the generator saturates |
+| 1 | e96cb06 | 4.0, 3.3, 3.5 | over 20, 14.6, over 20 | No |
+
+The slowdown at 0.7 is not traced. The whole machine used 11% more CPU time, the client's gateway components take under 1% of a profile, and the simulator behind a packet limit shows 0.2 to 0.5 s.

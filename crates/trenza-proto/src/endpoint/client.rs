@@ -14,7 +14,7 @@ use super::standby::Standby;
 use super::temporary::TemporaryConnections;
 use super::{ClientConfig, Core, Endpoint, Role};
 use crate::connection::{Connection, Control, Notice};
-use crate::link::{Link, Peer, PeerId};
+use crate::link::{Peer, PeerId};
 use crate::rate_limit::RateLimit;
 use crate::wire::write_reserved_version;
 use crate::{ConnectionError, ConnectionHandle, Families, Instant, InterfaceId};
@@ -112,9 +112,7 @@ impl Client {
 
     /// The primary gateway, if a link to it works.
     pub(super) fn find_answering_primary(&self, core: &Core) -> Option<PeerId> {
-        let links = &core.shared.links;
-        (self.directory.primary())
-            .filter(|primary| links.list_peer_links(*primary).any(Link::is_working))
+        (self.directory.primary()).filter(|primary| core.is_answering(*primary))
     }
 
     /// Follows a change of the directory, which has created the candidates `added`.
@@ -252,6 +250,12 @@ impl Core {
     pub(super) fn has_member_in_service(&self, peer: PeerId) -> bool {
         self.shared.links.peers.contains(peer)
             && (self.list_members(peer)).any(|member| member.registration.is_in_service())
+    }
+
+    /// Whether a link to `gateway` works. One without paths is not probed, so its state may be stale.
+    pub(super) fn is_answering(&self, gateway: PeerId) -> bool {
+        let mut links = self.shared.links.list_peer_links(gateway);
+        links.any(|link| link.is_working() && !link.members.is_empty())
     }
 
     /// Whether a link to `gateway` works that is not a backup.

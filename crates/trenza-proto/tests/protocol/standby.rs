@@ -329,3 +329,19 @@ fn redial_gets_no_spare_connection_of_a_gateway_that_has_restarted() {
     network.run_for(Duration::from_secs(6));
     assert_eq!(network.borrow_client(new.client).close_reason(), None);
 }
+
+#[test]
+fn redial_leaves_a_gateway_that_dies_again_right_after_its_reset() {
+    let (mut network, old, _) = connect_with_standby(2);
+    network.restart_node(0);
+    let mut connection = network.borrow_client(old.client);
+    connection
+        .send_datagram(vec![0; 50].into(), Class::Realtime, None)
+        .unwrap();
+    network.run_for(milliseconds(20));
+    network.nodes[0].workers.clear();
+    // This dial's handshake keeps the gateway's links after the reset has arrived.
+    let start = network.now;
+    assert_eq!(network.connect(Class::Realtime).server.node, 1);
+    assert!(network.now - start < Duration::from_secs(2));
+}

@@ -12,7 +12,7 @@ use crate::crypto::TlsSession;
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::handshake_queue::get_initial_id_length;
-use crate::link::{Link, PeerId};
+use crate::link::PeerId;
 use crate::wire::ConnectionId;
 use crate::{
     Class, ConnectionError, ConnectionHandle, ErrorCode, Event, Instant, PathId, PeerIdentity,
@@ -200,12 +200,11 @@ impl Client {
 
     /// Makes the gateway of `winner` the primary, unless the present one can still take connections.
     fn update_primary(&mut self, core: &mut Core, dial: &Dial, winner: Attempt) {
-        let (now, links) = (core.shared.now, &core.shared.links);
+        let now = core.shared.now;
         // The next dials need not wait for the gateways that this one tried in vain.
         let tried = dial.attempts.iter().map(|attempt| attempt.gateway);
         for gateway in tried.take_while(|gateway| *gateway != winner.gateway) {
-            if !links.list_peer_links(gateway).any(Link::is_working)
-                && !self.directory.is_same_node(gateway, winner.gateway)
+            if !core.is_answering(gateway) && !self.directory.is_same_node(gateway, winner.gateway)
             {
                 self.directory.avoid_node(now, gateway);
             }

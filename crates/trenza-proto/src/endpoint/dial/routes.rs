@@ -46,16 +46,14 @@ impl Client {
     /// Starts the next attempts of a dial. Returns how long to wait for them.
     pub(super) fn start_next_stage(&mut self, core: &mut Core, position: usize) -> Duration {
         self.fan_out_search(core, position);
-        let (dial, links) = (&self.dials.active[position], &core.shared.links);
+        let dial = &self.dials.active[position];
         let gateways = self.list_targets(core, dial).into_iter();
         let mut candidates =
             gateways.map(|gateway| (gateway, self.list_routes(core, dial, gateway)));
         // A gateway that answers is not left for a lost Initial packet: connections to one gateway
         // share what is known of their links.
-        let is_answering = |gateway: PeerId| {
-            dial.purpose == Purpose::Application
-                && links.list_peer_links(gateway).any(|link| link.is_working())
-        };
+        let is_answering =
+            |gateway: PeerId| dial.purpose == Purpose::Application && core.is_answering(gateway);
         let next =
             candidates.find(|(gateway, routes)| !routes.is_empty() || is_answering(*gateway));
         let Some((gateway, routes)) = next.filter(|(_, routes)| !routes.is_empty()) else {
