@@ -130,10 +130,14 @@ impl Agent {
 
 fn build_client_config(config: &AgentConfig) -> Result<ClientConfig> {
     let credentials = config.tls.to_credential_files();
+    let mut transport = build_transport_config(config.qlog_directory.as_deref())?;
+    if config.compete_with_tcp {
+        transport.congestion = trenza::CongestionAlgorithm::Competitive;
+    }
     Ok(ClientConfig {
         links: config.links.iter().map(build_link_config).collect(),
         state_directory: Some(config.state_directory.clone()),
-        transport: build_transport_config(config.qlog_directory.as_deref())?,
+        transport,
         ..ClientConfig::new(&config.gateways, &config.server_name, credentials)
     })
 }

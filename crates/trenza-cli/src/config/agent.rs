@@ -35,6 +35,11 @@ pub struct AgentConfig {
     pub spool_ignore_patterns: Vec<NamePattern>,
     pub metrics_listen: Option<SocketAddr>,
     pub qlog_directory: Option<PathBuf>,
+    /// Selects `CongestionAlgorithm::Competitive`, which triples an upload's share beside TCP. It is off
+    /// because it can fill the modem's queue in front of the feed. Use it on an agent that carries no feed
+    /// (journal/crowded-cell.md).
+    #[serde(default)]
+    pub compete_with_tcp: bool,
     pub tls: TlsFiles,
     pub links: Vec<LinkConfig>,
     #[serde(default)]
