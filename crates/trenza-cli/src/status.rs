@@ -306,6 +306,9 @@ pub struct TransportStatus {
     pub refusal_count: u64,
     #[serde(default)]
     pub overload_packet_count: u64,
+    /// Internal errors that closed one connection.
+    #[serde(default)]
+    pub internal_error_count: u64,
     pub migration_count: u64,
     pub dropped_packet_count: u64,
     pub sent_bytes: u64,
@@ -319,6 +322,7 @@ impl From<EndpointStats> for TransportStatus {
             handshake_count: stats.handshakes,
             refusal_count: stats.refusals,
             overload_packet_count: stats.overload_packets,
+            internal_error_count: stats.internal_errors,
             migration_count: stats.migrations,
             dropped_packet_count: stats.dropped_packets,
             sent_bytes: stats.sent_bytes,

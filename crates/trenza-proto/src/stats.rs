@@ -29,6 +29,8 @@ pub struct EndpointStats {
     pub overload_packets: u64,
     /// Stateless resets sent.
     pub stateless_resets: u64,
+    /// Panics that were confined to one connection, which was closed. Each is a bug.
+    pub internal_errors: u64,
     /// Paths that moved to another address.
     pub migrations: u64,
     /// Frames sent that issue or retire a connection ID, repeated ones included.
@@ -51,6 +53,7 @@ impl AddAssign for EndpointStats {
         self.refusals += other.refusals;
         self.overload_packets += other.overload_packets;
         self.stateless_resets += other.stateless_resets;
+        self.internal_errors += other.internal_errors;
         self.migrations += other.migrations;
         self.connection_id_frames += other.connection_id_frames;
         self.payload.add(other.payload);

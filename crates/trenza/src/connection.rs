@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
@@ -252,14 +253,29 @@ impl Connection {
 
     /// For queries, and for opening, accepting, reading and stopping streams.
     pub(crate) fn inspect<T>(&self, call: impl FnOnce(&mut ConnectionRef, &mut Entry) -> T) -> T {
-        let (mut state, now) = self.0.worker.lock();
-        state.access_receiver(now, self.0.handle, call)
+        self.abort_on_panic(|| {
+            let (mut state, now) = self.0.worker.lock();
+            state.access_receiver(now, self.0.handle, call)
+        })
     }
 
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut ConnectionRef, &mut Entry) -> T) -> T {
-        self.0.worker.update(|state, now| {
-            let (mut connection, entry) = state.get_connection(now, self.0.handle);
-            change(&mut connection, entry)
+        self.abort_on_panic(|| {
+            self.0.worker.update(|state, now| {
+                let (mut connection, entry) = state.get_connection(now, self.0.handle);
+                change(&mut connection, entry)
+            })
+        })
+    }
+
+    /// A panic in `call` may leave the connection inconsistent, so it is closed before the caller's
+    /// task unwinds. The worker's lock is not poisoned by that.
+    fn abort_on_panic<T>(&self, call: impl FnOnce() -> T) -> T {
+        catch_unwind(AssertUnwindSafe(call)).unwrap_or_else(|panic| {
+            self.0
+                .worker
+                .update(|state, now| state.endpoint.abort_connection(now, self.0.handle));
+            resume_unwind(panic)
         })
     }
 

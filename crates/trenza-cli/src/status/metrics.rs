@@ -26,6 +26,7 @@ const TRANSPORT: &[Definition<TransportStatus>] = &[
     ("handshakes", Counter, "Completed handshakes", |t| t.handshake_count as f64),
     ("refusals", Counter, "Connections refused at a limit or when draining", |t| t.refusal_count as f64),
     ("overload_packets", Counter, "Packets that a gateway sent while it was overloaded", |t| t.overload_packet_count as f64),
+    ("internal_errors", Counter, "Internal errors that closed one connection", |t| t.internal_error_count as f64),
     ("migrations", Counter, "Paths that moved to another address", |t| t.migration_count as f64),
     ("dropped_packets", Counter, "Invalid or repeated packets", |t| t.dropped_packet_count as f64),
     ("sent_bytes", Counter, "UDP payload sent", |t| t.sent_bytes as f64),

@@ -60,6 +60,13 @@ pub(super) struct Flight {
     batch: Batch,
 }
 
+impl super::Congestion {
+    /// Replaces the count of bytes in flight, after records of sent packets were lost.
+    pub(crate) fn set_bytes_in_flight(&mut self, bytes: u64) {
+        self.flight.bytes = bytes;
+    }
+}
+
 impl Flight {
     /// Returns whether the packet is application-limited.
     pub fn on_sent(&mut self, now: Instant, size: u16) -> bool {

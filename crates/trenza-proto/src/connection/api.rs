@@ -32,6 +32,14 @@ impl ConnectionRef<'_> {
         self.connection.close_reason().cloned().map_or(Ok(()), Err)
     }
 
+    /// Received data stays readable after any close but an abort.
+    fn check_readable(&self) -> Result<(), ConnectionError> {
+        match self.connection.registration.is_aborted {
+            true => self.check_open(),
+            false => Ok(()),
+        }
+    }
+
     /// Opens a stream. `None` if the peer's limit is reached, or the connection has closed.
     pub fn open_stream(&mut self, direction: Direction) -> Option<StreamId> {
         self.check_open().ok()?;
@@ -91,6 +99,7 @@ impl ConnectionRef<'_> {
 
     /// Copies the next bytes to `buffer`, and returns their count; `None` at the end of the stream.
     pub fn read(&mut self, id: StreamId, buffer: &mut [u8]) -> Result<Option<usize>, ReadError> {
+        self.check_readable()?;
         match self
             .connection
             .streams
@@ -106,6 +115,7 @@ impl ConnectionRef<'_> {
 
     /// Whether all of the stream has arrived, or the error that reads end in. Changes nothing.
     pub fn check_receive(&self, id: StreamId) -> Result<bool, ReadError> {
+        self.check_readable()?;
         let is_complete = self.connection.streams.check_receive(id)?;
         if !is_complete {
             self.check_open()?;
@@ -184,6 +194,7 @@ impl ConnectionRef<'_> {
 
     /// The oldest datagram that has not been read.
     pub fn receive_datagram(&mut self) -> Option<Bytes> {
+        self.check_readable().ok()?;
         self.connection.datagrams.receive()
     }
 

@@ -284,6 +284,23 @@ impl Connection {
         }
     }
 
+    /// Makes the connection drained at once, without reading its paths, streams or trace.
+    pub(super) fn skip_closing_period(&mut self, shared: &mut Shared, error: ConnectionError) {
+        if self.close_reason().is_none() {
+            self.queue_event(shared, ConnectionEvent::Closed(error.clone()));
+            shared.notices.push_back((self.handle, Notice::Closed));
+        }
+        (self.tls, self.keys) = (None, None);
+        self.phase = Phase::Closed(Box::new(Closing {
+            error: self.close_reason().cloned().unwrap_or(error),
+            deadline: Instant::NEVER,
+            frame: None,
+            targets: SmallVec::new(),
+            next_target: 0,
+            received_count: 0,
+        }));
+    }
+
     pub(crate) fn is_drained(&self) -> bool {
         matches!(&self.phase, Phase::Closed(closing) if closing.deadline == Instant::NEVER)
     }

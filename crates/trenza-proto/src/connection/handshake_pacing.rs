@@ -9,7 +9,7 @@ use crate::link::LinkId;
 use crate::{Class, Transmit};
 
 impl Connection {
-    fn find_handshake_link(&self, shared: &Shared) -> Option<LinkId> {
+    pub(super) fn find_handshake_link(&self, shared: &Shared) -> Option<LinkId> {
         let route = self.handshake.as_ref()?.route;
         shared.links.find(self.registration.peer?.0, route)
     }

@@ -17,6 +17,7 @@ mod handshake;
 mod handshake_pacing;
 mod headroom;
 mod hop_status;
+mod isolation;
 mod lifecycle;
 mod load;
 mod loss;
@@ -137,6 +138,8 @@ pub(crate) struct Registration {
     pub(crate) timer: Armed,
     pub(crate) is_dirty: bool,
     pub(crate) is_urgent: bool,
+    /// An operation on the connection has panicked, so its buffers may be inconsistent.
+    pub(crate) is_aborted: bool,
     /// The application knows the handle, so the slot is kept until it is released.
     pub(crate) is_held: bool,
     /// Client: the application replaces the connection when it is asked to.

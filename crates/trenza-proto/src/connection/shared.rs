@@ -14,7 +14,7 @@ use super::{Load, MemoryBudget};
 use crate::connection_id::IdCodec;
 use crate::crypto::{TokenKey, derive_key};
 use crate::keyed_map::{HashKey, KeyedMap};
-use crate::link::{Links, ProbeNonce};
+use crate::link::{Links, PeerId, ProbeNonce};
 use crate::recovery::SentPacket;
 use crate::wire::ResetToken;
 use crate::{
@@ -65,6 +65,10 @@ pub(crate) struct Shared {
     pub(crate) events: VecDeque<Event>,
     pub(crate) notices: VecDeque<(ConnectionHandle, Notice)>,
     pub(crate) stats: EndpointStats,
+    /// See [`Endpoint::enable_panic_isolation`](crate::Endpoint::enable_panic_isolation).
+    pub(crate) isolates_panics: bool,
+    /// Connections that have panicked, each with the peer whose links have to be repaired.
+    pub(crate) aborted: Vec<(ConnectionHandle, Option<PeerId>)>,
     /// The connections that may have unacknowledged `realtime` bytes, so that a query need not visit all.
     pub(crate) realtime_slots: BTreeSet<u32>,
     /// Reused by every ACK frame.
@@ -99,6 +103,8 @@ impl Shared {
             events: VecDeque::new(),
             notices: VecDeque::new(),
             stats: EndpointStats::default(),
+            isolates_panics: false,
+            aborted: Vec::new(),
             realtime_slots: BTreeSet::new(),
             acknowledged: Vec::new(),
         }

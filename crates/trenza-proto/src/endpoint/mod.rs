@@ -11,6 +11,7 @@ mod failover;
 mod gateway_links;
 mod handshake_queue;
 mod identities;
+mod isolation;
 mod modem;
 mod node_usage;
 mod notification;
@@ -37,7 +38,7 @@ pub(crate) use node_usage::SharedCounter;
 pub use server::Handover;
 pub use traffic::InterfaceTraffic;
 
-use crate::connection::{ConnectionRef, MemoryBudget, Notice, Shared};
+use crate::connection::{Connection, ConnectionRef, MemoryBudget, Notice, Shared};
 use crate::connection_id::{IdCodec, LOCAL_ID_LENGTH, LocalId};
 use crate::crypto::{TokenKey, derive_key};
 use crate::link::LinkId;
@@ -235,7 +236,7 @@ impl Endpoint {
             core.prefetch_connections(handles.iter().map(|handle| handle.slot));
             for handle in handles {
                 if let Some(connection) = core.connections.modify(handle) {
-                    connection.handle_timeout(&mut core.shared);
+                    connection.run_isolated(&mut core.shared, Connection::handle_timeout);
                 }
             }
         }
@@ -332,7 +333,12 @@ impl Endpoint {
     /// Carries out everything that follows from earlier input, short of sending.
     fn settle(&mut self) {
         loop {
-            if let Some((handle, notice)) = self.core.shared.notices.pop_front() {
+            if let Some((handle, peer)) = self.core.shared.aborted.pop() {
+                self.core.connections.modify(handle);
+                if let Some(peer) = peer {
+                    self.core.repair_links(peer);
+                }
+            } else if let Some((handle, notice)) = self.core.shared.notices.pop_front() {
                 self.handle_notice(handle, notice);
             } else if let Some((link, needs_review)) = self.core.shared.links.pop_changed() {
                 self.handle_link_change(link, needs_review);
@@ -401,16 +407,22 @@ impl Endpoint {
             }
             return;
         }
-        connection.update(shared);
-        let urgent_time = connection.get_urgent_time(shared.now);
-        let is_urgent = urgent_time <= shared.now && may_send;
-        let deadline = connection.get_deadline(shared).min(if is_urgent {
-            Instant::NEVER
-        } else {
-            urgent_time
+        let schedule = connection.run_isolated(shared, |connection, shared| {
+            connection.update(shared);
+            let urgent_time = connection.get_urgent_time(shared.now);
+            let is_urgent = urgent_time <= shared.now && may_send;
+            let deadline = connection.get_deadline(shared).min(if is_urgent {
+                Instant::NEVER
+            } else {
+                urgent_time
+            });
+            (is_urgent, deadline)
         });
         let registration = &mut connection.registration;
         registration.is_dirty = false;
+        let Some((is_urgent, deadline)) = schedule else {
+            return;
+        };
         timers.arm(
             shared.now,
             TimerOwner::Connection(handle.slot),

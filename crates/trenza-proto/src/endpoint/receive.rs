@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rand::RngExt;
 
 use super::{Core, Endpoint, Role};
-use crate::connection::Reception;
+use crate::connection::{Connection, Reception, Shared};
 use crate::connection_id::{LOCAL_ID_LENGTH, LocalId};
 use crate::crypto::Level;
 use crate::link::BASE_MTU;
@@ -202,73 +202,23 @@ impl Core {
         self.latest_id.map(|(_, local)| local)
     }
 
+    /// Returns whether the connection accepted the packet.
     fn deliver_packet(&mut self, local: LocalId, input: &mut Input<'_>) -> bool {
         let Some(connection) = self.connections.get_mut(local.handle) else {
             return false;
         };
-        let (shared, route) = (&mut self.shared, input.route);
-        let credited_length = if input.rest.len() == input.datagram_length {
-            input.datagram_length
+        let reception = connection
+            .run_isolated(&mut self.shared, |connection, shared| {
+                dispatch_packet(connection, shared, local, input)
+            })
+            .unwrap_or(Reception::Dropped);
+        if reception == Reception::StreamData {
+            self.connections
+                .update_receiver(&mut self.shared, local.handle);
         } else {
-            0
-        };
-        let (packet, number_offset) = (
-            &mut input.rest[..input.parsed.length],
-            input.parsed.packet_number_offset,
-        );
-        let is_handshake_route = connection.credit_handshake(route, credited_length);
-        let is_accepted = match &input.parsed.header {
-            Header::Short { .. } => {
-                match connection.handle_short_packet(shared, route, local, packet, number_offset) {
-                    Reception::StreamData => {
-                        self.connections.update_receiver(shared, local.handle);
-                        return true;
-                    }
-                    reception => reception != Reception::Dropped,
-                }
-            }
-            _ if !is_handshake_route => false,
-            // RFC 9000 section 17.2.2: a server's Initial packet has no token.
-            Header::Initial { token, .. } if shared.side == Side::Client && !token.is_empty() => {
-                false
-            }
-            Header::Initial { source, .. } => connection.handle_long_packet(
-                shared,
-                Level::Initial,
-                *source,
-                packet,
-                number_offset,
-            ),
-            Header::Handshake { source, .. } => connection.handle_long_packet(
-                shared,
-                Level::Handshake,
-                *source,
-                packet,
-                number_offset,
-            ),
-            Header::Retry { source, token, .. } => connection
-                .handshake_mut()
-                .is_some_and(|handshake| handshake.handle_retry(*source, token.clone(), packet)),
-            Header::VersionNegotiation {
-                source,
-                offers_version_1: false,
-                ..
-            } if shared.side == Side::Client => {
-                // RFC 9000 section 6.2.
-                let is_valid = connection.handshake_mut().is_some_and(|handshake| {
-                    handshake.last_progress().is_none()
-                        && handshake.ids.retry_source.is_none()
-                        && handshake.ids.original_destination == *source
-                });
-                if is_valid {
-                    connection.close(shared, ConnectionError::VersionMismatch);
-                }
-                is_valid
-            }
-            _ => false,
-        };
-        self.connections.modify(local.handle);
-        is_accepted
+            self.connections.modify(local.handle);
+        }
+        reception != Reception::Dropped
     }
 
     /// RFC 9000 sections 5.2.2 and 6.1.
@@ -337,7 +287,70 @@ impl Core {
         let handle: Option<ConnectionHandle> = self.shared.reset_tokens.get(&token).copied();
         let connection = handle.and_then(|handle| self.connections.modify(handle));
         connection
-            .map(|connection| connection.handle_stateless_reset(&mut self.shared, route))
+            .map(|connection| {
+                connection.run_isolated(&mut self.shared, |connection, shared| {
+                    connection.handle_stateless_reset(shared, route)
+                })
+            })
             .is_some()
+    }
+}
+
+/// Passes a packet to the connection's handler for its header type.
+fn dispatch_packet(
+    connection: &mut Connection,
+    shared: &mut Shared,
+    local: LocalId,
+    input: &mut Input<'_>,
+) -> Reception {
+    let route = input.route;
+    let credited_length = if input.rest.len() == input.datagram_length {
+        input.datagram_length
+    } else {
+        0
+    };
+    let (packet, number_offset) = (
+        &mut input.rest[..input.parsed.length],
+        input.parsed.packet_number_offset,
+    );
+    let is_handshake_route = connection.credit_handshake(route, credited_length);
+    let is_accepted = match &input.parsed.header {
+        Header::Short { .. } => {
+            return connection.handle_short_packet(shared, route, local, packet, number_offset);
+        }
+        _ if !is_handshake_route => false,
+        // RFC 9000 section 17.2.2: a server's Initial packet has no token.
+        Header::Initial { token, .. } if shared.side == Side::Client && !token.is_empty() => false,
+        Header::Initial { source, .. } => {
+            connection.handle_long_packet(shared, Level::Initial, *source, packet, number_offset)
+        }
+        Header::Handshake { source, .. } => {
+            connection.handle_long_packet(shared, Level::Handshake, *source, packet, number_offset)
+        }
+        Header::Retry { source, token, .. } => connection
+            .handshake_mut()
+            .is_some_and(|handshake| handshake.handle_retry(*source, token.clone(), packet)),
+        Header::VersionNegotiation {
+            source,
+            offers_version_1: false,
+            ..
+        } if shared.side == Side::Client => {
+            // RFC 9000 section 6.2.
+            let is_valid = connection.handshake_mut().is_some_and(|handshake| {
+                handshake.last_progress().is_none()
+                    && handshake.ids.retry_source.is_none()
+                    && handshake.ids.original_destination == *source
+            });
+            if is_valid {
+                connection.close(shared, ConnectionError::VersionMismatch);
+            }
+            is_valid
+        }
+        _ => false,
+    };
+    if is_accepted {
+        Reception::NeedsUpdate
+    } else {
+        Reception::Dropped
     }
 }

@@ -235,7 +235,9 @@ impl Server {
             return connection.refuse(shared, reason);
         }
 
-        connection.establish(shared, identity);
+        connection.run_isolated(shared, |connection, shared| {
+            connection.establish(shared, identity)
+        });
         if self.drain.is_some() {
             connection.queue_control(Control::Drain);
         }

@@ -87,7 +87,7 @@ impl ConnectionTable {
     pub(super) fn update_receiver(&mut self, shared: &mut Shared, handle: ConnectionHandle) {
         match self.get_mut(handle) {
             Some(connection) if !connection.needs_scheduling() => {
-                connection.update_receiver(shared)
+                connection.run_isolated(shared, Connection::update_receiver);
             }
             _ => _ = self.modify(handle),
         }

@@ -39,7 +39,11 @@ impl Endpoint {
                     continue;
                 };
                 connection.registration.is_urgent = false;
-                let transmit = connection.write_urgent(&mut self.core.shared, buffer);
+                let transmit = connection
+                    .run_isolated(&mut self.core.shared, |connection, shared| {
+                        connection.write_urgent(shared, buffer)
+                    })
+                    .flatten();
                 self.update_connection(handle, transmit.is_some());
                 transmit
             } else if let Some(link) = self.core.shared.links.pop_ready() {
@@ -92,7 +96,10 @@ impl Core {
     ) -> Option<Transmit> {
         let handle = self.connections.find_handle(slot)?;
         let connection = self.connections.get_mut(handle)?;
-        let (transmit, is_ack_only) = connection.write_grouped_ack(&mut self.shared, path, buffer);
+        let (transmit, is_ack_only) = connection
+            .run_isolated(&mut self.shared, |connection, shared| {
+                connection.write_grouped_ack(shared, path, buffer)
+            })?;
         if is_ack_only {
             self.connections.update_receiver(&mut self.shared, handle);
         } else {
@@ -152,7 +159,9 @@ impl Core {
             shared.links.mark_ready(id);
             return connections
                 .modify(prober?)?
-                .write_probe(shared, id, is_padded, buffer);
+                .run_isolated(shared, |connection, shared| {
+                    connection.write_probe(shared, id, is_padded, buffer)
+                })?;
         }
         let stall_probe_time = link.next_stall_probe_time(now);
         if may_send
@@ -161,7 +170,9 @@ impl Core {
         {
             shared.links.mark_ready(id);
             let connection = connections.modify(request.connection)?;
-            return connection.write_stall_probe(shared, id, request.deadline <= now, buffer);
+            return connection.run_isolated(shared, |connection, shared| {
+                connection.write_stall_probe(shared, id, request.deadline <= now, buffer)
+            })?;
         }
         // Realtime data may pass the pacer, and so may a lower class whose minimum share comes first.
         let is_waiting = |class: &Class| link.queue.waiter_count(*class) > 0;
@@ -201,10 +212,11 @@ impl Core {
             / usize::from(link.mtu.current()))
         .clamp(1, max_segments.min(fair_limit));
         shared.links.mark_ready(id);
-        let transmit =
-            connections
-                .modify(handle?)?
-                .write_data(shared, id, class, buffer, segment_count)?;
+        let transmit = connections
+            .modify(handle?)?
+            .run_isolated(shared, |connection, shared| {
+                connection.write_data(shared, id, class, buffer, segment_count)
+            })??;
         let link = shared.links.get_mut(id)?;
         link.queue
             .on_sent(now, class, transmit.length, rate, link.rtt.min());

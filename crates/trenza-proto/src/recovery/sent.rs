@@ -114,6 +114,10 @@ impl SentPackets {
         self.packets.push_back(packet);
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &SentPacket> {
+        self.packets.iter()
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.packets.len()
     }

@@ -74,7 +74,8 @@ enum Delivery {
 
 impl Worker {
     /// `epoch` is the time of the protocol's `Instant::ZERO`.
-    pub fn new(endpoint: proto::Endpoint, epoch: std::time::Instant) -> Arc<Self> {
+    pub fn new(mut endpoint: proto::Endpoint, epoch: std::time::Instant) -> Arc<Self> {
+        endpoint.enable_panic_isolation();
         let state = Mutex::new(State {
             endpoint,
             gateways: Vec::new(),

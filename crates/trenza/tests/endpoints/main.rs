@@ -1,6 +1,7 @@
 //! Clients and servers on real sockets.
 
 mod credentials;
+mod isolation;
 mod lifecycle;
 mod namespace;
 mod namespaces;

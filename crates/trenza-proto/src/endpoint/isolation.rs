@@ -1,0 +1,52 @@
+//! Keeps an endpoint working after one of its connections has panicked.
+
+use super::{Core, Endpoint};
+use crate::link::PeerId;
+use crate::{ConnectionHandle, Instant};
+
+impl Endpoint {
+    /// From now on, a panic while a connection handles a packet or a timer, or writes a packet,
+    /// [aborts](Self::abort_connection) that connection instead of unwinding to the caller.
+    ///
+    /// Production event loops should call this, as the `trenza` crate does. It is off by default so
+    /// that simulations and fuzzers see every panic (`journal/connection-components.md`).
+    pub fn enable_panic_isolation(&mut self) {
+        self.core.shared.isolates_panics = true;
+    }
+
+    /// Closes a connection with INTERNAL_ERROR after a call on it has panicked. Its unread data is
+    /// not delivered. The error is logged, and counted in [`stats`](Self::stats).
+    pub fn abort_connection(&mut self, now: Instant, handle: ConnectionHandle) {
+        self.core.shared.advance_time(now);
+        if let Some(connection) = self.core.connections.modify(handle) {
+            connection.abort(&mut self.core.shared);
+        }
+    }
+}
+
+impl Core {
+    /// Recounts the bytes in flight on the links to `peer`. Unwinding may have dropped records of
+    /// sent packets, which would occupy the shared congestion windows forever.
+    #[cold]
+    pub(super) fn repair_links(&mut self, peer: PeerId) {
+        let shared = &mut self.shared;
+        let links = shared
+            .links
+            .ids()
+            .filter(|id| shared.links[*id].peer == peer);
+        for link in Vec::from_iter(links) {
+            let members = shared
+                .links
+                .peers
+                .get(peer)
+                .into_iter()
+                .flat_map(|peer| &peer.members);
+            let bytes = members
+                .filter_map(|(_, handle)| self.connections.get(*handle))
+                .map(|connection| connection.count_bytes_in_flight(shared, link))
+                .sum();
+            shared.links[link].congestion.set_bytes_in_flight(bytes);
+            shared.links.mark_ready(link);
+        }
+    }
+}
