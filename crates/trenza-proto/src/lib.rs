@@ -16,10 +16,12 @@ mod endpoint;
 mod error;
 mod event;
 mod gateway_ranking;
+mod handshake;
 mod identity;
 mod ids;
 mod keyed_map;
 mod link;
+mod overload;
 mod path;
 #[cfg(feature = "pki")]
 pub mod pki;

@@ -13,8 +13,9 @@ use qlog::events::{EventData, RawInfo};
 use qlog::{QLOG_VERSION, QlogSeq, TraceSeq, VantagePoint, VantagePointType};
 use serde_json::{Value, json};
 
-use crate::connection::{Handshake, Shared};
+use crate::connection::Shared;
 use crate::crypto::Level;
+use crate::handshake::Handshake;
 use crate::link::Link;
 use crate::{ConnectionEvent, Instant, PathEvent, PathId, Route, Side};
 
@@ -44,7 +45,7 @@ impl Trace {
     pub(crate) fn start(shared: &Shared, handshake: &Handshake) -> Self {
         let recorder = shared.config.qlog.as_deref();
         let mut trace = Self(recorder.and_then(|sink| Recorder::create(sink, shared, handshake)));
-        trace.record(shared.now, || describe_start(handshake.route));
+        trace.record(shared.now, || describe_start(handshake.route()));
         trace
     }
 
@@ -155,7 +156,7 @@ impl Recorder {
             Side::Client => ("client", VantagePointType::Client),
             Side::Server => ("server", VantagePointType::Server),
         };
-        let id = qlog::HexSlice::new(&*handshake.ids.original_destination);
+        let id = qlog::HexSlice::new(&*handshake.ids().original_destination);
         let title = format!("{id}-{side_name}");
         let mut recorder = Box::new(Self {
             output: sink.create_trace(&format!("{title}.sqlog"))?,

@@ -169,7 +169,7 @@ impl Connection {
         if let Phase::Closed(closing) = &mut self.phase {
             closing.targets.retain(|target| {
                 let route = match target {
-                    Target::Handshake => self.handshake.as_ref().map(|handshake| handshake.route),
+                    Target::Handshake => self.handshake.as_ref().map(|handshake| handshake.route()),
                     Target::Path(index) => self.paths.get(*index).map(|path| path.route),
                 };
                 route.is_some_and(|route| route.interface != interface)
@@ -233,7 +233,7 @@ impl Connection {
             Target::Handshake => {
                 let handshake = self.handshake.as_mut()?;
                 Some((
-                    handshake.route,
+                    handshake.route(),
                     handshake.write_datagram(shared.now, buffer, Some(frame), &mut self.trace),
                 ))
             }

@@ -105,7 +105,7 @@ impl Connection {
         self.control.0 = VecDeque::new();
         if let Some(tls) = &mut self.tls
             && let Some(range) =
-                super::handshake::write_crypto_frame(&mut tls.send, &mut packet.writer)
+                crate::handshake::write_crypto_frame(&mut tls.send, &mut packet.writer)
         {
             packet.frames.push(SentFrame::Crypto {
                 offset: range.start,

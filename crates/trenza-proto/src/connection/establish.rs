@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use rustls::pki_types::CertificateDer;
 
-use super::handshake::reassemble_crypto;
-use super::{Connection, Control, HandshakeIds, Notice, PeerSettings, Phase, Shared};
+use super::{Connection, Control, Notice, PeerSettings, Phase, Shared};
 use crate::crypto::{Level, OpenError, TlsOutput};
+use crate::handshake::{HandshakeIds, reassemble_crypto};
 use crate::link::{Link, ProbeRole};
 use crate::path::{PATH_ID_COUNT, Path, PathState, REMOTE_ID_LIMIT, RemoteId};
 use crate::qlog::PacketId;
@@ -94,7 +94,7 @@ impl Connection {
         let handshake = self
             .handshake
             .as_mut()
-            .filter(|handshake| handshake.route == route);
+            .filter(|handshake| handshake.route() == route);
         handshake
             .map(|handshake| handshake.add_credit(credited_length))
             .is_some()
@@ -172,7 +172,7 @@ impl Connection {
                 .with_reason("no transport parameters")
         };
         let parameters = tls.session.peer_parameters()?.ok_or_else(missing)?;
-        let (ids, route) = (handshake.ids, handshake.route);
+        let (ids, route) = (*handshake.ids(), handshake.route());
         self.apply_parameters(shared, &ids, &parameters)?;
         self.paths.reserve_exact(4);
         self.paths.push(Path::new(PathId(0), route));
@@ -255,8 +255,8 @@ impl Connection {
             return;
         };
         let (route, sample) = (
-            handshake.route,
-            handshake.rtt.has_sample().then(|| handshake.rtt.min()),
+            handshake.route(),
+            handshake.rtt().has_sample().then(|| handshake.rtt().min()),
         );
         let link = match (shared.links.find(peer, route), shared.side) {
             (Some(link), _) => link,

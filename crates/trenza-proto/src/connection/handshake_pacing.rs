@@ -1,16 +1,12 @@
-//! A handshake's share of its link's queue, pacer and congestion window.
-//!
-//! CRYPTO data waits for its turn like a control frame. An acknowledgment or a probe may not wait
-//! (RFC 9000 section 13.2.1, RFC 9002 section 7.5), and is only charged to the link.
+//! Connects the handshake to the link on its route.
 
 use super::{Connection, Shared};
-use crate::congestion::SentInfo;
 use crate::link::LinkId;
 use crate::{Class, Transmit};
 
 impl Connection {
     pub(super) fn find_handshake_link(&self, shared: &Shared) -> Option<LinkId> {
-        let route = self.handshake.as_ref()?.route;
+        let route = self.handshake.as_ref()?.route();
         shared.links.find(self.registration.peer?.0, route)
     }
 
@@ -21,15 +17,10 @@ impl Connection {
             return;
         };
         // RFC 9000 section 5.1.2: the server may retire the handshake's ID before HANDSHAKE_DONE arrives.
-        handshake.replacement_id = self.paths.first().and_then(|path| Some(path.remote_id?.id));
+        handshake.set_replacement_id(self.paths.first().and_then(|path| Some(path.remote_id?.id)));
         match link.filter(|link| shared.links[*link].is_working()) {
-            Some(link) if handshake.has_pending_crypto() && !handshake.is_queued => {
-                handshake.is_queued = true;
-                shared.links[link].queue.push(class, self.handle, 0);
-                shared.links.mark_ready(link);
-            }
-            Some(_) => {}
-            None => handshake.is_queued = false,
+            Some(link) => handshake.join_queue(&mut shared.links, link, class, self.handle),
+            None => handshake.leave_queue(),
         }
         if handshake.is_probe_due() {
             self.release_handshake_flight(shared, false);
@@ -49,7 +40,7 @@ impl Connection {
         if self.find_handshake_link(shared)? != link || self.get_control_class() != class {
             return None;
         }
-        self.handshake.as_mut()?.is_queued = false;
+        self.handshake.as_mut()?.leave_queue();
         self.write_handshake(shared, buffer)
     }
 
@@ -66,32 +57,17 @@ impl Connection {
         let handshake = self.handshake.as_mut()?;
         let length = handshake.write_datagram(now, buffer, None, &mut self.trace);
         if let Some(link) = link.map(|link| &mut shared.links[link]) {
-            link.on_packet_sent(now, length, false);
-            let size = length as u16;
-            handshake.link_flight.push(SentInfo {
-                time: now,
-                size,
-                state: link.congestion.on_sent(now, size),
-            });
+            handshake.charge_link(now, link, length);
         }
-        Some(Transmit::from_datagram(handshake.route, length))
+        Some(Transmit::from_datagram(handshake.route(), length))
     }
 
-    /// Takes the handshake's datagrams out of the link's window. They give no RTT sample and no loss
-    /// signal, because a gateway queues and drops new handshakes to protect its CPU.
+    /// Takes the handshake's datagrams out of the link's window.
     pub(super) fn release_handshake_flight(&mut self, shared: &mut Shared, is_delivered: bool) {
         let (Some(link), Some(handshake)) = (self.find_handshake_link(shared), &mut self.handshake)
         else {
             return;
         };
-        for datagram in handshake.link_flight.drain(..) {
-            let congestion = &mut shared.links[link].congestion;
-            if is_delivered {
-                congestion.on_acknowledged(shared.now, datagram);
-            } else {
-                congestion.on_discarded(datagram);
-            }
-            shared.links.mark_ready(link);
-        }
+        handshake.release_flight(shared.now, &mut shared.links, link, is_delivered);
     }
 }

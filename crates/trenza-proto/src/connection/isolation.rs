@@ -73,7 +73,7 @@ impl Connection {
             .iter()
             .filter(|_| self.find_handshake_link(shared) == Some(link));
         handshake
-            .flat_map(|handshake| &handshake.link_flight)
+            .flat_map(|handshake| handshake.link_flight())
             .chain(packets.map(|packet| &packet.info))
             .map(|info| u64::from(info.size))
             .sum()

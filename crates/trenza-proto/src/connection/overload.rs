@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use super::headroom::{MIN_BULK_RATE, MIN_CLIENT_COUNT};
 use super::packet::Packet;
 use super::{Connection, Notice, Shared};
 use crate::Side;
 use crate::link::LinkId;
+use crate::overload::{MIN_BULK_RATE, MIN_CLIENT_COUNT};
 use crate::wire::Frame;
 
 /// A reconnect storm overloads a gateway only for moments. After this long, it is full.
@@ -19,8 +19,8 @@ const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 pub(super) fn measure_headroom(shared: &mut Shared, link: LinkId) {
     let (now, link) = (shared.now, &mut shared.links[link]);
     if shared.side == Side::Server && !link.policy.backup {
-        shared.headroom.record_sample(now, link);
-        shared.review_headroom();
+        shared.overload.record_sample(now, link);
+        shared.update_overload_limits();
     }
 }
 
@@ -32,7 +32,7 @@ impl Connection {
         link: LinkId,
         packet: &mut Packet<'_>,
     ) {
-        let report = shared.headroom.get_report(shared.now);
+        let report = shared.overload.get_report(shared.now);
         let Some((queue_delay, bulk_rate)) = report.filter(|_| packet.writer.position() > 0) else {
             return;
         };

@@ -8,13 +8,13 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::MemoryBudget;
 use super::ack_groups::AckGroups;
-use super::headroom::Headroom;
-use super::{Load, MemoryBudget};
 use crate::connection_id::IdCodec;
 use crate::crypto::{TokenKey, derive_key};
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::{Links, PeerId, ProbeNonce};
+use crate::overload::{Load, OverloadController};
 use crate::recovery::SentPacket;
 use crate::wire::ResetToken;
 use crate::{
@@ -53,7 +53,7 @@ pub(crate) struct Shared {
     pub(crate) ack_groups: AckGroups,
     pub(crate) memory: MemoryBudget,
     pub(crate) load: Load,
-    pub(crate) headroom: Headroom,
+    pub(crate) overload: OverloadController,
     pub(crate) rng: StdRng,
     pub(crate) codec: IdCodec,
     /// Server: the key of address validation tokens, and the wall time at `Instant::ZERO`.
@@ -94,7 +94,7 @@ impl Shared {
             ack_groups: AckGroups::default(),
             memory: MemoryBudget::new(Default::default(), u64::MAX, u64::MAX),
             load: Load::default(),
-            headroom: Headroom::default(),
+            overload: OverloadController::default(),
             instance: rng.random(),
             rng,
             codec,
@@ -115,10 +115,19 @@ impl Shared {
         if now - self.now.max(self.expected_call) > MIN_PAUSE {
             self.last_pause_end = now;
             if self.side == Side::Server {
-                self.headroom.on_pause_ended(now, now - self.now);
+                self.overload.on_pause_ended(now, now - self.now);
             }
         }
         self.now = self.now.max(now);
+    }
+
+    pub(crate) fn update_overload_limits(&mut self) {
+        self.overload.update_limits(
+            self.now,
+            self.stats.received_datagrams,
+            self.links.peers.len(),
+            &self.load,
+        );
     }
 
     pub(crate) fn issue_address_token(&mut self, ip: IpAddr) -> Option<Vec<u8>> {

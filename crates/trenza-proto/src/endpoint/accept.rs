@@ -6,9 +6,10 @@ use super::Core;
 use super::handshake_queue::{Datagrams, is_realtime_id};
 use super::receive::{Input, Origin, Outcome};
 use super::server::Server;
-use crate::connection::{Connection, Handshake, HandshakeIds, Shared, write_initial_close};
+use crate::connection::{Connection, Shared};
 use crate::connection_id::LocalId;
 use crate::crypto::{TlsSession, TokenStatus, write_retry};
+use crate::handshake::{Handshake, HandshakeIds, write_initial_close};
 use crate::wire::{ConnectionId, Header};
 use crate::{Class, ErrorCode, Instant, PathId, Route, Side, TransportError};
 
@@ -26,7 +27,7 @@ impl Server {
             0 => Instant::NEVER,
             // A vehicle has few of them, and its monitor feed waits.
             _ if self.waiting.has_realtime() => shared.now,
-            _ => shared.headroom.next_handshake_time().max(shared.now),
+            _ => shared.overload.next_handshake_time().max(shared.now),
         }
     }
 
@@ -39,9 +40,9 @@ impl Server {
         };
         if self.started_count < limit && self.next_handshake_time(shared) <= shared.now {
             shared
-                .headroom
+                .overload
                 .on_handshake_started(shared.now, self.waiting.get_longest_wait(shared.now));
-            shared.review_headroom();
+            shared.update_overload_limits();
             self.started_count += 1;
             return self.waiting.pop(shared.now);
         }

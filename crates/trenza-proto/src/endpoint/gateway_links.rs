@@ -85,7 +85,7 @@ impl Client {
             connection.cancel_migrations(shared, is_obsolete);
             if connection
                 .handshake()
-                .is_some_and(|handshake| is_obsolete(handshake.route))
+                .is_some_and(|handshake| is_obsolete(handshake.route()))
             {
                 connection.close(shared, ConnectionError::ConnectTimeout);
             }

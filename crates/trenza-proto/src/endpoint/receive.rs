@@ -338,8 +338,8 @@ fn dispatch_packet(
             // RFC 9000 section 6.2.
             let is_valid = connection.handshake_mut().is_some_and(|handshake| {
                 handshake.last_progress().is_none()
-                    && handshake.ids.retry_source.is_none()
-                    && handshake.ids.original_destination == *source
+                    && handshake.ids().retry_source.is_none()
+                    && handshake.ids().original_destination == *source
             });
             if is_valid {
                 connection.close(shared, ConnectionError::VersionMismatch);

@@ -154,7 +154,7 @@ impl Server {
                 true => self.steering.select_identity_worker(certificate),
                 false => self.worker_index,
             }),
-            handshake.ids.local,
+            handshake.ids().local,
         );
         if worker == Some(self.worker_index) {
             return self.establish_connection(core, handle);
@@ -282,8 +282,8 @@ impl Server {
     fn forget_handshake(&mut self, connection: &Connection) {
         if let Some(handshake) = connection.handshake() {
             let key = (
-                handshake.ids.get_initial_destination(),
-                handshake.route.remote,
+                handshake.ids().get_initial_destination(),
+                handshake.route().remote,
             );
             if self.handshakes.get(&key) == Some(&connection.handle) {
                 self.handshakes.remove(&key);

@@ -6,12 +6,13 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::{Attempt, Dial, PROGRESS_MARGIN, Purpose, STAGE_DELAY};
-use crate::connection::{Connection, Handshake, HandshakeIds};
+use crate::connection::Connection;
 use crate::connection_id::LocalId;
 use crate::crypto::TlsSession;
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::handshake_queue::get_initial_id_length;
+use crate::handshake::{Handshake, HandshakeIds};
 use crate::link::PeerId;
 use crate::wire::ConnectionId;
 use crate::{
@@ -73,7 +74,7 @@ impl Client {
             ids,
             known_rtt.map(|rtt| rtt.smoothed()),
         );
-        handshake.min_initial_timeout = match (purpose, known_rtt) {
+        handshake.set_min_initial_timeout(match (purpose, known_rtt) {
             (Purpose::Search, _) => self.select_search_timeout(shared.now, position, gateway),
             // These dials are repeated for as long as their gateway is down.
             (Purpose::Standby | Purpose::Notification | Purpose::AddressCheck(_), _) => {
@@ -82,7 +83,7 @@ impl Client {
             // The Initial packet may wait in the gateway's queue.
             (_, Some(rtt)) if class != Class::Realtime => rtt.smoothed() + PROGRESS_MARGIN,
             _ => Duration::ZERO,
-        };
+        });
         let tokens = &mut self.gateways[gateway].tokens;
         if let Some((_, token)) = tokens
             .iter()

@@ -243,7 +243,7 @@ impl Dial {
             .iter()
             .filter_map(|attempt| core.connections.get(attempt.handle)?.handshake());
         let deadlines = handshakes.filter_map(|handshake| {
-            Some(handshake.last_progress()? + 3 * handshake.rtt.smoothed() + PROGRESS_MARGIN)
+            Some(handshake.last_progress()? + 3 * handshake.rtt().smoothed() + PROGRESS_MARGIN)
         });
         deadlines.max().unwrap_or(Instant::ZERO)
     }

@@ -4,6 +4,7 @@
 //! hundreds of delay-based senders each take the queue that the others keep for their baseline.
 //! `journal/overload.md` has the measurements.
 
+mod load;
 mod meter;
 mod report;
 #[cfg(test)]
@@ -11,15 +12,15 @@ mod tests;
 
 use std::time::Duration;
 
+pub(crate) use self::load::Load;
 use self::meter::{MAX_QUEUE_DELAY, Measurement, Meter};
 use self::report::Report;
-use super::Shared;
 use crate::Instant;
 use crate::link::Link;
 use crate::rate_limit::RateLimit;
 
 /// Fewer clients cause no storm, and their queues cannot be told from the worker's.
-pub(super) const MIN_CLIENT_COUNT: usize = 12;
+pub(crate) const MIN_CLIENT_COUNT: usize = 12;
 
 /// In handshakes per second. No worker reaches this rate.
 const MAX_HANDSHAKE_RATE: u64 = 1_000_000;
@@ -33,7 +34,7 @@ const MAX_HANDSHAKE_DEBT: Duration = Duration::from_millis(500);
 const MAX_HANDSHAKE_WAIT: Duration = Duration::from_millis(50);
 
 /// In bytes per second on each link. The slowest supported link is never limited.
-pub(super) const MIN_BULK_RATE: u64 = 32_000;
+pub(crate) const MIN_BULK_RATE: u64 = 32_000;
 /// A limit that has grown to this rate ends.
 const MAX_BULK_RATE: u64 = 1 << 27;
 /// A queue of this length halves the `bulk` rate in one round, and a shorter one cuts it in proportion.
@@ -42,7 +43,7 @@ const HALVING_DELAY: Duration = Duration::from_millis(100);
 const BULK_GROWTH_STEP: f32 = 1.0 / 128.0;
 const MAX_BULK_GROWTH: f32 = 0.25;
 
-pub(crate) struct Headroom {
+pub(crate) struct OverloadController {
     meter: Meter,
     has_enough_clients: bool,
     previous_round: Measurement,
@@ -53,7 +54,7 @@ pub(crate) struct Headroom {
     report: Report,
 }
 
-impl Default for Headroom {
+impl Default for OverloadController {
     fn default() -> Self {
         Self {
             meter: Meter::default(),
@@ -68,42 +69,38 @@ impl Default for Headroom {
     }
 }
 
-impl Shared {
-    /// Adjusts the limits if the round of measurements is complete.
-    pub(crate) fn review_headroom(&mut self) {
-        let (now, headroom) = (self.now, &mut self.headroom);
-        if let Some(round) = headroom
-            .meter
-            .finish_round(now, self.stats.received_datagrams)
-        {
-            headroom.adjust_limits(
-                now,
-                round,
-                self.links.peers.len(),
-                self.load.is_saturated(now),
-            );
-            if !headroom.report.queue_delay.is_zero() || headroom.bulk_rate < MAX_BULK_RATE {
-                headroom.report.extend_lifetime(now);
+impl OverloadController {
+    /// Adjusts the limits if the round of measurements is complete. `received_datagrams` is the
+    /// worker's total so far.
+    pub(crate) fn update_limits(
+        &mut self,
+        now: Instant,
+        received_datagrams: u64,
+        client_count: usize,
+        load: &Load,
+    ) {
+        if let Some(round) = self.meter.finish_round(now, received_datagrams) {
+            self.adjust_limits(now, round, client_count, load.is_saturated(now));
+            if !self.report.queue_delay.is_zero() || self.bulk_rate < MAX_BULK_RATE {
+                self.report.extend_lifetime(now);
             }
         }
     }
-}
 
-impl Headroom {
     /// The queue's delay and the `bulk` rate of each link, while the clients have to be told.
-    pub(super) fn get_report(&self, now: Instant) -> Option<(Duration, u64)> {
+    pub(crate) fn get_report(&self, now: Instant) -> Option<(Duration, u64)> {
         (now < self.report.end_time).then_some((self.report.queue_delay, self.bulk_rate))
     }
 
     /// The process was suspended for `duration`.
-    pub(super) fn on_pause_ended(&mut self, now: Instant, duration: Duration) {
+    pub(crate) fn on_pause_ended(&mut self, now: Instant, duration: Duration) {
         if self.has_enough_clients {
             self.report.presume_queue(now, duration);
         }
     }
 
     /// `link` has a new RTT sample.
-    pub(super) fn record_sample(&mut self, now: Instant, link: &mut Link) {
+    pub(crate) fn record_sample(&mut self, now: Instant, link: &mut Link) {
         let excess = link.rtt.latest().saturating_sub(link.rtt.min());
         self.report.bound_presumption(now, excess);
         if let Some(delay) = self.meter.record_sample(now, link)
@@ -167,7 +164,7 @@ impl Headroom {
                 self.reduce_handshake_rate(round, client_count);
             }
         } else {
-            self.distribute_headroom(round, client_count);
+            self.distribute_spare_capacity(round, client_count);
         }
     }
 
@@ -189,8 +186,8 @@ impl Headroom {
         self.reduce_handshake_rate(round, min_rate);
     }
 
-    /// Handshakes get it first.
-    fn distribute_headroom(&mut self, round: Measurement, client_count: u64) {
+    /// Raises the limits in a round without a queue. Waiting handshakes come before `bulk` data.
+    fn distribute_spare_capacity(&mut self, round: Measurement, client_count: u64) {
         if round.max_handshake_wait <= MAX_HANDSHAKE_WAIT {
             self.raise_bulk_rate(round);
         } else if 4 * round.handshake_rate < 3 * self.handshake_rate {

@@ -13,7 +13,7 @@ const UPLOAD_RATE: u64 = 1_000_000;
 /// A worker with one link for each client.
 #[derive(Default)]
 struct Worker {
-    headroom: Headroom,
+    overload: OverloadController,
     links: Vec<Link>,
     now: Instant,
     datagram_count: u64,
@@ -52,10 +52,10 @@ impl Worker {
     fn run_rounds(&mut self, round_count: u64, is_delayed: impl Fn(usize) -> bool) {
         for _ in 0..round_count {
             self.now = self.now + MIN_ROUND_DURATION;
-            let (now, headroom) = (self.now, &mut self.headroom);
+            let (now, overload) = (self.now, &mut self.overload);
             for (index, link) in self.links.iter_mut().enumerate() {
                 let rate = match self.has_uploads && index % 2 == 0 {
-                    true => UPLOAD_RATE.min(headroom.bulk_rate),
+                    true => UPLOAD_RATE.min(overload.bulk_rate),
                     false => 20_000,
                 };
                 link.received_bytes += rate / ROUNDS_PER_SECOND;
@@ -65,13 +65,13 @@ impl Worker {
                     BASE_RTT + DELAY * u32::from(is_delayed(index)),
                     Duration::ZERO,
                 );
-                headroom.record_sample(now - MIN_ROUND_DURATION / 2, link);
+                overload.record_sample(now - MIN_ROUND_DURATION / 2, link);
             }
-            for _ in 0..u64::from(self.has_storm) * headroom.handshake_rate / ROUNDS_PER_SECOND {
-                headroom.on_handshake_started(now, 2 * MAX_HANDSHAKE_WAIT);
+            for _ in 0..u64::from(self.has_storm) * overload.handshake_rate / ROUNDS_PER_SECOND {
+                overload.on_handshake_started(now, 2 * MAX_HANDSHAKE_WAIT);
             }
-            if let Some(round) = headroom.meter.finish_round(now, self.datagram_count) {
-                headroom.adjust_limits(now, round, CLIENT_COUNT, self.is_saturated);
+            if let Some(round) = overload.meter.finish_round(now, self.datagram_count) {
+                overload.adjust_limits(now, round, CLIENT_COUNT, self.is_saturated);
             }
         }
     }
@@ -80,26 +80,26 @@ impl Worker {
 #[test]
 fn uploads_yield_before_handshakes_and_resume_after_them() {
     let mut worker = Worker::start(true);
-    let initial_rate = worker.headroom.handshake_rate;
+    let initial_rate = worker.overload.handshake_rate;
     worker.has_storm = true;
     worker.is_saturated = true;
     worker.run_rounds(4, |_| true);
-    assert_eq!(worker.headroom.bulk_rate, UPLOAD_RATE / 8);
-    assert!(worker.headroom.handshake_rate > initial_rate * 3 / 4);
+    assert_eq!(worker.overload.bulk_rate, UPLOAD_RATE / 8);
+    assert!(worker.overload.handshake_rate > initial_rate * 3 / 4);
     worker.run_rounds(ROUNDS_PER_SECOND, |_| false);
-    assert_eq!(worker.headroom.bulk_rate, UPLOAD_RATE / 8);
-    assert!(worker.headroom.handshake_rate > 4 * initial_rate);
+    assert_eq!(worker.overload.bulk_rate, UPLOAD_RATE / 8);
+    assert!(worker.overload.handshake_rate > 4 * initial_rate);
     worker.has_storm = false;
     worker.run_rounds(ROUNDS_PER_SECOND, |_| false);
-    assert!(worker.headroom.bulk_rate > UPLOAD_RATE);
+    assert!(worker.overload.bulk_rate > UPLOAD_RATE);
 }
 
 #[test]
 fn queues_of_the_uploading_links_limit_nothing() {
     let mut worker = Worker::start(true);
     worker.run_rounds(ROUNDS_PER_SECOND, |index| index % 2 == 0 || index < 40);
-    assert_eq!(worker.headroom.bulk_rate, MAX_BULK_RATE);
-    assert_eq!(worker.headroom.report.queue_delay, Duration::ZERO);
+    assert_eq!(worker.overload.bulk_rate, MAX_BULK_RATE);
+    assert_eq!(worker.overload.report.queue_delay, Duration::ZERO);
 }
 
 #[test]
@@ -107,10 +107,10 @@ fn longer_route_for_all_clients_leaves_uploads_a_third_of_their_rate() {
     let mut worker = Worker::start(true);
     for _ in 0..5 * ROUNDS_PER_SECOND {
         worker.run_rounds(1, |_| true);
-        assert!(worker.headroom.bulk_rate > UPLOAD_RATE / 3);
+        assert!(worker.overload.bulk_rate > UPLOAD_RATE / 3);
     }
     worker.run_rounds(20 * ROUNDS_PER_SECOND, |_| true);
-    assert_eq!(worker.headroom.bulk_rate, MAX_BULK_RATE);
+    assert_eq!(worker.overload.bulk_rate, MAX_BULK_RATE);
 }
 
 #[test]
@@ -118,33 +118,33 @@ fn minority_of_delayed_links_counts_until_it_is_usual() {
     let mut worker = Worker::start(false);
     worker.has_storm = true;
     worker.run_rounds(ROUNDS_PER_SECOND, |index| index < 30);
-    assert_eq!(worker.headroom.handshake_rate, CLIENT_COUNT as u64);
-    assert!(worker.headroom.report.queue_delay > DELAY / 2);
+    assert_eq!(worker.overload.handshake_rate, CLIENT_COUNT as u64);
+    assert!(worker.overload.report.queue_delay > DELAY / 2);
     worker.run_rounds(15 * ROUNDS_PER_SECOND, |index| index < 30);
-    assert!(worker.headroom.handshake_rate > 4 * CLIENT_COUNT as u64);
+    assert!(worker.overload.handshake_rate > 4 * CLIENT_COUNT as u64);
 }
 
 #[test]
 fn few_samples_do_not_slow_the_growth() {
     let mut worker = Worker::start(false);
-    let initial_rate = worker.headroom.handshake_rate;
+    let initial_rate = worker.overload.handshake_rate;
     worker.has_storm = true;
     worker.links.truncate(2);
     worker.run_rounds(ROUNDS_PER_SECOND / 2, |_| true);
-    assert_eq!(worker.headroom.handshake_rate, 2 * initial_rate);
+    assert_eq!(worker.overload.handshake_rate, 2 * initial_rate);
 }
 
 #[test]
 fn first_sample_after_a_pause_replaces_the_presumed_queue() {
     let mut worker = Worker::start(false);
     let pause = Duration::from_millis(700);
-    worker.headroom.on_pause_ended(worker.now, pause);
+    worker.overload.on_pause_ended(worker.now, pause);
     assert_eq!(
-        worker.headroom.get_report(worker.now),
+        worker.overload.get_report(worker.now),
         Some((pause, MAX_BULK_RATE))
     );
     worker.run_rounds(1, |_| false);
-    assert!(worker.headroom.report.queue_delay < Duration::from_millis(1));
+    assert!(worker.overload.report.queue_delay < Duration::from_millis(1));
 }
 
 #[test]
@@ -152,9 +152,9 @@ fn run_of_delayed_links_is_reported_at_once_unless_delays_are_common() {
     let mut worker = Worker::start(false);
     let is_delayed = |index| index % 12 < 6;
     worker.run_rounds(1, is_delayed);
-    assert!(worker.headroom.get_report(worker.now).is_some());
+    assert!(worker.overload.get_report(worker.now).is_some());
     worker.run_rounds(2 * ROUNDS_PER_SECOND, is_delayed);
-    assert_eq!(worker.headroom.get_report(worker.now), None);
+    assert_eq!(worker.overload.get_report(worker.now), None);
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn frequent_short_pauses_do_not_limit_uploads() {
         worker.run_rounds(1, |_| true);
         worker.run_rounds(3, |_| false);
     }
-    assert_eq!(worker.headroom.bulk_rate, MAX_BULK_RATE);
+    assert_eq!(worker.overload.bulk_rate, MAX_BULK_RATE);
 }
 
 #[test]
@@ -177,7 +177,7 @@ fn links_that_begin_in_the_queue_do_not_hide_it() {
         (link.rtt, link.overload) = (RttEstimator::new(BASE_RTT), Default::default());
     }
     worker.run_rounds(ROUNDS_PER_SECOND, |_| true);
-    assert!(worker.headroom.report.queue_delay > DELAY / 2);
+    assert!(worker.overload.report.queue_delay > DELAY / 2);
     worker.run_rounds(ROUNDS_PER_SECOND, |_| false);
-    assert_eq!(worker.headroom.report.queue_delay, Duration::ZERO);
+    assert_eq!(worker.overload.report.queue_delay, Duration::ZERO);
 }
