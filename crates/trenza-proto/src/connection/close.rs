@@ -284,6 +284,15 @@ impl Connection {
         }
     }
 
+    /// Closes with the longest closing period. The panic hook may have run for longer than the usual
+    /// period, which would then end before CONNECTION_CLOSE is sent.
+    pub(super) fn close_after_panic(&mut self, shared: &mut Shared, error: ConnectionError) {
+        self.close(shared, error);
+        if let Phase::Closed(closing) = &mut self.phase {
+            closing.deadline = shared.now + MAX_CLOSING_PERIOD;
+        }
+    }
+
     /// Makes the connection drained at once, without reading its paths, streams or trace.
     pub(super) fn skip_closing_period(&mut self, shared: &mut Shared, error: ConnectionError) {
         if self.close_reason().is_none() {

@@ -48,7 +48,10 @@ impl Connection {
             ErrorCode::INTERNAL_ERROR.with_reason("panic while processing the connection"),
         );
         if self.close_reason().is_some()
-            || catch_unwind(AssertUnwindSafe(|| self.close(shared, error.clone()))).is_err()
+            || catch_unwind(AssertUnwindSafe(|| {
+                self.close_after_panic(shared, error.clone())
+            }))
+            .is_err()
         {
             for membership in self.paths.drain(..).filter_map(|path| path.membership) {
                 shared.links.leave(membership);
