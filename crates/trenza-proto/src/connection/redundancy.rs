@@ -141,13 +141,26 @@ impl Connection {
             .find_alternative(link)
             .filter(|second| !self.is_mirror_path(second.path_index, chunk.class))
             .map(|second| self.paths[second.path_index].id);
-        if let Some(path) = second.or_else(|| self.find_failed_path(shared, link, chunk.class)) {
+        if let Some(path) = second.or_else(|| self.find_failed_path(shared, link, chunk.class))
+            && (written.new_bytes > 0 || !self.is_queued_on_path(shared, path, chunk))
+        {
             byte_count += u64::from(chunk.length);
             self.redundancy.queue_copy(path, chunk);
         }
         self.redundancy
             .budget
             .spend(now, byte_count, BUDGET_BYTES_PER_SECOND);
+    }
+
+    /// Whether `chunk` was sent on the path `id` before, and may still wait in its link's queue. Another
+    /// copy could only arrive later, and would lengthen that queue.
+    fn is_queued_on_path(&self, shared: &Shared, id: PathId, chunk: Chunk) -> bool {
+        self.find_path(id).is_some_and(|index| {
+            let path = &self.paths[index];
+            let packet = path.sent.find_latest_with(chunk.id, chunk.offset);
+            (packet.zip(path.get_working_link(&shared.links)))
+                .is_some_and(|(packet, link)| !link.health.has_delivered_since(packet.info.time))
+        })
     }
 
     /// A retransmission that is lost as well stalls its stream for a second round trip. It is sent twice
