@@ -12,8 +12,6 @@ use crate::Instant;
 
 /// The most payload in one frame, which is all that waits here for a blocked pipe.
 const MAX_FRAME_PAYLOAD: u64 = 16 << 10;
-/// A due report request waits this long for a write whose packet it can share.
-const REQUEST_DELAY: Duration = Duration::from_millis(30);
 
 pub(super) struct Attachment<P> {
     pub pipe: P,
@@ -209,8 +207,14 @@ impl<P> Attachment<P> {
         length
     }
 
-    /// When to ask for a report, if that is done once in `interval`.
-    pub fn compute_request_time(&self, buffer: &SendBuffer, interval: Duration) -> Instant {
+    /// When to ask for a report, if that is done once in `interval`. A due request waits until
+    /// `delay` after the last write for another, whose packet it can share.
+    pub fn compute_request_time(
+        &self,
+        buffer: &SendBuffer,
+        interval: Duration,
+        delay: Duration,
+    ) -> Instant {
         if self.detector.has_request() {
             return Instant::NEVER;
         }
@@ -223,7 +227,7 @@ impl<P> Attachment<P> {
         let due_time = self.last_request + interval;
         match self.last_data >= due_time {
             true => due_time,
-            false => due_time.max(self.last_data + REQUEST_DELAY.min(interval)),
+            false => due_time.max(self.last_data + delay),
         }
     }
 

@@ -17,6 +17,7 @@ const MOVE_DELAY: Duration = Duration::from_millis(300);
 pub(super) struct Router {
     /// The application's bytes at the start of each attachment.
     pub prefix: Bytes,
+    pub max_retry_delay: Duration,
     /// The primary and the standby route.
     targets: [Option<Target>; 2],
     uses_standby: bool,
@@ -37,6 +38,7 @@ impl Router {
     pub fn new(prefix: Bytes, uses_standby: bool) -> Self {
         Self {
             prefix,
+            max_retry_delay: MAX_RETRY_DELAY,
             targets: [None; 2],
             uses_standby,
             next_sequence: 0,
@@ -97,11 +99,12 @@ impl Router {
 
     /// An attempt on `route` has ended. One that the peer had answered is repeated at once.
     pub fn record_loss(&mut self, now: Instant, route: RouteId, was_established: bool) {
+        let max_retry_delay = self.max_retry_delay;
         match self.find_target(route) {
             Some(target) if was_established => target.retry_delay = MIN_RETRY_DELAY,
             Some(target) => {
                 target.retry_time = now + target.retry_delay;
-                target.retry_delay = MAX_RETRY_DELAY.min(2 * target.retry_delay);
+                target.retry_delay = max_retry_delay.min(2 * target.retry_delay);
             }
             None => {}
         }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use trenza_proto::resumable::{BudgetLimits, Expiry, Hedging, StreamKind};
+use trenza_proto::resumable::{
+    BudgetLimits, CODE_PEER_UNREACHABLE, Expiry, Hedging, StreamError, StreamKind,
+};
 
 use crate::application::Traffic;
 use crate::network::{ACCEPTOR, CLIENT, Network};
@@ -232,5 +234,22 @@ fn the_window_grows_to_the_rate_of_a_fast_sender() {
             .all(|store| store.worst_age == testbed.network.one_way_delay),
         "{:?}",
         testbed.stores
+    );
+}
+
+#[test]
+fn an_acceptor_that_was_unreachable_learns_that_the_stream_has_failed() {
+    let mut testbed = start_feeds(Network::new(0), StreamKind::Bytes, Hedging::Delayed, 200);
+    testbed.network.is_acceptor_unreachable = true;
+    testbed.run_for(28 * SECOND);
+    assert_eq!(
+        testbed.applications[CLIENT][0].stream.error(),
+        Some(StreamError::PeerGone)
+    );
+    testbed.network.is_acceptor_unreachable = false;
+    testbed.run_for(5 * SECOND);
+    assert_eq!(
+        testbed.applications[ACCEPTOR][0].stream.error(),
+        Some(StreamError::Reset(CODE_PEER_UNREACHABLE))
     );
 }

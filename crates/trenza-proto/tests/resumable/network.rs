@@ -54,6 +54,8 @@ pub struct Network {
     /// Whether calls move a random part of what they could.
     pub splits_calls: bool,
     pub is_metered: bool,
+    /// Whether the gateways refuse every pipe, because they cannot reach the acceptor.
+    pub is_acceptor_unreachable: bool,
     /// By gateway and sending end.
     pub sent_bytes: [[u64; 2]; GATEWAY_COUNT],
     /// By sending end.
@@ -75,6 +77,7 @@ impl Network {
             capacity: 256 << 10,
             splits_calls: false,
             is_metered: false,
+            is_acceptor_unreachable: false,
             sent_bytes: Default::default(),
             write_counts: [0; 2],
         }
@@ -199,6 +202,9 @@ impl Pipes<PipeId> for End<'_> {
 
     fn write(&mut self, id: &mut PipeId, data: &[u8]) -> Result<usize, PipeError> {
         let network = &mut *self.network;
+        if network.is_acceptor_unreachable && self.side == CLIENT {
+            return Err(PipeError::PeerUnreachable);
+        }
         let directions = &network.pipes[id].directions;
         if directions[self.side]
             .failure_time

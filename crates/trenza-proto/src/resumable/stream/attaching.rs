@@ -9,7 +9,8 @@ use crate::resumable::attachment::Attachment;
 use crate::resumable::backlog::Backlog;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
 use crate::resumable::{
-    Attach, DETACHED_TIMEOUT, Frame, PipeError, Pipes, RouteId, Routes, StreamError,
+    Attach, CODE_PEER_UNREACHABLE, DETACHED_TIMEOUT, Frame, PipeError, Pipes, RouteId, Routes,
+    StreamError,
 };
 
 /// Beyond this number the oldest attachment is closed. Those through a paused gateway accumulate.
@@ -20,6 +21,8 @@ const SUPERSEDED_PERIOD: Duration = Duration::from_secs(30);
 const SUPERSEDED_TIMEOUT: Duration = Duration::from_secs(2);
 /// A stream fails if relays cannot reach its peer for this long, so that a new one can go elsewhere.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// After that timeout, the reset is offered this often.
+const UNREACHABLE_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 impl<P> Stream<P> {
     /// Client: sets the connections to attach through. An attachment on any other connection is
@@ -107,16 +110,24 @@ impl<P> Stream<P> {
     ) {
         self.close_attachment(now, pipes, index);
         // One relay's word does not outweigh an attachment that works.
-        let is_peer_gone = !self.is_attached()
-            && match error {
-                PipeError::Closed => false,
-                PipeError::PeerGone => true,
-                PipeError::PeerUnreachable => {
-                    now >= *self.unreachable_since.get_or_insert(now) + UNREACHABLE_TIMEOUT
-                }
-            };
-        if is_peer_gone {
-            self.fail(StreamError::PeerGone, Phase::Drained);
+        if self.is_attached() {
+            return;
+        }
+        match error {
+            PipeError::PeerGone => self.fail(StreamError::PeerGone, Phase::Drained),
+            PipeError::PeerUnreachable
+                if now >= *self.unreachable_since.get_or_insert(now) + UNREACHABLE_TIMEOUT =>
+            {
+                // The peer may only be paused, and must then learn of the failure.
+                self.fail(
+                    StreamError::PeerGone,
+                    Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE)),
+                );
+                self.router
+                    .iter_mut()
+                    .for_each(|router| router.max_retry_delay = UNREACHABLE_RETRY_DELAY);
+            }
+            _ => {}
         }
     }
 

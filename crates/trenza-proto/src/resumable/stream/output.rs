@@ -17,7 +17,9 @@ const DATAGRAM_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the bytes that a hedge repeats, and the time to notice a fault behind the gateway.
 const HEDGED_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval of reports that only free the sender's buffer.
-const DEFAULT_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+const DEFAULT_REPORT_INTERVAL: Duration = Duration::from_millis(2500);
+/// A request that detects faults waits at most this long for a write whose packet it can share.
+const REQUEST_DELAY: Duration = Duration::from_millis(30);
 /// A distributed stream has no hop behind the gateway, so fewer bytes than this need no early report.
 const MIN_REPORTED_BYTES: u64 = 2000;
 /// The RTT that an expiry allows for before there is a sample. It covers a satellite link.
@@ -251,10 +253,13 @@ impl<P> Stream<P> {
             }
             _ => HEDGED_REPORT_INTERVAL,
         };
-        attachment.compute_request_time(
-            &self.send,
-            interval.min(self.get_datagram_report_interval()),
-        )
+        let interval = interval.min(self.get_datagram_report_interval());
+        let delay = if interval < DEFAULT_REPORT_INTERVAL {
+            interval.min(REQUEST_DELAY)
+        } else {
+            interval
+        };
+        attachment.compute_request_time(&self.send, interval, delay)
     }
 
     fn compute_output_timeout(&self, now: Instant, selection: Selection) -> Instant {
