@@ -20,8 +20,6 @@ pub(crate) const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest interval between the probes of a link that does not answer.
 const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(120);
-/// For this long, a failure may be only a queue in the opposite direction.
-const MAX_RETURN_QUEUE: Duration = Duration::from_secs(3);
 const VERIFICATION_PERIOD: Duration = Duration::from_millis(1200);
 /// After this silence a server leaves the probing to the client, whose address has probably changed.
 const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(2);
@@ -89,8 +87,6 @@ pub(crate) struct Health {
     last_progress: Instant,
     last_probe: Instant,
     last_received: Instant,
-    /// When packets last began to arrive on the failed link after a silence.
-    return_time: Instant,
     /// Packets received since the last probe or round trip.
     received_count: u32,
     probe_requested: bool,
@@ -112,7 +108,6 @@ impl Health {
             last_progress: Instant::ZERO,
             last_probe: now,
             last_received: Instant::ZERO,
-            return_time: Instant::NEVER,
             received_count: 0,
             probe_requested: false,
             verification_end: Instant::ZERO,
@@ -146,7 +141,7 @@ impl Health {
         self.latest_round_trip
     }
 
-    pub(crate) fn latest_delivered(&self) -> Instant {
+    pub(super) fn latest_delivered(&self) -> Instant {
         self.latest_delivered
     }
 
@@ -253,21 +248,9 @@ impl Health {
         self.state = LinkHealth::Failed;
     }
 
-    /// Whether a failed link is still heard, or has just been heard again.
-    pub(crate) fn may_deliver(&self, now: Instant) -> bool {
-        let has_returned = self.return_time <= now && now - self.return_time < SERVER_PROBE_PERIOD;
-        let may_be_queued = now - self.unhealthy_since < MAX_RETURN_QUEUE && self.is_receiving(now);
-        self.state == LinkHealth::Failed && (has_returned || may_be_queued)
-    }
-
     /// Returns true if a packet that arrives now is the first after the silence of a failure.
-    pub(crate) fn detect_return(&mut self, now: Instant) -> bool {
-        let has_returned =
-            self.state == LinkHealth::Failed && now - self.last_received > IDLE_PROBE_INTERVAL;
-        if has_returned {
-            self.return_time = now;
-        }
-        has_returned
+    pub(crate) fn detect_return(&self, now: Instant) -> bool {
+        self.state == LinkHealth::Failed && now - self.last_received > IDLE_PROBE_INTERVAL
     }
 
     /// Returns true if the time of the next probe may have moved earlier.

@@ -51,6 +51,7 @@ const SLOW_VERDICT_PERIOD: Duration = Duration::from_secs(2);
 const MAX_UNCONFIRMED_RTT: Duration = Duration::from_millis(300);
 /// A link that carries padded packets is validated within this time of its first answer.
 const MAX_VALIDATION_TIME: Duration = Duration::from_secs(5);
+const MEASURED_BYTES: u64 = 50_000;
 /// Padded packets of address validation. A faster link may spend a sixth of its rate.
 const VALIDATION_PACKETS_PER_SECOND: u64 = 7;
 
@@ -286,7 +287,15 @@ impl Link {
             return now;
         }
         let time = self.congestion.next_send_time(now, class);
-        time.max(self.restart_limiter.next_send_time(class))
+        time.max(
+            self.restart_limiter
+                .next_send_time(class, self.is_measured()),
+        )
+    }
+
+    /// Whether the link has carried enough for a rate estimate.
+    pub(crate) fn is_measured(&self) -> bool {
+        self.sent_bytes >= MEASURED_BYTES
     }
 
     /// A packet that `is_tracked` counts against the congestion window.

@@ -9,8 +9,6 @@ use crate::{Instant, PathId};
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// Frames that concern no stream, such as connection IDs, leave the link to the streams' probes first.
 const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
-/// Deadlines that passed longer ago count as equal.
-const MAX_LATENESS: Duration = Duration::from_millis(500);
 /// A repetition follows the first attempts after an outage, and precedes streams that have just turned late.
 const REPEAT_PRECEDENCE: Duration = Duration::from_millis(250);
 
@@ -142,9 +140,7 @@ impl StallDetector {
             timeout if timeout < STALL_TIMEOUT => timeout,
             _ => compute_late_stall(rtt),
         };
-        (stall_start + late_stall)
-            .max(self.repeat_time - REPEAT_PRECEDENCE)
-            .max(now - MAX_LATENESS)
+        (stall_start + late_stall).max(self.repeat_time - REPEAT_PRECEDENCE)
     }
 
     /// The pending probes, earliest deadline first.

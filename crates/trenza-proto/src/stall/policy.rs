@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Attempt;
-use crate::Class;
 use crate::stream::ProbeRange;
 
 /// How long a stream may make no progress while its next bytes are unsent.
@@ -38,17 +37,6 @@ const SATURATING_COUNT: u32 = 16;
 /// The longest time between repetitions is this plus a quarter of the RTT with its queue.
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_COUNTED_QUEUE: Duration = Duration::from_millis(800);
-const REALTIME_PRECEDENCE: Duration = Duration::from_millis(100);
-/// Video and bulk streams often need a second probe, because their reader is past the acknowledged offset.
-const BULK_PRECEDENCE: Duration = Duration::from_millis(50);
-
-/// Where a target's next bytes are, relative to the path that would carry its probe.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum HeadState {
-    Unsent,
-    OnOtherPath,
-    OnSamePath,
-}
 
 /// The round trips that a link's probes are timed against.
 #[derive(Clone, Copy, Debug)]
@@ -56,7 +44,7 @@ pub(super) struct LinkDelays {
     pub(super) min_rtt: Duration,
     pub(super) stall_rtt: Duration,
     pub(super) probe_timeout: Duration,
-    /// The latest round trip with its queues, or the time without any, if that is longer.
+    /// The latest round trip with its queues.
     pub(super) loaded_rtt: Duration,
 }
 
@@ -79,35 +67,23 @@ pub(super) fn compute_late_stall(rtt: Duration) -> Duration {
 /// The stall after which a path with `rtt` carries a probe. It `is_spare` if it is a backup beside a
 /// working regular path.
 pub(super) fn compute_path_timeout(
-    head: HeadState,
+    is_in_flight: bool,
     is_spare: bool,
     rtt: Duration,
     unsent_timeout: Duration,
 ) -> Duration {
-    match (head, is_spare) {
-        (HeadState::Unsent, false) => unsent_timeout,
-        (HeadState::Unsent, true) => LATE_STALL,
-        (HeadState::OnOtherPath, false) => STALL_TIMEOUT + rtt,
-        _ => compute_late_stall(rtt),
+    match (is_in_flight, is_spare) {
+        (true, _) => compute_late_stall(rtt),
+        (false, true) => LATE_STALL,
+        (false, false) => unsent_timeout,
     }
 }
 
-/// How much earlier the deadlines of a connection of `class` are.
-pub(super) fn get_precedence(class: Class) -> Duration {
-    match class {
-        Class::Realtime => REALTIME_PRECEDENCE,
-        Class::Standard => Duration::ZERO,
-        _ => BULK_PRECEDENCE,
-    }
-}
-
-/// Bytes per second for probes: half of `link_rate` between once and twice `BASE_RATE`, or more if
-/// `stalled_count` streams need it.
+/// Bytes per second for probes: `BASE_RATE`, or up to `link_rate` if `stalled_count` streams need more.
 pub(super) fn compute_budget(stalled_count: usize, link_rate: u64) -> u64 {
-    let needed_rate = (stalled_count as u64 * RATE_PER_STREAM).min(link_rate);
-    (link_rate / 2)
-        .clamp(BASE_RATE, 2 * BASE_RATE)
-        .max(needed_rate)
+    (stalled_count as u64 * RATE_PER_STREAM)
+        .min(link_rate)
+        .max(BASE_RATE)
 }
 
 /// The stream bytes that `budget` allows in one probe of each of `stalled_count` streams.
@@ -193,7 +169,7 @@ mod tests {
     #[test]
     fn six_probes_of_one_stream_arrive_within_the_bound() {
         for rtt in RTTS {
-            let first = compute_path_timeout(HeadState::OnSamePath, true, rtt, STALL_TIMEOUT);
+            let first = compute_path_timeout(true, true, rtt, STALL_TIMEOUT);
             let sixth = first + 5 * compute_repeat_interval(create_delays(rtt), 1);
             assert!(sixth + rtt / 2 < compute_recovery_bound(rtt), "{rtt:?}");
         }
@@ -210,7 +186,7 @@ mod tests {
     fn budget_grows_with_the_stream_count_only_up_to_the_link_rate() {
         assert_eq!(compute_budget(200, 32_000), 32_000);
         assert_eq!(compute_budget(200, 1_000_000), 200 * RATE_PER_STREAM);
-        assert_eq!(compute_budget(1, 1_000_000), 2 * BASE_RATE);
+        assert_eq!(compute_budget(1, 1_000_000), BASE_RATE);
     }
 
     #[test]

@@ -14,8 +14,6 @@ use crate::{ConnectionHandle, Instant};
 
 const LONG_BUDGET_DIVISOR: u64 = 4;
 const PROMPT_ACK_INTERVAL: Duration = Duration::from_millis(30);
-/// What the smallest probe takes of `BASE_RATE`.
-const TURN_DURATION: Duration = Duration::from_millis(4);
 /// This many requests are served within one burst of the budget.
 const MAX_PROMPT_COUNT: usize = 4;
 /// Packets that cannot wait postpone probes by at most this long.
@@ -23,10 +21,6 @@ const MAX_DEBT: Duration = Duration::from_millis(100);
 /// A queueing delay above this that lasts for `ROUTE_CHANGE_PERIOD` is taken for a longer route.
 const MAX_QUEUE: Duration = Duration::from_millis(300);
 const ROUTE_CHANGE_PERIOD: Duration = Duration::from_millis(1500);
-/// After this long without a probe, unanswered ones say nothing about the link's queue.
-const SILENCE_MEMORY: Duration = Duration::from_millis(1000);
-/// A probe that is not late is charged this many times its length, which leaves capacity to other data.
-const EARLY_COST_FACTOR: u64 = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ProbeRequest {
@@ -45,9 +39,6 @@ pub(crate) struct ProbeQueue {
     rate: Option<NonZeroU64>,
     last_probe_time: Instant,
     last_ack_time: Instant,
-
-    /// Send time of the first probe that no acknowledged packet has followed.
-    first_unanswered_time: Instant,
     /// All packets that were acknowledged in this time had met more than `MAX_QUEUE`.
     delayed_period: Range<Instant>,
 }
@@ -59,11 +50,6 @@ impl ProbeQueue {
 
     pub(super) fn has_backlog(&self) -> bool {
         self.requests.len() > MAX_PROMPT_COUNT
-    }
-
-    /// About how long a new request waits for its turn.
-    pub(super) fn predict_wait(&self) -> Duration {
-        TURN_DURATION * self.requests.len() as u32
     }
 
     /// The budget, in bytes per second with IP headers.
@@ -126,20 +112,9 @@ impl ProbeQueue {
         self.rate = NonZeroU64::new(rate);
     }
 
-    /// Returns for how long the link has delivered none of its probes.
-    pub(super) fn measure_silence(&mut self, now: Instant, latest_delivered: Instant) -> Duration {
-        if latest_delivered >= self.first_unanswered_time
-            || now - self.last_probe_time > SILENCE_MEMORY
-        {
-            self.first_unanswered_time = now;
-        }
-        now - self.first_unanswered_time
-    }
-
-    pub(super) fn on_probe_sent(&mut self, now: Instant, length: usize, is_late: bool) {
+    pub(super) fn on_probe_sent(&mut self, now: Instant, length: usize) {
         self.last_probe_time = now;
-        let factor = if is_late { 1 } else { EARLY_COST_FACTOR };
-        self.charge_budget(now, factor * (length as u64 + IP_OVERHEAD));
+        self.charge_budget(now, length as u64 + IP_OVERHEAD);
     }
 
     pub(super) fn has_long_budget(&self, now: Instant) -> bool {
@@ -196,16 +171,14 @@ mod tests {
     }
 
     #[test]
-    fn budget_is_shared_with_acknowledgments_and_halved_for_early_probes() {
-        for (is_late, ack_count, expected_count) in
-            [(true, 0, 280), (true, 1, 140), (false, 0, 140)]
-        {
+    fn budget_is_shared_with_acknowledgments() {
+        for (ack_count, expected_count) in [(0, 280), (1, 140)] {
             let (mut queue, mut probe_count) = (ProbeQueue::default(), 0_u32);
             for now in (0..10_000).map(to_instant) {
                 queue.push(create_handle(0), to_instant(0));
                 if queue.pop(now).is_some() {
                     probe_count += 1;
-                    queue.on_probe_sent(now, 72, is_late);
+                    queue.on_probe_sent(now, 72);
                     (0..ack_count).for_each(|_| queue.on_uncontrolled_packet_sent(now, 72));
                 }
             }

@@ -26,8 +26,6 @@ const REALTIME_LEAD: Duration = Duration::from_millis(30);
 #[derive(Debug, Default)]
 pub(crate) struct RestartRateLimiter {
     restart: Option<Box<Restart>>,
-    /// Until this time, only probes and realtime data are sent.
-    pause_end: Instant,
 }
 
 impl RestartRateLimiter {
@@ -39,10 +37,6 @@ impl RestartRateLimiter {
         restart.end = now + RESTART_DURATION;
     }
 
-    pub(super) fn pause_until(&mut self, end: Instant) {
-        self.pause_end = end;
-    }
-
     pub(super) fn rate(&self) -> Option<u64> {
         self.restart.as_ref().map(|restart| restart.rate)
     }
@@ -51,13 +45,15 @@ impl RestartRateLimiter {
         self.rate().is_some_and(|rate| rate < RELEASE_RATE)
     }
 
-    /// When the link may next send data, of which `class` is the highest.
-    pub(crate) fn next_send_time(&self, class: Class) -> Instant {
+    /// When the link may next send data, of which `class` is the highest. A feed's backlog is left to
+    /// the congestion controller if that `is_measured`, even if only before the outage.
+    pub(crate) fn next_send_time(&self, class: Class, is_measured: bool) -> Instant {
         let restart = self.restart.as_ref().filter(|_| self.is_active());
         let time = restart.map_or(Instant::ZERO, |restart| restart.limit.available_time());
         match class {
+            Class::Realtime if is_measured => Instant::ZERO,
             Class::Realtime => time - REALTIME_LEAD,
-            _ => time.max(self.pause_end),
+            _ => time,
         }
     }
 
@@ -138,6 +134,19 @@ impl Restart {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_feed_on_a_measured_link_passes_the_limit() {
+        let (mut limiter, now) = (
+            RestartRateLimiter::default(),
+            Instant::ZERO + RESTART_DURATION,
+        );
+        limiter.start_or_extend(now, 0);
+        limiter.on_packet_sent(now, BASE_RATE as usize);
+        let may_send = |class, is_measured| limiter.next_send_time(class, is_measured) <= now;
+        assert!(may_send(Class::Realtime, true));
+        assert!(!may_send(Class::Realtime, false) && !may_send(Class::Standard, true));
+    }
 
     #[test]
     fn limiter_is_released_only_on_a_fast_link_without_a_queue() {

@@ -3,7 +3,7 @@
 use super::StallRecovery;
 use crate::link::{Links, ProbeRole};
 use crate::path::Path;
-use crate::{Class, Instant, InterfaceConfig};
+use crate::{Instant, InterfaceConfig};
 
 fn is_announcement_outstanding(links: &Links, path: &Path) -> bool {
     path.announcement.is_unacknowledged
@@ -42,27 +42,10 @@ impl StallRecovery<'_> {
     /// Requests a turn for the unsent announcement of the path at `index`.
     pub(crate) fn queue_announcement(&mut self, index: usize) {
         if self.is_announcement_urgent() {
-            if self.streams.default_class() != Class::Standard {
-                self.repeat_final_acks();
-            }
             // The server's streams may have been stalled for any time.
             self.request_turn(index, Instant::ZERO);
         } else if !self.paths[index].is_probe_queued {
             self.request_turn(index, self.now);
-        }
-    }
-
-    /// Repeats the acknowledgments that failed links have lost, so that the server's first probe
-    /// starts at our reader's offset.
-    fn repeat_final_acks(&mut self) {
-        for path in &mut *self.paths {
-            let link = path.link_id().map(|link| &self.links[link]);
-            let ack_time = path.received.last_ack_time();
-            if link.is_some_and(|link| {
-                !link.is_working() && !link.health.has_delivered_since(ack_time)
-            }) {
-                path.received.rearm_repeats();
-            }
         }
     }
 }

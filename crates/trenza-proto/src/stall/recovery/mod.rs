@@ -2,12 +2,14 @@
 
 mod announcement;
 mod paths;
+#[cfg(test)]
+mod tests;
 mod turn;
 
 pub(crate) use turn::ProbeTurn;
 
 use super::detector::PendingProbe;
-use super::policy::{self, LATE_STALL, MAX_FLOW_COUNT, PROBE_PACKET_SIZE, compute_late_stall};
+use super::policy::{MAX_FLOW_COUNT, PROBE_PACKET_SIZE, compute_late_stall};
 use super::{Attempt, ProbeTarget, StallDetector};
 use crate::link::{Link, LinkId, Links, PeerId};
 use crate::path::Path;
@@ -136,9 +138,6 @@ impl StallRecovery<'_> {
         });
         self.drop_obsolete_probes();
         for &(since, target, class) in &stalled {
-            if now - since >= LATE_STALL {
-                self.probe_failed_backups(class);
-            }
             if self.is_in_flight(target) && self.get_repeat_time(target) > now {
                 continue;
             }
@@ -210,8 +209,7 @@ impl StallRecovery<'_> {
         }
         let deadline = self
             .detector
-            .compute_deadline(now, stall_start, link.get_stall_rtt())
-            - policy::get_precedence(self.streams.default_class());
+            .compute_deadline(now, stall_start, link.get_stall_rtt());
         self.enqueue_path(index, deadline);
         Some(deadline)
     }

@@ -5,14 +5,10 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::StallRecovery;
-use crate::link::{BACKUP_PROBE_INTERVAL, ProbeRole};
-use crate::path::{Path, PathState};
 use crate::recovery::{MAX_ACK_DELAY, SentPacket};
 use crate::scheduler::{Choice, Ranking};
 use crate::stall::ProbeTarget;
-use crate::stall::policy::{
-    HeadState, LATE_STALL, MAX_FLOW_COUNT, compute_late_stall, compute_path_timeout,
-};
+use crate::stall::policy::{MAX_FLOW_COUNT, compute_late_stall, compute_path_timeout};
 use crate::{Class, StreamId};
 
 /// A link counts as lossless below this loss rate, once it has carried this many bytes.
@@ -23,21 +19,6 @@ const MIN_QUEUE_DELAY: Duration = Duration::from_millis(30);
 const MAX_DELIVERY_GAP: Duration = Duration::from_secs(1);
 
 impl StallRecovery<'_> {
-    /// A failed backup link gets liveness probes so rarely that it may have returned long ago.
-    pub(super) fn probe_failed_backups(&mut self, class: Class) {
-        let paths = self
-            .paths
-            .iter()
-            .filter(|path| path.policy.classes.contains(class));
-        for id in paths.filter_map(Path::sending_link_id) {
-            let link = &mut self.links[id];
-            if link.probe_role == ProbeRole::Standby && !link.is_working() {
-                link.health.request_probe(self.now - BACKUP_PROBE_INTERVAL);
-                self.links.mark_ready(id);
-            }
-        }
-    }
-
     /// The bound follows the fastest working link, even if that is a backup. A late probe also takes
     /// the next link, since the first may have failed unnoticed.
     pub(super) fn select_paths(
@@ -49,20 +30,23 @@ impl StallRecovery<'_> {
         let ranking = Ranking::for_stall_probe(self.now, self.paths, self.links, class);
         let is_backup = |choice: &Choice| self.paths[choice.path_index].policy.backup;
         let has_regular = !ranking.choices().iter().all(is_backup);
-        // Many probes spread over the regular links.
+        // A backup precedes regular links only if it is the fastest of all.
         let mut choices = SmallVec::<[_; 4]>::from_slice(ranking.choices());
-        choices.sort_by_key(|choice| {
-            (
-                is_backup(choice) && choice.path_index != ranking.choices()[0].path_index,
-                choice.arrival + self.links[choice.link].stall_probes.predict_wait(),
-            )
-        });
+        if let [_, others @ ..] = &mut choices[..] {
+            others.sort_by_key(is_backup);
+        }
+        let is_in_flight = self.is_in_flight(target);
         let unsent_timeout = self.detector.get_unsent_timeout(self.now);
         let mut due = choices.iter().filter(|choice| {
             let link = &self.links[choice.link];
-            let head = self.locate_head(target, choice.path_index);
             let is_spare = is_backup(choice) && has_regular;
-            stall >= compute_path_timeout(head, is_spare, link.get_stall_rtt(), unsent_timeout)
+            stall
+                >= compute_path_timeout(
+                    is_in_flight,
+                    is_spare,
+                    link.get_stall_rtt(),
+                    unsent_timeout,
+                )
                 && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
                 && !matches!(target, ProbeTarget::Stream(id) if self.is_probe_redundant(choice, id))
         });
@@ -71,30 +55,11 @@ impl StallRecovery<'_> {
             let link = &self.links[choice.link];
             stall >= compute_late_stall(link.get_stall_rtt()) && !link.stall_probes.has_backlog()
         });
-        // Waiting for the proof that a link has returned would cost a round trip, through full queues.
-        let returning = self.paths.iter().position(|path| {
-            path.state == PathState::Open
-                && path.policy.classes.contains(class)
-                && path
-                    .sending_link_id()
-                    .is_some_and(|link| self.links[link].health.may_deliver(self.now))
-        });
         first
             .into_iter()
             .chain(second)
             .map(|choice| choice.path_index)
-            .chain(returning.filter(|_| stall >= LATE_STALL))
             .collect()
-    }
-
-    fn locate_head(&self, target: ProbeTarget, index: usize) -> HeadState {
-        match target {
-            _ if !self.is_in_flight(target) => HeadState::Unsent,
-            ProbeTarget::Stream(id) if self.find_head_packet(id, index).is_none() => {
-                HeadState::OnOtherPath
-            }
-            _ => HeadState::OnSamePath,
-        }
     }
 
     /// The latest packet on the path at `index` that has the stream's first unacknowledged byte.

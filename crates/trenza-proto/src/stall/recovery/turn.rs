@@ -19,12 +19,9 @@ use crate::{Class, ClassSet, Instant, StreamId};
 const MAX_TARGETS_WITH_ACK: usize = 3;
 /// About an initial congestion window, which any link's queue is expected to take.
 const MAX_SAFE_BACKLOG: u64 = 14_000;
-/// A link's rate is unknown for this long after it starts to work, and until it has sent this many bytes.
+/// A link's rate is unknown for this long after it starts to work.
 const RESUMPTION_PERIOD: Duration = Duration::from_secs(1);
-const MEASURED_BYTES: u64 = 50_000;
 const MAX_ACK_WAIT: Duration = Duration::from_millis(300);
-/// A link that loses more has a full queue, which would drop the probes too.
-const OVERFLOW_LOSS_RATE: f32 = 0.25;
 
 /// The permission to send one probe packet.
 pub(crate) struct ProbeTurn {
@@ -47,9 +44,8 @@ pub(super) fn prepare_link(
     stalled_count: usize,
     has_late_backlog: bool,
 ) {
-    let is_rate_unknown = !link.is_working()
-        || now - link.working_since < RESUMPTION_PERIOD
-        || link.sent_bytes < MEASURED_BYTES;
+    let is_rate_unknown =
+        !link.is_working() || now - link.working_since < RESUMPTION_PERIOD || !link.is_measured();
     let rate = if is_rate_unknown {
         BASE_RATE
     } else {
@@ -92,11 +88,7 @@ impl StallRecovery<'_> {
             self.create_turn(index, link_id, is_late),
             &self.links[link_id],
         );
-        // On a failed link every packet is overdue at once, so each repetition would take the whole share.
-        if link.is_working()
-            && !link.is_reserved(self.now)
-            && link.stall_probes.has_long_budget(self.now)
-        {
+        if !link.is_reserved(self.now) && link.stall_probes.has_long_budget(self.now) {
             turn.share = policy::compute_share(
                 link.stall_probes.budget(),
                 link.get_stall_rtt(),
@@ -177,40 +169,25 @@ impl StallRecovery<'_> {
             self.detector.end_control_wait();
             self.detector.retain_pending(|probe| !is_control(probe));
         }
-        let (now, path) = (self.now, &mut self.paths[turn.path_index]);
+        let (now, path) = (self.now, &self.paths[turn.path_index]);
         let link = &mut self.links[turn.link];
         let must_announce = path.announcement.unsent_count > 0;
         let is_needed = must_announce || self.detector.find_pending(path.id).is_some();
-        if !is_needed || !(link.is_working() || link.health.may_deliver(now)) {
+        if !is_needed || !link.is_working() {
             return false;
         }
         let has_late_backlog = is_late
             && self.detector.has_stalled_targets()
             && self.streams.unacknowledged_bytes() > MAX_SAFE_BACKLOG;
         prepare_link(now, link, stalled_count, has_late_backlog);
-        let silence = link
-            .stall_probes
-            .measure_silence(now, link.health.latest_delivered());
         let delays = LinkDelays {
             min_rtt: link.rtt.min(),
             stall_rtt: link.get_stall_rtt(),
             probe_timeout: link.probe_timeout(),
-            loaded_rtt: link.health.latest_delivery_delay().max(silence),
+            loaded_rtt: link.health.latest_delivery_delay(),
         };
         let repeat_time = now + policy::compute_repeat_interval(delays, stalled_count);
-        // A peer that is short of memory leaves data unacknowledged on purpose.
-        if !path.is_unresponsive() && link.congestion.loss_rate() > OVERFLOW_LOSS_RATE {
-            link.restart_limiter.pause_until(repeat_time);
-        }
         self.detector.on_probe_sent(now, repeat_time);
-        if must_announce
-            && path.received.next_expected() > 0
-            && self.streams.default_class() != Class::Standard
-        {
-            // The server's first probe then starts at our reader's offset.
-            path.received.request_ack(now);
-            path.is_ack_pinned = true;
-        }
         true
     }
 
@@ -251,7 +228,7 @@ impl StallRecovery<'_> {
             .reservation
             .on_probe_sent(self.now, length);
         let probes = &mut self.links[turn.link].stall_probes;
-        probes.on_probe_sent(self.now, length, turn.is_late);
+        probes.on_probe_sent(self.now, length);
         if turn.share > MIN_LENGTH {
             probes.on_long_probe_sent(self.now, length);
         }
