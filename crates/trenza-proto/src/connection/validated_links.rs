@@ -5,7 +5,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::{Connection, Shared};
-use crate::link::{LinkId, MAX_FIRST_RTT};
+use crate::link::{Link, LinkId, Links, MAX_FIRST_RTT};
 use crate::path::{Candidate, ValidationResult};
 use crate::{Route, Side};
 
@@ -30,6 +30,27 @@ pub(super) fn confirm_link(shared: &mut Shared, link_id: LinkId, rtt: Option<Dur
     shared
         .links
         .update_health(now, link_id, |health| health.on_round_trip(now, sent_time));
+}
+
+/// Follows the rebindings away from `link`, up to but not including the link at `end`.
+fn find_last_successor<'a>(links: &'a Links, mut link: &'a Link, end: Route) -> &'a Link {
+    while let Some((_, remote)) = link
+        .last_rebinding
+        .filter(|(_, remote)| *remote != end.remote)
+        && let Some(next) = links.find(
+            link.peer,
+            Route {
+                remote,
+                ..link.route
+            },
+        )
+        && links[next]
+            .rebinding_order
+            .is_successor_of(link.rebinding_order)
+    {
+        link = &links[next];
+    }
+    link
 }
 
 impl Connection {
@@ -112,9 +133,11 @@ impl Connection {
         }
         if let Some(old) = rebound {
             debug!(from = %shared.links[old].route.remote, to = %candidate.route.remote, "link rebound");
+            // Other connections may be at a later address, which this one has skipped.
+            let old_order = find_last_successor(&shared.links, &shared.links[old], candidate.route)
+                .rebinding_order;
             shared.links[link].last_rebinding = Some((now, shared.links[old].route.remote));
             shared.links[old].last_rebinding = Some((now, candidate.route.remote));
-            let old_order = shared.links[old].rebinding_order;
             shared.links[link].rebinding_order.succeed(old_order);
             shared
                 .links

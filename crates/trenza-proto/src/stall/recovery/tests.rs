@@ -232,7 +232,10 @@ fn announcement_is_repeated_only_without_another_usable_path() {
 fn lasting_delay_is_taken_for_a_longer_route() {
     let mut fixture = Fixture::new(Class::Standard, 1);
     let start = fixture.now;
- fixture.get_link(0).stall_probes.on_packet_acknowledged(start, Duration::ZERO);
+    fixture
+        .get_link(0)
+        .stall_probes
+        .on_packet_acknowledged(start, Duration::ZERO);
     for (elapsed_s, is_longer) in [(0, false), (1, false), (2, true)] {
         let (now, link) = (
             fixture.now + Duration::from_secs(elapsed_s),
