@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::StallRecovery;
 use crate::link::{Link, LinkId};
 use crate::path::PathState;
@@ -198,7 +200,7 @@ impl StallRecovery<'_> {
         probe: PendingProbe,
         id: StreamId,
         writer: &mut Writer<'_>,
-        record: impl FnMut(WrittenChunk),
+        mut record: impl FnMut(WrittenChunk),
     ) {
         let min_length = match self.streams.acknowledged_offset(id) {
             Some(0) => std::mem::replace(&mut turn.header_length, MIN_LENGTH),
@@ -213,7 +215,27 @@ impl StallRecovery<'_> {
         let range = policy::select_range(content, probe.attempt, turn.share, min_length);
         self.streams
             .set_repeat_time(id, self.detector.repeat_time());
-        if !self.streams.write_stall_probe(id, range, writer, record) {
+        let mut chunks = SmallVec::<[_; 4]>::new();
+        let is_complete = self
+            .streams
+            .write_stall_probe(id, range, writer, |written| {
+                chunks.push(written.chunk);
+                record(written);
+            });
+        // A probe on a slow link must not replace the transmission on a much faster one.
+        let rtt = self.links[turn.link].rtt.min();
+        let class = self.streams.get_class(id);
+        let paths = self
+            .paths
+            .iter()
+            .filter(|path| class.is_some_and(|class| path.policy.classes.contains(class)));
+        let mut links = paths.filter_map(|path| path.get_working_link(self.links));
+        if links.any(|link| !link.policy.backup && link.rtt.min() + STALL_TIMEOUT < rtt) {
+            for chunk in chunks {
+                self.streams.on_lost(SentStreamFrame::Data(chunk));
+            }
+        }
+        if !is_complete {
             self.detector.insert_pending(PendingProbe {
                 deadline: probe.deadline.max(self.now + STALL_TIMEOUT),
                 attempt: Attempt::Remainder,
