@@ -222,9 +222,13 @@ impl StallRecovery<'_> {
                 chunks.push(written.chunk);
                 record(written);
             });
-        // A probe on a slow link must not replace the transmission on a much faster one.
+        // A probe on a slow link must not replace the transmission on a much faster one. A feed is
+        // excepted, because it is scheduled by age, and the link with the shorter RTT may be the weak one.
         let rtt = self.links[turn.link].rtt.min();
-        let class = self.streams.get_class(id);
+        let class = self
+            .streams
+            .get_class(id)
+            .filter(|class| *class != Class::Realtime);
         let paths = self
             .paths
             .iter()
