@@ -216,6 +216,7 @@ impl Host {
                 return (slot.handle == handle).then_some(Notice::Draining(slot.tag));
             }
             Event::Connection(handle, _) => self.mark_ready(handle.index()),
+            _ => {}
         }
         None
     }
@@ -235,15 +236,16 @@ impl Host {
             return;
         };
         match event {
-            PathEvent::Closed { route, .. } => {
-                if connection.gateway_index().is_some() && connection.close_reason().is_none() {
-                    slot.session
-                        .record_event(context, EventKind::PathClosed(route.interface.0));
-                }
+            PathEvent::Closed { route, .. }
+                if connection.gateway_index().is_some() && connection.close_reason().is_none() =>
+            {
+                slot.session
+                    .record_event(context, EventKind::PathClosed(route.interface.0));
             }
             PathEvent::Opened { route, .. } | PathEvent::Migrated { route, .. } => {
                 context.record_validation(route.remote)
             }
+            _ => {}
         }
     }
 

@@ -13,6 +13,7 @@ const ENTRY_OVERHEAD: usize = 64;
 
 /// Why a datagram was not queued.
 #[derive(Clone, Debug, Eq, Error, PartialEq)]
+#[non_exhaustive]
 pub enum SendDatagramError {
     /// The peer did not offer the DATAGRAM extension.
     #[error("the peer does not accept datagrams")]

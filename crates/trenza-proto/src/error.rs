@@ -74,6 +74,7 @@ impl ErrorCode {
 /// An error of the transport itself, as CONNECTION_CLOSE of type 0x1c carries it.
 #[derive(Clone, Debug, Eq, Error, PartialEq)]
 #[error("{code:?}: {}", reason.escape_debug())]
+#[non_exhaustive]
 pub struct TransportError {
     /// What kind of error it is.
     pub code: ErrorCode,
@@ -85,6 +86,7 @@ pub struct TransportError {
 
 /// Why a connection ended, or could not be established.
 #[derive(Clone, Debug, Eq, Error, PartialEq)]
+#[non_exhaustive]
 pub enum ConnectionError {
     /// This endpoint detected an error and told the peer.
     #[error("{0}")]

@@ -4,6 +4,7 @@ use crate::{ConnectionError, ConnectionHandle, DialId, PathId, Route, StreamEven
 
 /// An event of an endpoint.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub enum Event {
     /// A client completed its handshake. Of the handshakes that one dial races, only the winner counts.
     Accepted(ConnectionHandle),
@@ -27,6 +28,7 @@ pub enum Event {
 
 /// An event of one connection.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub enum ConnectionEvent {
     /// A stream changed.
     Stream(StreamEvent),
@@ -49,6 +51,7 @@ pub enum ConnectionEvent {
 
 /// A change of a connection's paths.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[non_exhaustive]
 pub enum PathEvent {
     /// A path's address was validated, and it can carry data.
     Opened {

@@ -40,6 +40,7 @@ pub enum Role {
 
 /// Why the authority refused a request.
 #[derive(Debug, Error)]
+#[non_exhaustive]
 pub enum PkiError {
     /// The name is not allowed for its role.
     #[error("invalid name {0:?}: expected {1}")]

@@ -8,6 +8,7 @@ use crate::{Instant, LinkHealth, PathId, PeerIdentity, Route};
 
 /// Totals since an endpoint was created. Byte counts are UDP payload, or stream payload where named so.
 #[derive(Clone, Copy, Debug, Default)]
+#[non_exhaustive]
 pub struct EndpointStats {
     /// Datagrams received.
     pub received_datagrams: u64,
@@ -63,6 +64,7 @@ impl AddAssign for EndpointStats {
 
 /// Stream payload that a connection has sent.
 #[derive(Clone, Copy, Debug, Default)]
+#[non_exhaustive]
 pub struct ConnectionStats {
     /// Bytes sent for the first time.
     pub stream_bytes: u64,
@@ -84,6 +86,7 @@ impl ConnectionStats {
 
 /// How fresh the `realtime` stream data is that one end of a connection sends.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+#[non_exhaustive]
 pub struct RealtimeStatus {
     /// Time since the oldest unacknowledged byte was written; zero without one. It includes the
     /// acknowledgment's way back, so a healthy feed shows up to one RTT and the acknowledgment delay.
@@ -103,6 +106,7 @@ impl RealtimeStatus {
 
 /// The state of one link: a 4-tuple that all connections to one peer share.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub struct LinkStats {
     /// The 4-tuple.
     pub route: Route,
@@ -140,6 +144,7 @@ pub struct LinkStats {
 
 /// One path of a connection.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub struct PathStats {
     /// The path's number.
     pub id: PathId,

@@ -8,6 +8,7 @@ use thiserror::Error;
 
 /// Why an endpoint cannot start or change its credentials. The message includes the cause.
 #[derive(Debug, Error)]
+#[non_exhaustive]
 pub enum EndpointError {
     /// A setting has an invalid value.
     #[error("{0}")]

@@ -8,6 +8,7 @@ pub(crate) const EVENT_CAPACITY: usize = 64;
 
 /// A change of a connection.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[non_exhaustive]
 pub enum ConnectionEvent {
     /// A path opened, moved or closed.
     Path(PathEvent),

@@ -15,6 +15,7 @@ pub fn encode_receipt(saved_offset: u64) -> [u8; RECEIPT_LENGTH] {
 
 /// Why no further receipt can be read.
 #[derive(Clone, Debug, Eq, Error, PartialEq)]
+#[non_exhaustive]
 pub enum ReceiptError {
     /// The stream or its connection failed.
     #[error(transparent)]

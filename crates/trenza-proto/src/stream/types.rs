@@ -9,6 +9,7 @@ use crate::{Class, ConnectionError, ConnectionStats, Direction, StreamId};
 
 /// A change in a connection's streams.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[non_exhaustive]
 pub enum StreamEvent {
     /// The peer opened streams; call `accept_stream` until it returns `None`.
     Opened(Direction),
@@ -31,6 +32,7 @@ pub enum StreamEvent {
 
 /// Why a read returned no data.
 #[derive(Clone, Debug, Eq, Error, PartialEq)]
+#[non_exhaustive]
 pub enum ReadError {
     /// The next byte has not arrived; [`StreamEvent::Readable`] follows.
     #[error("no stream data is available yet")]
@@ -50,6 +52,7 @@ pub enum ReadError {
 ///
 /// `Stopped` and `Expired` become `ClosedStream` once the stream is closed in both directions.
 #[derive(Clone, Debug, Eq, Error, PartialEq)]
+#[non_exhaustive]
 pub enum WriteError {
     /// Flow control or the send buffer has no room; [`StreamEvent::Writable`] follows.
     #[error("the stream cannot accept data yet")]

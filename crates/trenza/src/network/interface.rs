@@ -16,6 +16,7 @@ use crate::{CustomLink, LinkConfig, LinkSource};
 
 /// The local state of one configured link. Whether packets pass is in [`LinkStats`](crate::LinkStats).
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
+#[non_exhaustive]
 pub struct InterfaceStatus {
     /// The link's name.
     pub name: String,

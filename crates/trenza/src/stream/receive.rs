@@ -39,6 +39,7 @@ enum ReceiveEnd {
 
 /// Why [`RecvStream::read_exact`] did not fill its buffer.
 #[derive(Clone, Debug, Eq, Error, PartialEq)]
+#[non_exhaustive]
 pub enum ReadExactError {
     /// The stream ended cleanly after this many bytes of the buffer.
     #[error("the stream ended early, after {0} bytes")]
@@ -50,6 +51,7 @@ pub enum ReadExactError {
 
 /// Why [`RecvStream::read_to_end`] failed.
 #[derive(Clone, Debug, Eq, Error, PartialEq)]
+#[non_exhaustive]
 pub enum ReadToEndError {
     /// The stream is longer than this limit.
     #[error("the stream is longer than the limit of {0} bytes")]
@@ -195,6 +197,7 @@ fn convert_error(error: ReadError) -> io::Error {
         ReadError::Reset(_) => ErrorKind::ConnectionReset,
         ReadError::Connection(_) => ErrorKind::ConnectionAborted,
         ReadError::Blocked | ReadError::ClosedStream => ErrorKind::NotConnected,
+        _ => ErrorKind::Other,
     };
     io::Error::new(kind, error)
 }

@@ -210,6 +210,7 @@ fn convert_error(error: WriteError) -> io::Error {
         WriteError::Expired => ErrorKind::TimedOut,
         WriteError::Connection(_) => ErrorKind::ConnectionAborted,
         WriteError::Blocked | WriteError::ClosedStream => ErrorKind::BrokenPipe,
+        _ => ErrorKind::Other,
     };
     io::Error::new(kind, error)
 }

@@ -276,6 +276,7 @@ impl State {
                     let sender = self.dials.remove(&dial);
                     deliveries.extend(sender.map(|sender| Delivery::Dialed(sender, Err(error))));
                 }
+                _ => {}
             }
         }
         self.events = events;

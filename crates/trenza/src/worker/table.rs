@@ -202,6 +202,7 @@ impl Entry {
                 self.publish_event(ConnectionEvent::Draining);
             }
             proto::ConnectionEvent::Closed(_) => self.notify_closed(),
+            _ => {}
         }
     }
 
@@ -227,6 +228,7 @@ impl Entry {
             StreamEvent::Finished(id) => self.end_send_half(id, SendEnd::Finished),
             StreamEvent::Stopped(id, code) => self.end_send_half(id, SendEnd::Stopped(code)),
             StreamEvent::Expired(id) => self.end_send_half(id, SendEnd::Expired),
+            _ => {}
         }
     }
 

@@ -72,7 +72,7 @@ impl Session {
                     self.handles.insert(self.selected, handle);
                 }
                 Event::Connection(_, event) => self.events.push(event),
-                Event::ConnectFailed { .. } => {}
+                _ => {}
             }
         }
     }
