@@ -57,3 +57,8 @@ pub use trenza_proto::{
     PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus, Route, SendDatagramError,
     ServerLimits, StreamId, TransportConfig, TransportError, WriteError,
 };
+
+/// Runs the manual's program as a test.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/library.md")]
+struct LibraryManual;
