@@ -50,7 +50,8 @@ Two other ways to smooth a move were removed: a copy until the new primary's fir
 
 - A speculative hedge at the start of a cell's rate fall goes into the same full modems, and the standby's links retransmit it.
   `cell_rate_fall` failed 5 of 20 seeds against 3 of 20. Always waiting for the answer would add a round trip to a worst age of 183 ms.
-- Many small `realtime` flows pay for two attachments each. With them, the simulated heap of `nat_reboot` at scale 0.05 grew from 31 to 73 MiB.
+- A fleet of nearly idle vehicles pays for a second connection each. In `nat_reboot` at scale 0.05, the nodes' simulated heap grew from 31 to 73 MiB,
+  and their input from 14,100 to 17,900 packets a second. It was 20,500 before slow streams' requests waited for a write.
 
 ## Testing the merge
 
