@@ -102,7 +102,7 @@ impl Client {
             });
             let comparison = self.compare_gateways(core, gateway, &mut monitor);
             if let Some(successor) = comparison.successor {
-                self.leave_gateway(core, gateway, successor);
+                self.leave_gateway(core, gateway, successor, monitor.start_time);
                 monitor.evidence.fill_with(|| None);
             }
             needs_search |=
@@ -170,8 +170,15 @@ impl Client {
         comparison
     }
 
-    /// Fails the connections to `gateway`. One that a backup link still carries is asked to move instead.
-    fn leave_gateway(&mut self, core: &mut Core, gateway: PeerId, successor: PeerId) {
+    /// Fails the connections to `gateway`. One is asked to move instead if a backup link for its class has
+    /// answered since `suspicion_time`.
+    fn leave_gateway(
+        &mut self,
+        core: &mut Core,
+        gateway: PeerId,
+        successor: PeerId,
+        suspicion_time: Instant,
+    ) {
         debug!(gateway, successor, "gateway failed");
         let now = core.shared.now;
         self.directory.avoid_node(now, gateway);
@@ -184,10 +191,11 @@ impl Client {
                 continue;
             };
             let class = connection.default_class();
-            let is_carried = (core.shared.links.list_peer_links(gateway))
-                .any(|link| link.is_working() && link.policy.classes.contains(class))
-                && (core.shared.links.list_peer_links(gateway))
-                    .any(|link| now - get_last_activity(link) < FAILURE_TIMEOUT);
+            let is_carried = (core.shared.links.list_peer_links(gateway)).any(|link| {
+                link.is_working()
+                    && link.policy.classes.contains(class)
+                    && link.health.latest_round_trip() >= suspicion_time
+            });
             if !connection.is_established() {
                 connection.close(&mut core.shared, ConnectionError::ConnectTimeout);
             } else if is_carried && connection.registration.is_in_service() {
