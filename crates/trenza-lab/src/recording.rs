@@ -55,6 +55,8 @@ pub enum EventKind {
     ConnectedThroughConnector,
     /// The upload store held a file with these bytes.
     Stored(Range<u64>),
+    /// The agent took new bytes of a stored upload, which it does only as its buffers drain.
+    UploadAdvanced,
 }
 
 /// Counters of one vehicle's links between two window boundaries.

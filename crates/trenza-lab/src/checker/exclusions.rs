@@ -103,7 +103,7 @@ impl FlowChecker<'_, '_, '_> {
     }
 
     /// The parts of `periods` in which the flow has a usable link, without their first `duration`.
-    fn skip_usable_time(&self, periods: Vec<Period>, mut duration: Time) -> Vec<Period> {
+    pub(super) fn skip_usable_time(&self, periods: Vec<Period>, mut duration: Time) -> Vec<Period> {
         let links = self.vehicle.links.iter();
         let links = links.filter(|link| self.uses_metered_links() || !link.link.is_metered);
         let coverage = merge_periods(links.flat_map(|link| link.periods.iter().cloned()));

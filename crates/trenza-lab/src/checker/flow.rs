@@ -21,6 +21,8 @@ use crate::time::{
 const GOODPUT_MARGIN: Time = 2 * SECOND;
 /// A shorter stall takes less than half of any recovery bound.
 const MIN_STALL: Time = SECOND / 2;
+/// A store reports progress once a MiB, which takes this long on the slowest usable link.
+const MAX_UPLOAD_SILENCE: Time = 42 * SECOND;
 
 /// A flow with the connections that carried it.
 pub struct FlowChecker<'a, 'b, 'c> {
@@ -78,17 +80,16 @@ impl FlowChecker<'_, '_, '_> {
     fn check_recovery(&mut self, stalls: &[Period]) {
         let flow = self.history.flow;
         let uses_metered = self.uses_metered_links();
-        // A store shows progress only once a MiB, which takes longer than the bound on most links.
-        if flow.route == Route::Store {
-            return;
-        }
         // UDP has no signal for an abandoned frame, and an RTT above the deadline abandons all of them.
         let max_bound = match (flow.route.protocol(), flow.deadline()) {
             (Some(Protocol::Udp), Some(deadline)) => SECOND + 3 * deadline,
             _ => NEVER,
         };
         for stall in stalls.iter().filter(|stall| measure(stall) >= MIN_STALL) {
-            let parts = subtract_periods(stall.clone(), &self.list_excluded_periods());
+            let mut parts = subtract_periods(stall.clone(), &self.list_excluded_periods());
+            if flow.route == Route::Store {
+                parts = self.list_silent_upload_periods(parts);
+            }
             let links = self
                 .vehicle
                 .links
@@ -152,6 +153,17 @@ impl FlowChecker<'_, '_, '_> {
                 }
             }
         }
+    }
+
+    /// The usable parts of `periods` in which a stored upload has shown no progress for [`MAX_UPLOAD_SILENCE`].
+    fn list_silent_upload_periods(&self, periods: Vec<Period>) -> Vec<Period> {
+        let events = self.history.events.iter();
+        let advances = events.filter(|event| event.kind == EventKind::UploadAdvanced);
+        let advances = Vec::from_iter(advances.map(|event| event.time..event.time));
+        (periods.into_iter())
+            .flat_map(|period| subtract_periods(period, &advances))
+            .flat_map(|period| self.skip_usable_time(vec![period], MAX_UPLOAD_SILENCE))
+            .collect()
     }
 
     /// Returns the bytes that count as `saved_unread_bytes`.

@@ -216,7 +216,10 @@ impl<S, R> Session<S, R> {
                     let streams = self.new_controls.remove(index);
                     self.attach_flow(context, transport, header, streams);
                 }
-                Ok(None) | Err(StreamError::Reset) => {
+                // A feed that moves may abort an attachment before its header arrives. If this was a
+                // flow's own stream, the flow stalls, and its messages are undelivered.
+                Err(StreamError::Reset) => drop(self.new_controls.remove(index)),
+                Ok(None) => {
                     self.new_controls.remove(index);
                     self.report_invalid_header(context);
                 }

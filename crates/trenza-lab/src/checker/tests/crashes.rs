@@ -166,3 +166,29 @@ fn partition_excuses_a_close_only_if_it_is_long_and_counts_as_time_without_a_gat
         );
     }
 }
+
+#[test]
+fn stored_upload_may_be_silent_for_one_part_at_the_slowest_usable_rate() {
+    let mut plan = create_long_plan(1, 0, "");
+    plan.connector_classes = Some(Vec::new());
+    plan.nodes[0].downtimes.clear();
+    for (stall_s, has_advance, expected) in [(43, false, 0.0), (44, false, 1.0), (44, true, 0.0)] {
+        let mut recording = record_deliveries(&plan, |flow, generated| match flow {
+            UPLOAD if generated >= CRASH => generated.max(CRASH + stall_s * SECOND),
+            _ => generated,
+        });
+        recording.events[UPLOAD as usize].drain(..2);
+        if has_advance {
+            add_event(
+                &mut recording,
+                CRASH + 20 * SECOND,
+                UPLOAD,
+                EventKind::UploadAdvanced,
+            );
+        }
+        assert_eq!(
+            measure_metric(&plan, &recording, Metric::RecoveryViolationCount),
+            expected
+        );
+    }
+}

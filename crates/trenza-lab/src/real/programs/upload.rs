@@ -148,7 +148,11 @@ impl File<'_> {
                 fill_content(flow.seed, offset, &mut chunk);
                 writer.write_all(&chunk).await?;
                 offset = end;
+                if offset / CHUNK_BYTES > *written_bytes / CHUNK_BYTES {
+                    application.record_event(flow.id, 0, EventKind::UploadAdvanced);
+                }
                 application.record_write(flow, 0, offset, written_bytes);
+                *written_bytes = offset.max(*written_bytes);
             }
             anyhow::Ok(())
         };
