@@ -176,7 +176,6 @@ impl Congestion {
             CongestionAlgorithm::Model => AnyController::Model(Model::new(now, false)),
             CongestionAlgorithm::Competitive => AnyController::Model(Model::new(now, true)),
             CongestionAlgorithm::MaxFilter => AnyController::MaxFilter(MaxFilter::new(now)),
-            CongestionAlgorithm::Provisioned => AnyController::Cubic(Cubic::new_provisioned(now)),
             CongestionAlgorithm::Cubic => AnyController::Cubic(Cubic::new(now, INITIAL_WINDOW)),
         };
         Self::with_controller(controller, now)
@@ -361,12 +360,7 @@ impl Congestion {
                 );
             }
             AnyController::MaxFilter(_) => return Self::new(CongestionAlgorithm::MaxFilter, now),
-            AnyController::Cubic(cubic) => {
-                return Self::with_controller(
-                    AnyController::Cubic(cubic.create_successor(now)),
-                    now,
-                );
-            }
+            AnyController::Cubic(_) => return Self::new(CongestionAlgorithm::Cubic, now),
         }
         let mut inherited = self.clone();
         inherited.flight.bytes = 0;
