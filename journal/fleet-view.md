@@ -43,6 +43,14 @@ client's stream therefore records its write times. If the transport's age is und
 
 Background threads also sample the links and watch credentials and connectors, as before. The profile does not separate the reports' packets from the others.
 Running the commits before and after at the same time failed: the load reached 200, and both lost samples. In all three such pairs of `cost.toml` the new commit had the higher p99.9 age.
+Alternating runs at `--scale 0.02` show no change of the age, and vary too much to resolve 2% of CPU time:
+
+| Three runs each, of which one was invalid | Before | With reports |
+| --- | --- | --- |
+| Gateways, cores | 1.23, 1.03, 1.06 | 1.28, 1.03, 1.35 |
+| Monitor age p99.9, ms | 40.8, 42.4, 40.7 | 43.2, 42.0, 40.2 |
+| Metered bytes for each vehicle | 252, 252, 253 | 251, 251, 248 |
+| Memory of three gateways, MiB | 243, 244, 248 | 264, 262, 262 |
 
 | Page of 2,400 vehicles, medians of 7 in three alternating rounds, ms | Version 1, one node | Now, three nodes |
 | --- | --- | --- |
