@@ -28,6 +28,10 @@ pub(super) struct Attachment<P> {
     pub is_verified: bool,
     /// Whether a reset or close has arrived on it.
     pub has_peer_ended: bool,
+    /// Client: whether it exists only for reports.
+    pub is_report_only: bool,
+    /// Client: whether an attachment for reports was opened beside it.
+    pub has_report_attachment: bool,
     pub detector: Detector,
     pub decoder: Decoder,
     /// The offset of the next byte that arrives.
@@ -82,6 +86,8 @@ impl<P> Attachment<P> {
             is_established: false,
             is_verified: false,
             has_peer_ended: false,
+            is_report_only: false,
+            has_report_attachment: false,
             detector: Detector::new(hop),
             decoder: Decoder::default(),
             receive_offset: 0,

@@ -78,6 +78,10 @@ impl ReceiveBuffer {
         self.has_fin
     }
 
+    pub fn has_grown_window(&self) -> bool {
+        self.window > INITIAL_WINDOW
+    }
+
     pub fn has_readable_bytes(&self) -> bool {
         self.readable_length > 0
     }

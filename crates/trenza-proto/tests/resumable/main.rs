@@ -1,6 +1,7 @@
 //! Resumable streams over model gateways, in virtual time.
 
 mod application;
+mod duplex;
 mod frames;
 mod hedging;
 mod merge;

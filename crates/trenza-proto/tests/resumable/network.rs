@@ -49,6 +49,8 @@ pub struct Network {
     pub pipe_count: u64,
     pub pause_ends: [Instant; GATEWAY_COUNT],
     pub one_way_delay: Duration,
+    /// By sending end, the time that each byte occupies its pipe.
+    pub byte_durations: [Duration; 2],
     /// The bytes that a direction holds before writes block.
     pub capacity: u64,
     /// Whether calls move a random part of what they could.
@@ -74,6 +76,7 @@ impl Network {
             pipe_count: 0,
             pause_ends: Default::default(),
             one_way_delay: Duration::from_millis(15),
+            byte_durations: Default::default(),
             capacity: 256 << 10,
             splits_calls: false,
             is_metered: false,
@@ -214,9 +217,12 @@ impl Pipes<PipeId> for End<'_> {
         }
         let direction = &directions[1 - self.side];
         let room = network.capacity - (direction.written_length - direction.read_length);
+        let last_arrival = direction.chunks.back().map(|(time, _)| *time);
         let length = network.limit_length(data.len().min(room as usize));
         if length > 0 {
-            let arrival = network.now + network.one_way_delay;
+            let arrival = (network.now + network.one_way_delay)
+                .max(last_arrival.unwrap_or_default())
+                + network.byte_durations[self.side] * length as u32;
             let acknowledgment_time = network.compute_acknowledgment_time(arrival);
             let pipe = network.pipes.get_mut(id).unwrap();
             let direction = &mut pipe.directions[1 - self.side];

@@ -61,6 +61,7 @@ impl<P> Stream<P> {
 
     /// Client: opens missing attachments, chooses the primary, and closes those that it replaces.
     pub(super) fn update_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
+        self.close_unused_report_attachment(pipes);
         while let Some((_, route)) = self.find_missing_route().filter(|(time, _)| *time <= now) {
             self.open_attachment(now, pipes, route);
         }
@@ -78,6 +79,8 @@ impl<P> Stream<P> {
         {
             self.close_attachment(now, pipes, index);
         }
+        self.close_unused_report_attachment(pipes);
+        self.open_report_attachment(now, pipes);
     }
 
     pub(super) fn find_missing_route(&self) -> Option<(Instant, RouteId)> {
@@ -95,7 +98,9 @@ impl<P> Stream<P> {
         index: usize,
     ) {
         let attachment = self.attachments.remove(index);
-        if let (Some(router), Some(route)) = (&mut self.router, attachment.route) {
+        if let (Some(router), Some(route)) = (&mut self.router, attachment.route)
+            && !attachment.is_report_only
+        {
             router.record_loss(now, route, attachment.is_established);
         }
         pipes.close(attachment.pipe);
@@ -158,7 +163,12 @@ impl<P> Stream<P> {
             .any(|attachment| attachment.is_established)
     }
 
-    fn open_attachment(&mut self, now: Instant, pipes: &mut impl Pipes<P>, route: RouteId) {
+    pub(super) fn open_attachment(
+        &mut self,
+        now: Instant,
+        pipes: &mut impl Pipes<P>,
+        route: RouteId,
+    ) {
         let Some(router) = &mut self.router else {
             return;
         };

@@ -3,6 +3,7 @@
 mod attaching;
 mod input;
 mod output;
+mod report_attachment;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,0 +1,49 @@
+//! A second attachment on the primary's route, for a stream with much data in both directions.
+//!
+//! On the primary, a window update waits behind the backlog of the opposite direction, so a slow
+//! uplink would stop the downlink. Both ends send updates on every attachment, and this one has no
+//! data. The standby attachment of a hedged stream has the same effect.
+
+use super::{Phase, Stream};
+use crate::Instant;
+use crate::resumable::attachment::find_primary;
+use crate::resumable::receive_buffer::INITIAL_WINDOW;
+use crate::resumable::{Hedging, Pipes, StreamKind};
+
+impl<P> Stream<P> {
+    /// Client: makes one attempt for each primary, so that a refusal causes no loop.
+    pub(super) fn open_report_attachment(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
+        if self.needs_report_attachment()
+            && let [primary] = &mut self.attachments[..]
+            && let Some(route) = primary.route.filter(|_| primary.is_established)
+            && !std::mem::replace(&mut primary.has_report_attachment, true)
+        {
+            self.open_attachment(now, pipes, route);
+            if let Some(attachment) = self.attachments.get_mut(1) {
+                attachment.is_report_only = true;
+            }
+        }
+    }
+
+    /// Client: closes it once its primary has ended or was replaced, so that it never becomes one.
+    pub(super) fn close_unused_report_attachment(&mut self, pipes: &mut impl Pipes<P>) {
+        let attachments = &mut self.attachments;
+        if let Some(index) = attachments.iter().position(|each| each.is_report_only)
+            && find_primary(attachments)
+                .is_some_and(|primary| !attachments[primary].has_report_attachment)
+        {
+            pipes.close(attachments.remove(index).pipe);
+        }
+    }
+
+    /// Whether both directions are open and need window updates, and one may have a backlog.
+    fn needs_report_attachment(&self) -> bool {
+        let (send, receive) = (&self.send, &self.receive);
+        self.hedger.mode() == Hedging::Off
+            && self.kind == StreamKind::Bytes
+            && self.phase == Phase::Open
+            && !(send.is_complete() || receive.has_fin())
+            && send.end().min(receive.received_offset()) >= INITIAL_WINDOW / 4
+            && (send.end() - send.start() >= INITIAL_WINDOW || receive.has_grown_window())
+    }
+}
