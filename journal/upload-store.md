@@ -195,8 +195,10 @@ One file is now shared by all attempts, and a paused gateway may hold bytes that
 | **`flock` for each write, and a random name that a takeover replaces** | A crash frees the lock. Only a pause inside a write costs a copy, after 2 s |
 
 The name also holds the hash state, so a checkpoint is one sync and one rename. Joining parts had verified the stored bytes as a side
-effect. Reading back from the disk costs 0.35 ms for each MiB and doubles the disk's traffic, so it is done, with a CRC, only after a resumption
-or a foreign ctime. That misses a foreign write that falls entirely within one of the gateway's own, and damage below the file system.
+effect. Reading back from the disk costs 0.35 ms for each MiB and doubles the disk's traffic, so it was first done, with a CRC, only after a resumption
+or a foreign ctime. That gave a receipt after a foreign write within one of the gateway's own, a write through a mapping, or damage below the file system, and
+the damage test had been weakened to pass. Every large file is now read back. For 128 files of 4 MiB on ext4, four alternating runs on a busy machine took 3.91 to 3.93 ms
+of the gateway's CPU time for each MiB before, and 4.18, 4.24, 4.38 and 5.29 after. The table below predates this.
 
 The stream is now read on its worker, which wakes a store thread for each 128 KiB instead of each packet. The store's threads are
 `SCHED_BATCH` with nice 10. Alternating runs of the measurements in docs/uploads.md:
