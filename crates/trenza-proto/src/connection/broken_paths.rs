@@ -73,6 +73,19 @@ impl Connection {
         }
     }
 
+    /// Server: probes the regular links for a while after stream data. More of it may be lost on a broken
+    /// path, and the peer may send that again only once the path is abandoned.
+    pub(super) fn verify_foreign_paths(&self, shared: &mut Shared) {
+        if shared.side == Side::Client || self.paths.len() < 2 {
+            return;
+        }
+        let regular = self.paths.iter().filter(|path| !path.policy.backup);
+        for link in regular.filter_map(|path| path.link_id()) {
+            shared.links[link].health.on_peer_data(shared.now);
+            shared.links.mark_ready(link);
+        }
+    }
+
     /// Sends the packets that `write_abandon_copies` fills, without waiting for these links to fail again.
     fn challenge_remaining_paths(&mut self, shared: &Shared) {
         for index in 0..self.paths.len() {

@@ -191,6 +191,9 @@ impl Connection {
                     }
                     error
                 })?;
+            if !self.peer.fleet_extension && matches!(frame, Frame::Stream(_)) {
+                self.verify_foreign_paths(shared);
+            }
             if let (Frame::Stream(frame), true) = (frame, is_batching) {
                 self.streams.review_urgency(frame, frames.has_length());
             }

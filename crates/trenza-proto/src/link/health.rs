@@ -92,6 +92,8 @@ pub(crate) struct Health {
     probe_requested: bool,
     /// Until this time, a healthy link is probed as often as one that does not answer.
     verification_end: Instant,
+    /// When a client that does not probe its links last sent stream data on any of them.
+    last_peer_data: Instant,
     failure_count: u64,
 }
 
@@ -111,6 +113,7 @@ impl Health {
             received_count: 0,
             probe_requested: false,
             verification_end: Instant::ZERO,
+            last_peer_data: Instant::ZERO,
             failure_count: 0,
         }
     }
@@ -274,6 +277,11 @@ impl Health {
         self.probe_requested |= self.last_probe < time && !self.has_delivered_since(time);
     }
 
+    /// Server: probes the link until a packet sent well after `now` has been answered or is overdue.
+    pub(crate) fn on_peer_data(&mut self, now: Instant) {
+        self.last_peer_data = now;
+    }
+
     /// Client: probes often for a while, because streams may have used part of the recovery bound already.
     pub(crate) fn start_verification(&mut self, now: Instant) {
         self.verification_end = now + VERIFICATION_PERIOD;
@@ -333,6 +341,11 @@ impl Health {
             };
 
         match (self.state, role) {
+            (Healthy, ServerAlone)
+                if last_evidence < self.last_peer_data + RECOVERY_PROBE_INTERVAL =>
+            {
+                last_evidence + RECOVERY_PROBE_INTERVAL
+            }
             (Healthy, Server | ServerAlone) => Instant::NEVER,
             (Healthy | Failed | Unproven, Standby | StandbyGatewaySecondary) => {
                 last_evidence + STANDBY_PROBE_INTERVAL

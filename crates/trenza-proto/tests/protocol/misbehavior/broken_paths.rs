@@ -67,3 +67,19 @@ fn abandonment_reaches_a_peer_that_acknowledges_on_the_broken_path() {
         );
     }
 }
+
+#[test]
+fn server_that_only_receives_finds_a_broken_path() {
+    let mut session = Session::start(Side::Server);
+    session.open_path(1);
+    session.run_for(Duration::from_secs(5));
+    session.reachable.remove(&session.get_route(1));
+    session.send(&[build_data(2, 1000, b"data", false)]);
+    session.run_for(milliseconds(1200));
+    assert!(session.has_received(|frame| matches!(frame, Frame::PathAbandon { .. })));
+
+    session.run_for(Duration::from_secs(3));
+    session.take_received();
+    session.run_for(Duration::from_secs(5));
+    assert_eq!(session.take_received().len(), 0);
+}
