@@ -22,6 +22,9 @@ use crate::rate_limit::RateLimit;
 /// Fewer clients cause no storm, and their queues cannot be told from the worker's.
 pub(crate) const MIN_CLIENT_COUNT: usize = 12;
 
+/// Saturated links in a crowded cell have this much queue of their own, all at once.
+const MAX_BUSY_LINK_DELAY: Duration = Duration::from_millis(50);
+
 /// In handshakes per second. No worker reaches this rate.
 const MAX_HANDSHAKE_RATE: u64 = 1_000_000;
 /// The rate for each client with which a storm starts.
@@ -146,8 +149,14 @@ impl OverloadController {
         let is_persistent = |delay: Duration, previous_delay: Duration| {
             previous_delay > MAX_QUEUE_DELAY && delay + round.duration / 16 >= previous_delay
         };
-        if round.queue_delay > MAX_QUEUE_DELAY {
-            if is_saturated || round.are_quiet_links_delayed {
+        let is_own_queue = is_saturated || round.are_quiet_links_delayed;
+        let max_delay = if is_own_queue {
+            MAX_QUEUE_DELAY
+        } else {
+            MAX_BUSY_LINK_DELAY
+        };
+        if round.queue_delay > max_delay {
+            if is_own_queue {
                 self.report.extrapolate_queue(round, previous.queue_delay);
             }
             if is_persistent(round.queue_delay, previous.queue_delay) {
