@@ -243,6 +243,6 @@ fn lasting_delay_is_taken_for_a_longer_route() {
         );
         link.rtt.update(now, 10 * RTT, Duration::ZERO);
         link.stall_probes.on_packet_acknowledged(now, 9 * RTT);
-        assert_eq!(link.get_stall_rtt() > RTT, is_longer);
+        assert_eq!(link.get_stall_rtt() > link.rtt.min(), is_longer);
     }
 }
