@@ -1,0 +1,47 @@
+# The lab runs the shipped programs
+
+## Problem
+
+Every fleet figure came from the library with the lab's own node. The gateway had carried at most 190 real agents, in one-off programs, at three times the library's cost.
+A real agent takes about 4% of a core, so 2,400 of them, with a relay for their links, fit on no test machine.
+
+## Design
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What a vehicle is | The agent's own tasks, many on one runtime, with real local sockets | The simulator's client speaking the agent's protocol: cheaper, but it would test none of the forwarding code |
+| Its links | `LinkSource::Custom`, through memory | A UDP relay for all: two more system calls for each packet, and no way to take an interface down. Agent processes use it |
+| A vehicle's crash | It is a process, and is killed | Cancelling an embedded agent's tasks, which are detached |
+| Forwards | One for each traffic profile, as an operator would configure; `--forward-per-flow` has the other | |
+| A limit of 20,000 descriptors | `run` starts the processes of `hosts` itself, so both modes share all code | A second supervisor for one machine |
+| Uploads | Written to the control socket at the scenario's rate, and verified in the store | Real files, which are sent at the link's rate and double the disk traffic |
+
+The generator takes 22 to 25 thousandths of a core for each vehicle of the peak, against 14 with the library on the same hosts. It first took 28 and lagged by 14 ms: it kept every
+sent packet's buffer for a reuse that never came, and 11% of its time went to page faults.
+
+## Judging an upload
+
+The store reports progress once a MiB. Allowing 42 s for that, the time at 200 kbit/s, gave 48 violations in `crowded_cell`, where an upload gets far less; over TCP the same run had none.
+Dropping the rule would let an upload that never resumes pass, so each 64 KiB that the agent accepts now counts as progress too. That still leaves 20 in `crowded_cell`.
+
+## A wrong guess: the connector's congestion controller
+
+With 2,400 vehicles and one connector on its own host, feeds were old without any fault. One run of each; the last is `node_faults`, and the others `cost`:
+
+| Monitors | Gateways | Median age | p99 | Connector's cores |
+| --- | --- | --- | --- | --- |
+| Direct | 24 | 28 ms | 83 ms | |
+| Connector, default controller | 24 | 78 ms | 559 ms | 2.44 |
+| CUBIC, two runs | 24 | 197, 290 ms | 2.4, 7.2 s | 2.57, 2.50 |
+| CUBIC with a window of at least 256 KiB (commit 86ec87e) | 12 | 282 ms | 4.6 s | 2.55 |
+
+Each of the connector's four workers showed 60% in `top`, and its packets were full, so I blamed the delay-based controller on a short path with jitter. Both changes made it worse, and are reverted.
+The constant 2.5 cores should have told me sooner. The host also had 0.9 cores of softirq time, from the loopback writes, and 0.4 of steal time, which add up to four saturated workers.
+With 960 vehicles the same connector took 1.8 cores, and the median was 30 ms. A run with four connectors was meant to confirm this, but its records were lost.
+
+## Other findings
+
+- An attachment that is aborted before its header arrives counted as an integrity error, twice in a rolling restart of 12 nodes. The reset is explicit and routine, so the check was wrong.
+- Killing the lab's node process closed its services before the gateway died, and the gateway passed the resets on. The operator now kills the gateway itself.
+- Clocks drifted apart by up to 36 ms in 27 minutes. They are set before each run.
+- A 30-minute run on separate hosts left no readable record of its generators, for a reason that I did not find. A generator never closes a NAT mapping's socket, so it may have run out of descriptors.
