@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::establish::MIN_ACK_DELAY;
 use super::{Connection, Control, Shared};
 use crate::link::{Link, LinkHealth};
-use crate::recovery::{AckPolicy, MAX_ACK_DELAY};
+use crate::recovery::{AckDelay, AckPolicy, MAX_ACK_DELAY};
 use crate::wire::Frame;
 use crate::{ErrorCode, Side, TransportError};
 
@@ -25,28 +25,12 @@ const MIN_SATURATED_ACK_PACKETS: u64 = 5;
 /// What a busy server and its clients ask of each other.
 const LONG_ACK_DELAY: Duration = Duration::from_millis(75);
 
-/// A packet of this size keeps the usual delay.
-const MIN_PROMPT_SIZE: usize = 1000;
-
 impl Connection {
-    /// `max_delay` as it applies to a packet of `size` bytes, in either direction.
-    pub(super) fn limit_ack_delay(&self, max_delay: Duration, size: usize) -> Duration {
-        let is_agreed =
+    /// How `max_delay` applies to this connection's packets, in either direction.
+    pub(super) fn create_ack_delay(&self, max_delay: Duration) -> AckDelay {
+        let is_long_delay_agreed =
             self.peer.fleet_extension && self.peer.ack_policy.max_delay == LONG_ACK_DELAY;
-        if is_agreed && size >= MIN_PROMPT_SIZE {
-            MAX_ACK_DELAY
-        } else {
-            max_delay
-        }
-    }
-
-    /// The longest that the peer delays the acknowledgment of a packet.
-    pub(super) fn get_peer_ack_delay(&self, size: u16, requests_immediate_ack: bool) -> Duration {
-        if requests_immediate_ack {
-            Duration::ZERO
-        } else {
-            self.limit_ack_delay(self.peer.max_ack_delay, size.into())
-        }
+        AckDelay::new(max_delay, is_long_delay_agreed)
     }
 
     /// Asks a peer that is known to bear it for the long delay, once.

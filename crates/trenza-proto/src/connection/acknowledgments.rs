@@ -41,8 +41,9 @@ impl Connection {
         if is_batching {
             policy.threshold *= BATCH_THRESHOLD_FACTOR;
         }
-        policy.max_delay =
-            self.limit_ack_delay(policy.max_delay, payload_length + SHORT_PACKET_OVERHEAD);
+        policy.max_delay = self
+            .create_ack_delay(policy.max_delay)
+            .get_for_size(payload_length + SHORT_PACKET_OVERHEAD);
         if is_batching && policy.max_delay > MAX_ACK_DELAY {
             policy.max_delay -= BATCH_TIMER_DELAY;
         }

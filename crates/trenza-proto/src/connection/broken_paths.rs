@@ -6,13 +6,12 @@
 
 use std::time::Duration;
 
-use super::addresses::VALIDATION_TIMEOUT;
 use super::lifecycle::PATH_UNSTABLE_OR_POOR;
 use super::packet::Packet;
 use super::{Connection, Control, Shared};
 use crate::Side;
 use crate::link::LinkHealth;
-use crate::path::{PathState, Validation};
+use crate::path::{PathState, VALIDATION_TIMEOUT, Validation};
 
 /// Added to two probe timeouts, so that several challenges are lost before a path is given up.
 const EXTRA_TIMEOUT: Duration = Duration::from_millis(200);

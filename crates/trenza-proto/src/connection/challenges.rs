@@ -7,19 +7,15 @@ use rand::RngExt;
 use super::packet::Packet;
 use super::{Connection, Shared};
 use crate::link::{BASE_MTU, REACHABILITY_PROBE_INTERVAL};
-use crate::path::{Candidate, MIN_CREDIT, Path, PathState, SentChallenge, Validation};
+use crate::path::{
+    Candidate, MIN_CREDIT, Path, PathState, SentChallenge, Validation, get_challenge_spacing,
+};
 use crate::wire::Frame;
 use crate::{Instant, Route, Side, Transmit};
 
 const PADDED_LENGTH: usize = BASE_MTU as usize;
 /// With many connections, their stall probes need the capacity that each padded response takes.
 const CROWDED_SPACING: Duration = Duration::from_millis(150);
-
-/// Least time between the challenges that arriving packets cause. Repeating within a round trip
-/// keeps one lost packet from costing a satellite link most of a second.
-pub(super) fn get_challenge_spacing(probe_timeout: Duration) -> Duration {
-    (probe_timeout / 3).clamp(Duration::from_millis(20), Duration::from_millis(300))
-}
 
 fn get_send_time(validation: Option<&Validation>, has_other_frames: bool) -> Instant {
     if has_other_frames {
@@ -93,7 +89,7 @@ impl Connection {
         let checks = path.get_checks_mut();
         let challenge = start_challenge(shared, checks.validation.as_mut(), true);
         if let Some(age) = challenge.and_then(|_| checks.validation.as_ref()?.get_age(now)) {
-            shared.links[link].last_recheck = Some(now - age);
+            shared.links[link].challenges.record_recheck(now - age);
         }
         let responses = checks.responses.take(PADDED_LENGTH);
         let has_response = !responses.is_empty();
@@ -200,7 +196,7 @@ impl Connection {
         let Some((peer, _)) = self.registration.peer else {
             return;
         };
-        let mut spacing = get_challenge_spacing(self.get_path_probe_timeout(shared, index));
+        let mut spacing = get_challenge_spacing(self.paths[index].get_probe_timeout(&shared.links));
         if shared.links.peers[peer].has_many_connections() {
             spacing = spacing.max(match shared.side {
                 Side::Server => CROWDED_SPACING,

@@ -119,7 +119,7 @@ impl Connection {
         self.release_handshake_flight(shared, false);
         for index in 0..self.paths.len() {
             self.detach_path(shared, index);
-            self.clear_checks(shared, index);
+            self.borrow_path_validator(index).clear_checks(shared);
         }
         // Unless the old process answers, closes would only delay the new one's handshakes.
         let next_target = match error {
@@ -274,7 +274,8 @@ impl Connection {
     /// the server finds its entry by it and then drops the whole connection.
     pub(crate) fn finish_closing(&mut self, shared: &mut Shared) {
         for index in 0..self.paths.len() {
-            self.replace_remote_id(shared, index, None);
+            self.borrow_path_validator(index)
+                .replace_remote_id(shared, None);
         }
         self.paths = Vec::new();
         self.keys = None;

@@ -87,6 +87,19 @@ impl Connection {
         !self.control.0.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.send.has_pending())
     }
 
+    /// Client: a probe brings the IDs that its answer may need (RFC 9000 section 8.2).
+    pub(super) fn write_issued_ids(
+        &mut self,
+        shared: &mut Shared,
+        path: PathId,
+        packet: &mut Packet<'_>,
+    ) {
+        let slot = self.ids.get(path).into_iter();
+        for sequence in Vec::from_iter(slot.flat_map(|slot| slot.iter_issued())) {
+            self.write_control_frame(shared, Control::NewId { path, sequence }, packet);
+        }
+    }
+
     pub(super) fn write_stream_controls(&mut self, max_count: usize, packet: &mut Packet<'_>) {
         self.streams
             .write_control_frames(&mut packet.writer, max_count, |frame| {
@@ -180,11 +193,7 @@ impl Connection {
                     path,
                     sequence: sequence.into(),
                 });
-                let retire_prior_to = if path.0 == 0 {
-                    self.ids.first_path_retire_prior_to
-                } else {
-                    0
-                };
+                let retire_prior_to = self.ids.get_retire_prior_to(path);
                 // The handshake's ID was issued by its packet header, and may name another worker.
                 (path.0 > 0 || sequence > 0).then(|| Frame::NewConnectionId {
                     path: self.encode_path_id(path),
@@ -213,7 +222,7 @@ impl Connection {
             },
             Control::MaxPathId => Frame::MaxPathId(self.ids.local_max().into()),
             Control::PathsBlocked(limit) => {
-                (limit == self.ids.peer_max).then_some(Frame::PathsBlocked(limit.into()))?
+                (limit == self.ids.peer_max()).then_some(Frame::PathsBlocked(limit.into()))?
             }
             Control::IdsBlocked(path) => {
                 let slot = self

@@ -1,11 +1,10 @@
 //! What a duplicate's source says (RFC 9000 section 9.3.3). Its frames are never read (section 12.3).
 
-use super::addresses::REVIEW_INTERVAL;
 use super::receive::Arrival;
 use super::{Connection, Shared};
 use crate::Side;
 use crate::link::LinkHealth;
-use crate::path::Candidate;
+use crate::path::{Candidate, REVIEW_INTERVAL};
 
 impl Connection {
     /// When a forged copy wins the race, the genuine packet is the duplicate. Its source still shows
@@ -50,7 +49,8 @@ impl Connection {
             None if is_own_address || !is_unanswered => return,
             Some(checks) if checks.is_own_address_alive && !is_unanswered => return,
             _ => {
-                self.credit_candidate(shared, arrival, length);
+                self.borrow_path_validator(arrival.path_index)
+                    .credit_candidate(shared, arrival.source(), length);
                 self.follow_source(shared, arrival, true);
             }
         }

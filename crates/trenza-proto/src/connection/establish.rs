@@ -8,7 +8,6 @@ use rustls::pki_types::CertificateDer;
 use super::{Connection, Control, Notice, PeerSettings, Phase, Shared};
 use crate::crypto::{Level, OpenError, TlsOutput};
 use crate::handshake::{HandshakeIds, reassemble_crypto};
-use crate::link::{Link, ProbeRole};
 use crate::path::{PATH_ID_COUNT, Path, PathState, REMOTE_ID_LIMIT, RemoteId};
 use crate::qlog::PacketId;
 use crate::recovery::MAX_ACK_DELAY;
@@ -219,7 +218,8 @@ impl Connection {
             ..PeerSettings::default()
         };
         self.streams.set_peer_limits(parameters);
-        self.ids.peer_limit = parameters.active_connection_id_limit;
+        self.ids
+            .set_peer_limit(parameters.active_connection_id_limit);
         if let Some(peer_max) = peer_max_path {
             self.ids.enable_multipath(peer_max);
         }
@@ -260,27 +260,19 @@ impl Connection {
         );
         let link = match (shared.links.find(peer, route), shared.side) {
             (Some(link), _) => link,
-            (None, Side::Server) => shared
-                .links
-                .insert(self.create_server_link(shared, peer, route)),
+            (None, Side::Server) => shared.links.insert(
+                self.get_path_owner()
+                    .create_server_link(shared, peer, route),
+            ),
             (None, Side::Client) => return,
         };
         // A handshake's RTT includes signing and verifying, so it only seeds a link without samples.
         let sample = sample.filter(|_| !shared.links[link].rtt.has_sample());
-        super::validated_links::confirm_link(shared, link, sample);
-        self.take_remote_id(shared, 0);
-        self.use_remote_id(shared, 0, None);
+        crate::path::confirm_link(shared, link, sample);
+        self.borrow_path_validator(0).take_remote_id(shared);
+        self.borrow_path_validator(0).use_remote_id(shared, None);
         self.attach_path(shared, 0, link);
         self.paths[0].state = PathState::Open;
-    }
-
-    pub(super) fn create_server_link(&self, shared: &Shared, peer: usize, route: Route) -> Link {
-        let role = if self.peer.fleet_extension {
-            ProbeRole::Server
-        } else {
-            ProbeRole::ServerAlone
-        };
-        Link::new(shared.now, peer, route, shared.config.congestion, role)
     }
 
     pub(super) fn handle_handshake_done(&mut self, shared: &mut Shared) {
@@ -297,7 +289,8 @@ impl Connection {
             self.control.push(Control::HandshakeDone);
             self.control.push(Control::NewToken);
             self.control.push(Control::ObservedAddress);
-            self.ids.first_path_retire_prior_to = self.registration.foreign_id.is_some().into();
+            self.ids
+                .set_handshake_id_foreign(self.registration.foreign_id.is_some());
         }
         if self.peer.fleet_extension {
             self.control.push(Control::Instance);

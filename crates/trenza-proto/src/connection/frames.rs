@@ -226,7 +226,10 @@ impl Connection {
             } => {
                 let remote = RemoteId::new(sequence, id, Some(token));
                 slot.add_remote(remote, retire_prior_to, &mut self.control)?;
-                self.refresh_remote_ids(shared, path);
+                self.needs_path_review = true;
+                if let Some(index) = self.find_live_path(path) {
+                    self.borrow_path_validator(index).refresh_remote_ids(shared);
+                }
             }
             Frame::RetireConnectionId { sequence, .. } => {
                 slot.retire_issued(sequence, &mut self.control)?;
@@ -256,16 +259,7 @@ impl Connection {
     }
 
     fn handle_max_path_id(&mut self, limit: u64) -> Result<(), TransportError> {
-        let valid = u32::try_from(limit)
-            .ok()
-            .filter(|limit| *limit >= self.ids.initial_peer_max);
-        let limit = valid.ok_or_else(|| {
-            report_violation(format!(
-                "MAX_PATH_ID {limit} is below initial_max_path_id or above 2^32-1"
-            ))
-        })?;
-        if limit > self.ids.peer_max {
-            self.ids.peer_max = limit;
+        if self.ids.raise_peer_max(limit)? {
             self.needs_path_review = true;
             if self.is_established() {
                 self.ids.issue_ids(&mut self.control);
@@ -308,9 +302,8 @@ impl Connection {
         };
         path.next_observation_sequence = sequence.saturating_add(1);
         let link = &mut shared.links[link_id];
-        if link.observed_address.replace(address) != Some(address) {
-            link.address_epoch = link.address_epoch.wrapping_add(1);
-            path.announcement.epoch = link.address_epoch;
+        if link.observed_address.record_report(address) {
+            path.announcement.epoch = link.observed_address.epoch();
             shared.links.mark_changed(link_id);
         }
     }

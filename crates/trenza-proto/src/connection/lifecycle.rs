@@ -8,11 +8,11 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tracing::debug;
 
-use super::addresses::VALIDATION_TIMEOUT;
-use super::challenges::get_challenge_spacing;
 use super::{Connection, Control, Shared};
 use crate::link::{Link, LinkId, ProbeRole};
-use crate::path::{IdState, Path, PathState, Validation};
+use crate::path::{
+    IdState, Path, PathState, VALIDATION_TIMEOUT, Validation, get_challenge_spacing,
+};
 use crate::{ConnectionEvent, InterfaceConfig, PathEvent, PathId, Side};
 
 /// PATH_ABANDON error codes (multipath section 4.2.1).
@@ -170,11 +170,11 @@ impl Connection {
             let Some(link) = path.link_id().map(|link| &shared.links[link]) else {
                 continue;
             };
-            if path.announcement.epoch != link.address_epoch
+            if path.announcement.epoch != link.observed_address.epoch()
                 && (link.probe_role != ProbeRole::Standby
                     || self.streams.default_class() == crate::Class::Realtime)
             {
-                path.announcement.epoch = link.address_epoch;
+                path.announcement.epoch = link.observed_address.epoch();
                 path.announce(get_announcement_count(shared, link));
             }
         }
@@ -218,7 +218,8 @@ impl Connection {
                 migration_targets.push(link_id);
             }
         }
-        self.set_migration_targets(shared, &migration_targets);
+        self.borrow_path_manager()
+            .set_migration_targets(shared, &migration_targets);
     }
 
     fn open_path(&mut self, shared: &mut Shared, link_id: LinkId) -> bool {
@@ -232,11 +233,11 @@ impl Connection {
                 .ids
                 .iter_unused()
                 .next()
-                .map_or(Control::PathsBlocked(self.ids.peer_max), |slot| {
+                .map_or(Control::PathsBlocked(self.ids.peer_max()), |slot| {
                     Control::IdsBlocked(slot.path)
                 });
-            let is_peer_limit = blocked != Control::PathsBlocked(self.ids.peer_max)
-                || self.ids.peer_max <= self.ids.local_max();
+            let is_peer_limit = blocked != Control::PathsBlocked(self.ids.peer_max())
+                || self.ids.peer_max() <= self.ids.local_max();
             if self.peer.multipath && is_peer_limit && self.control.mark_reported(blocked) {
                 self.control.push(blocked);
             }
@@ -256,7 +257,7 @@ impl Connection {
         }
         self.paths.reserve_exact(1);
         self.paths.push(path);
-        self.take_remote_id(shared, index);
+        self.borrow_path_validator(index).take_remote_id(shared);
         index
     }
 
@@ -266,7 +267,7 @@ impl Connection {
         path.timeout_count = 0;
         let link = &shared.links[link_id];
         path.route = link.route;
-        path.announcement.epoch = link.address_epoch;
+        path.announcement.epoch = link.observed_address.epoch();
         if shared.side == Side::Client
             && (link.policy != InterfaceConfig::default() || path.announcement.status_sequence > 0)
         {
@@ -333,8 +334,9 @@ impl Connection {
             return;
         };
         self.detach_path(shared, index);
-        self.replace_remote_id(shared, index, None);
-        self.clear_checks(shared, index);
+        self.borrow_path_validator(index)
+            .replace_remote_id(shared, None);
+        self.borrow_path_validator(index).clear_checks(shared);
         let path = &mut self.paths[index];
         if std::mem::replace(&mut path.state, PathState::Abandoned) == PathState::Open {
             let event = PathEvent::Closed {

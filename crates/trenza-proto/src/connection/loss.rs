@@ -9,18 +9,14 @@ use std::time::Duration;
 use tracing::trace;
 
 use super::{Connection, Shared};
-use crate::link::{Link, LinkHealth, LinkId};
+use crate::link::{LinkHealth, LinkId};
 use crate::path::Path;
-use crate::recovery::{SentFrame, SentPacket};
+use crate::recovery::{LossDetector, SentFrame, SentPacket};
 use crate::stall::is_awaited_control;
 use crate::stream::SentStreamFrame;
 use crate::wire::Ack;
 use crate::{ErrorCode, Instant, Route, Side, TransportError};
 
-/// RFC 9002 section 6.1.1.
-const PACKET_THRESHOLD: u64 = 3;
-/// A packet on a silent link is forgotten after this long, which is more than any modem queue.
-const MAX_FLIGHT_TIME: Duration = Duration::from_secs(10);
 /// A packet that is acknowledged later than this, plus the unloaded RTT, may have arrived long before.
 const MAX_ACK_LAG: Duration = Duration::from_millis(150);
 /// Without a round trip on the link itself for this long, acknowledgments on other links measure its RTT.
@@ -245,64 +241,23 @@ impl Connection {
         }
     }
 
-    /// Time after sending at which `packet` should have been acknowledged.
-    fn get_ack_timeout(&self, path: &Path, link: &Link, packet: &SentPacket) -> Duration {
-        let timeout = link.probe_timeout()
-            + self.get_peer_ack_delay(packet.info.size, packet.requests_immediate_ack);
-        timeout
-            + path.get_backoff(timeout)
-            + link.overload.get_ack_allowance(packet.info.time, &link.rtt)
-    }
-
-    fn get_overdue_time(&self, path: &Path, link: &Link) -> Instant {
-        match path.sent.oldest_pending() {
-            None => Instant::NEVER,
-            Some(_) if link.health.state() == LinkHealth::Failed => Instant::ZERO,
-            // While the only link works through its queue in order, sending the rest again would
-            // fill that queue with duplicates.
-            Some(packet)
-                if self.has_single_link && !link.health.has_delivered_since(packet.info.time) =>
-            {
-                packet.info.time.max(link.health.last_progress())
-                    + self.get_ack_timeout(path, link, packet)
-            }
-            Some(packet) => packet.info.time + self.get_ack_timeout(path, link, packet),
-        }
-    }
-
-    fn get_loss_time(&self, path: &Path, link: &Link) -> Instant {
-        let Some(packet) = path.sent.oldest() else {
-            return Instant::NEVER;
-        };
-        let sent_time = packet.info.time;
-        match path
-            .sent
-            .largest_acknowledged()
-            .and_then(|largest| largest.checked_sub(packet.number))
-        {
-            Some(PACKET_THRESHOLD..) => link.reordering.get_loss_time(sent_time),
-            // RFC 9002 section 6.1.2.
-            Some(_) => {
-                let delay = link.rtt.smoothed().max(link.rtt.latest()) * 9 / 8;
-                link.reordering
-                    .get_loss_time(sent_time)
-                    .max(sent_time + delay.max(Duration::from_millis(1)))
-            }
-            None if sent_time < link.health.outage_end() => Instant::ZERO,
-            // Only the acknowledgment may be missing, and the next one would repeat it.
-            None if link.health.has_delivered_since(sent_time) => {
-                sent_time + 3 * self.get_ack_timeout(path, link, packet)
-            }
-            None => sent_time + MAX_FLIGHT_TIME,
-        }
+    fn create_loss_detector(&self) -> LossDetector {
+        LossDetector::new(
+            self.create_ack_delay(self.peer.max_ack_delay),
+            self.has_single_link,
+        )
     }
 
     /// When `detect_losses` next has something to do on `path`.
     pub(super) fn get_recovery_deadline(&self, shared: &Shared, path: &Path) -> Instant {
         match path.link_id() {
             Some(link) if !path.sent.is_empty() => self
+                .create_loss_detector()
                 .get_overdue_time(path, &shared.links[link])
-                .min(self.get_loss_time(path, &shared.links[link])),
+                .min(
+                    self.create_loss_detector()
+                        .get_loss_time(path, &shared.links[link]),
+                ),
             _ => Instant::NEVER,
         }
     }
@@ -319,14 +274,22 @@ impl Connection {
             link.congestion.on_ack_end(shared.now, &link.rtt, false);
             shared.links.mark_ready(link_id);
         }
-        while self.get_overdue_time(&self.paths[index], &shared.links[link_id]) <= shared.now {
+        while self
+            .create_loss_detector()
+            .get_overdue_time(&self.paths[index], &shared.links[link_id])
+            <= shared.now
+        {
             self.handle_overdue_packet(shared, index, link_id);
         }
     }
 
     fn declare_losses(&mut self, shared: &mut Shared, index: usize, link_id: LinkId) -> bool {
         let mut has_losses = false;
-        while self.get_loss_time(&self.paths[index], &shared.links[link_id]) <= shared.now {
+        while self
+            .create_loss_detector()
+            .get_loss_time(&self.paths[index], &shared.links[link_id])
+            <= shared.now
+        {
             let path = &self.paths[index];
             let (link, Some(oldest)) = (&shared.links[link_id], path.sent.oldest()) else {
                 break;

@@ -19,22 +19,18 @@ mod isolation;
 mod lifecycle;
 mod loss;
 mod memory;
-mod migration;
 mod mirror;
 mod overload;
 mod packet;
 mod prefetch;
 mod receive;
 mod redundancy;
-mod remote_ids;
 mod responses;
-mod revalidation;
 mod schedule;
 mod shared;
 mod stall_probes;
 mod timers;
 mod transmit;
-mod validated_links;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -289,7 +285,9 @@ impl Connection {
             self.request_long_ack_delay();
         }
         if self.borrow_stall_recovery(shared).detect_stalls() {
-            self.search_peer(shared);
+            for index in 0..self.paths.len() {
+                self.borrow_path_validator(index).search_peer(shared);
+            }
         }
         self.schedule(shared);
         self.update_receiver(shared);

@@ -76,7 +76,8 @@ impl Connection {
         }
         writer.pad(MIN_NUMBER_AND_PAYLOAD.saturating_sub(number_length + writer.position()));
         let length = layout.length + writer.position() + TAG_LENGTH;
-        self.use_remote_id(shared, index, candidate_index);
+        self.borrow_path_validator(index)
+            .use_remote_id(shared, candidate_index);
         let path = &mut self.paths[index];
         let id = PacketId(Level::Application, path.id, number);
         self.trace.record_sent(
@@ -122,7 +123,9 @@ impl Connection {
             } else {
                 link.bytes_since_immediate_ack + u64::from(size)
             };
-            let ack_delay = self.get_peer_ack_delay(size, sealed.requests_immediate_ack);
+            let ack_delay = self
+                .create_ack_delay(self.peer.max_ack_delay)
+                .get_for_packet(size, sealed.requests_immediate_ack);
             let extra_delay = ack_delay.saturating_sub(MAX_ACK_DELAY);
             if extra_delay.is_zero() {
                 link.last_prompt_packet = now;

@@ -3,7 +3,7 @@
 use super::{Connection, Phase, Shared};
 use crate::connection_id::LocalId;
 use crate::crypto::{Level, OpenError, Opened};
-use crate::path::{IdState, Path, PathState};
+use crate::path::{IdState, PacketSource, Path, PathState};
 use crate::qlog::PacketId;
 use crate::wire::{Frame, Frames, StreamFrame};
 use crate::{ConnectionError, Route, Side};
@@ -21,6 +21,16 @@ pub(super) struct Arrival {
     pub(super) receive_time: Option<u32>,
     /// An IMMEDIATE_ACK frame has been handled. A stall probe starts with one.
     pub(super) requests_immediate_ack: bool,
+}
+
+impl Arrival {
+    pub(super) fn source(&self) -> PacketSource {
+        PacketSource {
+            route: self.route,
+            local_sequence: self.local_sequence,
+            is_duplicate: self.is_duplicate,
+        }
+    }
 }
 
 /// What became of a packet.
@@ -125,7 +135,10 @@ impl Connection {
                 ..Path::new(local.path, route)
             },
         );
-        if let Some(link) = self.find_validated_link(shared, index, route, false) {
+        if let Some(link) = self
+            .borrow_path_validator(index)
+            .find_validated_link(shared, route, false)
+        {
             self.move_path(shared, index, link);
         }
         index
@@ -165,7 +178,8 @@ impl Connection {
         if is_own_address {
             self.paths[index].local_sequence = arrival.local_sequence;
         } else if shared.side == Side::Server && self.paths[index].state != PathState::Abandoned {
-            self.credit_candidate(shared, &arrival, packet.len());
+            self.borrow_path_validator(arrival.path_index)
+                .credit_candidate(shared, arrival.source(), packet.len());
         }
 
         self.account_memory(shared);

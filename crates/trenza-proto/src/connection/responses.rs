@@ -39,7 +39,7 @@ impl Connection {
                 Some(checks) => !checks.responses.is_full(),
                 None => {
                     shared.side == Side::Server
-                        || shared.links[link].validation_limit.is_available(shared.now)
+                        || shared.links[link].challenges.is_available(shared.now)
                 }
             };
         }

@@ -82,7 +82,9 @@ impl Client {
                 continue;
             };
             connection.request_path_review();
-            connection.cancel_migrations(shared, is_obsolete);
+            connection
+                .borrow_path_manager()
+                .cancel_migrations(shared, is_obsolete);
             if connection
                 .handshake()
                 .is_some_and(|handshake| is_obsolete(handshake.route()))
@@ -113,7 +115,7 @@ impl Client {
         for id in links.peers[primary].links.clone() {
             let (interface, version) = (
                 links[id].route.interface,
-                (links[id].address_epoch, links[id].working_since),
+                (links[id].observed_address.epoch(), links[id].working_since),
             );
             let known = &mut self.interfaces[usize::from(interface.0)].link_version;
             if std::mem::replace(known, version) != version

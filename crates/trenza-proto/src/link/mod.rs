@@ -5,8 +5,10 @@
 //! paths keeps only its connection IDs, packet numbers and loss recovery.
 
 mod bulk_limit;
+mod challenge_pacer;
 mod health;
 mod mtu;
+mod observed_address;
 mod overload;
 mod peer;
 mod queue;
@@ -21,9 +23,11 @@ use std::time::Duration;
 
 use slab::Slab;
 
+use challenge_pacer::ChallengePacer;
 pub use health::LinkHealth;
 pub(crate) use health::{BACKUP_PROBE_INTERVAL, Health, MAX_FIRST_RTT, ProbeRole};
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
+use observed_address::ObservedAddress;
 pub(crate) use overload::{LinkOverload, LinkSample, REPORT_LIFETIME};
 pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
@@ -32,7 +36,6 @@ pub(crate) use reordering::Reordering;
 pub(crate) use table::{LinkId, Links, Membership};
 
 use crate::congestion::{Congestion, RttEstimator, SentInfo};
-use crate::rate_limit::RateLimit;
 use crate::stall::{ProbeQueue, RestartRateLimiter};
 use crate::timer::Armed;
 use crate::{Class, CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
@@ -52,8 +55,6 @@ const MAX_UNCONFIRMED_RTT: Duration = Duration::from_millis(300);
 /// A link that carries padded packets is validated within this time of its first answer.
 const MAX_VALIDATION_TIME: Duration = Duration::from_secs(5);
 const MEASURED_BYTES: u64 = 50_000;
-/// Padded packets of address validation. A faster link may spend a sixth of its rate.
-const VALIDATION_PACKETS_PER_SECOND: u64 = 7;
 
 /// Time after which an immediately acknowledged packet is overdue (RFC 9002 section 6.2.1).
 pub(crate) fn compute_probe_timeout(rtt: &RttEstimator) -> Duration {
@@ -108,7 +109,7 @@ pub(crate) struct Link {
     /// The connections that have a path on this link.
     pub(crate) members: Slab<ConnectionHandle>,
     /// Probes rotate through the members, so that one broken connection cannot fail the link.
-    pub(crate) probe_cursor: usize,
+    probe_cursor: usize,
     pub(crate) probe_role: ProbeRole,
     /// A client's configuration, or what a server was last told about it.
     pub(crate) policy: InterfaceConfig,
@@ -118,19 +119,11 @@ pub(crate) struct Link {
     pub(crate) validator: Option<ConnectionHandle>,
     /// Client: the interface is gone, and the members have yet to leave.
     pub(crate) is_down: bool,
-    /// Client: our address as the server last reported it.
-    pub(crate) observed_address: Option<SocketAddr>,
-    /// Client: changes with `observed_address`. Each path then announces itself.
-    pub(crate) address_epoch: u8,
-    /// Paces the padded packets of address validation.
-    pub(crate) validation_limit: RateLimit<200>,
+    pub(crate) observed_address: ObservedAddress,
+    pub(crate) challenges: ChallengePacer,
     pub(crate) rebinding_order: RebindingOrder,
     /// Server: the time and the other address of the latest rebinding to or from this link.
     pub(crate) last_rebinding: Option<(Instant, SocketAddr)>,
-    /// Server: when a path last challenged this address because of an apparent migration.
-    pub(crate) last_recheck: Option<Instant>,
-    /// Server: the next free turn for such a challenge.
-    pub(crate) next_recheck: Instant,
     /// Server: the address is validated, but not the MTU.
     pub(crate) needs_padded_challenge: bool,
     /// Bytes sent since a packet last asked for an immediate acknowledgment.
@@ -181,13 +174,10 @@ impl Link {
             is_validated: false,
             validator: None,
             is_down: false,
-            observed_address: None,
-            address_epoch: 0,
-            validation_limit: RateLimit::default(),
+            observed_address: ObservedAddress::default(),
+            challenges: ChallengePacer::default(),
             rebinding_order: RebindingOrder::default(),
             last_rebinding: None,
-            last_recheck: None,
-            next_recheck: Instant::ZERO,
             needs_padded_challenge: false,
             bytes_since_immediate_ack: 0,
             last_prompt_packet: now,
@@ -274,11 +264,9 @@ impl Link {
             && now - self.health.unhealthy_since() < SLOW_VERDICT_PERIOD
     }
 
-    /// Counts one packet against `validation_limit`.
+    /// Counts one padded packet against the rate limit of address validation.
     pub(crate) fn reserve_validation_packet(&mut self, now: Instant) {
-        let share = self.congestion.rate() / (6 * u64::from(BASE_MTU));
-        self.validation_limit
-            .spend(now, 1, share.max(VALIDATION_PACKETS_PER_SECOND));
+        self.challenges.reserve_packet(now, self.congestion.rate());
     }
 
     /// When the link may next send data other than stall probes, of which `class` is the highest.

@@ -1,18 +1,23 @@
 //! One path of a connection: its packet number space, its address and its link.
 
 mod ids;
+mod manager;
 mod validation;
 
 use std::time::Duration;
 
 pub(crate) use ids::{IdState, IdTable, PATH_ID_COUNT, REMOTE_ID_LIMIT, RemoteId};
+pub(crate) use manager::{
+    PacketSource, PathManager, PathOwner, PathValidator, REVIEW_INTERVAL, VALIDATION_TIMEOUT,
+    ValidatedAddress, confirm_link, get_challenge_spacing,
+};
 pub(crate) use validation::{
     AMPLIFICATION_FACTOR, AddressChecks, Candidate, MIN_CREDIT, SentChallenge, Validation,
     ValidationResult,
 };
 
 use self::validation::MAX_CANDIDATES;
-use crate::link::{Link, LinkId, Links, Membership};
+use crate::link::{INITIAL_RTT, Link, LinkId, Links, Membership};
 use crate::recovery::{ReceivedPackets, SentPackets};
 use crate::{ClassSet, Instant, InterfaceConfig, PathId, Route};
 
@@ -231,6 +236,12 @@ impl Path {
             .sending_link_id()
             .filter(|_| self.state == PathState::Open)?];
         link.is_working().then_some(link)
+    }
+
+    /// The link's probe timeout, or a default while the path has no link.
+    pub(crate) fn get_probe_timeout(&self, links: &Links) -> Duration {
+        self.link_id()
+            .map_or(3 * INITIAL_RTT, |link| links[link].probe_timeout())
     }
 
     /// Whether the peer ignores this path although it answers other connections on the link.

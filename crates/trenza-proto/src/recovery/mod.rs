@@ -1,7 +1,11 @@
-//! The two halves of a packet number space: what was received, and what was sent.
+//! A packet number space: what was received, what was sent, and when a sent packet counts as lost.
 
+mod ack_delay;
+mod loss_detector;
 mod received;
 mod sent;
 
+pub(crate) use ack_delay::AckDelay;
+pub(crate) use loss_detector::LossDetector;
 pub(crate) use received::{AckPolicy, MAX_ACK_DELAY, ReceivedPackets};
 pub(crate) use sent::{SentFrame, SentFrames, SentPacket, SentPackets};

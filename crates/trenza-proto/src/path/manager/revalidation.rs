@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
+use super::PathValidator;
 use super::addresses::VALIDATION_TIMEOUT;
 use super::validated_links::SILENCE_THRESHOLD;
-use super::{Connection, Shared};
+use crate::connection::Shared;
 use crate::link::{BASE_MTU, LinkHealth, LinkId, PeerId, compute_standard_timeout};
 use crate::path::{Candidate, Validation};
 use crate::{Instant, Route, Side};
-
-/// Between the challenges that forged copies cause on one link. Each costs 1,200 bytes in both directions.
-const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// For an address that the peer is known to have used, so one challenge at a time is enough.
 fn create_revalidation(probe_timeout: Duration) -> Validation {
@@ -34,21 +32,19 @@ fn find_active_link(shared: &Shared, peer: PeerId, route: Route) -> Option<LinkI
     })
 }
 
-impl Connection {
+impl PathValidator<'_> {
     /// RFC 9000 section 9.3.3: a peer that is still at its old address answers from there. The paths
     /// of a link take turns.
-    pub(super) fn challenge_own_address(&mut self, shared: &mut Shared, index: usize) {
-        let Some(link) = self.paths[index].link_id() else {
+    pub(crate) fn challenge_own_address(&mut self, shared: &mut Shared) {
+        let Some(link) = self.path.link_id() else {
             return;
         };
-        let probe_timeout = self.get_standard_timeout(shared, Some(link));
-        self.paths[index]
+        let probe_timeout = self.owner.get_standard_timeout(shared, Some(link));
+        self.path
             .get_checks_mut()
             .validation
             .get_or_insert_with(|| {
-                let link = &mut shared.links[link];
-                let time = link.next_recheck.max(shared.now);
-                link.next_recheck = time + RECHECK_INTERVAL;
+                let time = shared.links[link].challenges.reserve_recheck(shared.now);
                 create_revalidation(probe_timeout).with_start_time(time)
             });
     }
@@ -58,19 +54,20 @@ impl Connection {
     pub(super) fn create_previous_candidate(
         &mut self,
         shared: &mut Shared,
-        index: usize,
+
         keeps_id: bool,
     ) -> Option<Candidate> {
-        let link = self.paths[index]
+        let link = self
+            .path
             .link_id()
             .filter(|_| shared.side == Side::Server)?;
-        let probe_timeout = self.get_standard_timeout(shared, Some(link));
-        let (now, path, link) = (shared.now, &mut self.paths[index], &mut shared.links[link]);
+        let probe_timeout = self.owner.get_standard_timeout(shared, Some(link));
+        let (now, path, link) = (shared.now, &mut *self.path, &mut shared.links[link]);
         let validation = path.get_checks_mut().validation.as_ref();
         if validation.is_some_and(|validation| validation.get_age(now).is_some()) {
             return None;
         }
-        let time = link.validation_limit.available_time().max(now);
+        let time = link.challenges.available_time().max(now);
         link.reserve_validation_packet(now);
         Some(Candidate {
             validation: Some(create_revalidation(probe_timeout).with_start_time(time)),
@@ -83,17 +80,17 @@ impl Connection {
 
     /// RFC 9000 section 8.2.1: after an unpadded challenge, one path of the link sends padded ones
     /// until one is answered.
-    pub(super) fn validate_mtu(&mut self, shared: &mut Shared, index: usize) {
-        let Some(link_id) = self.paths[index].link_id() else {
+    pub(crate) fn validate_mtu(&mut self, shared: &mut Shared) {
+        let Some(link_id) = self.path.link_id() else {
             return;
         };
         let link = &mut shared.links[link_id];
         if link.needs_padded_challenge
             && link.is_working()
-            && *link.validator.get_or_insert(self.handle) == self.handle
+            && *link.validator.get_or_insert(self.owner.handle) == self.owner.handle
         {
-            let probe_timeout = self.get_standard_timeout(shared, Some(link_id));
-            let validation = &mut self.paths[index].get_checks_mut().validation;
+            let probe_timeout = self.owner.get_standard_timeout(shared, Some(link_id));
+            let validation = &mut self.path.get_checks_mut().validation;
             validation
                 .get_or_insert_with(|| create_revalidation(probe_timeout))
                 .extend_deadline(shared.now);
@@ -102,14 +99,13 @@ impl Connection {
 
     /// Server: challenges a target again once other connections show that the peer is there. An idle
     /// peer whose announcement was acknowledged sends nothing that would restart the validation.
-    pub(super) fn revalidate_targets(&mut self, shared: &Shared, index: usize) {
-        let max_ack_delay = self.peer.max_ack_delay;
-        let path = &mut self.paths[index];
+    pub(super) fn revalidate_targets(&mut self, shared: &Shared) {
+        let max_ack_delay = self.owner.max_ack_delay;
+        let path = &mut *self.path;
         let is_reachable = path
             .link_id()
             .is_some_and(|link| shared.links[link].health.state() == LinkHealth::Healthy);
-        let (Some((peer, _)), Some(checks), false) =
-            (self.registration.peer, &mut path.checks, is_reachable)
+        let (Some(peer), Some(checks), false) = (self.owner.peer, &mut path.checks, is_reachable)
         else {
             return;
         };
@@ -127,34 +123,32 @@ impl Connection {
 
     /// Server: challenges the address at which the peer's other connections are. If a NAT changes an
     /// address and changes it back, an idle connection may follow only the first change.
-    pub(super) fn search_peer(&mut self, shared: &mut Shared) {
-        for index in 0..self.paths.len() {
-            let (now, path) = (shared.now, &self.paths[index]);
-            let Some(link) = path.link_id().map(|link| &shared.links[link]) else {
-                continue;
-            };
-            let Some((time, remote)) = link.last_rebinding else {
-                continue;
-            };
-            let route = Route {
-                remote,
-                ..path.route
-            };
-            if now - time.max(link.health.last_received()) > VALIDATION_TIMEOUT / 2
-                && path
-                    .candidates()
-                    .iter()
-                    .all(|candidate| candidate.packet_count == 0)
-                && let Some(active) = find_active_link(shared, link.peer, route)
-            {
-                let probe_timeout = self.get_standard_timeout(shared, Some(active));
-                let path = &mut self.paths[index];
-                if path.candidates().len() < 2 && path.find_candidate_mut(route).is_none() {
-                    self.add_candidate(index, Candidate::new(now, route, true));
-                }
-                if let Some(candidate) = self.paths[index].find_candidate_mut(route) {
-                    challenge_known_address(now, candidate, probe_timeout);
-                }
+    pub(crate) fn search_peer(&mut self, shared: &mut Shared) {
+        let (now, path) = (shared.now, &*self.path);
+        let Some(link) = path.link_id().map(|link| &shared.links[link]) else {
+            return;
+        };
+        let Some((time, remote)) = link.last_rebinding else {
+            return;
+        };
+        let route = Route {
+            remote,
+            ..path.route
+        };
+        if now - time.max(link.health.last_received()) > VALIDATION_TIMEOUT / 2
+            && path
+                .candidates()
+                .iter()
+                .all(|candidate| candidate.packet_count == 0)
+            && let Some(active) = find_active_link(shared, link.peer, route)
+        {
+            let probe_timeout = self.owner.get_standard_timeout(shared, Some(active));
+            let path = &mut *self.path;
+            if path.candidates().len() < 2 && path.find_candidate_mut(route).is_none() {
+                self.add_candidate(Candidate::new(now, route, true));
+            }
+            if let Some(candidate) = self.path.find_candidate_mut(route) {
+                challenge_known_address(now, candidate, probe_timeout);
             }
         }
     }

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::PathManager;
 use super::addresses::VALIDATION_TIMEOUT;
-use super::challenges::get_challenge_spacing;
-use super::{Connection, Notice, Shared};
+use super::get_challenge_spacing;
+use crate::Route;
+use crate::connection::{Notice, Shared};
 use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{Candidate, Path, Validation};
-use crate::{ErrorCode, Route, Side};
 
 /// The spares of each path ID that are not spent on a link that may be dead: half of its IDs, and at least this.
 const MIN_RESERVED_IDS: usize = 3;
@@ -23,9 +24,9 @@ const LAST_ID_DELAYS: [Duration; 2] = [Duration::from_secs(5), Duration::from_mi
 /// How long an answer shows that a link works.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(700);
 
-impl Connection {
+impl PathManager<'_> {
     /// Probes the links of `targets` and no others. The first that answers gets a path.
-    pub(super) fn set_migration_targets(&mut self, shared: &mut Shared, targets: &[LinkId]) {
+    pub(crate) fn set_migration_targets(&mut self, shared: &mut Shared, targets: &[LinkId]) {
         let routes: SmallVec<[Route; 4]> = targets
             .iter()
             .map(|link| shared.links[*link].route)
@@ -44,7 +45,8 @@ impl Connection {
         is_obsolete: impl Fn(Route) -> bool,
     ) {
         for index in 0..self.paths.len() {
-            self.remove_candidates(shared, index, |candidate| is_obsolete(candidate.route));
+            self.borrow_validator(index)
+                .remove_candidates(shared, |candidate| is_obsolete(candidate.route));
         }
     }
 
@@ -106,18 +108,18 @@ impl Connection {
         if let Some(slot) = self.ids.get_mut(path.id) {
             slot.is_migratory = true;
         }
-        self.ids.issue_ids(&mut self.control);
+        self.ids.issue_ids(self.control);
         let candidate = Candidate {
             validation: Some(Validation::new(
                 1,
-                self.get_standard_timeout(shared, Some(link)),
+                self.owner.get_standard_timeout(shared, Some(link)),
                 VALIDATION_TIMEOUT,
             )),
             credit: u64::MAX,
             is_target: true,
             ..Candidate::new(now, route, true)
         };
-        self.add_candidate(index, candidate);
+        self.borrow_validator(index).add_candidate(candidate);
     }
 
     /// The entry of `LAST_ID_DELAYS`, if failed attempts have left so few spares.
@@ -150,7 +152,7 @@ impl Connection {
         if let Some(nonce) = link.reachability.start_probe(shared.now, &mut shared.rng) {
             shared
                 .notices
-                .push_back((self.handle, Notice::Probe(link.route, nonce)));
+                .push_back((self.owner.handle, Notice::Probe(link.route, nonce)));
         }
         let (checks, time) = (
             self.paths[index].get_checks_mut(),
@@ -161,23 +163,14 @@ impl Connection {
         }
     }
 
-    /// Fails a connection that has neither an address nor an ID for a new one, so that the application
-    /// need not wait for the idle timeout. Returns whether it did.
-    pub(super) fn close_without_ids(&mut self, shared: &mut Shared) -> bool {
+    /// Whether a path has an address, or a connection ID is left for a new one.
+    pub(crate) fn has_viable_path(&self) -> bool {
         let is_viable = |path: &Path| {
             path.membership.is_some()
                 || !path.candidates().is_empty()
                 || self.count_spare_ids(path) > 0
         };
-        let is_exhausted = shared.side == Side::Client
-            && self.is_established()
-            && !self.paths.iter().any(is_viable)
-            && !self.ids.iter_unused().any(|slot| slot.has_spare_remote());
-        if is_exhausted {
-            let error =
-                ErrorCode::NO_VIABLE_PATH.with_reason("no connection ID is left for a new address");
-            self.close(shared, error.into());
-        }
-        is_exhausted
+        self.paths.iter().any(is_viable)
+            || self.ids.iter_unused().any(|slot| slot.has_spare_remote())
     }
 }

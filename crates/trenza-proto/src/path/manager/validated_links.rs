@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tracing::debug;
 
-use super::{Connection, Shared};
+use super::PathValidator;
+use crate::connection::Shared;
 use crate::link::{Link, LinkId, Links, MAX_FIRST_RTT};
 use crate::path::{Candidate, ValidationResult};
 use crate::{Route, Side};
@@ -15,7 +16,7 @@ pub(super) const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
 const VALIDATION_LIFETIME: Duration = Duration::from_secs(30);
 
 /// Records that the peer answered on `link`, after `rtt` if that was measured.
-pub(super) fn confirm_link(shared: &mut Shared, link_id: LinkId, rtt: Option<Duration>) {
+pub(crate) fn confirm_link(shared: &mut Shared, link_id: LinkId, rtt: Option<Duration>) {
     let now = shared.now;
     let link = &mut shared.links[link_id];
     if let Some(rtt) = rtt.filter(|rtt| *rtt < MAX_FIRST_RTT) {
@@ -53,21 +54,21 @@ fn find_last_successor<'a>(links: &'a Links, mut link: &'a Link, end: Route) -> 
     link
 }
 
-impl Connection {
+impl PathValidator<'_> {
     /// A link at `route` that the path may join without a challenge of its own. A new path may join
     /// any working link of the same identity (multipath section 3.1), and so may one that leaves a
     /// silent link with a new connection ID. Any other may only follow a rebinding that another
     /// connection on its link has validated.
-    pub(super) fn find_validated_link(
+    pub(crate) fn find_validated_link(
         &self,
         shared: &Shared,
-        index: usize,
+
         route: Route,
         has_new_id: bool,
     ) -> Option<LinkId> {
-        let link_id = shared.links.find(self.registration.peer?.0, route)?;
+        let link_id = shared.links.find(self.owner.peer?, route)?;
         let link = &shared.links[link_id];
-        let is_allowed = match self.paths[index].link_id() {
+        let is_allowed = match self.path.link_id() {
             _ if shared.side == Side::Client => link.is_validated && link.is_working(),
             Some(current) if has_new_id => {
                 link.is_working()
@@ -85,16 +86,11 @@ impl Connection {
         (is_allowed && shared.now - last_evidence < VALIDATION_LIFETIME).then_some(link_id)
     }
 
-    /// Whether another connection's validation lets the path at `index` move to `candidate`.
-    pub(super) fn is_validated_by_another(
-        &self,
-        shared: &Shared,
-        index: usize,
-        candidate: &Candidate,
-    ) -> bool {
+    /// Whether another connection's validation lets the path move to `candidate`.
+    pub(super) fn is_validated_by_another(&self, shared: &Shared, candidate: &Candidate) -> bool {
         (!candidate.needs_own_id || candidate.own_id.is_some())
             && self
-                .find_validated_link(shared, index, candidate.route, candidate.needs_own_id)
+                .find_validated_link(shared, candidate.route, candidate.needs_own_id)
                 .is_some()
     }
 
@@ -102,15 +98,16 @@ impl Connection {
     pub(super) fn find_target_link(
         &self,
         shared: &mut Shared,
-        index: usize,
+
         candidate: &Candidate,
     ) -> Option<LinkId> {
-        let (peer, now) = (self.registration.peer?.0, shared.now);
+        let (peer, now) = (self.owner.peer?, shared.now);
         let existing = shared.links.find(peer, candidate.route);
         let Some(ValidationResult { rtt, is_padded }) = candidate.result else {
             return existing;
         };
-        let rebound = self.paths[index]
+        let rebound = self
+            .path
             .link_id()
             .filter(|_| !candidate.needs_own_id && shared.side == Side::Server);
         let link = match (existing, rebound) {
@@ -124,7 +121,7 @@ impl Connection {
             (None, None) => {
                 shared
                     .links
-                    .insert(self.create_server_link(shared, peer, candidate.route))
+                    .insert(self.owner.create_server_link(shared, peer, candidate.route))
             }
         };
         confirm_link(shared, link, Some(rtt));

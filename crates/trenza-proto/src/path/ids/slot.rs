@@ -1,19 +1,12 @@
-//! Path IDs and the connection IDs of each (RFC 9000 section 5.1, multipath section 3.2).
-//!
-//! This is state to be synchronized: the control queue only names what the peer has yet to learn,
-//! and each frame is built from the state at the time of sending.
+//! The connection IDs that both ends have issued for one path ID.
 
 use smallvec::SmallVec;
 
+use super::REMOTE_ID_LIMIT;
 use crate::connection::{Control, ControlQueue};
-use crate::connection_id::{MAX_LOCAL_PATH_ID, MAX_LOCAL_SEQUENCE};
 use crate::wire::{ConnectionId, ResetToken};
-use crate::{ClassSet, ErrorCode, Instant, PathId, Side, TransportError};
+use crate::{ClassSet, ErrorCode, Instant, PathId, TransportError};
 
-/// Path IDs that exist at once: four links, and a spare for each.
-pub(crate) const PATH_ID_COUNT: u32 = 8;
-/// Our `active_connection_id_limit`.
-pub(crate) const REMOTE_ID_LIMIT: u64 = 16;
 /// Retirements of one path ID that the peer may leave unacknowledged (RFC 9000 section 5.1.2).
 const MAX_UNACKNOWLEDGED_RETIREMENTS: usize = 32;
 
@@ -89,8 +82,8 @@ pub(crate) struct IdSlot {
     pub(crate) path: PathId,
     pub(crate) state: IdState,
     /// Sequence numbers of our active connection IDs. The IDs themselves are computed.
-    issued: SmallVec<[u32; 4]>,
-    next_issued: u32,
+    pub(super) issued: SmallVec<[u32; 4]>,
+    pub(super) next_issued: u32,
     /// Whether the peer is known to have a connection ID for this path.
     pub(crate) is_issue_acknowledged: bool,
     /// The path changes links by migration, since there are no other path IDs.
@@ -112,7 +105,7 @@ pub(crate) struct IdSlot {
 }
 
 impl IdSlot {
-    fn new(path: PathId) -> Self {
+    pub(super) fn new(path: PathId) -> Self {
         Self {
             path,
             state: IdState::Unused,
@@ -338,153 +331,5 @@ impl IdSlot {
         self.remote = Vec::new();
         self.unacknowledged_retirements = RareSequences::default();
         control.push(Control::Abandon(self.path));
-    }
-}
-
-/// The path IDs up to our maximum that have not been released. A released one leaves no state.
-pub(crate) struct IdTable {
-    side: Side,
-    slots: Vec<IdSlot>,
-    local_max: u32,
-    pub(crate) peer_max: u32,
-    pub(crate) initial_peer_max: u32,
-    /// The peer's `active_connection_id_limit`.
-    pub(crate) peer_limit: u64,
-    /// Path 0's Retire Prior To: 1 if the handshake's connection ID names another worker.
-    pub(crate) first_path_retire_prior_to: u32,
-}
-
-impl IdTable {
-    /// The table of a connection that has only the handshake's path.
-    pub(crate) fn new(side: Side) -> Self {
-        let mut first = IdSlot::new(PathId(0));
-        first.state = IdState::Used;
-        first.issued.push(0);
-        first.next_issued = 1;
-        first.is_migratory = true;
-        Self {
-            side,
-            slots: vec![first],
-            local_max: 0,
-            peer_max: 0,
-            initial_peer_max: 0,
-            peer_limit: 2,
-            first_path_retire_prior_to: 0,
-        }
-    }
-
-    pub(crate) fn enable_multipath(&mut self, peer_max: u32) {
-        self.peer_max = peer_max;
-        self.initial_peer_max = peer_max;
-        self.local_max = PATH_ID_COUNT - 1;
-        self.slots[0].is_migratory = false;
-        self.slots.reserve_exact(self.local_max as usize);
-        self.slots
-            .extend((1..PATH_ID_COUNT).map(|path| IdSlot::new(PathId(path))));
-    }
-
-    pub(crate) fn local_max(&self) -> u32 {
-        self.local_max
-    }
-
-    /// The slot that a frame names; `None` if it was released (multipath section 4).
-    pub(crate) fn find_for_frame(
-        &mut self,
-        path: PathId,
-    ) -> Result<Option<&mut IdSlot>, TransportError> {
-        if path.0 > self.local_max {
-            let reason = format!("path ID {path} exceeds the maximum {}", self.local_max);
-            return Err(ErrorCode::PROTOCOL_VIOLATION.with_reason(reason));
-        }
-        Ok(self.get_mut(path))
-    }
-
-    pub(crate) fn get(&self, path: PathId) -> Option<&IdSlot> {
-        self.slots.iter().find(|slot| slot.path == path)
-    }
-
-    pub(crate) fn get_mut(&mut self, path: PathId) -> Option<&mut IdSlot> {
-        self.slots.iter_mut().find(|slot| slot.path == path)
-    }
-
-    /// The unused path IDs that both maximums allow, lowest first.
-    pub(crate) fn iter_unused(&self) -> impl Iterator<Item = &IdSlot> {
-        self.slots
-            .iter()
-            .filter(|slot| matches!(slot.state, IdState::Unused) && slot.path.0 <= self.peer_max)
-    }
-
-    /// Tops up every path ID's connection IDs. The first of each comes before any second, so that
-    /// one packet lets the peer open all its paths.
-    pub(crate) fn issue_ids(&mut self, control: &mut ControlQueue) {
-        for count in 0..self.peer_limit.min(REMOTE_ID_LIMIT) as usize {
-            for slot in &mut self.slots {
-                let is_allowed = count < get_issue_count(self.side, slot.is_migratory)
-                    && slot.path.0 <= self.peer_max
-                    && !slot.is_abandoned();
-                if is_allowed
-                    && slot.issued.len() == count
-                    && slot.next_issued() <= MAX_LOCAL_SEQUENCE
-                {
-                    slot.issued.push(slot.next_issued);
-                    control.push(Control::NewId {
-                        path: slot.path,
-                        sequence: slot.next_issued,
-                    });
-                    slot.next_issued += 1;
-                }
-            }
-        }
-    }
-
-    /// When the next abandoned path ID can be released.
-    pub(crate) fn next_release_time(&self) -> Instant {
-        self.slots
-            .iter()
-            .map(get_release_time)
-            .min()
-            .unwrap_or(Instant::NEVER)
-    }
-
-    /// Releases one abandoned path ID whose time has come, and offers the peer a new one.
-    pub(crate) fn release_next(
-        &mut self,
-        now: Instant,
-        control: &mut ControlQueue,
-    ) -> Option<PathId> {
-        let index = self
-            .slots
-            .iter()
-            .position(|slot| get_release_time(slot) <= now)?;
-        let path = self.slots.remove(index).path;
-        if self.local_max < MAX_LOCAL_PATH_ID {
-            self.local_max += 1;
-            self.slots.push(IdSlot::new(PathId(self.local_max)));
-            control.push(Control::MaxPathId);
-            self.issue_ids(control);
-        }
-        Some(path)
-    }
-}
-
-fn get_release_time(slot: &IdSlot) -> Instant {
-    match slot.state {
-        IdState::Abandoned {
-            is_acknowledged: true,
-            release_time,
-            ..
-        } => release_time,
-        _ => Instant::NEVER,
-    }
-}
-
-/// How many connection IDs `side` issues for a path ID. A server stores few while the path stays on its
-/// link. During migrations it needs one for each that the client uses, and some for late packets.
-fn get_issue_count(side: Side, is_migratory: bool) -> usize {
-    match (side, is_migratory) {
-        (Side::Client, false) => 2,
-        (Side::Server, false) => 4,
-        (Side::Server, true) => 13,
-        (Side::Client, true) => REMOTE_ID_LIMIT as usize,
     }
 }

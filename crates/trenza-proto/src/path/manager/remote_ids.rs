@@ -2,12 +2,12 @@
 //!
 //! An ID has its reset token registered from its first packet until it is retired (section 10.3.1).
 
-use super::packet::Packet;
-use super::{Connection, Control, Shared};
+use super::PathValidator;
+use crate::connection::{Control, Shared};
 use crate::path::{Candidate, RemoteId};
 use crate::{PathId, Route};
 
-impl Connection {
+impl PathValidator<'_> {
     fn take_id(&mut self, path: PathId, local_sequence: Option<u32>) -> Option<RemoteId> {
         let id = self
             .ids
@@ -20,75 +20,65 @@ impl Connection {
     }
 
     /// Notes a packet to the candidate at `candidate_index`, or else to the path's own address.
-    pub(super) fn use_remote_id(
-        &mut self,
-        shared: &mut Shared,
-        index: usize,
-        candidate_index: Option<usize>,
-    ) {
-        if let Some(id) = self.paths[index].select_id_mut(candidate_index)
+    pub(crate) fn use_remote_id(&mut self, shared: &mut Shared, candidate_index: Option<usize>) {
+        if let Some(id) = self.path.select_id_mut(candidate_index)
             && !std::mem::replace(&mut id.is_used, true)
             && let Some(token) = id.token
         {
-            shared.reset_tokens.entry(token).or_insert(self.handle);
+            shared
+                .reset_tokens
+                .entry(token)
+                .or_insert(self.owner.handle);
         }
     }
 
     fn retire_id(&mut self, shared: &mut Shared, path: PathId, id: RemoteId) {
         if let Some(token) = id
             .token
-            .filter(|token| shared.reset_tokens.get(token) == Some(&self.handle))
+            .filter(|token| shared.reset_tokens.get(token) == Some(&self.owner.handle))
         {
             shared.reset_tokens.remove(&token);
         }
         if let Some(slot) = self.ids.get_mut(path) {
-            slot.retire_remote(id.sequence, &mut self.control);
+            slot.retire_remote(id.sequence, self.control);
         }
     }
 
-    pub(super) fn take_remote_id(&mut self, shared: &mut Shared, index: usize) {
-        let spare = self.take_id(self.paths[index].id, None);
-        self.replace_remote_id(shared, index, spare);
+    pub(crate) fn take_remote_id(&mut self, shared: &mut Shared) {
+        let spare = self.take_id(self.path.id, None);
+        self.replace_remote_id(shared, spare);
     }
 
-    pub(super) fn replace_remote_id(
-        &mut self,
-        shared: &mut Shared,
-        index: usize,
-        new: Option<RemoteId>,
-    ) {
-        if let (Some(new), Some(slot)) = (new, self.ids.get_mut(self.paths[index].id)) {
+    pub(crate) fn replace_remote_id(&mut self, shared: &mut Shared, new: Option<RemoteId>) {
+        if let (Some(new), Some(slot)) = (new, self.ids.get_mut(self.path.id)) {
             slot.unpair_remote(new.sequence);
         }
-        if let Some(old) = std::mem::replace(&mut self.paths[index].remote_id, new) {
-            self.retire_id(shared, self.paths[index].id, old);
+        if let Some(old) = std::mem::replace(&mut self.path.remote_id, new) {
+            self.retire_id(shared, self.path.id, old);
         }
     }
 
     /// Replaces the IDs that the peer has retired, and supplies those that were missing.
-    pub(super) fn refresh_remote_ids(&mut self, shared: &mut Shared, id: PathId) {
-        self.needs_path_review = true;
-        let Some(index) = self.find_live_path(id) else {
-            return;
-        };
-        if !self.is_id_active(id, self.paths[index].remote_id) {
-            self.take_remote_id(shared, index);
+    pub(crate) fn refresh_remote_ids(&mut self, shared: &mut Shared) {
+        let id = self.path.id;
+        if !self.is_id_active(id, self.path.remote_id) {
+            self.take_remote_id(shared);
         }
-        for position in 0..self.paths[index].candidates().len() {
-            let candidate = &self.paths[index].candidates()[position];
+        for position in 0..self.path.candidates().len() {
+            let candidate = &self.path.candidates()[position];
             if candidate.needs_own_id && !self.is_id_active(id, candidate.own_id) {
                 if let Some(old) = candidate.own_id {
                     self.retire_id(shared, id, old);
                 }
-                self.take_candidate_id(index, position);
+                self.take_candidate_id(position);
             }
         }
     }
 
     /// Server: gives the peer's last ID to the address of its newest non-probing packet, which came on
     /// `route`. The path's own address gives up only an ID that it has not used.
-    pub(super) fn reassign_last_id(&mut self, shared: &mut Shared, index: usize, route: Route) {
-        let path = &mut self.paths[index];
+    pub(super) fn reassign_last_id(&mut self, shared: &mut Shared, route: Route) {
+        let path = &mut *self.path;
         let (path_id, local_sequence) = (path.id, path.local_sequence);
         if path.is_at(route) {
             // The target was a forged copy's address. It may share the ID, as after a NAT rebinding.
@@ -100,8 +90,8 @@ impl Connection {
                     let shared_id = candidate.own_id.take_if(|own| own.sequence == id.sequence);
                     candidate.needs_own_id &= shared_id.is_none();
                 }
-                self.replace_remote_id(shared, index, Some(id));
-                self.needs_path_review = true;
+                self.replace_remote_id(shared, Some(id));
+                *self.needs_path_review = true;
             }
             return;
         }
@@ -113,7 +103,7 @@ impl Connection {
             && let Some(id) = path.remote_id.take_if(|id| !id.is_used)
         {
             slot.release_remote(id.sequence);
-            self.take_candidate_id(index, position);
+            self.take_candidate_id(position);
         }
     }
 
@@ -122,27 +112,27 @@ impl Connection {
             .is_some_and(|(id, slot)| slot.is_remote_active(id.sequence))
     }
 
-    fn take_candidate_id(&mut self, index: usize, position: usize) {
-        let path = &self.paths[index];
+    fn take_candidate_id(&mut self, position: usize) {
+        let path = &*self.path;
         let candidate = &path.candidates()[position];
         let local_sequence = candidate
             .local_sequence
             .filter(|_| path.has_local_address_of(candidate.route));
         let id = self.take_id(path.id, local_sequence);
-        self.paths[index].get_checks_mut().candidates[position].own_id = id;
+        self.path.get_checks_mut().candidates[position].own_id = id;
     }
 
-    pub(super) fn add_candidate(&mut self, index: usize, candidate: Candidate) {
-        let candidates = &mut self.paths[index].get_checks_mut().candidates;
+    pub(super) fn add_candidate(&mut self, candidate: Candidate) {
+        let candidates = &mut self.path.get_checks_mut().candidates;
         let (position, needs_own_id) = (candidates.len(), candidate.needs_own_id);
         candidates.push(candidate);
         if needs_own_id {
-            self.take_candidate_id(index, position);
+            self.take_candidate_id(position);
         }
     }
 
-    pub(super) fn remove_candidate(&mut self, shared: &mut Shared, index: usize, position: usize) {
-        let path = &mut self.paths[index];
+    pub(super) fn remove_candidate(&mut self, shared: &mut Shared, position: usize) {
+        let path = &mut *self.path;
         let (path_id, candidate) = (path.id, path.get_checks_mut().candidates.remove(position));
         if let (Some(own_id), Some(slot)) = (candidate.own_id, self.ids.get(path_id))
             && slot
@@ -155,13 +145,8 @@ impl Connection {
 
     /// Server: retires paired IDs that no address has. One stays if `keeps_active` and the client may
     /// still use its partner, unless a spare is needed: during an outage nothing would replace it.
-    pub(super) fn retire_paired_ids(
-        &mut self,
-        shared: &mut Shared,
-        index: usize,
-        keeps_active: bool,
-    ) {
-        let path = &self.paths[index];
+    pub(super) fn retire_paired_ids(&mut self, shared: &mut Shared, keeps_active: bool) {
+        let path = &*self.path;
         let (path_id, Some(slot)) = (path.id, self.ids.get(path.id)) else {
             return;
         };
@@ -186,30 +171,17 @@ impl Connection {
     pub(super) fn remove_candidates(
         &mut self,
         shared: &mut Shared,
-        index: usize,
+
         is_removed: impl Fn(&Candidate) -> bool,
     ) {
-        while let Some(position) = self.paths[index].candidates().iter().position(&is_removed) {
-            self.remove_candidate(shared, index, position);
+        while let Some(position) = self.path.candidates().iter().position(&is_removed) {
+            self.remove_candidate(shared, position);
         }
     }
 
     /// Ends all validations of the path.
-    pub(super) fn clear_checks(&mut self, shared: &mut Shared, index: usize) {
-        self.remove_candidates(shared, index, |_| true);
-        self.paths[index].checks = None;
-    }
-
-    /// Client: a probe brings the IDs that its answer may need (RFC 9000 section 8.2).
-    pub(super) fn write_issued_ids(
-        &mut self,
-        shared: &mut Shared,
-        path: PathId,
-        packet: &mut Packet<'_>,
-    ) {
-        let slot = self.ids.get(path).into_iter();
-        for sequence in Vec::from_iter(slot.flat_map(|slot| slot.iter_issued())) {
-            self.write_control_frame(shared, Control::NewId { path, sequence }, packet);
-        }
+    pub(crate) fn clear_checks(&mut self, shared: &mut Shared) {
+        self.remove_candidates(shared, |_| true);
+        self.path.checks = None;
     }
 }

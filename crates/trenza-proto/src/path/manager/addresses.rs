@@ -1,0 +1,273 @@
+//! Following a peer to a new address without letting a forged one divert anything (RFC 9000 section 9.3).
+//!
+//! The source of the newest non-probing packet becomes the target. Data keeps going to the last
+//! validated address, or to other paths, until the target has answered a challenge.
+
+use std::time::Duration;
+
+use super::PathValidator;
+use super::validated_links::confirm_link;
+use crate::connection::Shared;
+use crate::link::{LinkHealth, LinkId};
+use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation, ValidationResult};
+use crate::{Route, Side};
+
+/// RFC 9000 section 8.2.4: three times the initial PTO.
+pub(crate) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// An address that keeps sending gets this much longer to respond, since its RTT may be several seconds.
+const ACTIVE_VALIDATION_EXTENSION: Duration = Duration::from_secs(6);
+const MAX_ACTIVE_SILENCE: Duration = Duration::from_secs(1);
+/// How often a candidate checks whether another connection has validated its address.
+pub(crate) const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Whether the link is healthy, and the latest challenge of its address is not overdue.
+fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
+    let link = &shared.links[link_id];
+    link.health.state() == LinkHealth::Healthy
+        && link.challenges.last_recheck().is_some_and(|time| {
+            link.health.has_delivered_since(time) || shared.now - time < link.probe_timeout()
+        })
+}
+
+/// Where an authenticated packet came from.
+#[derive(Clone, Copy)]
+pub(crate) struct PacketSource {
+    pub(crate) route: Route,
+    /// Sequence number of its destination connection ID.
+    pub(crate) local_sequence: u32,
+    pub(crate) is_duplicate: bool,
+}
+
+/// The address that a PATH_RESPONSE frame has validated.
+#[derive(Debug, Eq, PartialEq)]
+pub(crate) enum ValidatedAddress {
+    Own,
+    Candidate,
+}
+
+impl PathValidator<'_> {
+    /// Server: accounts for a packet from an address that is not the path's own.
+    pub(crate) fn credit_candidate(
+        &mut self,
+        shared: &mut Shared,
+        source: PacketSource,
+        length: usize,
+    ) {
+        let now = shared.now;
+        let probe_timeout = self.path.get_probe_timeout(&shared.links);
+        // A new IP address has no RTT estimate yet.
+        let path = &*self.path;
+        let link = path
+            .link_id()
+            .filter(|_| path.route.remote.ip() == source.route.remote.ip());
+        let challenge_timeout = self.owner.get_standard_timeout(shared, link);
+        let path = &mut *self.path;
+        if path.find_candidate_mut(source.route).is_none() && path.can_add_candidate() {
+            if let Some(evicted) = path.select_eviction(source.is_duplicate) {
+                self.remove_candidate(shared, evicted);
+            }
+            let needs_own_id = self
+                .path
+                .needs_other_id(source.route, source.local_sequence);
+            let candidate = Candidate {
+                local_sequence: Some(source.local_sequence),
+                ..Candidate::new(now, source.route, needs_own_id)
+            };
+            self.add_candidate(candidate);
+        }
+        let checks = self.path.get_checks_mut();
+        checks.next_review = checks.next_review.min(now + REVIEW_INTERVAL);
+        if !source.is_duplicate {
+            for candidate in &mut checks.candidates {
+                candidate.has_newest_packet = candidate.route == source.route;
+            }
+        }
+        let Some(candidate) = self.path.find_candidate_mut(source.route) else {
+            return;
+        };
+        candidate.credit += AMPLIFICATION_FACTOR * length as u64;
+        candidate.packet_count = candidate.packet_count.saturating_add(1);
+        candidate.last_received = now;
+        candidate.local_sequence = Some(source.local_sequence);
+        if candidate.result.is_none() {
+            let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
+            let validation = candidate
+                .validation
+                .get_or_insert_with(|| Validation::new(2, challenge_timeout, timeout));
+            validation.on_packet_received(now, super::get_challenge_spacing(probe_timeout));
+        }
+    }
+
+    /// Updates the targets from a new packet's source. Returns whether that has become a target.
+    pub(crate) fn select_target(
+        &mut self,
+        shared: &mut Shared,
+        source: PacketSource,
+        is_newest: bool,
+    ) -> bool {
+        let now = shared.now;
+        let spacing = self.path.get_probe_timeout(&shared.links);
+        let path = &mut *self.path;
+        let (is_own_address, is_opening) =
+            (path.is_at(source.route), path.state == PathState::Opening);
+        let checks = path.get_checks_mut();
+        if let Some(validation) = checks
+            .validation
+            .as_mut()
+            .filter(|_| is_own_address && is_opening)
+        {
+            validation.on_packet_received(now, super::get_challenge_spacing(spacing));
+        }
+        if shared.side == Side::Server && (is_newest || is_opening) {
+            checks.is_own_address_alive = is_own_address;
+            let mut is_new_target = false;
+            for candidate in &mut checks.candidates {
+                let is_source = candidate.route == source.route;
+                is_new_target |= is_source && !candidate.is_target;
+                // Until its own address is heard, an earlier target may be the genuine one.
+                candidate.is_target = is_source || (candidate.is_target && !is_own_address);
+            }
+            self.reassign_last_id(shared, source.route);
+            return is_new_target;
+        }
+        false
+    }
+
+    /// Handles a PATH_RESPONSE frame. Returns `None` if `data` answers no challenge of this path.
+    pub(crate) fn handle_response(
+        &mut self,
+        shared: &mut Shared,
+        data: u64,
+    ) -> Option<ValidatedAddress> {
+        let link = self.path.link_id();
+        let checks = self.path.checks.as_mut()?;
+        if let Some(challenge) = checks
+            .validation
+            .as_ref()
+            .and_then(|validation| validation.find_challenge(data))
+        {
+            checks.validation = None;
+            if let Some(link) = link {
+                confirm_link(shared, link, Some(shared.now - challenge.time));
+                shared.links[link].needs_padded_challenge = false;
+            }
+            return Some(ValidatedAddress::Own);
+        }
+        for candidate in &mut checks.candidates {
+            if let Some(challenge) = candidate
+                .validation
+                .as_ref()
+                .and_then(|validation| validation.find_challenge(data))
+            {
+                candidate.validation = None;
+                candidate.result = Some(ValidationResult {
+                    rtt: shared.now - challenge.time,
+                    is_padded: challenge.is_padded,
+                });
+                // The rest of the packet may have a challenge for one of the candidates.
+                *self.needs_path_review = true;
+                return Some(ValidatedAddress::Candidate);
+            }
+        }
+        None
+    }
+
+    /// Gives the path the connection IDs of a target whose address is validated. Returns the link
+    /// to which the caller has to move the path.
+    pub(crate) fn adopt_validated_target(&mut self, shared: &mut Shared) -> Option<LinkId> {
+        let path = &*self.path;
+        let checks = path.checks.as_ref()?;
+        // An observer can forward a challenge too, so a validated copier does not replace a working address.
+        if let Some(link) = path
+            .link_id()
+            .filter(|link| checks.is_raced && is_answering(shared, *link))
+        {
+            if checks
+                .candidates
+                .iter()
+                .any(|candidate| candidate.is_target)
+            {
+                // An idle link stays healthy until something is sent on it.
+                shared.links[link]
+                    .health
+                    .request_probe(shared.now - REVIEW_INTERVAL);
+                shared.links.mark_ready(link);
+            }
+            return None;
+        }
+        let is_ready = |candidate: &Candidate| {
+            candidate.is_target
+                && (candidate.result.is_some() || self.is_validated_by_another(shared, candidate))
+        };
+        let position = checks.candidates.iter().rposition(is_ready)?;
+        let target = checks.candidates[position].route;
+        if path.iter_due_responses().any(|route| route != target) {
+            return None;
+        }
+        let link = self.find_target_link(shared, &checks.candidates[position])?;
+        let candidate = self.path.get_checks_mut().candidates.remove(position);
+        self.remove_candidates(shared, |_| true);
+        let previous = self.create_previous_candidate(shared, candidate.own_id.is_some());
+        let checks = self.path.get_checks_mut();
+        checks.candidates = Vec::from_iter(previous);
+        checks.validation = None;
+        checks.is_raced = false;
+        checks.responses = candidate.responses;
+        if let Some(own_id) = candidate.own_id {
+            self.replace_remote_id(shared, Some(own_id));
+        }
+        if let Some(sequence) = candidate.local_sequence {
+            self.path.local_sequence = sequence;
+        }
+        self.retire_paired_ids(shared, false);
+        Some(link)
+    }
+
+    /// Ends the validations that have timed out, and removes stale candidates.
+    pub(crate) fn expire_validations(&mut self, shared: &mut Shared) {
+        let now = shared.now;
+        self.retire_paired_ids(shared, true);
+        self.validate_mtu(shared);
+        let is_open = self.path.state == PathState::Open;
+        let Some(checks) = &mut self.path.checks else {
+            return;
+        };
+        checks.next_review = checks.find_first_activity().max(now) + REVIEW_INTERVAL;
+        if checks.abandon_time > now {
+            checks.next_review = checks.next_review.min(checks.abandon_time);
+        }
+        checks
+            .validation
+            .take_if(|validation| is_open && validation.deadline() <= now);
+        if shared.side == Side::Server {
+            for candidate in &mut checks.candidates {
+                // A first challenge that had to wait for a connection ID is not sent to a silent address.
+                let silence = now - candidate.last_received;
+                let extension =
+                    ACTIVE_VALIDATION_EXTENSION * u32::from(silence < MAX_ACTIVE_SILENCE);
+                if candidate
+                    .validation
+                    .take_if(|validation| {
+                        validation.deadline() + extension <= now || silence > 2 * VALIDATION_TIMEOUT
+                    })
+                    .is_some()
+                {
+                    candidate.responses = Default::default();
+                    candidate.is_ack_due = false;
+                }
+            }
+            // A target stays without being challenged, in case another connection validates it.
+            // An address that `search_peer` has tried keeps its connection ID until one can be replaced.
+            let is_reachable = self.path.get_working_link(&shared.links).is_some();
+            let is_stale = |candidate: &Candidate| {
+                !candidate.is_target
+                    && now - candidate.last_received > VALIDATION_TIMEOUT
+                    && (is_reachable || candidate.packet_count > 0)
+            };
+            self.remove_candidates(shared, is_stale);
+            self.revalidate_targets(shared);
+            self.retire_paired_ids(shared, true);
+        }
+        self.path.checks.take_if(|checks| checks.is_empty());
+    }
+}

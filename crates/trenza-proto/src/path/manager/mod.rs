@@ -1,0 +1,116 @@
+//! Address validation, migration, and the assignment of the peer's connection IDs to addresses.
+//!
+//! Both types here borrow a connection's paths and connection IDs for one operation. They have no
+//! access to streams, keys or packets: they queue control frames, and return what the connection
+//! has to do.
+
+mod addresses;
+mod migration;
+mod remote_ids;
+mod revalidation;
+#[cfg(test)]
+mod tests;
+mod validated_links;
+
+use std::time::Duration;
+
+pub(crate) use addresses::{PacketSource, REVIEW_INTERVAL, VALIDATION_TIMEOUT, ValidatedAddress};
+pub(crate) use validated_links::confirm_link;
+
+use super::{IdTable, Path};
+use crate::congestion::RttEstimator;
+use crate::connection::{ControlQueue, Shared};
+use crate::link::{INITIAL_RTT, Link, LinkId, PeerId, ProbeRole, compute_standard_timeout};
+use crate::{ConnectionHandle, Route};
+
+/// Least time between the challenges that arriving packets cause. Repeating within a round trip
+/// keeps one lost packet from costing a satellite link most of a second.
+pub(crate) fn get_challenge_spacing(probe_timeout: Duration) -> Duration {
+    (probe_timeout / 3).clamp(Duration::from_millis(20), Duration::from_millis(300))
+}
+
+/// The connection to which the paths belong.
+#[derive(Clone, Copy)]
+pub(crate) struct PathOwner {
+    pub(crate) handle: ConnectionHandle,
+    pub(crate) peer: Option<PeerId>,
+    pub(crate) has_fleet_extension: bool,
+    /// The peer's `max_ack_delay`.
+    pub(crate) max_ack_delay: Duration,
+}
+
+impl PathOwner {
+    pub(crate) fn create_server_link(&self, shared: &Shared, peer: PeerId, route: Route) -> Link {
+        let role = if self.has_fleet_extension {
+            ProbeRole::Server
+        } else {
+            ProbeRole::ServerAlone
+        };
+        Link::new(shared.now, peer, route, shared.config.congestion, role)
+    }
+
+    /// The standard PTO of `link`, or else of an address without an RTT sample.
+    pub(crate) fn get_standard_timeout(&self, shared: &Shared, link: Option<LinkId>) -> Duration {
+        let rtt = link.map_or(RttEstimator::new(INITIAL_RTT), |link| {
+            shared.links[link].rtt
+        });
+        compute_standard_timeout(&rtt, self.max_ack_delay)
+    }
+}
+
+/// Operations on all paths of a connection.
+pub(crate) struct PathManager<'a> {
+    owner: PathOwner,
+    paths: &'a mut [Path],
+    ids: &'a mut IdTable,
+    control: &'a mut ControlQueue,
+    needs_path_review: &'a mut bool,
+}
+
+/// Operations on the addresses of one path. It holds the path itself, so no lookup can fail.
+pub(crate) struct PathValidator<'a> {
+    owner: PathOwner,
+    path: &'a mut Path,
+    ids: &'a mut IdTable,
+    control: &'a mut ControlQueue,
+    needs_path_review: &'a mut bool,
+}
+
+impl<'a> PathManager<'a> {
+    pub(crate) fn new(
+        owner: PathOwner,
+        paths: &'a mut [Path],
+        ids: &'a mut IdTable,
+        control: &'a mut ControlQueue,
+        needs_path_review: &'a mut bool,
+    ) -> Self {
+        Self {
+            owner,
+            paths,
+            ids,
+            control,
+            needs_path_review,
+        }
+    }
+
+    pub(crate) fn into_validator(self, index: usize) -> PathValidator<'a> {
+        PathValidator {
+            owner: self.owner,
+            path: &mut self.paths[index],
+            ids: self.ids,
+            control: self.control,
+            needs_path_review: self.needs_path_review,
+        }
+    }
+
+    fn borrow_validator(&mut self, index: usize) -> PathValidator<'_> {
+        PathManager::new(
+            self.owner,
+            self.paths,
+            self.ids,
+            self.control,
+            self.needs_path_review,
+        )
+        .into_validator(index)
+    }
+}
