@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trenza_proto::{
     Class, ConnectionEvent, ConnectionHandle, ConnectionRef, DialId, Direction, Endpoint,
-    EndpointStats, Event, Instant, PathEvent, ReadError, Route, StreamId, WriteError,
+    EndpointStats, Event, FourTuple, Instant, PathEvent, ReadError, StreamId, WriteError,
 };
 
 use crate::id_loss::IdLoss;
@@ -150,7 +150,11 @@ impl Host {
     }
 
     /// Passes every datagram that is ready to `send`. Returns whether to poll again.
-    pub fn transmit(&mut self, context: &mut Context, mut send: impl FnMut(Route, &[u8])) -> bool {
+    pub fn transmit(
+        &mut self,
+        context: &mut Context,
+        mut send: impl FnMut(FourTuple, &[u8]),
+    ) -> bool {
         let now = Instant::from_nanos(context.now);
         let mut datagram_count = 0;
         // The loss of connection IDs is drawn for each datagram.

@@ -1,6 +1,6 @@
 //! What an endpoint tells its application.
 
-use crate::{ConnectionError, ConnectionHandle, DialId, PathId, Route, StreamEvent};
+use crate::{ConnectionError, ConnectionHandle, DialId, FourTuple, PathId, StreamEvent};
 
 /// An event of an endpoint.
 #[derive(Clone, Debug)]
@@ -58,20 +58,20 @@ pub enum PathEvent {
         /// The path.
         path: PathId,
         /// Its address.
-        route: Route,
+        route: FourTuple,
     },
     /// A path moved to another validated address.
     Migrated {
         /// The path.
         path: PathId,
         /// Its new address.
-        route: Route,
+        route: FourTuple,
     },
     /// An opened path was abandoned.
     Closed {
         /// The path.
         path: PathId,
         /// Its last address.
-        route: Route,
+        route: FourTuple,
     },
 }

@@ -49,8 +49,8 @@ pub use connection::ConnectionRef;
 pub use connection_id::{FilterInstruction, Steering};
 pub use datagram::SendDatagramError;
 pub use endpoint::{
-    ClientConfig, Endpoint, Handover, InterfaceConfig, InterfaceTraffic, NodeUsage, ServerConfig,
-    ServerLimits,
+    ClientConfig, Endpoint, InterfaceConfig, InterfaceTraffic, NodeUsage, ServerConfig,
+    ServerLimits, WorkerMessage,
 };
 pub use error::{ConnectionError, ErrorCode, TransportError};
 pub use event::{ConnectionEvent, Event, PathEvent};
@@ -61,7 +61,12 @@ pub use ids::{
 };
 pub use link::LinkHealth;
 pub use qlog::QlogSink;
-pub use route::{Families, Route, Transmit};
+pub use route::{Families, FourTuple, Transmit};
 pub use stats::{ConnectionStats, EndpointStats, LinkStats, PathStats, RealtimeStatus};
 pub use stream::{ReadError, StreamEvent, WriteError};
 pub use time::Instant;
+
+/// The name of [`FourTuple`] in the first release.
+pub type Route = FourTuple;
+/// The name of [`WorkerMessage`] in the first release.
+pub type Handover = WorkerMessage;

@@ -13,11 +13,11 @@ use qlog::events::{EventData, RawInfo};
 use qlog::{QLOG_VERSION, QlogSeq, TraceSeq, VantagePoint, VantagePointType};
 use serde_json::{Value, json};
 
-use crate::connection::Shared;
+use crate::connection::EndpointContext;
 use crate::crypto::Level;
 use crate::handshake::Handshake;
 use crate::link::Link;
-use crate::{ConnectionEvent, Instant, PathEvent, PathId, Route, Side};
+use crate::{ConnectionEvent, FourTuple, Instant, PathEvent, PathId, Side};
 
 const RECORD_SEPARATOR: u8 = 0x1e;
 
@@ -42,10 +42,10 @@ struct Recorder {
 }
 
 impl Trace {
-    pub(crate) fn start(shared: &Shared, handshake: &Handshake) -> Self {
-        let recorder = shared.config.qlog.as_deref();
-        let mut trace = Self(recorder.and_then(|sink| Recorder::create(sink, shared, handshake)));
-        trace.record(shared.now, || describe_start(handshake.route()));
+    pub(crate) fn start(context: &EndpointContext, handshake: &Handshake) -> Self {
+        let recorder = context.config.qlog.as_deref();
+        let mut trace = Self(recorder.and_then(|sink| Recorder::create(sink, context, handshake)));
+        trace.record(context.now, || describe_start(handshake.route()));
         trace
     }
 
@@ -151,8 +151,12 @@ impl Trace {
 }
 
 impl Recorder {
-    fn create(sink: &dyn QlogSink, shared: &Shared, handshake: &Handshake) -> Option<Box<Self>> {
-        let (side_name, vantage_type) = match shared.side {
+    fn create(
+        sink: &dyn QlogSink,
+        context: &EndpointContext,
+        handshake: &Handshake,
+    ) -> Option<Box<Self>> {
+        let (side_name, vantage_type) = match context.side {
             Side::Client => ("client", VantagePointType::Client),
             Side::Server => ("server", VantagePointType::Server),
         };
@@ -160,7 +164,7 @@ impl Recorder {
         let title = format!("{id}-{side_name}");
         let mut recorder = Box::new(Self {
             output: sink.create_trace(&format!("{title}.sqlog"))?,
-            start_time: shared.now,
+            start_time: context.now,
         });
         let vantage_point = VantagePoint {
             name: Some("trenza".into()),
@@ -232,7 +236,7 @@ fn describe_packet(data: EventData, PacketId(_, path, _): PacketId, payload: &[u
     event
 }
 
-fn describe_start(route: Route) -> Value {
+fn describe_start(route: FourTuple) -> Value {
     json!(EventData::ConnectionStarted(ConnectionStarted {
         ip_version: Some(if route.remote.is_ipv4() { "v4" } else { "v6" }.into()),
         src_ip: route.local_ip.map(|ip| ip.to_string()).unwrap_or_default(),

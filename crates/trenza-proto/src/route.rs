@@ -6,7 +6,7 @@ use crate::InterfaceId;
 
 /// A 4-tuple. Addresses are canonical: no IPv4-mapped IPv6 and no flow label.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
-pub struct Route {
+pub struct FourTuple {
     /// The local socket.
     pub interface: InterfaceId,
     /// On a server, the address that the client sent to. `None` on a client.
@@ -19,7 +19,7 @@ pub struct Route {
 #[derive(Clone, Copy, Debug)]
 pub struct Transmit {
     /// Where they go.
-    pub route: Route,
+    pub route: FourTuple,
     /// Bytes written.
     pub length: usize,
     /// Size of each datagram; the last may be shorter.
@@ -27,7 +27,7 @@ pub struct Transmit {
 }
 
 impl Transmit {
-    pub(crate) fn from_datagram(route: Route, length: usize) -> Self {
+    pub(crate) fn from_datagram(route: FourTuple, length: usize) -> Self {
         Self {
             route,
             length,

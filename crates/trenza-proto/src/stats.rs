@@ -4,7 +4,7 @@ use std::ops::AddAssign;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Instant, LinkHealth, PathId, PeerIdentity, Route};
+use crate::{FourTuple, Instant, LinkHealth, PathId, PeerIdentity};
 
 /// Totals since an endpoint was created. Byte counts are UDP payload, or stream payload where named so.
 #[derive(Clone, Copy, Debug, Default)]
@@ -109,7 +109,7 @@ impl RealtimeStatus {
 #[non_exhaustive]
 pub struct LinkStats {
     /// The 4-tuple.
-    pub route: Route,
+    pub route: FourTuple,
     /// The peer, once a handshake has authenticated it.
     pub identity: Option<Arc<PeerIdentity>>,
     /// Whether packets sent on it are acknowledged.

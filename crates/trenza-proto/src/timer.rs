@@ -26,13 +26,13 @@ pub(crate) enum TimerOwner {
 
 /// One owner's timer.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Armed {
+pub(crate) struct TimerState {
     deadline: Instant,
     /// The time of its valid entry in each heap.
     entries: [Instant; 2],
 }
 
-impl Default for Armed {
+impl Default for TimerState {
     fn default() -> Self {
         Self {
             deadline: Instant::NEVER,
@@ -41,7 +41,7 @@ impl Default for Armed {
     }
 }
 
-impl Armed {
+impl TimerState {
     pub(crate) fn deadline(&self) -> Instant {
         self.deadline
     }
@@ -58,7 +58,7 @@ impl TimerQueue {
         &mut self,
         now: Instant,
         owner: TimerOwner,
-        armed: &mut Armed,
+        armed: &mut TimerState,
         deadline: Instant,
     ) {
         armed.deadline = deadline;
@@ -79,11 +79,11 @@ impl TimerQueue {
     }
 
     /// Returns whether the owner of a popped `entry` has reached its deadline. If not, it stays armed.
-    pub(crate) fn review_entry(
+    pub(crate) fn check_entry_expiry(
         &mut self,
         now: Instant,
         (time, owner): (Instant, TimerOwner),
-        armed: &mut Armed,
+        armed: &mut TimerState,
     ) -> bool {
         let Some(entry) = armed.entries.iter_mut().find(|entry| **entry == time) else {
             return false;
@@ -117,7 +117,7 @@ mod tests {
     /// Arms one timer with each `(now, deadline)`, and returns when it first expires, in microseconds.
     fn find_expiry(calls: &[(u64, u64)]) -> Option<u64> {
         let to_instant = |micros: u64| Instant::ZERO + Duration::from_micros(micros);
-        let (mut queue, mut armed) = (TimerQueue::default(), Armed::default());
+        let (mut queue, mut armed) = (TimerQueue::default(), TimerState::default());
         for &(now, deadline) in calls {
             let owner = TimerOwner::Connection(0);
             queue.arm(to_instant(now), owner, &mut armed, to_instant(deadline));
@@ -125,7 +125,7 @@ mod tests {
         loop {
             let now = queue.next_deadline();
             let entry = queue.pop_entry(now)?;
-            if queue.review_entry(now, entry, &mut armed) {
+            if queue.check_entry_expiry(now, entry, &mut armed) {
                 return Some(now.as_nanos() / 1000);
             }
         }

@@ -53,9 +53,9 @@ pub use trenza_proto::pki;
 pub use trenza_proto::tls::{Credentials, PeerRoles, PeerVerifier};
 pub use trenza_proto::{
     Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
-    ErrorCode, GatewayId, InterfaceId, InterfaceTraffic, LinkHealth, LinkStats, PathEvent, PathId,
-    PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus, Route, SendDatagramError,
-    ServerLimits, StreamId, TransportConfig, TransportError, WriteError,
+    ErrorCode, FourTuple, GatewayId, InterfaceId, InterfaceTraffic, LinkHealth, LinkStats,
+    PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus, Route,
+    SendDatagramError, ServerLimits, StreamId, TransportConfig, TransportError, WriteError,
 };
 
 /// Runs the manual's program as a test.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use trenza_emulator::{Delivery, Direction, Link, Packet};
 use trenza_proto::prefetch::prefetch_value;
-use trenza_proto::{EndpointStats, Families, Instant, InterfaceId, Route};
+use trenza_proto::{EndpointStats, Families, FourTuple, Instant, InterfaceId};
 
 use super::client::{Client, Settings};
 use super::edge::Edge;
@@ -283,7 +283,7 @@ impl Vehicle {
             return;
         };
         let (plan, now) = (context.plan, context.now);
-        let mut send = |route: Route, bytes: &[u8]| {
+        let mut send = |route: FourTuple, bytes: &[u8]| {
             let link = &mut self.links[usize::from(route.interface.0)];
             let datagram = Datagram {
                 source: link.local_address,
@@ -331,7 +331,7 @@ impl Vehicle {
                     datagram,
                 });
             } else if let Some(client) = &mut self.client {
-                let route = Route {
+                let route = FourTuple {
                     interface: InterfaceId(index as u16),
                     local_ip: None,
                     remote: datagram.source,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use trenza_proto::tls::ServerTls;
-use trenza_proto::{Endpoint, Instant, InterfaceId, Route, ServerConfig};
+use trenza_proto::{Endpoint, FourTuple, Instant, InterfaceId, ServerConfig};
 
 use super::bottleneck::Bottleneck;
 use super::heap::exclude_from_heap;
@@ -118,7 +118,7 @@ impl Node {
             .socket_buffer
             .pop_front_if(|(arrival, _)| *arrival <= context.now)
         {
-            let route = Route {
+            let route = FourTuple {
                 interface: InterfaceId(0),
                 local_ip: Some(self.address.ip()),
                 remote: datagram.source,
@@ -134,7 +134,7 @@ impl Node {
             .downlink_partitions
             .iter()
             .any(|period| period.contains(&context.now));
-        let mut send = |route: Route, bytes: &[u8]| {
+        let mut send = |route: FourTuple, bytes: &[u8]| {
             if is_partitioned {
                 return;
             }

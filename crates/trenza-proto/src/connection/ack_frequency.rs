@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::establish::MIN_ACK_DELAY;
-use super::{Connection, Control, Shared};
+use super::{Connection, Control, EndpointContext};
 use crate::link::{Link, LinkHealth};
 use crate::recovery::{AckDelay, AckPolicy, MAX_ACK_DELAY};
 use crate::wire::Frame;
@@ -33,7 +33,7 @@ impl Connection {
         AckDelay::new(max_delay, is_long_delay_agreed)
     }
 
-    /// Asks a peer that is known to bear it for the long delay, once.
+    /// Requests `LONG_ACK_DELAY` once, and only from a Trenza peer, whose timers allow for it.
     pub(super) fn request_long_ack_delay(&mut self) {
         let peer = &mut self.peer;
         if peer.fleet_extension && peer.ack_frequency && peer.max_ack_delay < LONG_ACK_DELAY {
@@ -83,8 +83,8 @@ impl Connection {
     }
 
     /// Whether the next packet with data on `link` should be acknowledged without delay.
-    pub(super) fn needs_prompt_ack(&self, shared: &Shared, link: &Link) -> bool {
-        let now = shared.now;
+    pub(super) fn needs_prompt_ack(&self, context: &EndpointContext, link: &Link) -> bool {
+        let now = context.now;
         let (window, mtu) = (link.congestion.window(), u64::from(link.mtu.current()));
         let fills_window = link.congestion.bytes_in_flight() + 2 * mtu > window;
         let is_starved = fills_window
@@ -94,14 +94,14 @@ impl Connection {
         let needs_feedback = if self.peer.max_ack_delay > MAX_ACK_DELAY {
             // A client takes the request for a stall probe and probes its link, which a lone message does not justify.
             let is_lone_message =
-                shared.side == Side::Server && link.congestion.bytes_in_flight() == 0;
+                context.side == Side::Server && link.congestion.bytes_in_flight() == 0;
             (self.has_single_link && !is_lone_message || fills_window || is_saturated)
                 && now - link.last_prompt_packet >= MAX_ACK_DELAY
         } else {
             let interval_bytes =
                 (link.congestion.rate() / SATURATED_ACK_RATE).max(MIN_SATURATED_ACK_PACKETS * mtu);
             // A download's acknowledgments would take much of a slow uplink.
-            shared.side == Side::Client
+            context.side == Side::Client
                 && is_saturated
                 && link.bytes_since_immediate_ack + mtu >= interval_bytes
         };

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::congestion::encode_timestamp;
 use crate::link::{BASE_MTU, LinkHealth};
 use crate::recovery::MAX_ACK_DELAY;
@@ -16,7 +16,7 @@ use crate::wire::Frame;
 use crate::{Class, Instant, InterfaceConfig, PathId, Side, Transmit};
 
 /// An acknowledgment may take a link whose RTT is this much longer than its own link's.
-const CARRIER_RTT_TOLERANCE: Duration = Duration::from_millis(4);
+const ACK_PATH_RTT_TOLERANCE: Duration = Duration::from_millis(4);
 /// Holds a RECEIVE_TIME frame and any ACK frame of one range, so that the two are never parted.
 const TIMED_ACK_ROOM: usize = 48;
 
@@ -31,13 +31,13 @@ impl Connection {
     /// Notes a packet that the path at `index` has to acknowledge.
     pub(super) fn record_packet(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         number: u64,
         is_ack_eliciting: bool,
         payload_length: usize,
     ) {
-        let (is_batching, mut policy) = (self.is_batching(shared), self.peer.ack_policy);
+        let (is_batching, mut policy) = (self.is_batching(context), self.peer.ack_policy);
         if is_batching {
             policy.threshold *= BATCH_THRESHOLD_FACTOR;
         }
@@ -49,11 +49,11 @@ impl Connection {
         }
         let received = &mut self.paths[index].received;
         let previous_deadline = received.deadline();
-        let is_isolated = received.is_isolated(shared.now);
-        received.insert(shared.now, number, is_ack_eliciting, policy);
+        let is_isolated = received.is_isolated(context.now);
+        received.insert(context.now, number, is_ack_eliciting, policy);
         received.record_payload_length(payload_length);
         let (deadline, path) = (received.deadline(), &mut self.paths[index]);
-        if !is_ack_eliciting || deadline <= shared.now || shared.side == Side::Client {
+        if !is_ack_eliciting || deadline <= context.now || context.side == Side::Client {
             return;
         }
         let Some(link) = path.link_id().filter(|_| deadline < previous_deadline) else {
@@ -61,25 +61,25 @@ impl Connection {
         };
         let member = (self.handle.slot, path.id);
         if std::mem::take(&mut path.is_ack_grouped) {
-            shared.ack_groups.remove_member(link, member);
+            context.ack_groups.remove_member(link, member);
         }
-        if is_batching || (is_isolated && shared.links[link].members.len() > 1) {
+        if is_batching || (is_isolated && context.links[link].members.len() > 1) {
             path.is_ack_grouped = true;
-            shared.ack_groups.add_member(link, deadline, member);
+            context.ack_groups.add_member(link, deadline, member);
         }
     }
 
     /// Lets the link's waiting acknowledgments follow `packet` in the same segmented message.
     pub(super) fn join_ack_group(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         packet: &mut Packet<'_>,
     ) {
         let (path, length) = (&self.paths[index], packet.writer.position());
         let Some(link) = path
             .link_id()
-            .filter(|_| length > 0 && self.is_batching(shared))
+            .filter(|_| length > 0 && self.is_batching(context))
         else {
             return;
         };
@@ -88,14 +88,14 @@ impl Connection {
             let padding = BATCH_PAYLOAD_LENGTH.saturating_sub(number_length + length);
             packet.writer.pad(padding.min(packet.writer.remaining()));
         }
-        shared.ack_groups.expire_early(link, shared.now);
+        context.ack_groups.expire_early(link, context.now);
     }
 
     /// Sends the acknowledgment of path `id`, whose group is due. Also returns whether that has
     /// changed only the receiver's state.
     pub(crate) fn write_grouped_ack(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         id: PathId,
         buffer: &mut [u8],
     ) -> (Option<Transmit>, bool) {
@@ -106,12 +106,12 @@ impl Connection {
         if !std::mem::take(&mut path.is_ack_grouped) || !path.received.is_pending() {
             return (None, true);
         }
-        path.received.request_ack(shared.now);
-        if !self.is_established() || !self.maintain_keys(shared) {
+        path.received.request_ack(context.now);
+        if !self.is_established() || !self.maintain_keys(context) {
             return (None, false);
         }
         let (route, sent_count) = (self.paths[index].route, self.paths[index].sent.len());
-        let transmit = self.write_ack_packet(shared, index, buffer);
+        let transmit = self.write_ack_packet(context, index, buffer);
         let path = &self.paths[index];
         let is_ack_only = transmit
             .as_ref()
@@ -125,50 +125,52 @@ impl Connection {
     /// Sends the acknowledgment that is due on the path at `index`. It bypasses congestion control.
     pub(super) fn write_ack_packet(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        if self.peer.fleet_extension && self.borrow_stall_recovery(shared).queue_ack(index) {
+        if self.peer.fleet_extension && self.borrow_stall_recovery(context).queue_ack(index) {
             return None;
         }
-        self.write_due_ack(shared, index, buffer)
+        self.write_due_ack(context, index, buffer)
     }
 
     pub(super) fn write_due_ack(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         if let Some(checks) = self.paths[index]
             .checks
             .as_mut()
-            .filter(|_| shared.side == Side::Server)
+            .filter(|_| context.side == Side::Server)
         {
             // The peer may be at the new address only, and would stall without acknowledgments.
             checks.candidates.iter_mut().for_each(|candidate| {
                 candidate.is_ack_due = candidate.is_target && candidate.validation.is_some()
             });
         }
-        let carrier = self.select_ack_carrier(shared, index);
-        if carrier == Some(index)
-            && let Some(turn) = self.borrow_stall_recovery(shared).take_turn_with_ack(index)
-            && let Some(transmit) = self.write_probe_turn(shared, turn, buffer)
+        let ack_path_index = self.select_ack_path(context, index);
+        if ack_path_index == Some(index)
+            && let Some(turn) = self
+                .borrow_stall_recovery(context)
+                .take_turn_with_ack(index)
+            && let Some(transmit) = self.write_probe_turn(context, turn, buffer)
         {
             return Some(transmit);
         }
-        let length = carrier.and_then(|carrier| {
+        let length = ack_path_index.and_then(|ack_path_index| {
             self.write_tracked_packet(
-                shared,
-                carrier,
+                context,
+                ack_path_index,
                 &mut buffer[..BASE_MTU.into()],
-                |connection, shared, packet| {
-                    if carrier != index {
-                        connection.write_ack_frame(shared, index, packet);
+                |connection, context, packet| {
+                    if ack_path_index != index {
+                        connection.write_ack_frame(context, index, packet);
                     }
-                    connection.write_pending_acks(shared, carrier, packet);
-                    connection.request_link_sample(shared, carrier, packet);
+                    connection.write_pending_acks(context, ack_path_index, packet);
+                    connection.request_link_sample(context, ack_path_index, packet);
                 },
             )
         });
@@ -177,82 +179,90 @@ impl Connection {
             self.streams.release_events();
             path.received.cancel_ack();
         }
-        // A suspect link has usually lost only one packet, and the carrier may be much slower.
-        if carrier != Some(index) && path.get_working_link(&shared.links).is_some() {
-            path.received.request_ack(shared.now);
+        // A suspect link has usually lost only one packet, and the other path may be much slower.
+        if ack_path_index != Some(index) && path.get_working_link(&context.links).is_some() {
+            path.received.request_ack(context.now);
             path.is_ack_pinned = true;
         }
-        Some(Transmit::from_datagram(self.paths[carrier?].route, length?))
+        Some(Transmit::from_datagram(
+            self.paths[ack_path_index?].route,
+            length?,
+        ))
     }
 
     /// Acknowledges again after an outage of the only link. The peer would otherwise spend a round trip
     /// on resending bytes that have arrived.
-    pub(super) fn repeat_lost_acks(&mut self, shared: &Shared) {
+    pub(super) fn repeat_lost_acks(&mut self, context: &EndpointContext) {
         if !self.has_single_link {
             return;
         }
         for path in &mut self.paths {
             let last_ack_time = path.received.last_ack_time();
             if path
-                .get_working_link(&shared.links)
+                .get_working_link(&context.links)
                 .is_some_and(|link| link.health.is_in_outage(last_ack_time))
                 && last_ack_time > Instant::ZERO
             {
-                path.received.request_ack(shared.now);
+                path.received.request_ack(context.now);
                 path.is_ack_pinned = true;
             }
         }
     }
 
-    fn select_ack_carrier(&self, shared: &Shared, index: usize) -> Option<usize> {
+    fn select_ack_path(&self, context: &EndpointContext, index: usize) -> Option<usize> {
         let path = &self.paths[index];
         let health = path
             .sending_link_id()
-            .map(|link| shared.links[link].health.state());
+            .map(|link| context.links[link].health.state());
         if matches!(health, Some(LinkHealth::Healthy | LinkHealth::Unproven))
             || (health.is_some() && path.is_ack_pinned)
         {
             return Some(index);
         }
         let best =
-            Ranking::for_control(shared.now, &self.paths, &shared.links, Class::Realtime).best();
+            Ranking::for_control(context.now, &self.paths, &context.links, Class::Realtime).best();
         best.map(|choice| choice.path_index)
             .or(health.map(|_| index))
     }
 
     /// A server that only receives would never learn its links' RTT, or that one has failed.
-    fn request_link_sample(&self, shared: &mut Shared, index: usize, packet: &mut Packet<'_>) {
+    fn request_link_sample(
+        &self,
+        context: &mut EndpointContext,
+        index: usize,
+        packet: &mut Packet<'_>,
+    ) {
         let Some(link) = self.paths[index]
             .link_id()
-            .map(|link| &mut shared.links[link])
+            .map(|link| &mut context.links[link])
         else {
             return;
         };
-        if shared.side == Side::Server && link.health.needs_sample(shared.now) {
-            link.health.on_probe_sent(shared.now);
+        if context.side == Side::Server && link.health.needs_sample(context.now) {
+            link.health.on_probe_sent(context.now);
             self.write_ack_request(packet);
             link.congestion.on_app_limited();
         }
     }
 
-    /// Adds the pending acknowledgments that may ride on the path at `carrier`.
+    /// Adds the pending acknowledgments that may ride on the path at `ack_path_index`.
     pub(super) fn write_pending_acks(
         &mut self,
-        shared: &Shared,
-        carrier: usize,
+        context: &EndpointContext,
+        ack_path_index: usize,
         packet: &mut Packet<'_>,
     ) {
         // First, so that the acknowledgment of duplicate bytes does not count as progress.
         self.streams.write_reports(&mut packet.writer);
-        self.write_own_ack(shared, carrier, packet);
-        let Some(carrier_link) = self.paths[carrier]
+        self.write_own_ack(context, ack_path_index, packet);
+        let Some(ack_link) = self.paths[ack_path_index]
             .link_id()
-            .map(|link| &shared.links[link])
+            .map(|link| &context.links[link])
         else {
             return;
         };
-        for index in (0..self.paths.len()).filter(|index| *index != carrier) {
-            self.repeat_ack(shared, index, packet);
+        for index in (0..self.paths.len()).filter(|index| *index != ack_path_index) {
+            self.repeat_ack(context, index, packet);
             let path = &self.paths[index];
             if !path.received.is_pending()
                 || !path.received.is_sparse()
@@ -263,35 +273,34 @@ impl Connection {
             {
                 continue;
             }
-            let is_no_slower = |link| {
-                carrier_link.rtt.min() <= shared.links[link].rtt.min() + CARRIER_RTT_TOLERANCE
-            };
-            if carrier_link.health.state() == LinkHealth::Healthy
+            let is_no_slower =
+                |link| ack_link.rtt.min() <= context.links[link].rtt.min() + ACK_PATH_RTT_TOLERANCE;
+            if ack_link.health.state() == LinkHealth::Healthy
                 && path.link_id().is_none_or(is_no_slower)
             {
-                self.write_ack_frame(shared, index, packet);
+                self.write_ack_frame(context, index, packet);
             }
         }
     }
 
     /// If a path has failed towards the sender only, the sender would otherwise resend a whole window
     /// of delivered bytes, which takes seconds on a slow link.
-    fn repeat_ack(&mut self, shared: &Shared, index: usize, packet: &mut Packet<'_>) {
+    fn repeat_ack(&mut self, context: &EndpointContext, index: usize, packet: &mut Packet<'_>) {
         let id = self.encode_path_id(self.paths[index].id);
         let path = &mut self.paths[index];
         let link = path.link_id();
-        if path.received.take_repeat(shared.now, || {
-            link.map_or(Duration::ZERO, |link| shared.links[link].one_way_delay())
+        if path.received.take_repeat(context.now, || {
+            link.map_or(Duration::ZERO, |link| context.links[link].one_way_delay())
         }) {
             path.received
-                .write_copy(shared.now, id, true, &mut packet.writer);
+                .write_copy(context.now, id, true, &mut packet.writer);
         }
     }
 
     /// Returns whether an acknowledgment was pending and fitted.
     pub(super) fn write_own_ack(
         &mut self,
-        shared: &Shared,
+        context: &EndpointContext,
         index: usize,
         packet: &mut Packet<'_>,
     ) -> bool {
@@ -309,15 +318,20 @@ impl Connection {
                     received.largest_time(),
                 )));
         }
-        self.write_ack_frame(shared, index, packet)
+        self.write_ack_frame(context, index, packet)
     }
 
-    fn write_ack_frame(&mut self, shared: &Shared, index: usize, packet: &mut Packet<'_>) -> bool {
+    fn write_ack_frame(
+        &mut self,
+        context: &EndpointContext,
+        index: usize,
+        packet: &mut Packet<'_>,
+    ) -> bool {
         let id = self.encode_path_id(self.paths[index].id);
         self.streams.release_events();
         let path = &mut self.paths[index];
         let answers_probe = std::mem::take(&mut path.is_ack_pinned);
         path.received
-            .write_ack(shared.now, id, answers_probe, &mut packet.writer)
+            .write_ack(context.now, id, answers_probe, &mut packet.writer)
     }
 }

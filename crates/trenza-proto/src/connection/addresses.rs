@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::receive::Arrival;
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::link::LinkId;
 use crate::path::{PathManager, PathOwner, PathValidator, ValidatedAddress};
 use crate::{ErrorCode, Side};
@@ -24,7 +24,7 @@ impl Connection {
             &mut self.paths,
             &mut self.ids,
             &mut self.control,
-            &mut self.needs_path_review,
+            &mut self.needs_path_update,
         )
     }
 
@@ -32,36 +32,40 @@ impl Connection {
         self.borrow_path_manager().into_validator(index)
     }
 
-    pub(super) fn get_standard_timeout(&self, shared: &Shared, link: Option<LinkId>) -> Duration {
-        self.get_path_owner().get_standard_timeout(shared, link)
+    pub(super) fn get_standard_timeout(
+        &self,
+        context: &EndpointContext,
+        link: Option<LinkId>,
+    ) -> Duration {
+        self.get_path_owner().get_standard_timeout(context, link)
     }
 
     /// Handles a packet's source address, on a path that has validations in progress.
-    pub(super) fn follow_source(
+    pub(super) fn handle_peer_migration(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         arrival: &Arrival,
         is_newest: bool,
     ) {
         let index = arrival.path_index;
         let is_new_target =
             self.borrow_path_validator(index)
-                .select_target(shared, arrival.source(), is_newest);
-        if !self.move_to_validated_target(shared, index) && is_new_target {
+                .select_target(context, arrival.source(), is_newest);
+        if !self.move_to_validated_target(context, index) && is_new_target {
             self.borrow_path_validator(index)
-                .challenge_own_address(shared);
+                .challenge_own_address(context);
         }
     }
 
     /// RFC 9000 section 8.2.3: a response on any path validates the address that was challenged.
-    pub(super) fn handle_response(&mut self, shared: &mut Shared, data: u64) {
+    pub(super) fn handle_response(&mut self, context: &mut EndpointContext, data: u64) {
         for index in 0..self.paths.len() {
             if let Some(address) = self
                 .borrow_path_validator(index)
-                .handle_response(shared, data)
+                .handle_response(context, data)
             {
                 if address == ValidatedAddress::Own && self.paths[index].membership.is_some() {
-                    self.mark_path_open(shared, index);
+                    self.mark_path_open(context, index);
                 }
                 return;
             }
@@ -69,34 +73,35 @@ impl Connection {
     }
 
     /// Returns whether the path had a validated target, and has moved to it.
-    fn move_to_validated_target(&mut self, shared: &mut Shared, index: usize) -> bool {
+    fn move_to_validated_target(&mut self, context: &mut EndpointContext, index: usize) -> bool {
         let Some(link) = self
             .borrow_path_validator(index)
-            .adopt_validated_target(shared)
+            .adopt_validated_target(context)
         else {
             return false;
         };
-        self.move_path(shared, index, link);
-        self.borrow_path_validator(index).validate_mtu(shared);
+        self.move_path(context, index, link);
+        self.borrow_path_validator(index).validate_mtu(context);
         true
     }
 
     /// Moves to a target that has been validated, and ends the validations that have timed out.
-    pub(super) fn review_addresses(&mut self, shared: &mut Shared, index: usize) {
-        self.move_to_validated_target(shared, index);
-        self.borrow_path_validator(index).expire_validations(shared);
+    pub(super) fn update_addresses(&mut self, context: &mut EndpointContext, index: usize) {
+        self.move_to_validated_target(context, index);
+        self.borrow_path_validator(index)
+            .expire_validations(context);
     }
 
     /// Fails a connection that has neither an address nor an ID for a new one, so that the application
     /// need not wait for the idle timeout. Returns whether it did.
-    pub(super) fn close_without_ids(&mut self, shared: &mut Shared) -> bool {
-        let is_exhausted = shared.side == Side::Client
+    pub(super) fn close_without_ids(&mut self, context: &mut EndpointContext) -> bool {
+        let is_exhausted = context.side == Side::Client
             && self.is_established()
             && !self.borrow_path_manager().has_viable_path();
         if is_exhausted {
             let error =
                 ErrorCode::NO_VIABLE_PATH.with_reason("no connection ID is left for a new address");
-            self.close(shared, error.into());
+            self.close(context, error.into());
         }
         is_exhausted
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Connection, Control, Shared};
+use super::{Connection, Control, EndpointContext};
 use crate::path::PathState;
 use crate::scheduler::{Ranking, compute_repair_share};
 use crate::{
@@ -24,7 +24,7 @@ const PAYLOAD_PERCENT: f32 = 96.0;
 /// connection's error, never the end of a stream that the peer did not finish.
 pub struct ConnectionRef<'a> {
     pub(crate) connection: &'a mut Connection,
-    pub(crate) shared: &'a mut Shared,
+    pub(crate) context: &'a mut EndpointContext,
 }
 
 impl ConnectionRef<'_> {
@@ -51,7 +51,7 @@ impl ConnectionRef<'_> {
     /// connection also gets the event to return to a better-ranked gateway, or to use a renewed certificate.
     pub fn set_movable(&mut self, is_movable: bool) {
         self.connection.registration.is_movable = is_movable;
-        self.connection.report_pending_move(self.shared);
+        self.connection.report_pending_move(self.context);
     }
 
     /// The next stream that the peer has opened.
@@ -62,13 +62,13 @@ impl ConnectionRef<'_> {
     /// Buffers a prefix of `data`, and returns its length.
     pub fn write(&mut self, id: StreamId, data: &[u8]) -> Result<usize, WriteError> {
         self.check_open().map_err(WriteError::Connection)?;
-        self.connection.prefetch_for_writer(self.shared);
+        self.connection.prefetch_for_writer(self.context);
         // A slower path sends bytes that lie ahead of the faster ones by twice the difference in delay.
         let links = self
             .connection
             .paths
             .iter()
-            .filter_map(|path| path.get_working_link(&self.shared.links));
+            .filter_map(|path| path.get_working_link(&self.context.links));
         let (rate, repair_share) = links.fold((0, 0.0_f32), |(rate, share), link| {
             (
                 rate + link.congestion.rate(),
@@ -82,14 +82,14 @@ impl ConnectionRef<'_> {
             .streams
             .set_send_window((rate as f32 * period.as_secs_f32()) as u64);
         self.connection.streams.set_send_rate(rate);
-        self.connection.account_memory(self.shared);
-        self.connection.streams.write(self.shared.now, id, data)
+        self.connection.account_memory(self.context);
+        self.connection.streams.write(self.context.now, id, data)
     }
 
     /// Ends the stream after the bytes written so far.
     pub fn finish(&mut self, id: StreamId) -> Result<(), WriteError> {
         self.check_open().map_err(WriteError::Connection)?;
-        self.connection.streams.finish(self.shared.now, id)
+        self.connection.streams.finish(self.context.now, id)
     }
 
     /// Abandons the sending half. The peer's reads end in an error with `code`.
@@ -103,7 +103,7 @@ impl ConnectionRef<'_> {
         match self
             .connection
             .streams
-            .read(self.shared.now, self.connection.window_rtt, id, buffer)
+            .read(self.context.now, self.connection.window_rtt, id, buffer)
         {
             Err(ReadError::Blocked) => Err(self
                 .check_open()
@@ -187,7 +187,7 @@ impl ConnectionRef<'_> {
             data,
             class,
             deadline.unwrap_or(Instant::NEVER),
-            self.shared.config.datagram_buffer,
+            self.context.config.datagram_buffer,
         );
         Ok(())
     }
@@ -206,7 +206,7 @@ impl ConnectionRef<'_> {
     /// Closes the connection at once. Unacknowledged data is lost.
     pub fn close(&mut self, code: u64, reason: &str) {
         self.connection
-            .close_by_application(self.shared, code, reason);
+            .close_by_application(self.context, code, reason);
     }
 
     /// Why the connection closed, if it has.
@@ -230,15 +230,15 @@ impl ConnectionRef<'_> {
     /// Payload bytes per second that the links which may carry `class` can deliver together.
     pub fn rate_estimate(&self, class: Class) -> u64 {
         let ranking = Ranking::for_data(
-            self.shared.now,
+            self.context.now,
             &self.connection.paths,
-            &self.shared.links,
+            &self.context.links,
             class,
         );
         let controllers = ranking
             .choices()
             .iter()
-            .map(|choice| &self.shared.links[choice.link].congestion);
+            .map(|choice| &self.context.links[choice.link].congestion);
         controllers
             .map(|congestion| {
                 (congestion.rate() as f32 * (1.0 - congestion.loss_rate()) * PAYLOAD_PERCENT
@@ -249,7 +249,7 @@ impl ConnectionRef<'_> {
 
     /// How fresh the `realtime` data is that this end sends.
     pub fn realtime_status(&self) -> RealtimeStatus {
-        self.connection.get_realtime_status(self.shared)
+        self.connection.get_realtime_status(self.context)
     }
 
     /// The paths that are on a link.
@@ -259,7 +259,7 @@ impl ConnectionRef<'_> {
                 id: path.id,
                 validated: path.state == PathState::Open,
                 link: self
-                    .shared
+                    .context
                     .links
                     .get_stats(path.link_id()?, self.is_standby()),
             })
@@ -282,7 +282,7 @@ impl ConnectionRef<'_> {
 
     /// Client: the gateway's position in [`ClientConfig::gateways`](crate::ClientConfig::gateways), while the connection is open.
     pub fn gateway_index(&self) -> Option<usize> {
-        self.shared.links.peers[self.connection.registration.peer?.0].entry_index
+        self.context.links.peers[self.connection.registration.peer?.0].entry_index
     }
 
     /// Client: the node at the other end.

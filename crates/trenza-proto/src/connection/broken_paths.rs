@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::lifecycle::PATH_UNSTABLE_OR_POOR;
 use super::packet::Packet;
-use super::{Connection, Control, Shared};
+use super::{Connection, Control, EndpointContext};
 use crate::Side;
 use crate::link::LinkHealth;
 use crate::path::{PathState, VALIDATION_TIMEOUT, Validation};
@@ -23,13 +23,13 @@ const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
 impl Connection {
     /// Challenges the path at `index` if its link has failed, and abandons it if only others answer.
-    pub(super) fn review_broken_path(&mut self, shared: &mut Shared, index: usize) {
-        let (now, path) = (shared.now, &self.paths[index]);
+    pub(super) fn check_broken_path(&mut self, context: &mut EndpointContext, index: usize) {
+        let (now, path) = (context.now, &self.paths[index]);
         // The peer does not use a path on which it has sent nothing.
         let is_used = path.state == PathState::Open && path.received.next_expected() > 0;
         let link = path
             .link_id()
-            .map(|link| &shared.links[link])
+            .map(|link| &context.links[link])
             .filter(|link| link.health.state() == LinkHealth::Failed);
         let Some(link) =
             link.filter(|_| is_used && self.peer.multipath && !self.peer.fleet_extension)
@@ -44,13 +44,13 @@ impl Connection {
             .filter(|other| other.id != id)
             .filter_map(|other| other.link_id())
             .any(|other| {
-                let round_trip = shared.links[other].health.latest_round_trip();
+                let round_trip = context.links[other].health.latest_round_trip();
                 round_trip > link.health.unhealthy_since()
                     && now - round_trip < timeout + ANSWER_MARGIN
             });
 
         // A validation that fails is followed by another, while the link's probes go unanswered.
-        let interval = self.get_standard_timeout(shared, path.link_id());
+        let interval = self.get_standard_timeout(context, path.link_id());
         let validation = self.paths[index]
             .get_checks_mut()
             .validation
@@ -59,7 +59,7 @@ impl Connection {
             });
         let mut deadline =
             now + timeout.saturating_sub(validation.get_age(now).unwrap_or_default());
-        if shared.side == Side::Server {
+        if context.side == Side::Server {
             let outage_end = link.health.unhealthy_since() + MAX_TOLERATED_OUTAGE;
             deadline = deadline.max(validation.schedule_burst(now, outage_end, 3) + probe_timeout);
         }
@@ -67,29 +67,29 @@ impl Connection {
             let checks = self.paths[index].get_checks_mut();
             checks.abandon_time = deadline;
         } else if has_other_answered {
-            self.abandon_path(shared, id, PATH_UNSTABLE_OR_POOR);
-            self.challenge_remaining_paths(shared);
+            self.abandon_path(context, id, PATH_UNSTABLE_OR_POOR);
+            self.challenge_remaining_paths(context);
         }
     }
 
     /// Server: probes the regular links for a while after stream data. More of it may be lost on a broken
     /// path, and the peer may send that again only once the path is abandoned.
-    pub(super) fn verify_foreign_paths(&self, shared: &mut Shared) {
-        if shared.side == Side::Client || self.paths.len() < 2 {
+    pub(super) fn verify_foreign_paths(&self, context: &mut EndpointContext) {
+        if context.side == Side::Client || self.paths.len() < 2 {
             return;
         }
         let regular = self.paths.iter().filter(|path| !path.policy.backup);
         for link in regular.filter_map(|path| path.link_id()) {
-            shared.links[link].health.on_peer_data(shared.now);
-            shared.links.mark_ready(link);
+            context.links[link].health.on_peer_data(context.now);
+            context.links.mark_ready(link);
         }
     }
 
     /// Sends the packets that `write_abandon_copies` fills, without waiting for these links to fail again.
-    fn challenge_remaining_paths(&mut self, shared: &Shared) {
+    fn challenge_remaining_paths(&mut self, context: &EndpointContext) {
         for index in 0..self.paths.len() {
             let link = self.paths[index].link_id();
-            let interval = self.get_standard_timeout(shared, link);
+            let interval = self.get_standard_timeout(context, link);
             let path = &mut self.paths[index];
             if path.state == PathState::Open && link.is_some() {
                 path.get_checks_mut()
@@ -102,11 +102,15 @@ impl Connection {
 
     /// Adds the unacknowledged PATH_ABANDON frames to a validation packet. Other packets wait for a
     /// congestion window that only the peer's acknowledgments can open, and those wait for these frames.
-    pub(super) fn write_abandon_copies(&mut self, shared: &mut Shared, packet: &mut Packet<'_>) {
+    pub(super) fn write_abandon_copies(
+        &mut self,
+        context: &mut EndpointContext,
+        packet: &mut Packet<'_>,
+    ) {
         for index in 0..self.paths.len() {
             let path = &self.paths[index];
             if path.state == PathState::Abandoned && !self.peer.fleet_extension {
-                self.write_control_frame(shared, Control::Abandon(path.id), packet);
+                self.write_control_frame(context, Control::Abandon(path.id), packet);
             }
         }
     }

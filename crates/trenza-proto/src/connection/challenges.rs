@@ -5,13 +5,14 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::packet::Packet;
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::link::{BASE_MTU, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{
-    Candidate, MIN_CREDIT, Path, PathState, SentChallenge, Validation, get_challenge_spacing,
+    Candidate, MIN_AMPLIFICATION_BUDGET, Path, PathState, SentChallenge, Validation,
+    get_challenge_spacing,
 };
 use crate::wire::Frame;
-use crate::{Instant, Route, Side, Transmit};
+use crate::{FourTuple, Instant, Side, Transmit};
 
 const PADDED_LENGTH: usize = BASE_MTU as usize;
 /// With many connections, their stall probes need the capacity that each padded response takes.
@@ -30,7 +31,8 @@ fn get_candidate_send_time(path: &Path, candidate: &Candidate) -> Instant {
         return Instant::NEVER;
     }
     // An acknowledgment never uses the credit that the next challenge needs.
-    let has_ack = candidate.is_ack_due && candidate.credit >= 3 * MIN_CREDIT;
+    let has_ack =
+        candidate.is_ack_due && candidate.amplification_budget >= 3 * MIN_AMPLIFICATION_BUDGET;
     get_send_time(
         candidate.validation.as_ref(),
         has_ack || !candidate.responses.is_empty(),
@@ -62,49 +64,49 @@ impl Connection {
     /// These packets are not in flight: they have their own timer, and their loss is no congestion.
     pub(super) fn write_validation_packet(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let candidate_count = self.paths[index].checks.as_ref()?.candidates.len();
         // A move waits for the responses to the addresses that it gives up.
-        self.needs_path_review |=
+        self.needs_path_update |=
             candidate_count > 0 && self.paths[index].iter_due_responses().next().is_some();
         (0..candidate_count)
-            .find_map(|position| self.write_to_candidate(shared, index, position, buffer))
-            .or_else(|| self.write_to_own_address(shared, index, buffer))
+            .find_map(|position| self.write_to_candidate(context, index, position, buffer))
+            .or_else(|| self.write_to_own_address(context, index, buffer))
     }
 
     fn write_to_own_address(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        let (now, path) = (shared.now, &mut self.paths[index]);
+        let (now, path) = (context.now, &mut self.paths[index]);
         let (route, link) = (path.route, path.sending_link_id()?);
         if get_own_send_time(path) > now {
             return None;
         }
         let checks = path.get_checks_mut();
-        let challenge = start_challenge(shared, checks.validation.as_mut(), true);
+        let challenge = start_challenge(context, checks.validation.as_mut(), true);
         if let Some(age) = challenge.and_then(|_| checks.validation.as_ref()?.get_age(now)) {
-            shared.links[link].challenges.record_recheck(now - age);
+            context.links[link].challenges.record_recheck(now - age);
         }
         let responses = checks.responses.take(PADDED_LENGTH);
         let has_response = !responses.is_empty();
         let length = self
             .write_packet(
-                shared,
+                context,
                 index,
                 None,
                 &mut buffer[..PADDED_LENGTH],
-                |connection, shared, packet| {
+                |connection, context, packet| {
                     write_validation_frames(packet, &responses, challenge);
-                    connection.write_announcement(shared, index, packet);
-                    connection.write_abandon_copies(shared, packet);
+                    connection.write_announcement(context, index, packet);
+                    connection.write_abandon_copies(context, packet);
                     // RFC 9000 section 9.3.3: a non-probing frame moves the path back from a forged address.
-                    if has_response && !connection.write_own_ack(shared, index, packet) {
+                    if has_response && !connection.write_own_ack(context, index, packet) {
                         packet.writer.put_frame(&Frame::Ping);
                     }
                     packet.pad();
@@ -112,9 +114,9 @@ impl Connection {
             )?
             .length;
         if has_response {
-            shared.links.mark_ready(link);
+            context.links.mark_ready(link);
         }
-        let link = &mut shared.links[link];
+        let link = &mut context.links[link];
         link.on_packet_sent(now, length, false);
         if has_response {
             link.health.start_verification(now);
@@ -124,13 +126,13 @@ impl Connection {
 
     fn write_to_candidate(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         position: usize,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        let now = shared.now;
-        self.defer_shared_challenge(shared, index, position);
+        let now = context.now;
+        self.defer_shared_challenge(context, index, position);
         let path = &self.paths[index];
         let candidate = &path.checks.as_ref()?.candidates[position];
         if get_candidate_send_time(path, candidate) > now {
@@ -140,27 +142,27 @@ impl Connection {
         let candidate = &mut self.paths[index].get_checks_mut().candidates[position];
         let (route, limit) = (
             candidate.route,
-            candidate.credit.min(PADDED_LENGTH as u64) as usize,
+            candidate.amplification_budget.min(PADDED_LENGTH as u64) as usize,
         );
-        let has_ack = shared.side == Side::Server && candidate.is_target;
+        let has_ack = context.side == Side::Server && candidate.is_target;
         candidate.is_ack_due = false;
         let responses = candidate.responses.take(limit);
         let has_response = !responses.is_empty();
         let challenge = start_challenge(
-            shared,
+            context,
             candidate.validation.as_mut(),
             limit == PADDED_LENGTH,
         );
         let length = self
             .write_packet(
-                shared,
+                context,
                 index,
                 Some(position),
                 &mut buffer[..limit],
-                |connection, shared, packet| {
+                |connection, context, packet| {
                     write_validation_frames(packet, &responses, challenge);
                     if challenge.is_some() {
-                        connection.write_observation(shared, route, packet);
+                        connection.write_observation(context, route, packet);
                     }
                     if has_ack {
                         connection.paths[index].received.write_copy(
@@ -175,10 +177,10 @@ impl Connection {
                             && challenge.is_some()
                             && connection.paths[index].state == PathState::Open
                         {
-                            connection.write_stalled_copies(shared, index, packet);
+                            connection.write_stalled_copies(context, index, packet);
                         }
-                    } else if shared.side == Side::Client {
-                        connection.write_issued_ids(shared, path_id, packet);
+                    } else if context.side == Side::Client {
+                        connection.write_issued_ids(context, path_id, packet);
                     }
                     // RFC 9000 sections 8.2.1 and 8.2.2: padded unless the amplification limit forbids it.
                     if limit == PADDED_LENGTH && (has_response || challenge.is_some()) {
@@ -187,18 +189,25 @@ impl Connection {
                 },
             )?
             .length;
-        self.paths[index].get_checks_mut().candidates[position].credit -= length as u64;
+        self.paths[index].get_checks_mut().candidates[position].amplification_budget -=
+            length as u64;
         Some(Transmit::from_datagram(route, length))
     }
 
     /// Postpones a due challenge if other connections have just challenged the same address.
-    fn defer_shared_challenge(&mut self, shared: &mut Shared, index: usize, position: usize) {
+    fn defer_shared_challenge(
+        &mut self,
+        context: &mut EndpointContext,
+        index: usize,
+        position: usize,
+    ) {
         let Some((peer, _)) = self.registration.peer else {
             return;
         };
-        let mut spacing = get_challenge_spacing(self.paths[index].get_probe_timeout(&shared.links));
-        if shared.links.peers[peer].has_many_connections() {
-            spacing = spacing.max(match shared.side {
+        let mut spacing =
+            get_challenge_spacing(self.paths[index].get_probe_timeout(&context.links));
+        if context.links.peers[peer].has_many_connections() {
+            spacing = spacing.max(match context.side {
                 Side::Server => CROWDED_SPACING,
                 Side::Client => REACHABILITY_PROBE_INTERVAL,
             });
@@ -212,9 +221,9 @@ impl Connection {
             && let Some(validation) = candidate
                 .validation
                 .as_mut()
-                .filter(|validation| validation.next_send_time <= shared.now)
+                .filter(|validation| validation.next_send_time <= context.now)
             && let Err(retry_time) =
-                shared.links.peers[peer].permit_challenge(shared.now, candidate.route, spacing)
+                context.links.peers[peer].permit_challenge(context.now, candidate.route, spacing)
         {
             validation.next_send_time = retry_time;
         }
@@ -223,11 +232,11 @@ impl Connection {
     /// Server: tells the client its address (QUIC address discovery). Returns whether it did.
     pub(super) fn write_observation(
         &mut self,
-        shared: &Shared,
-        route: Route,
+        context: &EndpointContext,
+        route: FourTuple,
         packet: &mut Packet<'_>,
     ) -> bool {
-        let is_written = shared.side == Side::Server
+        let is_written = context.side == Side::Server
             && self.peer.requests_observed_address
             && packet.writer.put_frame(&Frame::ObservedAddress {
                 sequence: self.observation_sequence.into(),
@@ -240,15 +249,15 @@ impl Connection {
 
 /// Returns the data of a new challenge, if one is due.
 fn start_challenge(
-    shared: &mut Shared,
+    context: &mut EndpointContext,
     validation: Option<&mut Validation>,
     is_padded: bool,
 ) -> Option<u64> {
-    let validation = validation.filter(|validation| validation.next_send_time <= shared.now)?;
-    let data = shared.rng.random();
+    let validation = validation.filter(|validation| validation.next_send_time <= context.now)?;
+    let data = context.rng.random();
     validation.on_challenge_sent(SentChallenge {
         data,
-        time: shared.now,
+        time: context.now,
         is_padded,
     });
     Some(data)

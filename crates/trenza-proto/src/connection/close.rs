@@ -5,12 +5,12 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tracing::debug;
 
-use super::{Connection, Notice, Phase, Shared};
+use super::{Connection, EndpointContext, EndpointEvent, Phase};
 use crate::link::BASE_MTU;
 use crate::path::PathState;
 use crate::wire::Frame;
 use crate::{
-    ConnectionError, ConnectionEvent, ErrorCode, Instant, InterfaceId, Route, Side, Transmit,
+    ConnectionError, ConnectionEvent, ErrorCode, FourTuple, Instant, InterfaceId, Side, Transmit,
     TransportError,
 };
 
@@ -69,7 +69,7 @@ fn truncate_reason(reason: &str) -> String {
 
 impl Connection {
     /// Ends the connection with `error`, and tells the peer unless it knows or cannot be told.
-    pub(crate) fn close(&mut self, shared: &mut Shared, error: ConnectionError) {
+    pub(crate) fn close(&mut self, context: &mut EndpointContext, error: ConnectionError) {
         let frame = match &error {
             ConnectionError::Transport(error) => Some(CloseFrame {
                 code: error.code.0,
@@ -91,35 +91,40 @@ impl Connection {
             }
             _ => None,
         };
-        self.enter_closed_phase(shared, error, frame);
+        self.enter_closed_phase(context, error, frame);
     }
 
-    pub(crate) fn close_by_application(&mut self, shared: &mut Shared, code: u64, reason: &str) {
+    pub(crate) fn close_by_application(
+        &mut self,
+        context: &mut EndpointContext,
+        code: u64,
+        reason: &str,
+    ) {
         let frame = CloseFrame {
             code: code.min(crate::wire::MAX_VARINT),
             frame_type: None,
             reason: truncate_reason(reason),
         };
-        self.enter_closed_phase(shared, ConnectionError::LocallyClosed, Some(frame));
+        self.enter_closed_phase(context, ConnectionError::LocallyClosed, Some(frame));
     }
 
     fn enter_closed_phase(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         error: ConnectionError,
         frame: Option<CloseFrame>,
     ) {
         if self.close_reason().is_some() {
             return;
         }
-        debug!(connection = self.handle.slot, side = ?shared.side, %error, "connection closed");
+        debug!(connection = self.handle.slot, side = ?context.side, %error, "connection closed");
         let deadline =
-            shared.now + (3 * self.get_largest_probe_timeout(shared)).min(MAX_CLOSING_PERIOD);
-        let targets = self.select_close_targets(shared);
-        self.release_handshake_flight(shared, false);
+            context.now + (3 * self.get_largest_probe_timeout(context)).min(MAX_CLOSING_PERIOD);
+        let targets = self.select_close_targets(context);
+        self.release_handshake_flight(context, false);
         for index in 0..self.paths.len() {
-            self.detach_path(shared, index);
-            self.borrow_path_validator(index).clear_checks(shared);
+            self.detach_path(context, index);
+            self.borrow_path_validator(index).clear_checks(context);
         }
         // Unless the old process answers, closes would only delay the new one's handshakes.
         let next_target = match error {
@@ -127,9 +132,11 @@ impl Connection {
             _ => 0,
         };
         self.tls = None;
-        self.flush_stream_events(shared);
-        self.emit_event(shared, ConnectionEvent::Closed(error.clone()));
-        shared.notices.push_back((self.handle, Notice::Closed));
+        self.flush_stream_events(context);
+        self.emit_event(context, ConnectionEvent::Closed(error.clone()));
+        context
+            .endpoint_events
+            .push_back((self.handle, EndpointEvent::Closed));
         self.phase = Phase::Closed(Box::new(Closing {
             error,
             deadline,
@@ -141,23 +148,23 @@ impl Connection {
     }
 
     /// Every validated path, since any of them may have failed; a backup only if no other works.
-    fn select_close_targets(&self, shared: &Shared) -> SmallVec<[Target; 4]> {
+    fn select_close_targets(&self, context: &EndpointContext) -> SmallVec<[Target; 4]> {
         let has_regular = self
             .paths
             .iter()
-            .any(|path| !path.policy.backup && path.get_working_link(&shared.links).is_some());
+            .any(|path| !path.policy.backup && path.get_working_link(&context.links).is_some());
         let paths = self.paths.iter().enumerate();
         let usable = paths.filter(|(_, path)| {
             path.state == PathState::Open
                 && path
                     .sending_link_id()
-                    .is_some_and(|link| !shared.links[link].is_down)
+                    .is_some_and(|link| !context.links[link].is_down)
                 && !(has_regular && path.policy.backup)
         });
         let mut targets: SmallVec<_> = usable.map(|(index, _)| Target::Path(index)).collect();
         // RFC 9000 section 10.2.3: a server that has a path has confirmed the handshake.
         let is_confirmed =
-            self.peer.has_confirmed || (shared.side == Side::Server && !targets.is_empty());
+            self.peer.has_confirmed || (context.side == Side::Server && !targets.is_empty());
         if self.handshake.is_some() && !is_confirmed {
             targets.insert(0, Target::Handshake);
         }
@@ -189,7 +196,7 @@ impl Connection {
 
     pub(super) fn write_close(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         loop {
@@ -215,7 +222,8 @@ impl Connection {
                     reason: reason.as_bytes(),
                 },
             };
-            if let Some((route, length @ 1..)) = self.write_close_to(shared, target, &frame, buffer)
+            if let Some((route, length @ 1..)) =
+                self.write_close_to(context, target, &frame, buffer)
             {
                 return Some(Transmit::from_datagram(route, length));
             }
@@ -224,23 +232,23 @@ impl Connection {
 
     fn write_close_to(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         target: Target,
         frame: &Frame<'_>,
         buffer: &mut [u8],
-    ) -> Option<(Route, usize)> {
+    ) -> Option<(FourTuple, usize)> {
         match target {
             Target::Handshake => {
                 let handshake = self.handshake.as_mut()?;
                 Some((
                     handshake.route(),
-                    handshake.write_datagram(shared.now, buffer, Some(frame), &mut self.trace),
+                    handshake.write_datagram(context.now, buffer, Some(frame), &mut self.trace),
                 ))
             }
             Target::Path(index) => {
                 let route = self.paths[index].route;
                 let packet = self.write_packet(
-                    shared,
+                    context,
                     index,
                     None,
                     &mut buffer[..BASE_MTU.into()],
@@ -254,8 +262,12 @@ impl Connection {
     }
 
     /// A stateless reset from `source` ends the connection, or its closing period's sending.
-    pub(crate) fn handle_stateless_reset(&mut self, shared: &mut Shared, source: Route) {
-        let is_source = |route: Route| route.remote == source.remote;
+    pub(crate) fn handle_stateless_reset(
+        &mut self,
+        context: &mut EndpointContext,
+        source: FourTuple,
+    ) {
+        let is_source = |route: FourTuple| route.remote == source.remote;
         if self.paths.iter().any(|path| {
             is_source(path.route)
                 || path
@@ -263,7 +275,7 @@ impl Connection {
                     .iter()
                     .any(|candidate| is_source(candidate.route))
         }) {
-            self.close(shared, ConnectionError::StatelessReset);
+            self.close(context, ConnectionError::StatelessReset);
             if let Phase::Closed(closing) = &mut self.phase {
                 closing.frame = None;
             }
@@ -272,10 +284,10 @@ impl Connection {
 
     /// Drops everything but what the application may still read. A failed handshake stays, since
     /// the server finds its entry by it and then drops the whole connection.
-    pub(crate) fn finish_closing(&mut self, shared: &mut Shared) {
+    pub(crate) fn finish_closing(&mut self, context: &mut EndpointContext) {
         for index in 0..self.paths.len() {
             self.borrow_path_validator(index)
-                .replace_remote_id(shared, None);
+                .replace_remote_id(context, None);
         }
         self.paths = Vec::new();
         self.keys = None;
@@ -287,18 +299,28 @@ impl Connection {
 
     /// Closes with the longest closing period. The panic hook may have run for longer than the usual
     /// period, which would then end before CONNECTION_CLOSE is sent.
-    pub(super) fn close_after_panic(&mut self, shared: &mut Shared, error: ConnectionError) {
-        self.close(shared, error);
+    pub(super) fn close_after_panic(
+        &mut self,
+        context: &mut EndpointContext,
+        error: ConnectionError,
+    ) {
+        self.close(context, error);
         if let Phase::Closed(closing) = &mut self.phase {
-            closing.deadline = shared.now + MAX_CLOSING_PERIOD;
+            closing.deadline = context.now + MAX_CLOSING_PERIOD;
         }
     }
 
     /// Makes the connection drained at once, without reading its paths, streams or trace.
-    pub(super) fn skip_closing_period(&mut self, shared: &mut Shared, error: ConnectionError) {
+    pub(super) fn skip_closing_period(
+        &mut self,
+        context: &mut EndpointContext,
+        error: ConnectionError,
+    ) {
         if self.close_reason().is_none() {
-            self.queue_event(shared, ConnectionEvent::Closed(error.clone()));
-            shared.notices.push_back((self.handle, Notice::Closed));
+            self.queue_event(context, ConnectionEvent::Closed(error.clone()));
+            context
+                .endpoint_events
+                .push_back((self.handle, EndpointEvent::Closed));
         }
         (self.tls, self.keys) = (None, None);
         self.phase = Phase::Closed(Box::new(Closing {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use super::packet::Packet;
-use super::{AUXILIARY_FLAG, Connection, ConnectionRef, Notice, Shared};
+use super::{AUXILIARY_FLAG, Connection, ConnectionRef, EndpointContext, EndpointEvent};
 use crate::connection_id::LocalId;
 use crate::path::IdState;
 use crate::recovery::SentFrame;
@@ -90,13 +90,13 @@ impl Connection {
     /// Client: a probe brings the IDs that its answer may need (RFC 9000 section 8.2).
     pub(super) fn write_issued_ids(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         path: PathId,
         packet: &mut Packet<'_>,
     ) {
         let slot = self.ids.get(path).into_iter();
         for sequence in Vec::from_iter(slot.flat_map(|slot| slot.iter_issued())) {
-            self.write_control_frame(shared, Control::NewId { path, sequence }, packet);
+            self.write_control_frame(context, Control::NewId { path, sequence }, packet);
         }
     }
 
@@ -107,10 +107,14 @@ impl Connection {
             });
     }
 
-    pub(super) fn write_control_frames(&mut self, shared: &mut Shared, packet: &mut Packet<'_>) {
+    pub(super) fn write_control_frames(
+        &mut self,
+        context: &mut EndpointContext,
+        packet: &mut Packet<'_>,
+    ) {
         self.write_stream_controls(usize::MAX, packet);
         while let Some(&control) = self.control.0.front() {
-            if !self.write_control_frame(shared, control, packet) {
+            if !self.write_control_frame(context, control, packet) {
                 return;
             }
             self.control.0.pop_front();
@@ -128,9 +132,13 @@ impl Connection {
     }
 
     /// The peer must not get stream data without knowing whose crash would end it.
-    pub(super) fn write_pending_instance(&mut self, shared: &mut Shared, packet: &mut Packet<'_>) {
+    pub(super) fn write_pending_instance(
+        &mut self,
+        context: &mut EndpointContext,
+        packet: &mut Packet<'_>,
+    ) {
         if self.is_instance_unacknowledged
-            && self.write_control_frame(shared, Control::Instance, packet)
+            && self.write_control_frame(context, Control::Instance, packet)
         {
             self.control.remove(Control::Instance);
         }
@@ -139,17 +147,17 @@ impl Connection {
     /// Returns false if the frame is still needed and does not fit.
     pub(super) fn write_control_frame(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         control: Control,
         packet: &mut Packet<'_>,
     ) -> bool {
         if control == Control::ObservedAddress {
             let path = self
-                .find_control_path(shared)
+                .find_control_path(context)
                 .map(|index| &self.paths[index]);
             let is_written = path
                 .map(|path| path.route)
-                .is_some_and(|route| self.write_observation(shared, route, packet));
+                .is_some_and(|route| self.write_observation(context, route, packet));
             packet
                 .frames
                 .extend(is_written.then_some(SentFrame::Control(control)));
@@ -158,21 +166,21 @@ impl Connection {
         let token = match control {
             // The client files a token under the interface on which it arrives.
             Control::NewToken => self
-                .find_control_path(shared)
-                .and_then(|index| shared.issue_address_token(self.paths[index].route.remote.ip())),
+                .find_control_path(context)
+                .and_then(|index| context.issue_address_token(self.paths[index].route.remote.ip())),
             _ => None,
         };
         let Some(frame) = token
             .as_deref()
             .map(Frame::NewToken)
-            .or_else(|| self.build_control_frame(shared, control))
+            .or_else(|| self.build_control_frame(context, control))
         else {
             return true;
         };
         let fits = packet.writer.put_frame(&frame);
         if fits {
             packet.frames.push(SentFrame::Control(control));
-            shared.stats.connection_id_frames += u64::from(matches!(
+            context.stats.connection_id_frames += u64::from(matches!(
                 control,
                 Control::NewId { .. } | Control::RetireId { .. }
             ));
@@ -180,7 +188,11 @@ impl Connection {
         fits
     }
 
-    fn build_control_frame(&self, shared: &Shared, control: Control) -> Option<Frame<'static>> {
+    fn build_control_frame(
+        &self,
+        context: &EndpointContext,
+        control: Control,
+    ) -> Option<Frame<'static>> {
         Some(match control {
             Control::Ping | Control::LivenessCheck | Control::ApplicationPing(_) => Frame::Ping,
             Control::HandshakeDone => Frame::HandshakeDone,
@@ -188,7 +200,7 @@ impl Connection {
             Control::AckFrequency => self.build_ack_frequency(),
             Control::NewId { path, sequence } => {
                 self.ids.get(path).filter(|slot| slot.is_issued(sequence))?;
-                let id = shared.codec.encode(LocalId {
+                let id = context.codec.encode(LocalId {
                     handle: self.handle,
                     path,
                     sequence: sequence.into(),
@@ -200,7 +212,7 @@ impl Connection {
                     sequence: sequence.into(),
                     retire_prior_to: retire_prior_to.into(),
                     id,
-                    token: shared.codec.derive_reset_token(&id),
+                    token: context.codec.derive_reset_token(&id),
                 })?
             }
             Control::RetireId { path, sequence } => {
@@ -235,8 +247,8 @@ impl Connection {
                 })?
             }
             Control::Instance => {
-                let peer = &shared.links.peers[self.registration.peer?.0];
-                let instance = shared.instance.wrapping_add(peer.abandonment_count << 1);
+                let peer = &context.links.peers[self.registration.peer?.0];
+                let instance = context.instance.wrapping_add(peer.abandonment_count << 1);
                 Frame::Instance(match self.registration.is_in_service() {
                     true => instance & !AUXILIARY_FLAG,
                     false => instance | AUXILIARY_FLAG,
@@ -246,15 +258,19 @@ impl Connection {
         })
     }
 
-    pub(super) fn on_control_acknowledged(&mut self, shared: &mut Shared, control: Control) {
+    pub(super) fn on_control_acknowledged(
+        &mut self,
+        context: &mut EndpointContext,
+        control: Control,
+    ) {
         match control {
             Control::LivenessCheck => self.timers.restart_verdict = Instant::NEVER,
             Control::ApplicationPing(token) => {
-                self.emit_event(shared, ConnectionEvent::PingAcknowledged(token))
+                self.emit_event(context, ConnectionEvent::PingAcknowledged(token))
             }
-            Control::Instance if std::mem::take(&mut self.is_instance_unacknowledged) => shared
-                .notices
-                .push_back((self.handle, Notice::InstanceAcknowledged)),
+            Control::Instance if std::mem::take(&mut self.is_instance_unacknowledged) => context
+                .endpoint_events
+                .push_back((self.handle, EndpointEvent::InstanceAcknowledged)),
             _ => {}
         }
         if !matches!(control, Control::MaxPathId | Control::AckFrequency) {
@@ -287,12 +303,12 @@ impl Connection {
     /// other one may have failed.
     pub(super) fn write_announcement(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         packet: &mut Packet<'_>,
     ) {
         let path = &mut self.paths[index];
-        if shared.side == Side::Server || !path.announcement.is_unacknowledged {
+        if context.side == Side::Server || !path.announcement.is_unacknowledged {
             return;
         }
         let (id, epoch, sequence) = (
@@ -307,7 +323,7 @@ impl Connection {
             .link_id()
             .filter(|_| sequence > 0 && self.peer.multipath)
         {
-            let policy = shared.links[link].policy;
+            let policy = context.links[link].policy;
             packet.writer.put_frame(&Frame::PathStatus {
                 path: id,
                 sequence: sequence.into(),
@@ -320,13 +336,13 @@ impl Connection {
                 });
             }
         }
-        self.write_missing_id(shared, id, packet);
+        self.write_missing_id(context, id, packet);
     }
 
     /// Writes one of our connection IDs for `path` unless the peer is known to have one.
     pub(super) fn write_missing_id(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         path: PathId,
         packet: &mut Packet<'_>,
     ) {
@@ -335,7 +351,7 @@ impl Connection {
             .get(path)
             .filter(|slot| !slot.is_issue_acknowledged);
         if let Some(sequence) = slot.and_then(|slot| slot.iter_issued().next()) {
-            self.write_control_frame(shared, Control::NewId { path, sequence }, packet);
+            self.write_control_frame(context, Control::NewId { path, sequence }, packet);
         }
     }
 }

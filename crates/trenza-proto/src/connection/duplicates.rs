@@ -1,21 +1,21 @@
 //! What a duplicate's source says (RFC 9000 section 9.3.3). Its frames are never read (section 12.3).
 
 use super::receive::Arrival;
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::Side;
 use crate::link::LinkHealth;
-use crate::path::{Candidate, REVIEW_INTERVAL};
+use crate::path::{Candidate, UPDATE_INTERVAL};
 
 impl Connection {
     /// When a forged copy wins the race, the genuine packet is the duplicate. Its source still shows
     /// where the peer is, which matters if every packet is raced.
     pub(super) fn handle_duplicate(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         arrival: &Arrival,
         length: usize,
     ) {
-        if shared.side == Side::Client {
+        if context.side == Side::Client {
             return;
         }
         let path = &mut self.paths[arrival.path_index];
@@ -23,12 +23,12 @@ impl Connection {
         // The path may have moved to an observer that still forwards the peer's packets, but not ours.
         let is_unanswered = path
             .link_id()
-            .is_some_and(|link| shared.links[link].health.state() != LinkHealth::Healthy);
+            .is_some_and(|link| context.links[link].health.state() != LinkHealth::Healthy);
         if let Some(link) = path.link_id().filter(|_| is_own_address && is_unanswered) {
-            shared.links[link]
+            context.links[link]
                 .health
-                .request_probe(shared.now - REVIEW_INTERVAL / 2);
-            shared.links.mark_ready(link);
+                .request_probe(context.now - UPDATE_INTERVAL / 2);
+            context.links.mark_ready(link);
         }
         let is_other_source = |candidate: &Candidate| {
             (candidate.is_target || is_own_address) && candidate.route != arrival.route
@@ -50,8 +50,8 @@ impl Connection {
             Some(checks) if checks.is_own_address_alive && !is_unanswered => return,
             _ => {
                 self.borrow_path_validator(arrival.path_index)
-                    .credit_candidate(shared, arrival.source(), length);
-                self.follow_source(shared, arrival, true);
+                    .record_candidate_packet(context, arrival.source(), length);
+                self.handle_peer_migration(context, arrival, true);
             }
         }
         for candidate in &mut self.paths[arrival.path_index].get_checks_mut().candidates {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustls::pki_types::CertificateDer;
 
-use super::{Connection, Control, Notice, PeerSettings, Phase, Shared};
+use super::{Connection, Control, EndpointContext, EndpointEvent, PeerSettings, Phase};
 use crate::crypto::{Level, OpenError, TlsOutput};
 use crate::handshake::{HandshakeIds, reassemble_crypto};
 use crate::path::{PATH_ID_COUNT, Path, PathState, REMOTE_ID_LIMIT, RemoteId};
@@ -14,7 +14,8 @@ use crate::recovery::MAX_ACK_DELAY;
 use crate::stream::Streams;
 use crate::wire::{ConnectionId, Frame, Frames, TransportParameters};
 use crate::{
-    ConnectionError, ErrorCode, Event, PathEvent, PathId, PeerIdentity, Route, Side, TransportError,
+    ConnectionError, ErrorCode, Event, FourTuple, PathEvent, PathId, PeerIdentity, Side,
+    TransportError,
 };
 
 /// How long a client keeps its TLS session for the server's tickets.
@@ -25,14 +26,17 @@ const PROVIDES_ADDRESSES: u64 = 0;
 const REQUESTS_ADDRESSES: u64 = 1;
 
 impl Connection {
-    pub(crate) fn build_parameters(shared: &Shared, ids: &HandshakeIds) -> TransportParameters {
-        let is_server = shared.side == Side::Server;
-        let config = &shared.config;
+    pub(crate) fn build_parameters(
+        context: &EndpointContext,
+        ids: &HandshakeIds,
+    ) -> TransportParameters {
+        let is_server = context.side == Side::Server;
+        let config = &context.config;
         let mut parameters = TransportParameters {
             initial_source_connection_id: Some(ids.local),
             original_destination_connection_id: is_server.then_some(ids.original_destination),
             retry_source_connection_id: ids.retry_source.filter(|_| is_server),
-            stateless_reset_token: is_server.then(|| shared.codec.derive_reset_token(&ids.local)),
+            stateless_reset_token: is_server.then(|| context.codec.derive_reset_token(&ids.local)),
             max_idle_timeout: config.idle_timeout.as_millis().min(u32::MAX.into()) as u64,
             max_udp_payload_size: config.max_udp_payload.into(),
             max_ack_delay: MAX_ACK_DELAY.as_millis() as u64,
@@ -58,7 +62,7 @@ impl Connection {
     /// Handles an Initial or Handshake packet. Returns false if it was dropped.
     pub(crate) fn handle_long_packet(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         level: Level,
         source: ConnectionId,
         packet: &mut [u8],
@@ -67,7 +71,8 @@ impl Connection {
         let Some(handshake) = &mut self.handshake else {
             return false;
         };
-        let result = match handshake.open_packet(shared.now, level, source, packet, number_offset) {
+        let result = match handshake.open_packet(context.now, level, source, packet, number_offset)
+        {
             Err(OpenError::Undecryptable) => return false,
             _ if self.close_reason().is_some() => {
                 self.on_packet_while_closing();
@@ -77,25 +82,29 @@ impl Connection {
             Ok((number, payload)) => {
                 let id = PacketId(level, PathId::default(), number);
                 self.trace
-                    .record_received(shared.now, id, packet.len(), &packet[payload.clone()]);
-                self.handle_long_frames(shared, level, number, &packet[payload])
+                    .record_received(context.now, id, packet.len(), &packet[payload.clone()]);
+                self.handle_long_frames(context, level, number, &packet[payload])
             }
         };
         if let Err(error) = result {
-            self.close(shared, error);
+            self.close(context, error);
         }
         true
     }
 
     /// Whether a datagram is from the `route` of this handshake; if so, it earns credit (RFC 9000 section 8.1).
     /// A long-header copy from a forged address is dropped unread, so the original is not a duplicate of it.
-    pub(crate) fn credit_handshake(&mut self, route: Route, credited_length: usize) -> bool {
+    pub(crate) fn record_handshake_datagram(
+        &mut self,
+        route: FourTuple,
+        credited_length: usize,
+    ) -> bool {
         let handshake = self
             .handshake
             .as_mut()
             .filter(|handshake| handshake.route() == route);
         handshake
-            .map(|handshake| handshake.add_credit(credited_length))
+            .map(|handshake| handshake.add_amplification_budget(credited_length))
             .is_some()
     }
 
@@ -107,7 +116,7 @@ impl Connection {
 
     fn handle_long_frames(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         level: Level,
         number: u64,
         payload: &[u8],
@@ -122,13 +131,13 @@ impl Connection {
             match frame {
                 Frame::Padding | Frame::Ping => {}
                 Frame::Ack(ack) if ack.path.is_none() => {
-                    handshake.handle_ack(shared.now, level, &ack)?
+                    handshake.handle_ack(context.now, level, &ack)?
                 }
                 Frame::Crypto { offset, data } => {
                     let contiguous = handshake.receive_crypto(level, offset, data)?;
                     if !contiguous.is_empty() {
                         tls.session.read(level, &contiguous)?;
-                        self.advance_tls(shared)?;
+                        self.advance_tls(context)?;
                     }
                 }
                 Frame::Close {
@@ -145,13 +154,16 @@ impl Connection {
             }
         }
         if let Some(handshake) = &mut self.handshake {
-            handshake.record_packet(shared.now, level, number, is_ack_eliciting);
+            handshake.record_packet(context.now, level, number, is_ack_eliciting);
         }
         Ok(())
     }
 
     /// Takes the messages and keys that TLS has produced.
-    pub(crate) fn advance_tls(&mut self, shared: &mut Shared) -> Result<(), TransportError> {
+    pub(crate) fn advance_tls(
+        &mut self,
+        context: &mut EndpointContext,
+    ) -> Result<(), TransportError> {
         let (Some(handshake), Some(tls)) = (&mut self.handshake, &mut self.tls) else {
             return Ok(());
         };
@@ -172,26 +184,26 @@ impl Connection {
         };
         let parameters = tls.session.peer_parameters()?.ok_or_else(missing)?;
         let (ids, route) = (*handshake.ids(), handshake.route());
-        self.apply_parameters(shared, &ids, &parameters)?;
+        self.apply_parameters(context, &ids, &parameters)?;
         self.paths.reserve_exact(4);
         self.paths.push(Path::new(PathId(0), route));
         self.phase = Phase::Authenticated;
-        if shared.side == Side::Client {
-            self.attach_first_path(shared);
+        if context.side == Side::Client {
+            self.attach_first_path(context);
         }
         Ok(())
     }
 
     fn apply_parameters(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         ids: &HandshakeIds,
         parameters: &TransportParameters,
     ) -> Result<(), TransportError> {
-        check_authenticated_ids(shared.side, ids, parameters)?;
+        check_authenticated_ids(context.side, ids, parameters)?;
         let peer_max_path = parameters
             .initial_max_path_id
-            .filter(|_| shared.config.multipath);
+            .filter(|_| context.config.multipath);
         let peer_idle_timeout = (parameters.max_idle_timeout > 0)
             .then(|| Duration::from_millis(parameters.max_idle_timeout));
         let narrow = |value: u64| u16::try_from(value).unwrap_or(u16::MAX);
@@ -211,7 +223,7 @@ impl Connection {
                 .filter(|size| *size > 0)
                 .map(narrow),
             max_ack_delay: Duration::from_millis(parameters.max_ack_delay),
-            idle_timeout: shared
+            idle_timeout: context
                 .config
                 .idle_timeout
                 .min(peer_idle_timeout.unwrap_or(Duration::MAX)),
@@ -250,7 +262,7 @@ impl Connection {
     }
 
     /// Puts path 0 on its link, which the handshake has validated and measured.
-    fn attach_first_path(&mut self, shared: &mut Shared) {
+    fn attach_first_path(&mut self, context: &mut EndpointContext) {
         let (Some(handshake), Some((peer, _))) = (&self.handshake, self.registration.peer) else {
             return;
         };
@@ -258,34 +270,36 @@ impl Connection {
             handshake.route(),
             handshake.rtt().has_sample().then(|| handshake.rtt().min()),
         );
-        let link = match (shared.links.find(peer, route), shared.side) {
+        let link = match (context.links.find(peer, route), context.side) {
             (Some(link), _) => link,
-            (None, Side::Server) => shared.links.insert(
+            (None, Side::Server) => context.links.insert(
                 self.get_path_owner()
-                    .create_server_link(shared, peer, route),
+                    .create_server_link(context, peer, route),
             ),
             (None, Side::Client) => return,
         };
         // A handshake's RTT includes signing and verifying, so it only seeds a link without samples.
-        let sample = sample.filter(|_| !shared.links[link].rtt.has_sample());
-        crate::path::confirm_link(shared, link, sample);
-        self.borrow_path_validator(0).take_remote_id(shared);
-        self.borrow_path_validator(0).use_remote_id(shared, None);
-        self.attach_path(shared, 0, link);
+        let sample = sample.filter(|_| !context.links[link].rtt.has_sample());
+        crate::path::confirm_link(context, link, sample);
+        self.borrow_path_validator(0).take_remote_id(context);
+        self.borrow_path_validator(0).use_remote_id(context, None);
+        self.attach_path(context, 0, link);
         self.paths[0].state = PathState::Open;
     }
 
-    pub(super) fn handle_handshake_done(&mut self, shared: &mut Shared) {
+    pub(super) fn handle_handshake_done(&mut self, context: &mut EndpointContext) {
         if matches!(self.phase, Phase::Authenticated) {
             self.peer.has_confirmed = true;
-            shared.notices.push_back((self.handle, Notice::Confirmed));
+            context
+                .endpoint_events
+                .push_back((self.handle, EndpointEvent::Confirmed));
         }
     }
 
     /// Completes the connection once the endpoint has registered it with its peer.
-    pub(crate) fn establish(&mut self, shared: &mut Shared, identity: Arc<PeerIdentity>) {
-        if shared.side == Side::Server {
-            self.attach_first_path(shared);
+    pub(crate) fn establish(&mut self, context: &mut EndpointContext, identity: Arc<PeerIdentity>) {
+        if context.side == Side::Server {
+            self.attach_first_path(context);
             self.control.push(Control::HandshakeDone);
             self.control.push(Control::NewToken);
             self.control.push(Control::ObservedAddress);
@@ -301,29 +315,29 @@ impl Connection {
         }
         self.ids.issue_ids(&mut self.control);
         if let Some(tls) = &mut self.tls {
-            tls.expiry = shared.now + TICKET_WAIT;
+            tls.expiry = context.now + TICKET_WAIT;
         }
         self.identity = Some(identity);
-        self.release_handshake_flight(shared, true);
+        self.release_handshake_flight(context, true);
         self.handshake = None;
         self.phase = Phase::Established;
-        self.timers.on_packet_received(shared.now);
-        self.needs_path_review = true;
-        self.drop_finished_tls(shared);
-        shared.stats.handshakes += 1;
+        self.timers.on_packet_received(context.now);
+        self.needs_path_update = true;
+        self.drop_finished_tls(context);
+        context.stats.handshakes += 1;
         // Our clients race handshakes, and send INSTANCE only on the winner.
-        self.registration.is_tentative = shared.side == Side::Server && self.peer.fleet_extension;
+        self.registration.is_tentative = context.side == Side::Server && self.peer.fleet_extension;
         if !self.registration.is_tentative {
-            self.announce(shared);
+            self.emit_established_events(context);
         }
     }
 
     /// Server: closes instead of establishing. The handshake is confirmed by now, so the close goes
     /// in a 1-RTT packet (RFC 9000 section 10.2.3).
-    pub(crate) fn refuse(&mut self, shared: &mut Shared, reason: String) {
-        self.attach_first_path(shared);
+    pub(crate) fn refuse(&mut self, context: &mut EndpointContext, reason: String) {
+        self.attach_first_path(context);
         self.close(
-            shared,
+            context,
             ErrorCode::CONNECTION_REFUSED.with_reason(reason).into(),
         );
     }
@@ -341,9 +355,9 @@ impl Connection {
     }
 
     /// Client: asks the application to replace a connection that should move, once it may.
-    pub(crate) fn report_pending_move(&mut self, shared: &mut Shared) {
+    pub(crate) fn report_pending_move(&mut self, context: &mut EndpointContext) {
         if self.registration.should_move && self.registration.is_movable && self.is_established() {
-            self.report_draining(shared);
+            self.report_draining(context);
         }
     }
 
@@ -361,33 +375,37 @@ impl Connection {
     }
 
     /// Client: makes a connection that the endpoint has opened for itself the result of `dial`.
-    pub(crate) fn pass_to_application(&mut self, shared: &mut Shared, dial: crate::DialId) {
+    pub(crate) fn pass_to_application(
+        &mut self,
+        context: &mut EndpointContext,
+        dial: crate::DialId,
+    ) {
         self.registration.is_held = true;
         // The server accepts the connection once INSTANCE no longer calls it auxiliary.
         self.queue_control(Control::Instance);
         let connection = self.handle;
-        shared
+        context
             .events
             .push_back(Event::Connected { dial, connection });
-        self.announce(shared);
+        self.emit_established_events(context);
     }
 
     /// Client: asks the application to replace the connection.
-    pub(crate) fn report_draining(&mut self, shared: &mut Shared) {
+    pub(crate) fn report_draining(&mut self, context: &mut EndpointContext) {
         if !std::mem::replace(&mut self.peer.is_draining, true) {
-            self.emit_event(shared, crate::ConnectionEvent::Draining);
+            self.emit_event(context, crate::ConnectionEvent::Draining);
         }
     }
 
     /// Reports the established connection and its open paths to the application.
-    pub(super) fn announce(&mut self, shared: &mut Shared) {
-        if shared.side == Side::Server {
+    pub(super) fn emit_established_events(&mut self, context: &mut EndpointContext) {
+        if context.side == Side::Server {
             self.registration.is_tentative = false;
             self.registration.is_held = true;
-            shared.events.push_back(Event::Accepted(self.handle));
+            context.events.push_back(Event::Accepted(self.handle));
         }
         if self.peer.is_draining {
-            self.queue_event(shared, crate::ConnectionEvent::Draining);
+            self.queue_event(context, crate::ConnectionEvent::Draining);
         }
         for path in self
             .paths
@@ -398,18 +416,18 @@ impl Connection {
                 path: path.id,
                 route: path.route,
             };
-            self.queue_event(shared, crate::ConnectionEvent::Path(event));
+            self.queue_event(context, crate::ConnectionEvent::Path(event));
         }
     }
 
     /// CRYPTO frames in 1-RTT packets carry session tickets.
     pub(super) fn handle_ticket_data(
         &mut self,
-        shared: &Shared,
+        context: &EndpointContext,
         offset: u64,
         data: &[u8],
     ) -> Result<(), TransportError> {
-        if shared.side == Side::Server {
+        if context.side == Side::Server {
             return Err(
                 ErrorCode::from_alert(rustls::AlertDescription::UnexpectedMessage)
                     .with_reason("CRYPTO frame after the handshake"),
@@ -427,10 +445,10 @@ impl Connection {
     }
 
     /// A finished session holds over 5 KB, and key updates do not need it.
-    pub(super) fn drop_finished_tls(&mut self, shared: &Shared) {
-        let is_server = shared.side == Side::Server && self.is_established();
+    pub(super) fn drop_finished_tls(&mut self, context: &EndpointContext) {
+        let is_server = context.side == Side::Server && self.is_established();
         self.tls.take_if(|tls| {
-            tls.expiry <= shared.now || (is_server && tls.send.is_fully_acknowledged())
+            tls.expiry <= context.now || (is_server && tls.send.is_fully_acknowledged())
         });
     }
 }

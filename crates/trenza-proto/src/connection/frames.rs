@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::close::decode_close;
 use super::memory::MEMORY_UNIT;
 use super::receive::Arrival;
-use super::{AUXILIARY_FLAG, Connection, Notice, Shared};
+use super::{AUXILIARY_FLAG, Connection, EndpointContext, EndpointEvent};
 use crate::path::{IdState, RemoteId};
 use crate::stream::Accepted;
 use crate::wire::{Frame, StreamFrame};
@@ -27,14 +27,14 @@ fn report_violation(reason: String) -> TransportError {
 impl Connection {
     pub(super) fn handle_frame(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         arrival: &mut Arrival,
         frame: Frame<'_>,
     ) -> Result<(), ConnectionError> {
-        self.check_frame_allowed(shared.side, &frame)?;
+        self.check_frame_allowed(context.side, &frame)?;
         if self.registration.is_tentative && matches!(frame, Frame::Stream(_) | Frame::Datagram(_))
         {
-            self.announce(shared);
+            self.emit_established_events(context);
         }
         match frame {
             Frame::Padding | Frame::Ping => {}
@@ -46,17 +46,17 @@ impl Connection {
                         .is_some_and(|known| known < offset)
                 {
                     // The latest stall probe has missed the bytes that the reader waits for.
-                    self.stall_detector.restart_attempts(shared.now);
+                    self.stall_detector.restart_attempts(context.now);
                 }
                 let accepted = self.streams.handle_frame(frame)?;
                 arrival.is_stored &= accepted != Accepted::No;
                 if let Some(link) = self.paths[arrival.path_index]
                     .link_id()
-                    .filter(|_| arrival.requests_immediate_ack && shared.side == Side::Client)
+                    .filter(|_| arrival.requests_immediate_ack && context.side == Side::Client)
                 {
                     // The stream may have stalled, and then has little time left for a rebinding.
-                    shared.links[link].health.start_verification(shared.now);
-                    shared.links.mark_ready(link);
+                    context.links[link].health.start_verification(context.now);
+                    context.links.mark_ready(link);
                 }
                 match (frame, accepted) {
                     (StreamFrame::Data { id, .. }, Accepted::Stale) => self.report_progress(id),
@@ -69,40 +69,40 @@ impl Connection {
                 }
             }
             Frame::Ack(ack) => {
-                self.handle_ack(shared, arrival.route, &ack, arrival.receive_time.take())?;
+                self.handle_ack(context, arrival.route, &ack, arrival.receive_time.take())?;
                 if let (Side::Client, Some(link)) =
-                    (shared.side, self.paths[arrival.path_index].link_id())
+                    (context.side, self.paths[arrival.path_index].link_id())
                 {
-                    super::mirror::refresh_backup_mappings(shared, link);
+                    super::mirror::refresh_backup_mappings(context, link);
                 }
             }
             Frame::ReceiveTime(time) => arrival.receive_time = Some(time),
             Frame::ImmediateAck => {
                 let path = &mut self.paths[arrival.path_index];
-                path.received.request_ack(shared.now);
+                path.received.request_ack(context.now);
                 path.is_ack_pinned = true;
                 arrival.requests_immediate_ack = true;
             }
             Frame::Datagram(data) => {
-                let mut limit = shared.config.datagram_buffer;
+                let mut limit = context.config.datagram_buffer;
                 if self.streams.has_memory_pressure() {
                     limit = limit.min(MEMORY_UNIT as usize);
                 }
                 if self.datagrams.on_received(data, limit) {
-                    self.emit_event(shared, ConnectionEvent::DatagramReceived);
+                    self.emit_event(context, ConnectionEvent::DatagramReceived);
                 }
             }
-            Frame::Crypto { offset, data } => self.handle_ticket_data(shared, offset, data)?,
-            Frame::HandshakeDone => self.handle_handshake_done(shared),
+            Frame::Crypto { offset, data } => self.handle_ticket_data(context, offset, data)?,
+            Frame::HandshakeDone => self.handle_handshake_done(context),
             Frame::Close {
                 code,
                 frame_type,
                 reason,
             } => return Err(decode_close(code, frame_type, reason)),
-            Frame::PathChallenge(data) => self.queue_response(shared, arrival, data),
-            Frame::PathResponse(data) => self.handle_response(shared, data),
+            Frame::PathChallenge(data) => self.queue_response(context, arrival, data),
+            Frame::PathResponse(data) => self.handle_response(context, data),
             Frame::ObservedAddress { sequence, address } => {
-                self.handle_observation(shared, arrival, sequence, address)
+                self.handle_observation(context, arrival, sequence, address)
             }
             Frame::AckFrequency {
                 sequence,
@@ -117,34 +117,37 @@ impl Connection {
                     reordering,
                 )?;
             }
-            Frame::NewToken(token) => shared.notices.push_back((
+            Frame::NewToken(token) => context.endpoint_events.push_back((
                 self.handle,
-                Notice::Token(arrival.route.interface, token.to_vec()),
+                EndpointEvent::Token(arrival.route.interface, token.to_vec()),
             )),
             Frame::Instance(instance) => {
                 let (registration, is_auxiliary) =
                     (&mut self.registration, instance & AUXILIARY_FLAG != 0);
-                if shared.side == Side::Server {
+                if context.side == Side::Server {
                     // A connection never returns to standby, so a delayed frame changes nothing.
                     registration.is_standby =
                         is_auxiliary && (registration.is_tentative || registration.is_standby);
                 }
                 if registration.is_tentative && !is_auxiliary {
-                    self.announce(shared);
+                    self.emit_established_events(context);
                 }
-                shared
-                    .notices
-                    .push_back((self.handle, Notice::Instance(instance & !AUXILIARY_FLAG)));
+                context.endpoint_events.push_back((
+                    self.handle,
+                    EndpointEvent::Instance(instance & !AUXILIARY_FLAG),
+                ));
             }
             Frame::Overload {
                 queue_delay_ms,
                 bulk_rate,
-            } => self.handle_overload(shared, Duration::from_millis(queue_delay_ms), bulk_rate),
+            } => self.handle_overload(context, Duration::from_millis(queue_delay_ms), bulk_rate),
             Frame::Drain => {
-                shared.notices.push_back((self.handle, Notice::Draining));
-                self.report_draining(shared);
+                context
+                    .endpoint_events
+                    .push_back((self.handle, EndpointEvent::Draining));
+                self.report_draining(context);
             }
-            _ => self.handle_path_frame(shared, frame)?,
+            _ => self.handle_path_frame(context, frame)?,
         }
         Ok(())
     }
@@ -188,7 +191,7 @@ impl Connection {
     /// The frames about path IDs and connection IDs. One that names a released path ID is ignored.
     fn handle_path_frame(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         frame: Frame<'_>,
     ) -> Result<(), TransportError> {
         let path = match frame {
@@ -212,7 +215,7 @@ impl Connection {
             return Ok(());
         };
         match frame {
-            Frame::PathAbandon { .. } => self.handle_abandon(shared, path),
+            Frame::PathAbandon { .. } => self.handle_abandon(context, path),
             _ if slot.is_abandoned() => {}
             Frame::NewConnectionId { .. } if uses_empty_id => {
                 return Err(reject_frame(&frame, "follows a zero-length connection ID"));
@@ -226,14 +229,15 @@ impl Connection {
             } => {
                 let remote = RemoteId::new(sequence, id, Some(token));
                 slot.add_remote(remote, retire_prior_to, &mut self.control)?;
-                self.needs_path_review = true;
+                self.needs_path_update = true;
                 if let Some(index) = self.find_live_path(path) {
-                    self.borrow_path_validator(index).refresh_remote_ids(shared);
+                    self.borrow_path_validator(index)
+                        .refresh_remote_ids(context);
                 }
             }
             Frame::RetireConnectionId { sequence, .. } => {
                 slot.retire_issued(sequence, &mut self.control)?;
-                self.needs_path_review |= slot.iter_pairs().next().is_some();
+                self.needs_path_update |= slot.iter_pairs().next().is_some();
                 self.ids.issue_ids(&mut self.control);
             }
             Frame::PathStatus {
@@ -241,11 +245,11 @@ impl Connection {
             } if sequence >= slot.next_status_sequence => {
                 slot.next_status_sequence = sequence + 1;
                 slot.is_peer_backup = backup;
-                self.refresh_policy(shared, path);
+                self.refresh_policy(context, path);
             }
             Frame::PathClasses { classes, .. } => {
                 slot.peer_classes = classes;
-                self.refresh_policy(shared, path);
+                self.refresh_policy(context, path);
             }
             Frame::PathCidsBlocked { next_sequence, .. } if next_sequence > slot.next_issued() => {
                 return Err(report_violation(format!(
@@ -260,7 +264,7 @@ impl Connection {
 
     fn handle_max_path_id(&mut self, limit: u64) -> Result<(), TransportError> {
         if self.ids.raise_peer_max(limit)? {
-            self.needs_path_review = true;
+            self.needs_path_update = true;
             if self.is_established() {
                 self.ids.issue_ids(&mut self.control);
             }
@@ -269,16 +273,16 @@ impl Connection {
     }
 
     /// Multipath section 3.4.
-    fn handle_abandon(&mut self, shared: &mut Shared, path: PathId) {
-        let retention = 3 * self.get_largest_probe_timeout(shared);
+    fn handle_abandon(&mut self, context: &mut EndpointContext, path: PathId) {
+        let retention = 3 * self.get_largest_probe_timeout(context);
         if self.ids.get(path).is_some_and(|slot| !slot.is_abandoned()) {
-            self.abandon_path(shared, path, ErrorCode::NO_ERROR.0);
-            self.timers.delay_path_opening(shared.now);
+            self.abandon_path(context, path, ErrorCode::NO_ERROR.0);
+            self.timers.delay_path_opening(context.now);
         }
         if let Some(IdState::Abandoned { release_time, .. }) =
             self.ids.get_mut(path).map(|slot| &mut slot.state)
         {
-            *release_time = (*release_time).min(shared.now + retention);
+            *release_time = (*release_time).min(context.now + retention);
         }
         self.timers.path_release = self.ids.next_release_time();
     }
@@ -287,7 +291,7 @@ impl Connection {
     /// of each connection only from a packet of that connection, so all of them announce themselves.
     fn handle_observation(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         arrival: &Arrival,
         sequence: u64,
         address: SocketAddr,
@@ -301,10 +305,10 @@ impl Connection {
             return;
         };
         path.next_observation_sequence = sequence.saturating_add(1);
-        let link = &mut shared.links[link_id];
+        let link = &mut context.links[link_id];
         if link.observed_address.record_report(address) {
             path.announcement.epoch = link.observed_address.epoch();
-            shared.links.mark_changed(link_id);
+            context.links.mark_changed(link_id);
         }
     }
 }

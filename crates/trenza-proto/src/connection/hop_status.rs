@@ -9,7 +9,11 @@ impl ConnectionRef<'_> {
     /// The progress of stream `id`, and the link that carries it. `None` once the sending half or
     /// the connection is gone.
     pub fn hop_status(&self, id: StreamId) -> Option<HopStatus> {
-        let (now, paths, links) = (self.shared.now, &self.connection.paths, &self.shared.links);
+        let (now, paths, links) = (
+            self.context.now,
+            &self.connection.paths,
+            &self.context.links,
+        );
         let class = self.connection.streams.get_class(id)?;
         let latest_link = paths
             .iter()

@@ -7,7 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use tracing::error;
 
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::link::LinkId;
 use crate::{ConnectionError, ErrorCode};
 
@@ -16,14 +16,14 @@ impl Connection {
     #[inline]
     pub(crate) fn run_isolated<T>(
         &mut self,
-        shared: &mut Shared,
-        operation: impl FnOnce(&mut Self, &mut Shared) -> T,
+        context: &mut EndpointContext,
+        operation: impl FnOnce(&mut Self, &mut EndpointContext) -> T,
     ) -> Option<T> {
-        match catch_unwind(AssertUnwindSafe(|| operation(self, shared))) {
+        match catch_unwind(AssertUnwindSafe(|| operation(self, context))) {
             Ok(result) => Some(result),
-            Err(panic) if !shared.isolates_panics => resume_unwind(panic),
+            Err(panic) if !context.isolates_panics => resume_unwind(panic),
             Err(_) => {
-                self.abort(shared);
+                self.abort(context);
                 None
             }
         }
@@ -32,38 +32,40 @@ impl Connection {
     /// Closes the connection with INTERNAL_ERROR. If closing panics too, its state is discarded,
     /// and the peer learns of that from a stateless reset.
     #[cold]
-    pub(crate) fn abort(&mut self, shared: &mut Shared) {
+    pub(crate) fn abort(&mut self, context: &mut EndpointContext) {
         let remote = self.paths.first().map(|path| path.route.remote);
         error!(
             connection = self.handle.slot,
             ?remote,
             "closing a connection after an internal error"
         );
-        shared.stats.internal_errors += 1;
+        context.stats.internal_errors += 1;
         if !self.is_drained() {
             let peer = self.registration.peer.map(|(peer, _)| peer);
-            shared.aborted.push((self.handle, peer));
+            context.aborted.push((self.handle, peer));
         }
         let error = ConnectionError::from(
             ErrorCode::INTERNAL_ERROR.with_reason("panic while processing the connection"),
         );
         if self.close_reason().is_some()
             || catch_unwind(AssertUnwindSafe(|| {
-                self.close_after_panic(shared, error.clone())
+                self.close_after_panic(context, error.clone())
             }))
             .is_err()
         {
             for membership in self.paths.drain(..).filter_map(|path| path.membership) {
-                shared.links.leave(membership);
+                context.links.leave(membership);
             }
-            shared.reset_tokens.retain(|_, owner| *owner != self.handle);
-            self.skip_closing_period(shared, error);
+            context
+                .reset_tokens
+                .retain(|_, owner| *owner != self.handle);
+            self.skip_closing_period(context, error);
         }
         self.registration.is_aborted = true;
     }
 
     /// The bytes that the connection has in the congestion window of `link`.
-    pub(crate) fn count_bytes_in_flight(&self, shared: &Shared, link: LinkId) -> u64 {
+    pub(crate) fn count_bytes_in_flight(&self, context: &EndpointContext, link: LinkId) -> u64 {
         let paths = self
             .paths
             .iter()
@@ -74,7 +76,7 @@ impl Connection {
         let handshake = self
             .handshake
             .iter()
-            .filter(|_| self.find_handshake_link(shared) == Some(link));
+            .filter(|_| self.find_handshake_link(context) == Some(link));
         handshake
             .flat_map(|handshake| handshake.link_flight())
             .chain(packets.map(|packet| &packet.info))

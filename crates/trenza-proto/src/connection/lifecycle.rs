@@ -8,7 +8,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tracing::debug;
 
-use super::{Connection, Control, Shared};
+use super::{Connection, Control, EndpointContext};
 use crate::link::{Link, LinkId, ProbeRole};
 use crate::path::{
     IdState, Path, PathState, VALIDATION_TIMEOUT, Validation, get_challenge_spacing,
@@ -25,60 +25,60 @@ const BACKUP_OPENING_TIMEOUT: Duration = Duration::from_secs(120);
 /// On a slower link an announcement is sent twice, since repeating it later would take too long.
 const DOUBLE_ANNOUNCEMENT_RTT: Duration = Duration::from_millis(150);
 
-fn get_announcement_count(shared: &Shared, link: &Link) -> u8 {
+fn get_announcement_count(context: &EndpointContext, link: &Link) -> u8 {
     1 + u8::from(
-        !shared.links.peers[link.peer].has_many_connections()
+        !context.links.peers[link.peer].has_many_connections()
             && link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT,
     )
 }
 
 impl Connection {
-    pub(super) fn review_paths(&mut self, shared: &mut Shared) {
+    pub(super) fn update_paths(&mut self, context: &mut EndpointContext) {
         for index in 0..self.paths.len() {
             if self.paths[index]
                 .link_id()
-                .is_some_and(|link| shared.links[link].is_down)
+                .is_some_and(|link| context.links[link].is_down)
             {
-                self.detach_path(shared, index);
+                self.detach_path(context, index);
                 // Probes from other links go on.
                 if let Some(checks) = &mut self.paths[index].checks {
                     checks.validation = None;
                     checks.responses = Default::default();
                 }
             }
-            self.review_broken_path(shared, index);
-            if shared.side == Side::Client {
-                self.advance_opening(shared, index);
+            self.check_broken_path(context, index);
+            if context.side == Side::Client {
+                self.advance_opening(context, index);
             }
-            self.review_addresses(shared, index);
-            self.detect_losses(shared, index);
-            self.hand_over_flight(shared, index);
+            self.update_addresses(context, index);
+            self.detect_losses(context, index);
+            self.reinject_in_flight_data(context, index);
         }
-        self.refresh_window_rtt(shared);
+        self.refresh_window_rtt(context);
         let regular = self.paths.iter().filter(|path| !path.policy.backup);
         self.has_single_link = regular
-            .filter_map(|path| path.get_working_link(&shared.links))
+            .filter_map(|path| path.get_working_link(&context.links))
             .count()
             <= 1;
         if !self.is_established() {
             return;
         }
-        self.repeat_lost_acks(shared);
+        self.repeat_lost_acks(context);
         let has_working_path = self
             .paths
             .iter()
-            .any(|path| path.get_working_link(&shared.links).is_some());
+            .any(|path| path.get_working_link(&context.links).is_some());
         for index in 0..self.paths.len() {
-            self.abandon_if_useless(shared, index, has_working_path);
+            self.abandon_if_useless(context, index, has_working_path);
         }
-        if shared.side == Side::Client {
-            self.announce_rebound_paths(shared);
-            self.cover_links(shared, has_working_path);
+        if context.side == Side::Client {
+            self.announce_rebound_paths(context);
+            self.open_missing_paths(context, has_working_path);
         }
         if self.is_stalled == has_working_path {
             self.is_stalled = !has_working_path;
             self.emit_event(
-                shared,
+                context,
                 if has_working_path {
                     ConnectionEvent::Resumed
                 } else {
@@ -90,20 +90,20 @@ impl Connection {
 
     /// Client: opens the path once any connection or handshake has validated its link, and starts
     /// that validation if no other connection has.
-    fn advance_opening(&mut self, shared: &mut Shared, index: usize) {
+    fn advance_opening(&mut self, context: &mut EndpointContext, index: usize) {
         let path = &self.paths[index];
         let Some(link) = path.link_id().filter(|_| path.state == PathState::Opening) else {
             return;
         };
-        let probe_timeout = self.get_standard_timeout(shared, Some(link));
-        let (path, link) = (&mut self.paths[index], &mut shared.links[link]);
+        let probe_timeout = self.get_standard_timeout(context, Some(link));
+        let (path, link) = (&mut self.paths[index], &mut context.links[link]);
         if link.is_validated {
             if let Some(checks) = &mut path.checks
                 && checks.validation.take().is_some()
             {
                 path.announce(1);
             }
-            self.mark_path_open(shared, index);
+            self.mark_path_open(context, index);
         } else if link.validator.is_none() {
             link.validator = Some(self.handle);
             let timeout = if link.policy.backup {
@@ -114,7 +114,7 @@ impl Connection {
             path.announce(0);
             path.get_checks_mut().validation = Some(Validation::new(1, probe_timeout, timeout));
         } else if link.is_working()
-            && shared.now - link.working_since < VALIDATION_TIMEOUT
+            && context.now - link.working_since < VALIDATION_TIMEOUT
             && let Some(validation) = path
                 .checks
                 .as_mut()
@@ -128,11 +128,16 @@ impl Connection {
         }
     }
 
-    fn abandon_if_useless(&mut self, shared: &mut Shared, index: usize, has_working_path: bool) {
-        let (now, path) = (shared.now, &mut self.paths[index]);
+    fn abandon_if_useless(
+        &mut self,
+        context: &mut EndpointContext,
+        index: usize,
+        has_working_path: bool,
+    ) {
+        let (now, path) = (context.now, &mut self.paths[index]);
         let can_abandon = has_working_path && self.peer.multipath;
         let checks = path.checks.as_deref_mut();
-        let code = match (shared.side, path.state, checks) {
+        let code = match (context.side, path.state, checks) {
             (_, PathState::Abandoned, _) => return,
             (Side::Client, ..) if path.membership.is_none() => APPLICATION_ABANDON_PATH,
             (Side::Client, PathState::Opening, Some(checks)) => {
@@ -159,15 +164,15 @@ impl Connection {
         };
         if can_abandon {
             let id = path.id;
-            self.abandon_path(shared, id, code);
+            self.abandon_path(context, id, code);
         }
     }
 
     /// A standby link's paths wait until it is needed, which saves metered bytes. The server may need
     /// that of a `realtime` connection without our knowing.
-    fn announce_rebound_paths(&mut self, shared: &Shared) {
+    fn announce_rebound_paths(&mut self, context: &EndpointContext) {
         for path in &mut self.paths {
-            let Some(link) = path.link_id().map(|link| &shared.links[link]) else {
+            let Some(link) = path.link_id().map(|link| &context.links[link]) else {
                 continue;
             };
             if path.announcement.epoch != link.observed_address.epoch()
@@ -175,13 +180,13 @@ impl Connection {
                     || self.streams.default_class() == crate::Class::Realtime)
             {
                 path.announcement.epoch = link.observed_address.epoch();
-                path.announce(get_announcement_count(shared, link));
+                path.announce(get_announcement_count(context, link));
             }
         }
     }
 
     /// Opens a path on each link that has none. Without a path ID for that, an existing path migrates.
-    fn cover_links(&mut self, shared: &mut Shared, has_working_path: bool) {
+    fn open_missing_paths(&mut self, context: &mut EndpointContext, has_working_path: bool) {
         let Some((peer, _)) = self
             .registration
             .peer
@@ -193,11 +198,11 @@ impl Connection {
         let has_healthy_path = self
             .paths
             .iter()
-            .filter_map(|path| path.get_working_link(&shared.links))
-            .any(|link| !link.is_slow_and_silent(shared.now));
+            .filter_map(|path| path.get_working_link(&context.links))
+            .any(|link| !link.is_slow_and_silent(context.now));
         let mut migration_targets = SmallVec::<[LinkId; 4]>::new();
-        for link_id in shared.links.peers[peer].links.clone() {
-            let link = &shared.links[link_id];
+        for link_id in context.links.peers[peer].links.clone() {
+            let link = &context.links[link_id];
             let is_covered = self
                 .paths
                 .iter()
@@ -205,7 +210,7 @@ impl Connection {
             // An announcement is no data, so it need not wait for the validation (multipath section 3.1).
             if is_covered
                 || (link.validator.is_some() && !link.is_working())
-                || (has_working_path && self.timers.is_path_opening_delayed(shared.now))
+                || (has_working_path && self.timers.is_path_opening_delayed(context.now))
             {
                 continue;
             }
@@ -214,15 +219,15 @@ impl Connection {
                     .paths
                     .iter()
                     .all(|path| path.policy.backup || path.membership.is_none());
-            if !self.open_path(shared, link_id) && (!has_healthy_path || is_improvement) {
+            if !self.open_path(context, link_id) && (!has_healthy_path || is_improvement) {
                 migration_targets.push(link_id);
             }
         }
         self.borrow_path_manager()
-            .set_migration_targets(shared, &migration_targets);
+            .set_migration_targets(context, &migration_targets);
     }
 
-    fn open_path(&mut self, shared: &mut Shared, link_id: LinkId) -> bool {
+    fn open_path(&mut self, context: &mut EndpointContext, link_id: LinkId) -> bool {
         let Some(id) = self
             .ids
             .iter_unused()
@@ -243,128 +248,133 @@ impl Connection {
             }
             return false;
         };
-        let index = self.add_path(shared, Path::new(id, shared.links[link_id].route));
-        self.attach_path(shared, index, link_id);
-        self.paths[index].announce(get_announcement_count(shared, &shared.links[link_id]));
-        self.advance_opening(shared, index);
+        let index = self.add_path(context, Path::new(id, context.links[link_id].route));
+        self.attach_path(context, index, link_id);
+        self.paths[index].announce(get_announcement_count(context, &context.links[link_id]));
+        self.advance_opening(context, index);
         true
     }
 
-    pub(super) fn add_path(&mut self, shared: &mut Shared, path: Path) -> usize {
+    pub(super) fn add_path(&mut self, context: &mut EndpointContext, path: Path) -> usize {
         let (id, index) = (path.id, self.paths.len());
         if let Some(slot) = self.ids.get_mut(id) {
             slot.state = IdState::Used;
         }
         self.paths.reserve_exact(1);
         self.paths.push(path);
-        self.borrow_path_validator(index).take_remote_id(shared);
+        self.borrow_path_validator(index).take_remote_id(context);
         index
     }
 
-    pub(super) fn attach_path(&mut self, shared: &mut Shared, index: usize, link_id: LinkId) {
+    pub(super) fn attach_path(
+        &mut self,
+        context: &mut EndpointContext,
+        index: usize,
+        link_id: LinkId,
+    ) {
         let path = &mut self.paths[index];
-        path.membership = Some(shared.links.join(link_id, self.handle));
+        path.membership = Some(context.links.join(link_id, self.handle));
         path.timeout_count = 0;
-        let link = &shared.links[link_id];
+        let link = &context.links[link_id];
         path.route = link.route;
         path.announcement.epoch = link.observed_address.epoch();
-        if shared.side == Side::Client
+        if context.side == Side::Client
             && (link.policy != InterfaceConfig::default() || path.announcement.status_sequence > 0)
         {
             path.announcement.status_sequence += 1;
             path.announce(1);
         }
         let id = path.id;
-        self.refresh_policy(shared, id);
+        self.refresh_policy(context, id);
     }
 
     /// Takes the path off its link. What it had in flight is sent again, and is no sign of congestion.
-    pub(super) fn detach_path(&mut self, shared: &mut Shared, index: usize) {
-        self.discard_flight(shared, index);
-        self.borrow_stall_recovery(shared).dequeue_path(index);
+    pub(super) fn detach_path(&mut self, context: &mut EndpointContext, index: usize) {
+        self.discard_flight(context, index);
+        self.borrow_stall_recovery(context).dequeue_path(index);
         let path = &mut self.paths[index];
         path.received.rearm_repeats();
         path.first_overtaken = None;
         path.queued = crate::ClassSet::EMPTY;
         if let Some(membership) = path.membership.take() {
-            shared.links.leave(membership);
+            context.links.leave(membership);
         }
     }
 
     /// Puts the path on a link whose address is validated.
-    pub(super) fn move_path(&mut self, shared: &mut Shared, index: usize, link: LinkId) {
-        self.detach_path(shared, index);
-        self.attach_path(shared, index, link);
+    pub(super) fn move_path(&mut self, context: &mut EndpointContext, index: usize, link: LinkId) {
+        self.detach_path(context, index);
+        self.attach_path(context, index, link);
         let path = &mut self.paths[index];
-        if shared.side == Side::Client {
+        if context.side == Side::Client {
             path.announce(2);
         }
         if path.state == PathState::Open {
-            shared.stats.migrations += 1;
+            context.stats.migrations += 1;
             let event = PathEvent::Migrated {
                 path: path.id,
                 route: path.route,
             };
-            self.emit_path_event(shared, event);
+            self.emit_path_event(context, event);
         }
-        self.mark_path_open(shared, index);
+        self.mark_path_open(context, index);
     }
 
-    pub(super) fn mark_path_open(&mut self, shared: &mut Shared, index: usize) {
+    pub(super) fn mark_path_open(&mut self, context: &mut EndpointContext, index: usize) {
         let path = &mut self.paths[index];
-        self.needs_path_review = true;
-        self.stall_detector.restart_attempts(shared.now);
+        self.needs_path_update = true;
+        self.stall_detector.restart_attempts(context.now);
         if path.state == PathState::Opening {
             path.state = PathState::Open;
             let event = PathEvent::Opened {
                 path: path.id,
                 route: path.route,
             };
-            self.emit_path_event(shared, event);
+            self.emit_path_event(context, event);
         }
     }
 
     /// Multipath section 3.4. The path ID need not have been used.
-    pub(super) fn abandon_path(&mut self, shared: &mut Shared, id: PathId, code: u64) {
+    pub(super) fn abandon_path(&mut self, context: &mut EndpointContext, id: PathId, code: u64) {
         if let Some(slot) = self.ids.get_mut(id) {
             slot.abandon(code, &mut self.control);
         }
-        self.needs_path_review = true;
+        self.needs_path_update = true;
         let Some(index) = self.find_path(id) else {
             return;
         };
-        self.detach_path(shared, index);
+        self.detach_path(context, index);
         self.borrow_path_validator(index)
-            .replace_remote_id(shared, None);
-        self.borrow_path_validator(index).clear_checks(shared);
+            .replace_remote_id(context, None);
+        self.borrow_path_validator(index).clear_checks(context);
         let path = &mut self.paths[index];
         if std::mem::replace(&mut path.state, PathState::Abandoned) == PathState::Open {
             let event = PathEvent::Closed {
                 path: id,
                 route: path.route,
             };
-            self.emit_path_event(shared, event);
+            self.emit_path_event(context, event);
         }
     }
 
-    pub(super) fn release_abandoned_paths(&mut self, shared: &Shared) {
-        while let Some(id) = self.ids.release_next(shared.now, &mut self.control) {
+    pub(super) fn release_abandoned_paths(&mut self, context: &EndpointContext) {
+        while let Some(id) = self.ids.release_next(context.now, &mut self.control) {
             self.paths.retain(|path| path.id != id);
-            self.needs_path_review = true;
+            self.needs_path_update = true;
         }
         self.timers.path_release = self.ids.next_release_time();
     }
 
-    pub(super) fn refresh_policy(&mut self, shared: &mut Shared, id: PathId) {
+    pub(super) fn refresh_policy(&mut self, context: &mut EndpointContext, id: PathId) {
         let (Some(index), Some(slot)) = (self.find_live_path(id), self.ids.get(id)) else {
             return;
         };
         let path = &mut self.paths[index];
-        let Some(link) = path.link_id().map(|link| &mut shared.links[link]) else {
+        let Some(link) = path.link_id().map(|link| &mut context.links[link]) else {
             return;
         };
         let is_peer_backup = slot.is_peer_backup;
-        path.policy = match shared.side {
+        path.policy = match context.side {
             Side::Client => InterfaceConfig {
                 backup: link.policy.backup || is_peer_backup,
                 ..link.policy
@@ -374,13 +384,13 @@ impl Connection {
                 classes: slot.peer_classes,
             },
         };
-        if shared.side == Side::Server && slot.next_status_sequence > 0 {
+        if context.side == Side::Server && slot.next_status_sequence > 0 {
             link.policy = path.policy;
         }
     }
 
-    pub(super) fn emit_path_event(&mut self, shared: &mut Shared, event: PathEvent) {
-        debug!(connection = self.handle.slot, side = ?shared.side, ?event, "path changed");
-        self.emit_event(shared, ConnectionEvent::Path(event));
+    pub(super) fn emit_path_event(&mut self, context: &mut EndpointContext, event: PathEvent) {
+        debug!(connection = self.handle.slot, side = ?context.side, ?event, "path changed");
+        self.emit_event(context, ConnectionEvent::Path(event));
     }
 }

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use tracing::trace;
 
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::link::{LinkHealth, LinkId};
 use crate::path::Path;
 use crate::recovery::{LossDetector, SentFrame, SentPacket};
 use crate::stall::is_awaited_control;
 use crate::stream::SentStreamFrame;
 use crate::wire::Ack;
-use crate::{ErrorCode, Instant, Route, Side, TransportError};
+use crate::{ErrorCode, FourTuple, Instant, Side, TransportError};
 
 /// A packet that is acknowledged later than this, plus the unloaded RTT, may have arrived long before.
 const MAX_ACK_LAG: Duration = Duration::from_millis(150);
@@ -25,8 +25,8 @@ const OWN_SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 impl Connection {
     pub(super) fn handle_ack(
         &mut self,
-        shared: &mut Shared,
-        source: Route,
+        context: &mut EndpointContext,
+        source: FourTuple,
         ack: &Ack<'_>,
         receive_time: Option<u32>,
     ) -> Result<(), TransportError> {
@@ -51,11 +51,11 @@ impl Connection {
             return Ok(());
         };
         if let Some(sent_time) = path.sent.take_spurious_loss(ack) {
-            let link = &mut shared.links[link_id];
+            let link = &mut context.links[link_id];
             link.reordering
-                .on_spurious_loss(shared.now, sent_time, link.rtt.smoothed());
+                .on_spurious_loss(context.now, sent_time, link.rtt.smoothed());
         }
-        let mut packets = std::mem::take(&mut shared.acknowledged);
+        let mut packets = std::mem::take(&mut context.acknowledged);
         path.sent.take_acknowledged(ack, &mut packets);
         // A peer that is short of memory acknowledges probes but no data, which must stay backed off.
         let is_refusing = path.sent.oldest().is_some_and(SentPacket::has_stream_data)
@@ -67,16 +67,16 @@ impl Connection {
             .last()
             .map(|newest| (newest.number, newest.info.time));
         let is_timed = receive_time.is_some();
-        let has_sample = self.measure_link(shared, index, source, ack, newest, is_timed);
+        let has_sample = self.measure_link(context, index, source, ack, newest, is_timed);
         if let (true, Some(newest), Some(time)) = (has_sample, packets.last(), receive_time) {
-            shared.links[link_id]
+            context.links[link_id]
                 .rtt
-                .add_receive_time(shared.now, newest.info.time, time);
+                .add_receive_time(context.now, newest.info.time, time);
         }
         if self.has_single_link
             && packets.last().is_some_and(|newest| {
                 self.paths[index].sent.is_overdue(newest)
-                    && !self.has_new_faster_link(shared, link_id, newest.info.time)
+                    && !self.has_new_faster_link(context, link_id, newest.info.time)
             })
         {
             // The link was only slow, so the packets behind this one are still on their way too.
@@ -86,21 +86,21 @@ impl Connection {
         }
         let is_indirect = self.peer.fleet_extension && source != self.paths[index].route;
         for packet in packets.drain(..) {
-            self.on_packet_acknowledged(shared, index, link_id, packet, is_indirect);
+            self.on_packet_acknowledged(context, index, link_id, packet, is_indirect);
         }
-        shared.acknowledged = packets;
-        self.declare_losses(shared, index, link_id);
-        let link = &mut shared.links[link_id];
-        if !self.peer.fleet_extension && !link.queue.carries_realtime(shared.now) {
+        context.acknowledged = packets;
+        self.declare_losses(context, index, link_id);
+        let link = &mut context.links[link_id];
+        if !self.peer.fleet_extension && !link.queue.carries_realtime(context.now) {
             link.congestion
-                .on_untimed_ack(shared.now, link.received_bytes);
+                .on_untimed_ack(context.now, link.received_bytes);
         }
         link.congestion
-            .on_ack_end(shared.now, &link.rtt, has_sample);
-        self.trace.record_metrics(shared.now, id, link);
-        shared.links.mark_ready(link_id);
+            .on_ack_end(context.now, &link.rtt, has_sample);
+        self.trace.record_metrics(context.now, id, link);
+        context.links.mark_ready(link_id);
         if has_sample {
-            self.refresh_window_rtt(shared);
+            self.refresh_window_rtt(context);
         }
         Ok(())
     }
@@ -108,14 +108,14 @@ impl Connection {
     /// Updates the link's health and RTT from the newest acknowledged packet. Returns whether that gave a sample.
     fn measure_link(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
-        source: Route,
+        source: FourTuple,
         ack: &Ack<'_>,
         newest: Option<(u64, Instant)>,
         is_timed: bool,
     ) -> bool {
-        let (now, path) = (shared.now, &mut self.paths[index]);
+        let (now, path) = (context.now, &mut self.paths[index]);
         let Some(link_id) = path.link_id() else {
             return false;
         };
@@ -140,10 +140,10 @@ impl Connection {
         if !is_own_link {
             path.first_overtaken.get_or_insert((number, sent_time));
         }
-        let link = &mut shared.links[link_id];
+        let link = &mut context.links[link_id];
         let may_be_raced = !is_timed
             && self.peer.fleet_extension
-            && shared.side == Side::Client
+            && context.side == Side::Client
             && link.rtt.has_sample();
         let has_sample = is_current
             && !may_be_raced
@@ -151,20 +151,21 @@ impl Connection {
             && (is_own_link
                 || (!self.peer.fleet_extension
                     && now - link.health.latest_round_trip() > OWN_SAMPLE_LIFETIME))
-            && sent_time >= shared.last_pause_end
+            && sent_time >= context.last_pause_end
             && link.health.accept_rtt_sample(now, sent_time);
         if has_sample {
             link.rtt
                 .update(now, now - sent_time, delay.min(self.peer.max_ack_delay));
         }
         if has_sample {
-            super::overload::measure_headroom(shared, link_id);
+            super::overload::record_overload_sample(context, link_id);
         }
-        let link = &shared.links[link_id];
-        // Our own kind answers probes on their link. Another peer may never acknowledge there.
+        let link = &context.links[link_id];
+        // A Trenza peer acknowledges a probe on the link that carried it. Other peers may
+        // never acknowledge there.
         let proves_link = is_own_link
             || (!self.peer.fleet_extension && link.health.state() != LinkHealth::Healthy);
-        shared.links.update_health(now, link_id, |health| {
+        context.links.update_health(now, link_id, |health| {
             if proves_link {
                 health.on_round_trip(now, sent_time)
             } else {
@@ -176,13 +177,13 @@ impl Connection {
 
     fn on_packet_acknowledged(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         link_id: LinkId,
         packet: SentPacket,
         is_indirect: bool,
     ) {
-        let (now, link) = (shared.now, &mut shared.links[link_id]);
+        let (now, link) = (context.now, &mut context.links[link_id]);
         if packet.is_mtu_probe {
             link.mtu.on_probe_acknowledged(packet.info.size);
         }
@@ -205,12 +206,12 @@ impl Connection {
                     self.streams.on_acknowledged(packet.info.time, frame)
                 }
                 SentFrame::Stream(frame) => self.streams.on_acknowledged(expected_time, frame),
-                SentFrame::Control(control) => self.on_control_acknowledged(shared, control),
+                SentFrame::Control(control) => self.on_control_acknowledged(context, control),
                 SentFrame::Crypto { offset, length } => {
                     if let Some(tls) = &mut self.tls {
                         tls.send.on_acknowledged(offset..offset + u64::from(length));
                     }
-                    self.drop_finished_tls(shared);
+                    self.drop_finished_tls(context);
                 }
                 SentFrame::Announcement(epoch) => self.paths[index]
                     .announcement
@@ -249,49 +250,54 @@ impl Connection {
     }
 
     /// When `detect_losses` next has something to do on `path`.
-    pub(super) fn get_recovery_deadline(&self, shared: &Shared, path: &Path) -> Instant {
+    pub(super) fn get_recovery_deadline(&self, context: &EndpointContext, path: &Path) -> Instant {
         match path.link_id() {
             Some(link) if !path.sent.is_empty() => self
                 .create_loss_detector()
-                .get_overdue_time(path, &shared.links[link])
+                .get_overdue_time(path, &context.links[link])
                 .min(
                     self.create_loss_detector()
-                        .get_loss_time(path, &shared.links[link]),
+                        .get_loss_time(path, &context.links[link]),
                 ),
             _ => Instant::NEVER,
         }
     }
 
-    pub(super) fn detect_losses(&mut self, shared: &mut Shared, index: usize) {
+    pub(super) fn detect_losses(&mut self, context: &mut EndpointContext, index: usize) {
         let Some(link_id) = self.paths[index]
             .link_id()
             .filter(|_| !self.paths[index].sent.is_empty())
         else {
             return;
         };
-        if self.declare_losses(shared, index, link_id) {
-            let link = &mut shared.links[link_id];
-            link.congestion.on_ack_end(shared.now, &link.rtt, false);
-            shared.links.mark_ready(link_id);
+        if self.declare_losses(context, index, link_id) {
+            let link = &mut context.links[link_id];
+            link.congestion.on_ack_end(context.now, &link.rtt, false);
+            context.links.mark_ready(link_id);
         }
         while self
             .create_loss_detector()
-            .get_overdue_time(&self.paths[index], &shared.links[link_id])
-            <= shared.now
+            .get_overdue_time(&self.paths[index], &context.links[link_id])
+            <= context.now
         {
-            self.handle_overdue_packet(shared, index, link_id);
+            self.handle_overdue_packet(context, index, link_id);
         }
     }
 
-    fn declare_losses(&mut self, shared: &mut Shared, index: usize, link_id: LinkId) -> bool {
+    fn declare_losses(
+        &mut self,
+        context: &mut EndpointContext,
+        index: usize,
+        link_id: LinkId,
+    ) -> bool {
         let mut has_losses = false;
         while self
             .create_loss_detector()
-            .get_loss_time(&self.paths[index], &shared.links[link_id])
-            <= shared.now
+            .get_loss_time(&self.paths[index], &context.links[link_id])
+            <= context.now
         {
             let path = &self.paths[index];
-            let (link, Some(oldest)) = (&shared.links[link_id], path.sent.oldest()) else {
+            let (link, Some(oldest)) = (&context.links[link_id], path.sent.oldest()) else {
                 break;
             };
             // RFC 9000 section 9.4: packets sent to a dead address are no sign of congestion.
@@ -306,12 +312,12 @@ impl Connection {
             // The packets that overtook it may have gone to another address. After a very long queue,
             // a packet that nothing has overtaken is also given up before it is overdue.
             if is_moving || !oldest.is_mtu_probe {
-                let (now, sent_time) = (shared.now, oldest.info.time);
-                shared
+                let (now, sent_time) = (context.now, oldest.info.time);
+                context
                     .links
                     .update_health(now, link_id, |health| health.on_overdue(now, sent_time));
             }
-            self.remove_oldest_packet(shared, index, link_id, is_signal);
+            self.remove_oldest_packet(context, index, link_id, is_signal);
             has_losses = true;
         }
         has_losses
@@ -320,14 +326,14 @@ impl Connection {
     /// Takes the oldest packet out of flight. `is_signal` says whether its loss tells anything about the link.
     fn remove_oldest_packet(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         link_id: LinkId,
         is_signal: bool,
     ) {
         let (now, link, sent) = (
-            shared.now,
-            &mut shared.links[link_id],
+            context.now,
+            &mut context.links[link_id],
             &mut self.paths[index].sent,
         );
         let Some(packet) = sent.pop_oldest() else {
@@ -374,17 +380,22 @@ impl Connection {
         }
     }
 
-    pub(super) fn discard_flight(&mut self, shared: &mut Shared, index: usize) {
+    pub(super) fn discard_flight(&mut self, context: &mut EndpointContext, index: usize) {
         let Some(link_id) = self.paths[index].link_id() else {
             return;
         };
         while !self.paths[index].sent.is_empty() {
-            self.remove_oldest_packet(shared, index, link_id, false);
+            self.remove_oldest_packet(context, index, link_id, false);
         }
     }
 
-    fn handle_overdue_packet(&mut self, shared: &mut Shared, index: usize, link_id: LinkId) {
-        let (now, path) = (shared.now, &mut self.paths[index]);
+    fn handle_overdue_packet(
+        &mut self,
+        context: &mut EndpointContext,
+        index: usize,
+        link_id: LinkId,
+    ) {
+        let (now, path) = (context.now, &mut self.paths[index]);
         let Some(packet) = path.sent.mark_overdue() else {
             return;
         };
@@ -398,7 +409,7 @@ impl Connection {
         if packet.is_mtu_probe {
             return;
         }
-        let link = &mut shared.links[link_id];
+        let link = &mut context.links[link_id];
         link.mtu.on_missing(now, sent_time, size);
         if link.health.has_delivered_since(sent_time) && sent_time >= path.last_timeout {
             path.timeout_count = path.timeout_count.saturating_add(1);
@@ -406,36 +417,36 @@ impl Connection {
         }
         self.requeue_frames(index, &frames);
         let previous = link.health.state();
-        shared
+        context
             .links
             .update_health(now, link_id, |health| health.on_overdue(now, sent_time));
-        if shared.side == Side::Server && shared.links[link_id].health.state() != previous {
-            self.probe_idle_links(shared, sent_time);
+        if context.side == Side::Server && context.links[link_id].health.state() != previous {
+            self.probe_idle_links(context, sent_time);
         }
     }
 
     /// Server: the links may have failed together, and trying one after the other would add up their
     /// timeouts. A client probes all of them anyway.
-    fn probe_idle_links(&self, shared: &mut Shared, since: Instant) {
+    fn probe_idle_links(&self, context: &mut EndpointContext, since: Instant) {
         for link in self
             .paths
             .iter()
             .filter(|path| !path.policy.backup && path.sent.is_empty())
             .filter_map(Path::sending_link_id)
         {
-            shared.links[link].health.request_probe(since);
-            shared.links.mark_ready(link);
+            context.links[link].health.request_probe(since);
+            context.links.mark_ready(link);
         }
     }
 
-    pub(super) fn refresh_window_rtt(&mut self, shared: &Shared) {
+    pub(super) fn refresh_window_rtt(&mut self, context: &EndpointContext) {
         let find_largest = |backup: bool| {
             let paths = self
                 .paths
                 .iter()
                 .filter(|path| path.policy.backup == backup);
             paths
-                .filter_map(|path| Some(path.get_working_link(&shared.links)?.rtt.smoothed()))
+                .filter_map(|path| Some(path.get_working_link(&context.links)?.rtt.smoothed()))
                 .max()
         };
         self.window_rtt = find_largest(false)
@@ -444,12 +455,12 @@ impl Connection {
     }
 
     /// For the timers of the whole connection (multipath sections 2.5 and 2.6).
-    pub(super) fn get_largest_probe_timeout(&self, shared: &Shared) -> Duration {
+    pub(super) fn get_largest_probe_timeout(&self, context: &EndpointContext) -> Duration {
         let timeouts = self
             .paths
             .iter()
             .filter_map(Path::link_id)
-            .map(|link| shared.links[link].probe_timeout());
+            .map(|link| context.links[link].probe_timeout());
         timeouts.max().unwrap_or(3 * crate::link::INITIAL_RTT) + self.peer.max_ack_delay
     }
 }

@@ -4,7 +4,7 @@
 //! connections add up to terabytes. Past a limit, a connection that buffers much leaves further
 //! data unacknowledged instead. Nothing is lost or closed, and small flows are not affected.
 
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::endpoint::SharedCounter;
 use crate::link::Peer;
 
@@ -36,7 +36,7 @@ impl MemoryBudget {
 }
 
 impl Connection {
-    pub(super) fn account_memory(&mut self, shared: &mut Shared) {
+    pub(super) fn account_memory(&mut self, context: &mut EndpointContext) {
         let usage = self.streams.memory_usage() + self.datagrams.received_memory_usage();
         let usage = usage - usage % MEMORY_UNIT;
         let recorded = &mut self.registration.buffered_bytes;
@@ -46,9 +46,9 @@ impl Connection {
             .filter(|_| usage > 0 || *recorded > 0)
         {
             let is_full =
-                shared
+                context
                     .memory
-                    .record_usage(&mut shared.links.peers[peer], recorded, usage);
+                    .record_usage(&mut context.links.peers[peer], recorded, usage);
             self.streams.set_memory_pressure(is_full && usage > 0);
         }
     }

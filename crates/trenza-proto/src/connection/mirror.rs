@@ -9,7 +9,7 @@ use tracing::debug;
 
 use super::packet::Packet;
 use super::redundancy::has_room_for_repetition;
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::link::{Link, LinkId, ProbeRole};
 use crate::recovery::SentFrame;
 use crate::scheduler::{AGE_MARGIN, BackupDemand, BackupEstimate, Ranking};
@@ -32,8 +32,8 @@ pub(super) struct MirrorState {
 
 /// Client: follows an acknowledgment on the link `id`. When all regular links are late, the server is
 /// about to mirror on a backup, and only a packet from us reveals that its NAT mapping has changed.
-pub(super) fn refresh_backup_mappings(shared: &mut Shared, id: LinkId) {
-    let (now, links) = (shared.now, &mut shared.links);
+pub(super) fn refresh_backup_mappings(context: &mut EndpointContext, id: LinkId) {
+    let (now, links) = (context.now, &mut context.links);
     let is_prompt = |link: &Link| {
         let limit = link.rtt.min() + AGE_MARGIN + link.overload.get_queue_delay(now);
         link.is_working() && link.get_latest_delay() < limit
@@ -61,7 +61,7 @@ impl Connection {
     }
 
     /// Starts, moves or stops the mirror.
-    pub(super) fn update_mirror(&mut self, shared: &mut Shared) {
+    pub(super) fn update_mirror(&mut self, context: &mut EndpointContext) {
         let write_time = self.streams.oldest_realtime_write();
         let Some(mut state) = self
             .mirror
@@ -72,17 +72,17 @@ impl Connection {
         };
         state.deadline = Instant::NEVER;
         if write_time.is_some() {
-            shared.realtime_slots.insert(self.handle.slot);
+            context.realtime_slots.insert(self.handle.slot);
         }
-        let index = write_time.and_then(|time| self.select_mirror_path(shared, &mut state, time));
+        let index = write_time.and_then(|time| self.select_mirror_path(context, &mut state, time));
         let path = index.map(|index| self.paths[index].id);
-        if state.next_packet_time > shared.now && path.is_some() {
+        if state.next_packet_time > context.now && path.is_some() {
             state.deadline = state.deadline.min(state.next_packet_time);
         }
         if std::mem::replace(&mut self.mirror.insert(state).path, path) == path {
             return;
         }
-        debug!(connection = self.handle.slot, side = ?shared.side, ?path, "mirror changed");
+        debug!(connection = self.handle.slot, side = ?context.side, ?path, "mirror changed");
         match index {
             Some(index) => self
                 .streams
@@ -94,15 +94,15 @@ impl Connection {
     /// The backup path that should mirror data whose oldest byte dates from `write_time`.
     fn select_mirror_path(
         &self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         state: &mut MirrorState,
         write_time: Instant,
     ) -> Option<usize> {
-        let now = shared.now;
+        let now = context.now;
         if !self.paths.iter().any(|path| path.policy.backup) {
             return None;
         }
-        let ranking = Ranking::for_data(now, &self.paths, &shared.links, Class::Realtime);
+        let ranking = Ranking::for_data(now, &self.paths, &context.links, Class::Realtime);
         let mut indices = ranking.choices().iter().map(|choice| choice.path_index);
         if let Some(index) = indices.find(|index| self.paths[*index].policy.backup) {
             if ranking.choices().len() > 1 {
@@ -112,16 +112,16 @@ impl Connection {
         }
         let Some(backup) = ranking.spare_backup() else {
             if now - write_time > AGE_MARGIN {
-                self.probe_spare_backups(shared);
+                self.probe_spare_backups(context);
             }
             return None;
         };
-        let regular = &shared.links[ranking.best()?.link];
+        let regular = &context.links[ranking.best()?.link];
         let backlog = self.streams.backlog(Class::Realtime);
-        let estimate = BackupEstimate::new(now, regular, &shared.links[backup.link], backlog);
+        let estimate = BackupEstimate::new(now, regular, &context.links[backup.link], backlog);
         let limit = estimate.compute_age_limit();
         if now - write_time > AGE_MARGIN && estimate.needs_backup_sample() {
-            shared.links.request_backup_probe(now, backup.link);
+            context.links.request_backup_probe(now, backup.link);
         }
         if now - write_time >= limit {
             state.demand.extend(now);
@@ -132,12 +132,12 @@ impl Connection {
     }
 
     /// A failed backup is probed so rarely that it may have returned long ago.
-    fn probe_spare_backups(&self, shared: &mut Shared) {
+    fn probe_spare_backups(&self, context: &mut EndpointContext) {
         let backups = (self.paths.iter())
             .filter(|path| path.policy.backup && path.policy.classes.contains(Class::Realtime));
         for id in backups.filter_map(|path| path.sending_link_id()) {
-            if !shared.links[id].is_working() {
-                shared.links.request_backup_probe(shared.now, id);
+            if !context.links[id].is_working() {
+                context.links.request_backup_probe(context.now, id);
             }
         }
     }
@@ -184,12 +184,12 @@ impl Connection {
         self.close_reason().is_none() && self.streams.oldest_realtime_write().is_some()
     }
 
-    pub(crate) fn get_realtime_status(&self, shared: &Shared) -> RealtimeStatus {
-        let now = shared.now;
-        let best = Ranking::for_data(now, &self.paths, &shared.links, Class::Realtime).best();
+    pub(crate) fn get_realtime_status(&self, context: &EndpointContext) -> RealtimeStatus {
+        let now = context.now;
+        let best = Ranking::for_data(now, &self.paths, &context.links, Class::Realtime).best();
         let best_rtt = (self.paths.iter())
             .filter(|path| path.policy.classes.contains(Class::Realtime))
-            .filter_map(|path| Some(path.get_working_link(&shared.links)?.rtt.min()))
+            .filter_map(|path| Some(path.get_working_link(&context.links)?.rtt.min()))
             .min();
         RealtimeStatus {
             age: now - self.streams.oldest_realtime_write().unwrap_or(now),

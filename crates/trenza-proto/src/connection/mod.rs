@@ -8,11 +8,11 @@ mod api;
 mod broken_paths;
 mod challenges;
 mod close;
+mod context;
 mod control;
 mod duplicates;
 mod establish;
 mod frames;
-mod handover;
 mod handshake_pacing;
 mod hop_status;
 mod isolation;
@@ -25,9 +25,9 @@ mod packet;
 mod prefetch;
 mod receive;
 mod redundancy;
+mod reinjection;
 mod responses;
 mod schedule;
-mod shared;
 mod stall_probes;
 mod timers;
 mod transmit;
@@ -36,11 +36,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use api::ConnectionRef;
+pub(crate) use context::{EndpointContext, EndpointEvent};
 pub(crate) use control::{Control, ControlQueue};
 pub(crate) use memory::MemoryBudget;
 pub(crate) use prefetch::{Access, PREFETCH_DEPTH};
 pub(crate) use receive::Reception;
-pub(crate) use shared::{Notice, Shared};
 
 use crate::crypto::{ApplicationKeys, TlsSession};
 use crate::datagram::Datagrams;
@@ -51,7 +51,7 @@ use crate::qlog::Trace;
 use crate::recovery::{AckPolicy, MAX_ACK_DELAY};
 use crate::stall::StallDetector;
 use crate::stream::{ReceiveBuffer, SendBuffer, Streams};
-use crate::timer::Armed;
+use crate::timer::TimerState;
 use crate::wire::ConnectionId;
 use crate::{
     Class, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionStats, Event, Instant,
@@ -127,7 +127,7 @@ impl Default for PeerSettings {
 /// What the endpoint records about a connection.
 #[derive(Default)]
 pub(crate) struct Registration {
-    pub(crate) timer: Armed,
+    pub(crate) timer: TimerState,
     pub(crate) is_dirty: bool,
     pub(crate) is_urgent: bool,
     /// An operation on the connection has panicked, so its buffers may be inconsistent.
@@ -190,7 +190,7 @@ pub(crate) struct Connection {
     window_rtt: Duration,
     timers: timers::Timers,
     /// A link's health or address changed, or a path ID became usable.
-    needs_path_review: bool,
+    needs_path_update: bool,
     is_stalled: bool,
     /// Overdue data has no other link to go to, short of a backup.
     has_single_link: bool,
@@ -203,7 +203,7 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub(crate) fn new(
-        shared: &Shared,
+        context: &EndpointContext,
         handle: ConnectionHandle,
         session: TlsSession,
         handshake: Handshake,
@@ -219,23 +219,23 @@ impl Connection {
             handle,
             registration: Registration::default(),
             phase: Phase::Handshaking,
-            trace: Trace::start(shared, &handshake),
+            trace: Trace::start(context, &handshake),
             handshake: Some(Box::new(handshake)),
             tls: Some(Box::new(tls)),
             keys: None,
             peer: PeerSettings::default(),
             identity: None,
             paths: Vec::new(),
-            ids: IdTable::new(shared.side),
+            ids: IdTable::new(context.side),
             control: ControlQueue::default(),
-            streams: Streams::new(shared.side, &shared.config, class),
+            streams: Streams::new(context.side, &context.config, class),
             datagrams: Datagrams::default(),
             redundancy: Redundancy::default(),
             mirror: None,
             stall_detector: StallDetector::default(),
             window_rtt: Duration::ZERO,
-            timers: timers::Timers::new(shared.now),
-            needs_path_review: false,
+            timers: timers::Timers::new(context.now),
+            needs_path_update: false,
             is_stalled: false,
             has_single_link: true,
             is_instance_unacknowledged: false,
@@ -264,40 +264,41 @@ impl Connection {
         self.peer.allows_migration = false;
     }
 
-    pub(crate) fn request_path_review(&mut self) {
-        self.needs_path_review = true;
+    pub(crate) fn request_path_update(&mut self) {
+        self.needs_path_update = true;
     }
 
     /// Brings everything derived from the connection's state up to date after any input: its paths,
     /// its entries in the links' queues, and the application's events.
-    pub(crate) fn update(&mut self, shared: &mut Shared) {
+    pub(crate) fn update(&mut self, context: &mut EndpointContext) {
         if self.close_reason().is_some() {
             return;
         }
-        if std::mem::take(&mut self.needs_path_review) {
-            self.review_paths(shared);
-            if self.close_without_ids(shared) {
+        if std::mem::take(&mut self.needs_path_update) {
+            self.update_paths(context);
+            if self.close_without_ids(context) {
                 return;
             }
-            self.borrow_stall_recovery(shared).on_paths_changed();
+            self.borrow_stall_recovery(context).on_paths_changed();
         }
-        if self.is_batching(shared) && self.is_established() {
+        if self.is_batching(context) && self.is_established() {
             self.request_long_ack_delay();
         }
-        if self.borrow_stall_recovery(shared).detect_stalls() {
+        if self.borrow_stall_recovery(context).detect_stalls() {
             for index in 0..self.paths.len() {
-                self.borrow_path_validator(index).search_peer(shared);
+                self.borrow_path_validator(index)
+                    .challenge_peer_address(context);
             }
         }
-        self.schedule(shared);
-        self.update_receiver(shared);
+        self.schedule(context);
+        self.update_receiver(context);
     }
 
     /// The part of `update` that receiving, reading or acknowledging stream data always needs.
-    pub(crate) fn update_receiver(&mut self, shared: &mut Shared) {
-        self.account_memory(shared);
-        if self.is_established() && !self.defers_events(shared) {
-            self.flush_stream_events(shared);
+    pub(crate) fn update_receiver(&mut self, context: &mut EndpointContext) {
+        self.account_memory(context);
+        if self.is_established() && !self.defers_events(context) {
+            self.flush_stream_events(context);
         }
     }
 
@@ -306,33 +307,34 @@ impl Connection {
         self.streams.has_queued_controls() || !self.is_established()
     }
 
-    /// Only our own clients are known to bear it (`journal/worker-batching.md`).
-    fn is_batching(&self, shared: &Shared) -> bool {
-        shared.load.is_busy() && self.peer.fleet_extension
+    /// Whether acknowledgments and reader events are batched. That requires a Trenza client, because
+    /// other implementations may not tolerate the delay (`journal/worker-batching.md`).
+    fn is_batching(&self, context: &EndpointContext) -> bool {
+        context.load.is_busy() && self.peer.fleet_extension
     }
 
     /// A pending acknowledgment bounds the delay, and loads the connection into the cache anyway.
-    fn defers_events(&self, shared: &Shared) -> bool {
-        self.is_batching(shared)
+    fn defers_events(&self, context: &EndpointContext) -> bool {
+        self.is_batching(context)
             && self.streams.default_class() != Class::Realtime
             && self.streams.can_defer_events()
             && self.paths.iter().any(|path| path.received.is_pending())
     }
 
-    fn flush_stream_events(&mut self, shared: &mut Shared) {
+    fn flush_stream_events(&mut self, context: &mut EndpointContext) {
         while let Some(event) = self.streams.poll_event() {
-            self.emit_event(shared, ConnectionEvent::Stream(event));
+            self.emit_event(context, ConnectionEvent::Stream(event));
         }
     }
 
-    fn emit_event(&mut self, shared: &mut Shared, event: ConnectionEvent) {
-        self.trace.record_event(shared.now, &event);
-        self.queue_event(shared, event);
+    fn emit_event(&mut self, context: &mut EndpointContext, event: ConnectionEvent) {
+        self.trace.record_event(context.now, &event);
+        self.queue_event(context, event);
     }
 
-    fn queue_event(&self, shared: &mut Shared, event: ConnectionEvent) {
+    fn queue_event(&self, context: &mut EndpointContext, event: ConnectionEvent) {
         if self.registration.is_held {
-            shared
+            context
                 .events
                 .push_back(Event::Connection(self.handle, event));
         }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::packet::Packet;
-use super::{Connection, Notice, Shared};
+use super::{Connection, EndpointContext, EndpointEvent};
 use crate::Side;
 use crate::link::LinkId;
 use crate::overload::{MIN_BULK_RATE, MIN_CLIENT_COUNT};
@@ -16,11 +16,11 @@ use crate::wire::Frame;
 const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 
 /// Passes a link's latest RTT sample to the worker's measurement.
-pub(super) fn measure_headroom(shared: &mut Shared, link: LinkId) {
-    let (now, link) = (shared.now, &mut shared.links[link]);
-    if shared.side == Side::Server && !link.policy.backup {
-        shared.overload.record_sample(now, link);
-        shared.update_overload_limits();
+pub(super) fn record_overload_sample(context: &mut EndpointContext, link: LinkId) {
+    let (now, link) = (context.now, &mut context.links[link]);
+    if context.side == Side::Server && !link.policy.backup {
+        context.overload.record_sample(now, link);
+        context.update_overload_limits();
     }
 }
 
@@ -28,18 +28,18 @@ impl Connection {
     /// Server: adds the frame to a packet that is sent anyway.
     pub(super) fn report_overload(
         &self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         link: LinkId,
         packet: &mut Packet<'_>,
     ) {
-        let report = shared.overload.get_report(shared.now);
+        let report = context.overload.get_report(context.now);
         let Some((queue_delay, bulk_rate)) = report.filter(|_| packet.writer.position() > 0) else {
             return;
         };
-        let link = &mut shared.links[link];
-        link.overload.set_queue_delay(shared.now, queue_delay);
-        link.set_bulk_limit(shared.now, bulk_rate);
-        shared.stats.overload_packets += 1;
+        let link = &mut context.links[link];
+        link.overload.set_queue_delay(context.now, queue_delay);
+        link.set_bulk_limit(context.now, bulk_rate);
+        context.stats.overload_packets += 1;
         if self.peer.overload_frame {
             packet.writer.put_frame(&Frame::Overload {
                 queue_delay_ms: queue_delay.as_millis() as u64,
@@ -50,14 +50,14 @@ impl Connection {
 
     /// Server: flow control slows the uploads that OVERLOAD cannot. It takes effect only once the
     /// sender has used its credit.
-    pub(super) fn must_withhold_credit(&self, shared: &Shared) -> bool {
-        shared.load.is_overloaded(shared.now)
-            && (!self.peer.overload_frame || shared.links.peers.len() < MIN_CLIENT_COUNT)
+    pub(super) fn must_withhold_credit(&self, context: &EndpointContext) -> bool {
+        context.load.is_overloaded(context.now)
+            && (!self.peer.overload_frame || context.links.peers.len() < MIN_CLIENT_COUNT)
     }
 
     pub(super) fn handle_overload(
         &self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         queue_delay: Duration,
         bulk_rate: u64,
     ) {
@@ -65,12 +65,14 @@ impl Connection {
             return;
         };
         let is_full = !queue_delay.is_zero() && bulk_rate <= MIN_BULK_RATE;
-        for link in shared.links.peers[peer].links.clone() {
-            let link = &mut shared.links[link];
-            link.overload.set_queue_delay(shared.now, queue_delay);
-            link.set_bulk_limit(shared.now, bulk_rate);
-            if is_full && link.overload.extend_full_period(shared.now) > MAX_OVERLOAD_DURATION {
-                shared.notices.push_back((self.handle, Notice::Draining));
+        for link in context.links.peers[peer].links.clone() {
+            let link = &mut context.links[link];
+            link.overload.set_queue_delay(context.now, queue_delay);
+            link.set_bulk_limit(context.now, bulk_rate);
+            if is_full && link.overload.extend_full_period(context.now) > MAX_OVERLOAD_DURATION {
+                context
+                    .endpoint_events
+                    .push_back((self.handle, EndpointEvent::Draining));
             }
         }
     }

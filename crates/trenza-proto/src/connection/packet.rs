@@ -1,6 +1,6 @@
 //! Framing, protecting and recording one 1-RTT packet.
 
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::congestion::SentInfo;
 use crate::crypto::{Level, TAG_LENGTH};
 use crate::qlog::PacketId;
@@ -42,11 +42,11 @@ impl Connection {
     /// It is addressed to the candidate at `candidate_index`, or else to the path's own address.
     pub(super) fn write_packet(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         candidate_index: Option<usize>,
         buffer: &mut [u8],
-        fill: impl FnOnce(&mut Self, &mut Shared, &mut Packet<'_>),
+        fill: impl FnOnce(&mut Self, &mut EndpointContext, &mut Packet<'_>),
     ) -> Option<SealedPacket> {
         let destination = self.paths[index].select_id_mut(candidate_index)?.id;
         let (number, number_length) = self.paths[index].sent.peek_number();
@@ -64,7 +64,7 @@ impl Connection {
             is_ack_eliciting: false,
             requests_immediate_ack: false,
         };
-        fill(self, shared, &mut packet);
+        fill(self, context, &mut packet);
         let Packet {
             mut writer,
             frames,
@@ -77,11 +77,11 @@ impl Connection {
         writer.pad(MIN_NUMBER_AND_PAYLOAD.saturating_sub(number_length + writer.position()));
         let length = layout.length + writer.position() + TAG_LENGTH;
         self.borrow_path_validator(index)
-            .use_remote_id(shared, candidate_index);
+            .use_remote_id(context, candidate_index);
         let path = &mut self.paths[index];
         let id = PacketId(Level::Application, path.id, number);
         self.trace.record_sent(
-            shared.now,
+            context.now,
             id,
             length,
             &buffer[layout.length..length - TAG_LENGTH],
@@ -89,7 +89,7 @@ impl Connection {
         self.keys
             .as_mut()?
             .seal(&mut buffer[..length], layout, path.id, number);
-        path.sent.advance_number(&mut shared.rng);
+        path.sent.advance_number(&mut context.rng);
         Some(SealedPacket {
             length,
             number,
@@ -102,19 +102,20 @@ impl Connection {
     /// Writes a packet to the path's own address, and puts it in flight if it is ack-eliciting.
     pub(super) fn write_tracked_packet(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         buffer: &mut [u8],
-        fill: impl FnOnce(&mut Self, &mut Shared, &mut Packet<'_>),
+        fill: impl FnOnce(&mut Self, &mut EndpointContext, &mut Packet<'_>),
     ) -> Option<usize> {
         let link_id = self.paths[index].link_id()?;
-        let fill = |connection: &mut Self, shared: &mut Shared, packet: &mut Packet<'_>| {
-            fill(connection, shared, packet);
-            connection.report_overload(shared, link_id, packet);
-            connection.join_ack_group(shared, index, packet);
-        };
-        let sealed = self.write_packet(shared, index, None, buffer, fill)?;
-        let (now, link) = (shared.now, &mut shared.links[link_id]);
+        let fill =
+            |connection: &mut Self, context: &mut EndpointContext, packet: &mut Packet<'_>| {
+                fill(connection, context, packet);
+                connection.report_overload(context, link_id, packet);
+                connection.join_ack_group(context, index, packet);
+            };
+        let sealed = self.write_packet(context, index, None, buffer, fill)?;
+        let (now, link) = (context.now, &mut context.links[link_id]);
         link.on_packet_sent(now, sealed.length, sealed.is_ack_eliciting);
         if sealed.is_ack_eliciting {
             let size = sealed.length as u16;
@@ -169,7 +170,7 @@ impl Connection {
     }
 
     /// Starts a key update that is due, and discards old keys. Returns false if the connection had to close.
-    pub(super) fn maintain_keys(&mut self, shared: &mut Shared) -> bool {
+    pub(super) fn maintain_keys(&mut self, context: &mut EndpointContext) -> bool {
         if !self.is_established()
             || !self
                 .keys
@@ -178,13 +179,13 @@ impl Connection {
         {
             return true;
         }
-        let timeout = self.get_largest_probe_timeout(shared);
+        let timeout = self.get_largest_probe_timeout(context);
         let result = self
             .keys
             .as_mut()
-            .map_or(Ok(()), |keys| keys.maintain(shared.now, timeout));
+            .map_or(Ok(()), |keys| keys.maintain(context.now, timeout));
         result
-            .map_err(|error| self.close(shared, error.into()))
+            .map_err(|error| self.close(context, error.into()))
             .is_ok()
     }
 }

@@ -1,6 +1,6 @@
 //! What each kind of work touches of a connection, by the number of pointers that lead to it.
 
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::PathId;
 use crate::path::Path;
 use crate::prefetch::prefetch_value;
@@ -21,11 +21,11 @@ pub(crate) const PREFETCH_DEPTH: usize = 3;
 impl Connection {
     /// Reads what the previous level has loaded.
     #[inline]
-    pub(crate) fn prefetch_level(&self, shared: &Shared, access: Access, level: usize) {
+    pub(crate) fn prefetch_level(&self, context: &EndpointContext, access: Access, level: usize) {
         match level {
             0 => prefetch_value(self),
             1 => self.prefetch_parts(access),
-            _ => self.prefetch_path_parts(shared, access),
+            _ => self.prefetch_path_parts(context, access),
         }
     }
 
@@ -53,8 +53,8 @@ impl Connection {
         }
     }
 
-    fn prefetch_path_parts(&self, shared: &Shared, access: Access) {
-        let find_link = |path: &Path| path.link_id().map(|id| (id, &shared.links[id]));
+    fn prefetch_path_parts(&self, context: &EndpointContext, access: Access) {
+        let find_link = |path: &Path| path.link_id().map(|id| (id, &context.links[id]));
         match access {
             Access::Data(id) => {
                 let Some(index) = self.find_path(id) else {
@@ -69,7 +69,7 @@ impl Connection {
                 if let Some((id, link)) = find_link(path) {
                     prefetch_value(&link.health);
                     prefetch_value(&link.received_bytes);
-                    shared.ack_groups.prefetch_group(id);
+                    context.ack_groups.prefetch_group(id);
                 }
             }
             Access::Ack(id) => {
@@ -102,13 +102,13 @@ impl Connection {
     }
 
     /// A busy server's application writes to one connection at a time, whose links are then ranked.
-    pub(super) fn prefetch_for_writer(&self, shared: &Shared) {
-        if shared.load.is_busy() && !self.streams.has_unacknowledged_data() {
+    pub(super) fn prefetch_for_writer(&self, context: &EndpointContext) {
+        if context.load.is_busy() && !self.streams.has_unacknowledged_data() {
             self.prefetch_parts(Access::Ack(PathId(0)));
             self.streams.prefetch_recent();
             let regular_paths = self.paths.iter().filter(|path| !path.policy.backup);
             for link in regular_paths.filter_map(Path::link_id) {
-                prefetch_value(&shared.links[link]);
+                prefetch_value(&context.links[link]);
             }
         }
     }

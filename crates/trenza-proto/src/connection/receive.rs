@@ -1,17 +1,17 @@
 //! 1-RTT packets: decryption, duplicates, and what their arrival says about paths.
 
-use super::{Connection, Phase, Shared};
+use super::{Connection, EndpointContext, Phase};
 use crate::connection_id::LocalId;
 use crate::crypto::{Level, OpenError, Opened};
 use crate::path::{IdState, PacketSource, Path, PathState};
 use crate::qlog::PacketId;
 use crate::wire::{Frame, Frames, StreamFrame};
-use crate::{ConnectionError, Route, Side};
+use crate::{ConnectionError, FourTuple, Side};
 
 /// The packet whose frames are being handled.
 pub(super) struct Arrival {
     pub(super) path_index: usize,
-    pub(super) route: Route,
+    pub(super) route: FourTuple,
     /// Sequence number of its destination connection ID.
     pub(super) local_sequence: u32,
     /// Cleared by a frame that could not be stored; the packet is then not acknowledged.
@@ -46,14 +46,14 @@ pub(crate) enum Reception {
 impl Connection {
     pub(crate) fn handle_short_packet(
         &mut self,
-        shared: &mut Shared,
-        route: Route,
+        context: &mut EndpointContext,
+        route: FourTuple,
         local: LocalId,
         packet: &mut [u8],
         number_offset: usize,
     ) -> Reception {
         let index = self.find_path(local.path);
-        if !self.admits_packet(shared.side, route, local, index) {
+        if !self.admits_packet(context.side, route, local, index) {
             return Reception::Dropped;
         }
         let Some(keys) = &mut self.keys else {
@@ -61,7 +61,7 @@ impl Connection {
         };
         let expected_number = index.map_or(0, |index| self.paths[index].received.next_expected());
         let result = match keys.open(
-            shared.now,
+            context.now,
             packet,
             number_offset,
             local.path,
@@ -74,9 +74,9 @@ impl Connection {
             }
             Err(OpenError::Fatal(error)) => Err(error.into()),
             Ok(opened) => {
-                let index = index.unwrap_or_else(|| self.accept_path(shared, route, local));
+                let index = index.unwrap_or_else(|| self.accept_path(context, route, local));
                 self.handle_opened_packet(
-                    shared,
+                    context,
                     Arrival {
                         path_index: index,
                         route,
@@ -93,7 +93,7 @@ impl Connection {
             }
         };
         result.unwrap_or_else(|error| {
-            self.close(shared, error);
+            self.close(context, error);
             Reception::NeedsUpdate
         })
     }
@@ -101,7 +101,7 @@ impl Connection {
     fn admits_packet(
         &self,
         side: Side,
-        route: Route,
+        route: FourTuple,
         local: LocalId,
         index: Option<usize>,
     ) -> bool {
@@ -127,9 +127,14 @@ impl Connection {
     }
 
     /// Server: the first authenticated packet with an unused path ID opens that path.
-    fn accept_path(&mut self, shared: &mut Shared, route: Route, local: LocalId) -> usize {
+    fn accept_path(
+        &mut self,
+        context: &mut EndpointContext,
+        route: FourTuple,
+        local: LocalId,
+    ) -> usize {
         let index = self.add_path(
-            shared,
+            context,
             Path {
                 local_sequence: local.sequence as u32,
                 ..Path::new(local.path, route)
@@ -137,31 +142,31 @@ impl Connection {
         );
         if let Some(link) = self
             .borrow_path_validator(index)
-            .find_validated_link(shared, route, false)
+            .find_validated_link(context, route, false)
         {
-            self.move_path(shared, index, link);
+            self.move_path(context, index, link);
         }
         index
     }
 
     fn handle_opened_packet(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         mut arrival: Arrival,
         local: LocalId,
         packet: &[u8],
         opened: Opened,
     ) -> Result<Reception, ConnectionError> {
-        let (index, now) = (arrival.path_index, shared.now);
+        let (index, now) = (arrival.path_index, context.now);
         let payload = &packet[opened.payload];
         if self.paths[index].received.is_duplicate(opened.number) {
-            shared.stats.dropped_packets += 1;
+            context.stats.dropped_packets += 1;
             arrival.is_duplicate = true;
-            self.handle_duplicate(shared, &arrival, packet.len());
+            self.handle_duplicate(context, &arrival, packet.len());
             return Ok(Reception::NeedsUpdate);
         }
-        if !self.admit_challenges(shared, &arrival, payload) {
-            shared.stats.dropped_packets += 1;
+        if !self.admit_challenges(context, &arrival, payload) {
+            context.stats.dropped_packets += 1;
             return Ok(Reception::NeedsUpdate);
         }
         let id = PacketId(Level::Application, local.path, opened.number);
@@ -173,19 +178,20 @@ impl Connection {
             path.is_latest_raced = !is_own_address
                 && path
                     .link_id()
-                    .is_some_and(|link| shared.links[link].health.is_receiving(now));
+                    .is_some_and(|link| context.links[link].health.is_receiving(now));
         }
         if is_own_address {
             self.paths[index].local_sequence = arrival.local_sequence;
-        } else if shared.side == Side::Server && self.paths[index].state != PathState::Abandoned {
+        } else if context.side == Side::Server && self.paths[index].state != PathState::Abandoned {
             self.borrow_path_validator(arrival.path_index)
-                .credit_candidate(shared, arrival.source(), packet.len());
+                .record_candidate_packet(context, arrival.source(), packet.len());
         }
 
-        self.account_memory(shared);
-        self.streams.set_overload(self.must_withhold_credit(shared));
+        self.account_memory(context);
+        self.streams
+            .set_overload(self.must_withhold_credit(context));
         let (mut is_ack_eliciting, mut is_probing) = (false, true);
-        let is_batching = self.is_batching(shared);
+        let is_batching = self.is_batching(context);
         let mut is_plain_data =
             is_own_address && !self.registration.is_tentative && self.paths[index].checks.is_none();
         let mut frames = Frames::new(payload);
@@ -198,7 +204,7 @@ impl Connection {
                 Frame::Stream(StreamFrame::Data { .. }) | Frame::Padding
             );
             let frame_type = frame.frame_type();
-            self.handle_frame(shared, &mut arrival, frame)
+            self.handle_frame(context, &mut arrival, frame)
                 .map_err(|mut error| {
                     if let ConnectionError::Transport(error) = &mut error {
                         error.frame_type = frame_type;
@@ -206,16 +212,16 @@ impl Connection {
                     error
                 })?;
             if !self.peer.fleet_extension && matches!(frame, Frame::Stream(_)) {
-                self.verify_foreign_paths(shared);
+                self.verify_foreign_paths(context);
             }
             if let (Frame::Stream(frame), true) = (frame, is_batching) {
-                self.streams.review_urgency(frame, frames.has_length());
+                self.streams.update_urgency(frame, frames.has_length());
             }
         }
 
         if arrival.is_stored {
             self.record_packet(
-                shared,
+                context,
                 index,
                 opened.number,
                 is_ack_eliciting,
@@ -228,23 +234,23 @@ impl Connection {
             path.next_non_probing = opened.number + 1;
         }
         if path.checks.is_some() {
-            self.follow_source(shared, &arrival, is_newest);
+            self.handle_peer_migration(context, &arrival, is_newest);
         }
         if let Some(link_id) = self.paths[index]
             .link_id()
             .filter(|_| is_plain_data || self.paths[index].route == arrival.route)
         {
-            if shared.links[link_id].health.detect_return(now) {
-                shared.links.mark_changed(link_id);
+            if context.links[link_id].health.detect_return(now) {
+                context.links.mark_changed(link_id);
             }
-            let link = &mut shared.links[link_id];
+            let link = &mut context.links[link_id];
             link.received_bytes += packet.len() as u64;
             let rtt = &link.rtt;
             if link
                 .health
                 .on_received(now, || crate::link::compute_probe_timeout(rtt))
             {
-                shared.links.mark_ready(link_id);
+                context.links.mark_ready(link_id);
             }
         }
         let path = &self.paths[index];

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::packet::Packet;
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::link::{Link, LinkHealth, LinkId};
 use crate::rate_limit::RateLimit;
 use crate::recovery::SentFrame;
@@ -84,17 +84,17 @@ impl Connection {
     /// How many earlier chunks the next realtime frame repeats.
     pub(super) fn select_repeat_count(
         &self,
-        shared: &Shared,
+        context: &EndpointContext,
         ranking: &Ranking,
         class: Class,
     ) -> u8 {
         let Some(best) = ranking
             .best()
-            .filter(|_| class == Class::Realtime && self.redundancy.has_budget(shared.now))
+            .filter(|_| class == Class::Realtime && self.redundancy.has_budget(context.now))
         else {
             return 0;
         };
-        let link = &shared.links[best.link];
+        let link = &context.links[best.link];
         if !has_room_for_repetition(link) {
             return 0;
         }
@@ -105,7 +105,7 @@ impl Connection {
             .filter(|second| second.arrival < 2 * best.arrival + Duration::from_millis(40))
         {
             Some(second) => u8::from(
-                congestion.loss_rate() * shared.links[second.link].congestion.loss_rate()
+                congestion.loss_rate() * context.links[second.link].congestion.loss_rate()
                     > REPEAT_PROBABILITY,
             ),
             None => {
@@ -120,15 +120,15 @@ impl Connection {
     /// Queues the copies that a chunk just written on the path of `rank` calls for.
     pub(super) fn plan_copies(
         &mut self,
-        shared: &Shared,
+        context: &EndpointContext,
         ranking: &Ranking,
         rank: usize,
         written: &WrittenChunk,
     ) {
-        let (now, chunk) = (shared.now, written.chunk);
+        let (now, chunk) = (context.now, written.chunk);
         if chunk.class != Class::Realtime {
             if written.new_bytes == 0 {
-                self.plan_second_retransmission(shared, ranking, rank, chunk);
+                self.plan_second_retransmission(context, ranking, rank, chunk);
             }
             return;
         }
@@ -141,8 +141,8 @@ impl Connection {
             .find_alternative(link)
             .filter(|second| !self.is_mirror_path(second.path_index, chunk.class))
             .map(|second| self.paths[second.path_index].id);
-        if let Some(path) = second.or_else(|| self.find_failed_path(shared, link, chunk.class))
-            && (written.new_bytes > 0 || !self.is_queued_on_path(shared, path, chunk))
+        if let Some(path) = second.or_else(|| self.find_failed_path(context, link, chunk.class))
+            && (written.new_bytes > 0 || !self.is_queued_on_path(context, path, chunk))
         {
             byte_count += u64::from(chunk.length);
             self.redundancy.queue_copy(path, chunk);
@@ -154,11 +154,11 @@ impl Connection {
 
     /// Whether `chunk` was sent on the path `id` before, and may still wait in its link's queue. Another
     /// copy could only arrive later, and would lengthen that queue.
-    fn is_queued_on_path(&self, shared: &Shared, id: PathId, chunk: Chunk) -> bool {
+    fn is_queued_on_path(&self, context: &EndpointContext, id: PathId, chunk: Chunk) -> bool {
         self.find_path(id).is_some_and(|index| {
             let path = &self.paths[index];
             let packet = path.sent.find_latest_with(chunk.id, chunk.offset);
-            (packet.zip(path.get_working_link(&shared.links)))
+            (packet.zip(path.get_working_link(&context.links)))
                 .is_some_and(|(packet, link)| !link.health.has_delivered_since(packet.info.time))
         })
     }
@@ -167,25 +167,25 @@ impl Connection {
     /// if the stream's window leaves capacity unused, or on the last link of several.
     fn plan_second_retransmission(
         &mut self,
-        shared: &Shared,
+        context: &EndpointContext,
         ranking: &Ranking,
         rank: usize,
         chunk: Chunk,
     ) {
-        let (now, own) = (shared.now, ranking.choices()[rank]);
-        let link = &shared.links[own.link];
+        let (now, own) = (context.now, ranking.choices()[rank]);
+        let link = &context.links[own.link];
         let target = if let Some(other) = ranking.find_alternative(own.link) {
-            let is_timely = shared.links[other.link].rtt.smoothed() < 2 * link.rtt.smoothed();
+            let is_timely = context.links[other.link].rtt.smoothed() < 2 * link.rtt.smoothed();
             let target = if is_timely { other } else { own };
             if !self.streams.is_window_full(chunk.id)
-                || !shared.links[target.link].has_spare_capacity(now)
+                || !context.links[target.link].has_spare_capacity(now)
             {
                 return;
             }
             target
         } else {
             let is_last_link = self
-                .find_failed_path(shared, own.link, chunk.class)
+                .find_failed_path(context, own.link, chunk.class)
                 .is_some();
             let budget = &mut self.redundancy.retransmission_budget;
             if !is_last_link || link.congestion.loss_rate() == 0.0 || !budget.is_available(now) {
@@ -200,9 +200,14 @@ impl Connection {
     }
 
     /// A regular path for `class` whose link has failed. It may return before `link` delivers.
-    fn find_failed_path(&self, shared: &Shared, link: LinkId, class: Class) -> Option<PathId> {
+    fn find_failed_path(
+        &self,
+        context: &EndpointContext,
+        link: LinkId,
+        class: Class,
+    ) -> Option<PathId> {
         let is_failed = |other: LinkId| {
-            other != link && shared.links[other].health.state() == LinkHealth::Failed
+            other != link && context.links[other].health.state() == LinkHealth::Failed
         };
         let path = self.paths.iter().find(|path| {
             !path.policy.backup

@@ -2,7 +2,7 @@
 //! 8.2.2). A packet with any other is discarded unprocessed, so the peer sees a loss.
 
 use super::receive::Arrival;
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::Side;
 use crate::path::PathState;
 use crate::wire::{Frame, Frames};
@@ -11,12 +11,12 @@ impl Connection {
     /// Returns false if `payload` has a challenge that would not be answered.
     pub(super) fn admit_challenges(
         &mut self,
-        shared: &Shared,
+        context: &EndpointContext,
         arrival: &Arrival,
         payload: &[u8],
     ) -> bool {
         let is_challenge = |frame| matches!(frame, Frame::PathChallenge(_));
-        if self.can_respond(shared, arrival)
+        if self.can_respond(context, arrival)
             || !Frames::new(payload).map_while(Result::ok).any(is_challenge)
         {
             return true;
@@ -28,7 +28,7 @@ impl Connection {
         false
     }
 
-    fn can_respond(&self, shared: &Shared, arrival: &Arrival) -> bool {
+    fn can_respond(&self, context: &EndpointContext, arrival: &Arrival) -> bool {
         let path = &self.paths[arrival.path_index];
         if let Some(link) = path.link_id().filter(|_| path.route == arrival.route) {
             return match path
@@ -38,8 +38,8 @@ impl Connection {
             {
                 Some(checks) => !checks.responses.is_full(),
                 None => {
-                    shared.side == Side::Server
-                        || shared.links[link].challenges.is_available(shared.now)
+                    context.side == Side::Server
+                        || context.links[link].challenges.is_available(context.now)
                 }
             };
         }
@@ -50,7 +50,7 @@ impl Connection {
         {
             Some(candidate) => !candidate.is_suspected_copier && !candidate.responses.is_full(),
             None => {
-                shared.side == Side::Server
+                context.side == Side::Server
                     && path.state != PathState::Abandoned
                     && path.can_add_candidate()
             }
@@ -58,19 +58,24 @@ impl Connection {
     }
 
     /// The response goes to the address that the challenge came from.
-    pub(super) fn queue_response(&mut self, shared: &mut Shared, arrival: &Arrival, data: u64) {
+    pub(super) fn queue_response(
+        &mut self,
+        context: &mut EndpointContext,
+        arrival: &Arrival,
+        data: u64,
+    ) {
         let path = &mut self.paths[arrival.path_index];
         if let Some(link) = path.link_id().filter(|_| path.route == arrival.route) {
             let checks = path.get_checks_mut();
-            if let (Some(validation), Side::Client) = (&mut checks.validation, shared.side) {
+            if let (Some(validation), Side::Client) = (&mut checks.validation, context.side) {
                 // It replaces padding, and guards against the loss of the last one.
                 validation.request_challenge();
             }
             let responses = &mut checks.responses;
             // A stalled queue releases a dozen challenges at once, and our gateway needs one response
             // for all connections.
-            if responses.is_empty() && shared.side == Side::Client && self.peer.fleet_extension {
-                shared.links[link].reserve_validation_packet(shared.now);
+            if responses.is_empty() && context.side == Side::Client && self.peer.fleet_extension {
+                context.links[link].reserve_validation_packet(context.now);
             }
             responses.push(data);
         } else if let Some(candidate) = path.find_candidate_mut(arrival.route) {

@@ -1,6 +1,6 @@
 //! Entering the connection in the queues of the links that should carry its pending frames.
 
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::{Class, ClassSet};
@@ -18,7 +18,7 @@ impl Connection {
     /// The bytes that the path of `rank` leaves to faster ones, if it has anything to send after them.
     pub(super) fn find_skip(
         &self,
-        shared: &Shared,
+        context: &EndpointContext,
         ranking: &Ranking,
         rank: usize,
         class: Class,
@@ -26,12 +26,12 @@ impl Connection {
         // Whichever of the two best paths is ready first takes realtime bytes; the other gets the copy.
         let is_duplicating = class == Class::Realtime
             && rank == 1
-            && self.redundancy.has_budget(shared.now)
+            && self.redundancy.has_budget(context.now)
             && self.datagrams.backlog(class) == 0;
         let skip = if is_duplicating {
             0
         } else {
-            ranking.compute_skip(shared.now, &shared.links, rank)
+            ranking.compute_skip(context.now, &context.links, rank)
         };
         let backlog = match self.is_mirror_path(ranking.choices()[rank].path_index, class) {
             true => self.datagrams.backlog(class),
@@ -40,39 +40,39 @@ impl Connection {
         (backlog > skip).then_some(skip)
     }
 
-    pub(super) fn find_control_path(&self, shared: &Shared) -> Option<usize> {
+    pub(super) fn find_control_path(&self, context: &EndpointContext) -> Option<usize> {
         let ranking = self.has_control_frames().then(|| {
             Ranking::for_control(
-                shared.now,
+                context.now,
                 &self.paths,
-                &shared.links,
+                &context.links,
                 self.get_control_class(),
             )
         });
         Some(ranking?.best()?.path_index)
     }
 
-    pub(super) fn schedule(&mut self, shared: &mut Shared) {
-        self.schedule_handshake(shared);
-        self.update_mirror(shared);
+    pub(super) fn schedule(&mut self, context: &mut EndpointContext) {
+        self.schedule_handshake(context);
+        self.update_mirror(context);
         let pending = ClassSet::from_bits(
             self.streams.pending_classes().bits() | self.datagrams.pending_classes().bits(),
         );
         for class in pending.iter() {
-            let ranking = Ranking::for_data(shared.now, &self.paths, &shared.links, class);
-            ranking.prepare_failover(shared.now, &mut shared.links);
+            let ranking = Ranking::for_data(context.now, &self.paths, &context.links, class);
+            ranking.prepare_failover(context.now, &mut context.links);
             self.streams.defer_late_streams(class, |byte_count| {
-                shared.now + ranking.predict_completion(shared.now, &shared.links, byte_count)
+                context.now + ranking.predict_completion(context.now, &context.links, byte_count)
             });
             for (rank, choice) in ranking.choices().iter().enumerate() {
-                let Some(skip) = self.find_skip(shared, &ranking, rank, class) else {
+                let Some(skip) = self.find_skip(context, &ranking, rank, class) else {
                     if self.is_mirror_path(choice.path_index, class) {
                         continue;
                     }
                     break;
                 };
                 self.enqueue(
-                    shared,
+                    context,
                     choice.path_index,
                     class,
                     self.get_backlog(class) - skip,
@@ -84,41 +84,42 @@ impl Connection {
             for position in 0..self.redundancy.copies().len() {
                 let (path, chunk) = self.redundancy.copies()[position];
                 if let Some(index) = self.find_path(path)
-                    && self.paths[index].get_working_link(&shared.links).is_some()
+                    && self.paths[index].get_working_link(&context.links).is_some()
                 {
-                    self.enqueue(shared, index, chunk.class, chunk.length.into());
+                    self.enqueue(context, index, chunk.class, chunk.length.into());
                 }
             }
         }
-        if let Some(index) = self.find_waiting_mirror(shared.now) {
-            self.enqueue(shared, index, Class::Realtime, 0);
+        if let Some(index) = self.find_waiting_mirror(context.now) {
+            self.enqueue(context, index, Class::Realtime, 0);
         }
-        let control_path = self.find_control_path(shared);
+        let control_path = self.find_control_path(context);
         for index in 0..self.paths.len() {
-            let must_announce = can_announce(shared, &self.paths[index]);
+            let must_announce = can_announce(context, &self.paths[index]);
             if must_announce {
-                self.borrow_stall_recovery(shared).queue_announcement(index);
+                self.borrow_stall_recovery(context)
+                    .queue_announcement(index);
             }
             if control_path == Some(index) || must_announce {
-                self.enqueue(shared, index, self.get_control_class(), 0);
+                self.enqueue(context, index, self.get_control_class(), 0);
             }
         }
     }
 
-    fn enqueue(&mut self, shared: &mut Shared, index: usize, class: Class, backlog: u64) {
+    fn enqueue(&mut self, context: &mut EndpointContext, index: usize, class: Class, backlog: u64) {
         let path = &mut self.paths[index];
         if let Some(link) = path.link_id().filter(|_| !path.queued.contains(class)) {
             path.queued.insert(class);
-            shared.links[link].queue.push(class, self.handle, backlog);
-            shared.links.mark_ready(link);
+            context.links[link].queue.push(class, self.handle, backlog);
+            context.links.mark_ready(link);
         }
     }
 }
 
 /// Whether `path` has an announcement to send, and a link that is known to deliver it.
-pub(super) fn can_announce(shared: &Shared, path: &Path) -> bool {
+pub(super) fn can_announce(context: &EndpointContext, path: &Path) -> bool {
     path.announcement.unsent_count > 0
         && path
             .sending_link_id()
-            .is_some_and(|link| shared.links[link].is_working())
+            .is_some_and(|link| context.links[link].is_working())
 }

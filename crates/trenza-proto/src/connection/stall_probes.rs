@@ -1,7 +1,7 @@
 //! Assembles the packets that [`crate::stall`] asks for.
 
 use super::packet::Packet;
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::link::LinkId;
 use crate::recovery::SentFrame;
 use crate::stall::{
@@ -17,10 +17,10 @@ impl Connection {
     #[inline]
     pub(crate) fn borrow_stall_recovery<'a>(
         &'a mut self,
-        shared: &'a mut Shared,
+        context: &'a mut EndpointContext,
     ) -> StallRecovery<'a> {
         StallRecovery {
-            now: shared.now,
+            now: context.now,
             has_connection_control: self.has_connection_control(),
             control_class: self.get_control_class(),
             has_single_link: self.has_single_link,
@@ -29,54 +29,55 @@ impl Connection {
             detector: &mut self.stall_detector,
             streams: &mut self.streams,
             paths: &mut self.paths,
-            links: &mut shared.links,
+            links: &mut context.links,
         }
     }
 
     pub(crate) fn write_stall_probe(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         link: LinkId,
         is_late: bool,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let turn = self
-            .borrow_stall_recovery(shared)
+            .borrow_stall_recovery(context)
             .take_turn(link, is_late)?;
         let index = turn.path_index;
-        self.write_probe_turn(shared, turn, buffer).or_else(|| {
+        self.write_probe_turn(context, turn, buffer).or_else(|| {
             let is_ack_pending = self.paths[index].received.is_pending();
-            is_ack_pending.then(|| self.write_due_ack(shared, index, buffer))?
+            is_ack_pending.then(|| self.write_due_ack(context, index, buffer))?
         })
     }
 
     pub(super) fn write_probe_turn(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         mut turn: ProbeTurn,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        if self.borrow_stall_recovery(shared).needs_control_frames() {
+        if self.borrow_stall_recovery(context).needs_control_frames() {
             for index in 0..self.paths.len() {
                 let frames = self.paths[index].sent.list_frames().copied();
                 let frames: Vec<_> = frames.filter(is_awaited_control).collect();
                 self.requeue_frames(index, &frames);
             }
         }
-        if !self.borrow_stall_recovery(shared).start_packet(&turn) {
+        if !self.borrow_stall_recovery(context).start_packet(&turn) {
             return None;
         }
         let index = turn.path_index;
-        let fill = |connection: &mut Self, shared: &mut Shared, packet: &mut Packet<'_>| {
-            connection.write_ack_request(packet);
-            connection.write_announcement(shared, index, packet);
-            connection.write_pending_instance(shared, packet);
-            connection.write_pending_acks(shared, index, packet);
-            connection.write_probe_targets(shared, &mut turn, packet);
-        };
+        let fill =
+            |connection: &mut Self, context: &mut EndpointContext, packet: &mut Packet<'_>| {
+                connection.write_ack_request(packet);
+                connection.write_announcement(context, index, packet);
+                connection.write_pending_instance(context, packet);
+                connection.write_pending_acks(context, index, packet);
+                connection.write_probe_targets(context, &mut turn, packet);
+            };
         let length =
-            self.write_tracked_packet(shared, index, &mut buffer[..PROBE_PACKET_SIZE], fill)?;
-        self.borrow_stall_recovery(shared)
+            self.write_tracked_packet(context, index, &mut buffer[..PROBE_PACKET_SIZE], fill)?;
+        self.borrow_stall_recovery(context)
             .finish_packet(&turn, length);
         Some(Transmit::from_datagram(self.paths[index].route, length))
     }
@@ -84,7 +85,7 @@ impl Connection {
     /// Writes the pending targets of the turn's path as far as they fit.
     fn write_probe_targets(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         turn: &mut ProbeTurn,
         packet: &mut Packet<'_>,
     ) {
@@ -95,7 +96,7 @@ impl Connection {
         {
             match probe.target {
                 ProbeTarget::Stream(id) => {
-                    let mut recovery = self.borrow_stall_recovery(shared);
+                    let mut recovery = self.borrow_stall_recovery(context);
                     recovery.write_stream(turn, probe, id, &mut packet.writer, |written| {
                         tracing::trace!(stream = ?id, offset = written.chunk.offset, "stall probe");
                         packet
@@ -107,21 +108,21 @@ impl Connection {
                 ProbeTarget::Control if self.streams.has_awaited_control() => {
                     self.write_stream_controls(MAX_CONTROL_COUNT, packet)
                 }
-                ProbeTarget::Control => self.write_control_frames(shared, packet),
+                ProbeTarget::Control => self.write_control_frames(context, packet),
             }
             if packet.writer.remaining() < HEADER_LENGTH as usize {
                 break;
             }
         }
         self.stats.add(stats);
-        shared.stats.payload.add(stats);
+        context.stats.payload.add(stats);
     }
 
     /// Server: replaces a challenge's padding with the next bytes of stalled streams, which then need
     /// not wait for the response. They stay pending, since the address may be forged.
     pub(super) fn write_stalled_copies(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         index: usize,
         packet: &mut Packet<'_>,
     ) {
@@ -133,11 +134,11 @@ impl Connection {
         };
         let classes = slot.peer_classes;
         let chunks = self
-            .borrow_stall_recovery(shared)
+            .borrow_stall_recovery(context)
             .write_untracked_copies(classes, &mut packet.writer);
         for written in &chunks {
             self.stats.add(written.count_bytes());
-            shared.stats.payload.add(written.count_bytes());
+            context.stats.payload.add(written.count_bytes());
         }
         if !chunks.is_empty() {
             self.write_ack_request(packet);

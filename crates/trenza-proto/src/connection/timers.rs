@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::challenges::get_validation_send_time;
-use super::{Connection, Control, Phase, Shared};
+use super::{Connection, Control, EndpointContext, Phase};
 use crate::path::Path;
 use crate::{ConnectionError, Instant, Side};
 
@@ -92,20 +92,20 @@ impl Connection {
     }
 
     /// When `handle_timeout` next has something to do.
-    pub(crate) fn get_deadline(&self, shared: &Shared) -> Instant {
+    pub(crate) fn get_deadline(&self, context: &EndpointContext) -> Instant {
         if let Phase::Closed(closing) = &self.phase {
             return closing.deadline;
         }
         let mut deadline = match &self.handshake {
             Some(handshake) => handshake.get_deadline().min(handshake.get_probe_deadline()),
             None => self
-                .get_idle_deadline(shared)
-                .min(self.get_keep_alive_time(shared.side)),
+                .get_idle_deadline(context)
+                .min(self.get_keep_alive_time(context.side)),
         };
         for path in &self.paths {
-            deadline = deadline.min(self.get_recovery_deadline(shared, path));
+            deadline = deadline.min(self.get_recovery_deadline(context, path));
             if let Some(checks) = &path.checks {
-                deadline = deadline.min(checks.next_review);
+                deadline = deadline.min(checks.next_update_time);
             }
         }
         let timers = &self.timers;
@@ -124,16 +124,16 @@ impl Connection {
         .fold(deadline, Instant::min)
     }
 
-    fn get_idle_deadline(&self, shared: &Shared) -> Instant {
+    fn get_idle_deadline(&self, context: &EndpointContext) -> Instant {
         let deadline = self.timers.idle_start + self.peer.idle_timeout;
-        if deadline > shared.now {
+        if deadline > context.now {
             return deadline;
         }
         // RFC 9000 section 10.1.
         let timeouts = self
             .paths
             .iter()
-            .map(|path| self.get_standard_timeout(shared, path.link_id()));
+            .map(|path| self.get_standard_timeout(context, path.link_id()));
         deadline.max(self.timers.idle_start + 3 * timeouts.max().unwrap_or_default())
     }
 
@@ -158,16 +158,16 @@ impl Connection {
         }
     }
 
-    pub(crate) fn handle_timeout(&mut self, shared: &mut Shared) {
-        let now = shared.now;
+    pub(crate) fn handle_timeout(&mut self, context: &mut EndpointContext) {
+        let now = context.now;
         if let Phase::Closed(closing) = &mut self.phase {
             if closing.deadline <= now {
-                self.finish_closing(shared);
+                self.finish_closing(context);
             }
             return;
         }
-        if let Some(error) = self.find_fatal_timeout(shared) {
-            return self.close(shared, error);
+        if let Some(error) = self.find_fatal_timeout(context) {
+            return self.close(context, error);
         }
         if let Some(handshake) = self
             .handshake
@@ -176,45 +176,47 @@ impl Connection {
         {
             handshake.handle_probe_timeout(now);
         }
-        if self.get_keep_alive_time(shared.side) <= now {
+        if self.get_keep_alive_time(context.side) <= now {
             self.timers.is_keep_alive_queued = true;
             self.control.push(Control::Ping);
         }
         for index in 0..self.paths.len() {
-            self.detect_losses(shared, index);
-            self.needs_path_review |= self.paths[index]
+            self.detect_losses(context, index);
+            self.needs_path_update |= self.paths[index]
                 .checks
                 .as_ref()
-                .is_some_and(|checks| checks.next_review <= now);
+                .is_some_and(|checks| checks.next_update_time <= now);
         }
         if self.get_orphan_time() <= now {
             // The client may only have lost its uplink. Its next packet brings the path back.
-            self.detach_path(shared, 0);
+            self.detach_path(context, 0);
         }
         if self.timers.path_release <= now {
-            self.release_abandoned_paths(shared);
+            self.release_abandoned_paths(context);
         }
         if self.timers.path_opening <= now {
             self.timers.path_opening = Instant::NEVER;
-            self.needs_path_review = true;
+            self.needs_path_update = true;
         }
         if self.streams.next_deadline() <= now {
             self.streams.expire_deadlines(now);
         }
-        self.drop_finished_tls(shared);
+        self.drop_finished_tls(context);
     }
 
-    fn find_fatal_timeout(&self, shared: &Shared) -> Option<ConnectionError> {
-        let now = shared.now;
+    fn find_fatal_timeout(&self, context: &EndpointContext) -> Option<ConnectionError> {
+        let now = context.now;
         match &self.handshake {
             Some(handshake) => {
                 (handshake.get_deadline() <= now).then_some(ConnectionError::ConnectTimeout)
             }
-            None if self.timers.restart_verdict <= now => Some(match shared.side {
+            None if self.timers.restart_verdict <= now => Some(match context.side {
                 Side::Client => ConnectionError::GatewayFailed,
                 Side::Server => ConnectionError::ClientRestarted,
             }),
-            None => (self.get_idle_deadline(shared) <= now).then_some(ConnectionError::IdleTimeout),
+            None => {
+                (self.get_idle_deadline(context) <= now).then_some(ConnectionError::IdleTimeout)
+            }
         }
     }
 
@@ -224,25 +226,25 @@ impl Connection {
     }
 
     /// Shortens the liveness check if `instance` is a later one of the connection's own process.
-    pub(crate) fn check_abandonment(&mut self, shared: &Shared, instance: u64) {
+    pub(crate) fn check_abandonment(&mut self, context: &EndpointContext, instance: u64) {
         let own = self.registration.instance;
         if own.is_some_and(|own| instance.wrapping_sub(own) < MAX_ABANDONMENT_DISTANCE) {
             let verdict = &mut self.timers.restart_verdict;
-            *verdict = (shared.now + ABANDONMENT_TIMEOUT).min(*verdict);
+            *verdict = (context.now + ABANDONMENT_TIMEOUT).min(*verdict);
         }
     }
 
     /// Another instance of the peer has connected, so this connection's may have crashed.
-    pub(crate) fn check_peer_alive(&mut self, shared: &Shared) {
+    pub(crate) fn check_peer_alive(&mut self, context: &EndpointContext) {
         // A client's connections share the link on which the new instance has just answered.
         let working = self
             .paths
             .iter()
-            .filter_map(|path| path.get_working_link(&shared.links));
+            .filter_map(|path| path.get_working_link(&context.links));
         let probe_timeout = (working.map(|link| link.probe_timeout()).min())
-            .filter(|_| shared.side == Side::Client)
-            .unwrap_or_else(|| self.get_largest_probe_timeout(shared));
-        let verdict = shared.now + RESTART_TIMEOUT + 3 * probe_timeout.min(RESTART_TIMEOUT / 2);
+            .filter(|_| context.side == Side::Client)
+            .unwrap_or_else(|| self.get_largest_probe_timeout(context));
+        let verdict = context.now + RESTART_TIMEOUT + 3 * probe_timeout.min(RESTART_TIMEOUT / 2);
         self.timers.restart_verdict = self.timers.restart_verdict.min(verdict);
         self.control.push(Control::LivenessCheck);
     }

@@ -4,7 +4,7 @@ use tracing::trace;
 
 use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
 use super::schedule::can_announce;
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::link::{BASE_MTU, LinkHealth, LinkId};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
@@ -22,7 +22,7 @@ const MAX_BATCH_PADDING: usize = 32;
 const RECOVERY_PROBE_PAYLOAD: usize = 12;
 
 /// One turn of a connection on a link.
-struct Turn {
+struct SendOpportunity {
     index: usize,
     link: LinkId,
     class: Class,
@@ -33,20 +33,20 @@ impl Connection {
     /// Writes the next packet that waits for no link: handshake, close, validation or acknowledgment.
     pub(crate) fn write_urgent(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        if !self.maintain_keys(shared) || self.close_reason().is_some() {
-            return self.write_close(shared, buffer);
+        if !self.maintain_keys(context) || self.close_reason().is_some() {
+            return self.write_close(context, buffer);
         }
-        if let Some(transmit) = self.write_handshake(shared, buffer) {
+        if let Some(transmit) = self.write_handshake(context, buffer) {
             return Some(transmit);
         }
         (0..self.paths.len()).find_map(|index| {
-            self.write_validation_packet(shared, index, buffer)
+            self.write_validation_packet(context, index, buffer)
                 .or_else(|| {
-                    let is_ack_due = self.paths[index].received.deadline() <= shared.now;
-                    is_ack_due.then(|| self.write_ack_packet(shared, index, buffer))?
+                    let is_ack_due = self.paths[index].received.deadline() <= context.now;
+                    is_ack_due.then(|| self.write_ack_packet(context, index, buffer))?
                 })
         })
     }
@@ -54,7 +54,7 @@ impl Connection {
     /// Writes the link's liveness probe, which tests the base MTU if it `is_padded`.
     pub(crate) fn write_probe(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         link: LinkId,
         is_padded: bool,
         buffer: &mut [u8],
@@ -64,22 +64,22 @@ impl Connection {
             .iter()
             .position(|path| path.sending_link_id() == Some(link))?;
         let length = self.write_tracked_packet(
-            shared,
+            context,
             index,
             &mut buffer[..BASE_MTU.into()],
-            |connection, shared, packet| {
+            |connection, context, packet| {
                 connection.write_ack_request(packet);
                 if is_padded {
                     return packet.pad();
                 }
-                connection.write_announcement(shared, index, packet);
-                connection.write_own_ack(shared, index, packet);
-                if shared.side == Side::Client
-                    && shared.links[link].health.state() != LinkHealth::Healthy
+                connection.write_announcement(context, index, packet);
+                connection.write_own_ack(context, index, packet);
+                if context.side == Side::Client
+                    && context.links[link].health.state() != LinkHealth::Healthy
                 {
                     if !connection.paths[index].announcement.is_unacknowledged {
                         // If the handshake's ID and the address changed together, the answer needs a spare.
-                        connection.write_missing_id(shared, connection.paths[index].id, packet);
+                        connection.write_missing_id(context, connection.paths[index].id, packet);
                     }
                     packet
                         .writer
@@ -93,13 +93,13 @@ impl Connection {
     /// Takes the connection's turn for `class` on `link`: up to `max_segments` packets of equal size.
     pub(crate) fn write_data(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         link: LinkId,
         class: Class,
         buffer: &mut [u8],
         max_segments: usize,
     ) -> Option<Transmit> {
-        if let Some(transmit) = self.write_queued_handshake(shared, link, class, buffer) {
+        if let Some(transmit) = self.write_queued_handshake(context, link, class, buffer) {
             return Some(transmit);
         }
         let index = self
@@ -107,21 +107,21 @@ impl Connection {
             .iter()
             .position(|path| path.link_id() == Some(link) && path.queued.contains(class))?;
         self.paths[index].queued.remove(class);
-        if !self.maintain_keys(shared) {
+        if !self.maintain_keys(context) {
             return None;
         }
-        let turn = Turn {
+        let turn = SendOpportunity {
             index,
             link,
             class,
-            ranking: Ranking::for_data(shared.now, &self.paths, &shared.links, class),
+            ranking: Ranking::for_data(context.now, &self.paths, &context.links, class),
         };
         let route = self.paths[index].route;
-        if let Some(length) = self.write_mtu_probe(shared, &turn, buffer) {
+        if let Some(length) = self.write_mtu_probe(context, &turn, buffer) {
             return Some(Transmit::from_datagram(route, length));
         }
         let segment_size = usize::from(
-            shared.links[link]
+            context.links[link]
                 .mtu
                 .current()
                 .min(self.peer.max_udp_payload),
@@ -130,10 +130,11 @@ impl Connection {
 
         let mut length = 0;
         for segment in buffer.chunks_exact_mut(segment_size).take(max_segments) {
-            let fill = |connection: &mut Self, shared: &mut Shared, packet: &mut Packet<'_>| {
-                connection.fill_packet(shared, &turn, packet)
-            };
-            let Some(packet_length) = self.write_tracked_packet(shared, index, segment, fill)
+            let fill =
+                |connection: &mut Self, context: &mut EndpointContext, packet: &mut Packet<'_>| {
+                    connection.fill_packet(context, &turn, packet)
+                };
+            let Some(packet_length) = self.write_tracked_packet(context, index, segment, fill)
             else {
                 break;
             };
@@ -149,7 +150,7 @@ impl Connection {
             length,
             "data sent"
         );
-        shared.links[link].reservation.on_data_sent(class, length);
+        context.links[link].reservation.on_data_sent(class, length);
         (length > 0).then_some(Transmit {
             route,
             length,
@@ -159,22 +160,22 @@ impl Connection {
 
     fn write_mtu_probe(
         &mut self,
-        shared: &mut Shared,
-        turn: &Turn,
+        context: &mut EndpointContext,
+        turn: &SendOpportunity,
         buffer: &mut [u8],
     ) -> Option<usize> {
-        let link = &shared.links[turn.link];
+        let link = &context.links[turn.link];
         let header_extra = if link.route.remote.is_ipv6() {
             IPV6_EXTRA_HEADER
         } else {
             0
         };
-        let limit = shared
+        let limit = context
             .config
             .max_udp_payload
             .saturating_sub(header_extra)
             .min(self.peer.max_udp_payload);
-        let size = usize::from(link.mtu.next_probe_size(shared.now, limit)?);
+        let size = usize::from(link.mtu.next_probe_size(context.now, limit)?);
         let is_worthwhile = self.get_backlog(turn.class) + STREAM_PACKET_OVERHEAD
             > link.mtu.current().into()
             && turn.ranking.find_rank(turn.index).is_some()
@@ -186,9 +187,9 @@ impl Connection {
         {
             return None;
         }
-        shared.links[turn.link].mtu.on_probe_sent();
+        context.links[turn.link].mtu.on_probe_sent();
         self.write_tracked_packet(
-            shared,
+            context,
             turn.index,
             &mut buffer[..size],
             |connection, _, packet| {
@@ -198,11 +199,16 @@ impl Connection {
         )
     }
 
-    fn fill_packet(&mut self, shared: &mut Shared, turn: &Turn, packet: &mut Packet<'_>) {
+    fn fill_packet(
+        &mut self,
+        context: &mut EndpointContext,
+        turn: &SendOpportunity,
+        packet: &mut Packet<'_>,
+    ) {
         let (index, class) = (turn.index, turn.class);
         let rank = turn.ranking.find_rank(index);
-        let skip = rank.and_then(|rank| self.find_skip(shared, &turn.ranking, rank, class));
-        let has_control = self.find_control_path(shared) == Some(index);
+        let skip = rank.and_then(|rank| self.find_skip(context, &turn.ranking, rank, class));
+        let has_control = self.find_control_path(context) == Some(index);
         let id = self.paths[index].id;
         let has_copies = self
             .redundancy
@@ -210,26 +216,26 @@ impl Connection {
             .iter()
             .any(|(path, chunk)| *path == id && chunk.class == class);
         let has_mirrored =
-            class == Class::Realtime && self.find_waiting_mirror(shared.now) == Some(index);
+            class == Class::Realtime && self.find_waiting_mirror(context.now) == Some(index);
         if skip.is_none()
             && !has_mirrored
             && !has_control
             && !has_copies
-            && !can_announce(shared, &self.paths[index])
+            && !can_announce(context, &self.paths[index])
         {
             return;
         }
         let empty_room = packet.writer.remaining();
-        self.write_announcement(shared, index, packet);
-        self.write_pending_acks(shared, index, packet);
-        if skip.is_some() && self.needs_prompt_ack(shared, &shared.links[turn.link]) {
+        self.write_announcement(context, index, packet);
+        self.write_pending_acks(context, index, packet);
+        if skip.is_some() && self.needs_prompt_ack(context, &context.links[turn.link]) {
             self.write_ack_request(packet);
         }
         if has_copies || has_mirrored || (skip.is_some() && self.streams.backlog(class) > 0) {
-            self.write_pending_instance(shared, packet);
+            self.write_pending_instance(context, packet);
         }
         if has_control {
-            self.write_control_frames(shared, packet);
+            self.write_control_frames(context, packet);
         }
         let mut stats = if has_copies {
             self.write_copies(index, class, packet)
@@ -237,37 +243,37 @@ impl Connection {
             ConnectionStats::default()
         };
         if has_mirrored {
-            stats.add(self.write_mirrored(shared.now, &shared.links[turn.link], packet));
+            stats.add(self.write_mirrored(context.now, &context.links[turn.link], packet));
         }
         if let (Some(rank), Some(skip)) = (rank, skip) {
             while self
                 .datagrams
-                .write_next(shared.now, class, &mut packet.writer, empty_room)
+                .write_next(context.now, class, &mut packet.writer, empty_room)
                 .is_some()
             {
                 packet.is_ack_eliciting = true;
             }
             if !self.is_mirror_path(index, class) {
-                stats.add(self.write_chunks(shared, turn, rank, skip, packet));
+                stats.add(self.write_chunks(context, turn, rank, skip, packet));
             }
         }
         if packet.writer.remaining() < MAX_BATCH_PADDING {
             packet.pad();
         }
         self.stats.add(stats);
-        shared.stats.payload.add(stats);
+        context.stats.payload.add(stats);
     }
 
     fn write_chunks(
         &mut self,
-        shared: &Shared,
-        turn: &Turn,
+        context: &EndpointContext,
+        turn: &SendOpportunity,
         rank: usize,
         skip: u64,
         packet: &mut Packet<'_>,
     ) -> ConnectionStats {
         let mut stats = ConnectionStats::default();
-        let repeat = self.select_repeat_count(shared, &turn.ranking, turn.class);
+        let repeat = self.select_repeat_count(context, &turn.ranking, turn.class);
         while let Some(written) = self.streams.write_chunk(
             ChunkRequest {
                 class: turn.class,
@@ -280,7 +286,7 @@ impl Connection {
             packet
                 .frames
                 .push(SentFrame::Stream(SentStreamFrame::Data(written.chunk)));
-            self.plan_copies(shared, &turn.ranking, rank, &written);
+            self.plan_copies(context, &turn.ranking, rank, &written);
         }
         stats
     }

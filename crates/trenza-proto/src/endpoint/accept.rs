@@ -6,12 +6,12 @@ use super::Core;
 use super::handshake_queue::{Datagrams, is_realtime_id};
 use super::receive::{Input, Origin, Outcome};
 use super::server::Server;
-use crate::connection::{Connection, Shared};
+use crate::connection::{Connection, EndpointContext};
 use crate::connection_id::LocalId;
 use crate::crypto::{TlsSession, TokenStatus, write_retry};
 use crate::handshake::{Handshake, HandshakeIds, write_initial_close};
 use crate::wire::{ConnectionId, Header};
-use crate::{Class, ErrorCode, Instant, PathId, Route, Side, TransportError};
+use crate::{Class, ErrorCode, FourTuple, Instant, PathId, Side, TransportError};
 
 /// Handshakes that start between two rounds of input. One takes about as long as 100 packets.
 const HANDSHAKES_PER_ROUND: u32 = 4;
@@ -22,29 +22,32 @@ const MIN_INITIAL_ID_LENGTH: usize = 8;
 const RETRY_ID_LENGTH: usize = 16;
 
 impl Server {
-    pub(super) fn next_handshake_time(&self, shared: &Shared) -> Instant {
+    pub(super) fn next_handshake_time(&self, context: &EndpointContext) -> Instant {
         match self.waiting.datagram_count() {
             0 => Instant::NEVER,
             // A vehicle has few of them, and its monitor feed waits.
-            _ if self.waiting.has_realtime() => shared.now,
-            _ => shared.overload.next_handshake_time().max(shared.now),
+            _ if self.waiting.has_realtime() => context.now,
+            _ => context.overload.next_handshake_time().max(context.now),
         }
     }
 
     /// The Initial datagrams of the next handshake, unless this round's share is used up.
-    pub(super) fn pop_waiting_handshake(&mut self, shared: &mut Shared) -> Option<Datagrams> {
-        let limit = if shared.load.has_backlog() {
+    pub(super) fn pop_waiting_handshake(
+        &mut self,
+        context: &mut EndpointContext,
+    ) -> Option<Datagrams> {
+        let limit = if context.load.has_backlog() {
             u32::from(self.skipped_round_count >= BACKLOG_SKIPPED_ROUNDS)
         } else {
             HANDSHAKES_PER_ROUND
         };
-        if self.started_count < limit && self.next_handshake_time(shared) <= shared.now {
-            shared
+        if self.started_count < limit && self.next_handshake_time(context) <= context.now {
+            context
                 .overload
-                .on_handshake_started(shared.now, self.waiting.get_longest_wait(shared.now));
-            shared.update_overload_limits();
+                .on_handshake_started(context.now, self.waiting.get_longest_wait(context.now));
+            context.update_overload_limits();
             self.started_count += 1;
-            return self.waiting.pop(shared.now);
+            return self.waiting.pop(context.now);
         }
         self.skipped_round_count = match std::mem::take(&mut self.started_count) {
             0 => self.skipped_round_count.saturating_add(1),
@@ -67,15 +70,15 @@ impl Server {
         else {
             return Err(Outcome::Dropped);
         };
-        let (route, token, shared) = (input.route, &input.rest[token.clone()], &mut core.shared);
-        let Some((key, epoch)) = shared
+        let (route, token, context) = (input.route, &input.rest[token.clone()], &mut core.context);
+        let Some((key, epoch)) = context
             .token_issuer
             .as_ref()
             .filter(|_| destination.len() >= MIN_INITIAL_ID_LENGTH)
         else {
             return Err(Outcome::Dropped);
         };
-        let time = *epoch + (shared.now - Instant::ZERO);
+        let time = *epoch + (context.now - Instant::ZERO);
         let mut ids = HandshakeIds {
             local: *destination,
             remote: *source,
@@ -130,13 +133,14 @@ impl Server {
             TokenStatus::Unknown
                 if load >= limits.retry_threshold && input.origin != Origin::HandshakeQueue =>
             {
-                if !shared.load.admit_response(shared.now) {
+                if !context.load.admit_response(context.now) {
                     return Err(Outcome::Dropped);
                 }
-                let retry_source = ConnectionId::new(&shared.rng.random::<[u8; RETRY_ID_LENGTH]>())
-                    .ok_or(Outcome::Dropped)?;
+                let retry_source =
+                    ConnectionId::new(&context.rng.random::<[u8; RETRY_ID_LENGTH]>())
+                        .ok_or(Outcome::Dropped)?;
                 let token = key.issue_retry_token(
-                    &mut shared.rng,
+                    &mut context.rng,
                     time,
                     route.remote,
                     destination,
@@ -145,7 +149,7 @@ impl Server {
                 core.responses.push(route, |buffer| {
                     write_retry(buffer, source, &retry_source, destination, &token)
                 });
-                shared.stats.retries += 1;
+                context.stats.retries += 1;
                 return Err(Outcome::Consumed);
             }
             // RFC 9000 section 8.1.4: any observer can replay a token from NEW_TOKEN for its whole
@@ -166,35 +170,35 @@ impl Server {
         }
         let is_realtime = is_realtime_id(&ids.original_destination);
         self.waiting
-            .push(shared.now, route, *destination, is_realtime, input.rest);
+            .push(context.now, route, *destination, is_realtime, input.rest);
         Err(Outcome::Consumed)
     }
 
     fn create_connection(
         &mut self,
         core: &mut Core,
-        route: Route,
+        route: FourTuple,
         mut ids: HandshakeIds,
         is_validated: bool,
     ) -> Option<LocalId> {
-        let shared = &mut core.shared;
+        let context = &mut core.context;
         let local = LocalId {
-            handle: core.connections.create_handle(shared)?,
+            handle: core.connections.create_handle(context)?,
             path: PathId(0),
             sequence: 0,
         };
-        ids.local = shared.codec.encode(local);
+        ids.local = context.codec.encode(local);
         let session = TlsSession::new_server(
             self.tls.clone(),
-            &Connection::build_parameters(shared, &ids),
+            &Connection::build_parameters(context, &ids),
         )
         .ok()?;
-        let mut handshake = Handshake::new(shared.now, Side::Server, route, ids, None);
+        let mut handshake = Handshake::new(context.now, Side::Server, route, ids, None);
         if is_validated {
             handshake.mark_address_validated();
         }
         core.connections.insert(Box::new(Connection::new(
-            shared,
+            context,
             local.handle,
             session,
             handshake,
@@ -207,13 +211,13 @@ impl Server {
     }
 }
 
-fn refuse(core: &mut Core, route: Route, ids: HandshakeIds, error: TransportError) -> Outcome {
-    if !core.shared.load.admit_response(core.shared.now) {
+fn refuse(core: &mut Core, route: FourTuple, ids: HandshakeIds, error: TransportError) -> Outcome {
+    if !core.context.load.admit_response(core.context.now) {
         return Outcome::Dropped;
     }
-    core.shared.stats.refusals += 1;
+    core.context.stats.refusals += 1;
     core.responses.push(route, |buffer| {
-        write_initial_close(core.shared.now, route, ids, &error, buffer)
+        write_initial_close(core.context.now, route, ids, &error, buffer)
     });
     Outcome::Consumed
 }

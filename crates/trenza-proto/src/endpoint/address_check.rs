@@ -26,7 +26,7 @@ pub(super) struct AddressCheck {
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_address_checks(&mut self, core: &Core) -> Instant {
-        let (now, links) = (core.shared.now, &core.shared.links);
+        let (now, links) = (core.context.now, &core.context.links);
         let primary = self.find_answering_primary(core);
         let mut deadline = Instant::NEVER;
         for (index, interface) in self.interfaces.iter_mut().enumerate() {

@@ -13,7 +13,7 @@ use super::rebalance::Rebalancing;
 use super::standby::Standby;
 use super::temporary::TemporaryConnections;
 use super::{ClientConfig, Core, Endpoint, Role};
-use crate::connection::{Connection, Control, Notice};
+use crate::connection::{Connection, Control, EndpointEvent};
 use crate::link::{Peer, PeerId};
 use crate::rate_limit::RateLimit;
 use crate::wire::write_reserved_version;
@@ -107,7 +107,7 @@ impl Client {
                 .min(self.advance_address_checks(core));
         }
         deadline = deadline.min(self.advance_dials(core)).min(self.deadline);
-        self.deadline = deadline.max(core.shared.now + crate::timer::MIN_TIMER_DELAY);
+        self.deadline = deadline.max(core.context.now + crate::timer::MIN_TIMER_DELAY);
     }
 
     /// The primary gateway, if a link to it works.
@@ -117,7 +117,7 @@ impl Client {
 
     /// Follows a change of the directory, which has created the candidates `added`.
     fn apply_directory(&mut self, core: &mut Core, added: Gateways) {
-        let peers = &mut core.shared.links.peers;
+        let peers = &mut core.context.links.peers;
         for gateway in added {
             if gateway == self.gateways.len() {
                 self.gateways.push(Gateway::default());
@@ -128,7 +128,7 @@ impl Client {
         }
         for gateway in self.directory.list_ids() {
             let entry_index = self.directory.find_entry_index(gateway);
-            core.shared.links.peers[gateway].entry_index = entry_index;
+            core.context.links.peers[gateway].entry_index = entry_index;
             (self.gateways[gateway].notification).take_if(|_| entry_index.is_none());
             for handle in core.list_member_handles(gateway) {
                 if let Some(connection) = core.connections.get_mut(handle) {
@@ -143,8 +143,8 @@ impl Client {
     fn identify_gateway(&mut self, core: &mut Core, gateway: PeerId, instance: u64) {
         // Behind a load balancer, one address has several instances at once.
         let known = self.directory.get_instance(gateway);
-        if known.is_none_or(|known| !core.shared.links.peers[gateway].has_instance(known)) {
-            (self.directory).identify_node(core.shared.now, gateway, instance);
+        if known.is_none_or(|known| !core.context.links.peers[gateway].has_instance(known)) {
+            (self.directory).identify_node(core.context.now, gateway, instance);
             self.apply_directory(core, Gateways::new());
         }
     }
@@ -157,11 +157,12 @@ impl Client {
             .get(handle)
             .and_then(Connection::close_reason);
         let limit = &mut self.gateways[gateway].reset_check_limit;
-        if error != Some(&ConnectionError::StatelessReset) || !limit.is_available(core.shared.now) {
+        if error != Some(&ConnectionError::StatelessReset) || !limit.is_available(core.context.now)
+        {
             return;
         }
-        limit.spend(core.shared.now, 1, 1);
-        for (_, member) in &core.shared.links.peers[gateway].members {
+        limit.spend(core.context.now, 1, 1);
+        for (_, member) in &core.context.links.peers[gateway].members {
             if let Some(connection) = core
                 .connections
                 .modify(*member)
@@ -174,7 +175,7 @@ impl Client {
 
     /// `gateway` is draining or full.
     fn avoid_gateway(&mut self, core: &mut Core, handle: ConnectionHandle, gateway: PeerId) {
-        let now = core.shared.now;
+        let now = core.context.now;
         self.directory.avoid_node(now, gateway);
         if self.directory.is_primary_node(gateway)
             && (core.connections.get(handle)).is_some_and(Connection::is_draining)
@@ -185,11 +186,11 @@ impl Client {
         }
     }
 
-    pub(super) fn handle_notice(
+    pub(super) fn handle_endpoint_event(
         &mut self,
         core: &mut Core,
         handle: ConnectionHandle,
-        notice: Notice,
+        event: EndpointEvent,
     ) {
         let Some((gateway, _)) = core
             .connections
@@ -199,33 +200,33 @@ impl Client {
             return;
         };
         self.request_advance();
-        match notice {
-            Notice::Confirmed => self.complete_dial(core, handle, gateway),
-            Notice::Closed => {
+        match event {
+            EndpointEvent::Confirmed => self.complete_dial(core, handle, gateway),
+            EndpointEvent::Closed => {
                 self.on_attempt_closed(core, handle, gateway);
                 self.spread_reset(core, handle, gateway);
-                core.connections.leave_peer(&mut core.shared, handle);
-                if core.shared.links.peers[gateway].members.is_empty() {
+                core.connections.leave_peer(&mut core.context, handle);
+                if core.context.links.peers[gateway].members.is_empty() {
                     self.synchronize_links(core, gateway, None);
                 } else if self.standby.gateway() == Some(gateway) {
                     self.assign_probe_roles(core, gateway);
                 }
             }
-            Notice::Draining => self.avoid_gateway(core, handle, gateway),
-            Notice::Token(interface, token) => {
+            EndpointEvent::Draining => self.avoid_gateway(core, handle, gateway),
+            EndpointEvent::Token(interface, token) => {
                 let tokens = &mut self.gateways[gateway].tokens;
                 tokens.push_front((interface, token));
                 tokens.truncate(MAX_STORED_TOKENS);
             }
-            Notice::Probe(route, nonce) => core.responses.push(route, |buffer| {
+            EndpointEvent::Probe(route, nonce) => core.responses.push(route, |buffer| {
                 write_reserved_version(buffer, &nonce);
                 buffer.len()
             }),
-            Notice::Instance(instance) => {
-                (core.connections).register_instance(&mut core.shared, handle, instance);
+            EndpointEvent::Instance(instance) => {
+                (core.connections).register_instance(&mut core.context, handle, instance);
                 self.identify_gateway(core, gateway, instance);
             }
-            Notice::InstanceAcknowledged => self.complete_notification(core, gateway),
+            EndpointEvent::InstanceAcknowledged => self.complete_notification(core, gateway),
         }
     }
 }
@@ -233,12 +234,12 @@ impl Client {
 /// Queries about the connections and links of one gateway.
 impl Core {
     pub(super) fn list_members(&self, gateway: PeerId) -> impl Iterator<Item = &Connection> {
-        let members = self.shared.links.peers[gateway].members.iter();
+        let members = self.context.links.peers[gateway].members.iter();
         members.filter_map(|(_, handle)| self.connections.get(*handle))
     }
 
     pub(super) fn list_member_handles(&self, gateway: PeerId) -> Vec<ConnectionHandle> {
-        let members = self.shared.links.peers[gateway].members.iter();
+        let members = self.context.links.peers[gateway].members.iter();
         members.map(|(_, handle)| *handle).collect()
     }
 
@@ -248,19 +249,19 @@ impl Core {
 
     /// Whether `peer` has a connection of the application, other than a standby connection.
     pub(super) fn has_member_in_service(&self, peer: PeerId) -> bool {
-        self.shared.links.peers.contains(peer)
+        self.context.links.peers.contains(peer)
             && (self.list_members(peer)).any(|member| member.registration.is_in_service())
     }
 
     /// Whether a link to `gateway` works. One without paths is not probed, so its state may be stale.
     pub(super) fn is_answering(&self, gateway: PeerId) -> bool {
-        let mut links = self.shared.links.list_peer_links(gateway);
+        let mut links = self.context.links.list_peer_links(gateway);
         links.any(|link| link.is_working() && !link.members.is_empty())
     }
 
     /// Whether a link to `gateway` works that is not a backup.
     pub(super) fn has_regular_link(&self, gateway: PeerId) -> bool {
-        let mut links = self.shared.links.list_peer_links(gateway);
+        let mut links = self.context.links.list_peer_links(gateway);
         links.any(|link| !link.policy.backup && link.is_working())
     }
 }
@@ -268,7 +269,7 @@ impl Core {
 impl Endpoint {
     /// Runs `change` if the endpoint is a client.
     fn update_client(&mut self, now: Instant, change: impl FnOnce(&mut Client, &mut Core)) {
-        self.core.shared.advance_time(now);
+        self.core.context.advance_time(now);
         if let Role::Client(client) = &mut self.role {
             change(client, &mut self.core);
             client.request_advance();
@@ -308,7 +309,7 @@ impl Endpoint {
     /// stay open, and the movable ones are asked to move once another gateway answers.
     pub fn set_gateways(&mut self, now: Instant, gateways: Vec<Vec<SocketAddr>>) {
         self.update_client(now, |client, core| {
-            let peers = &core.shared.links.peers;
+            let peers = &core.context.links.peers;
             let added =
                 (client.directory).set_entries(gateways, |id| !peers[id].members.is_empty());
             client.apply_directory(core, added);
@@ -330,7 +331,7 @@ impl Endpoint {
         addresses: Vec<SocketAddr>,
     ) {
         self.update_client(now, |client, core| {
-            let has_connections = |id: PeerId| !core.shared.links.peers[id].members.is_empty();
+            let has_connections = |id: PeerId| !core.context.links.peers[id].members.is_empty();
             let added = (client.directory).set_addresses(index, addresses, has_connections);
             if !added.is_empty() {
                 client.standby.reset_backoff();
@@ -387,7 +388,7 @@ impl Endpoint {
             });
             for handle in Vec::from_iter(auxiliary.map(|connection| connection.handle)) {
                 if let Some(connection) = core.connections.modify(handle) {
-                    connection.close_by_application(&mut core.shared, 0, "");
+                    connection.close_by_application(&mut core.context, 0, "");
                 }
             }
         });

@@ -47,7 +47,7 @@ impl Drain {
         Self {
             pending,
             interval: (CONNECTION_INTERVAL * worker_count.into()).min(max_interval),
-            next_time: core.shared.now,
+            next_time: core.context.now,
             control: Control::Drain,
             worker_count,
         }
@@ -59,7 +59,7 @@ impl Drain {
 
     /// Tells the clients that are due. Each one's connections move together, since they share links.
     pub(super) fn notify_clients(&mut self, core: &mut Core) {
-        while self.next_time <= core.shared.now
+        while self.next_time <= core.context.now
             && let Some(&(client, _)) = self.pending.last()
         {
             while let Some((_, handle)) = self.pending.pop_if(|(peer, _)| *peer == client) {
@@ -70,7 +70,7 @@ impl Drain {
                 // No application has it. Its client has had time to replace a standby connection, and the
                 // loser of a handshake race may have been closed at an address that no longer exists.
                 if self.control == Control::Ping && connection.registration.is_tentative {
-                    connection.close(&mut core.shared, ConnectionError::ConnectTimeout);
+                    connection.close(&mut core.context, ConnectionError::ConnectTimeout);
                 } else {
                     connection.queue_control(self.control);
                 }
@@ -78,7 +78,7 @@ impl Drain {
         }
         if self.pending.is_empty() {
             *self = Self {
-                next_time: core.shared.now + PING_DELAY,
+                next_time: core.context.now + PING_DELAY,
                 control: Control::Ping,
                 ..Self::new(core, self.worker_count)
             };

@@ -6,7 +6,7 @@ use super::Core;
 use super::client::Client;
 use super::directory::CurrentAddress;
 use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, Links, PeerId, ProbeRole};
-use crate::{ConnectionError, Instant, InterfaceConfig, InterfaceId, Route};
+use crate::{ConnectionError, FourTuple, Instant, InterfaceConfig, InterfaceId};
 
 /// A backup link that is this much faster than the regular ones is probed like them: their failure
 /// would be noticed too late for the bound that its own RTT sets.
@@ -21,14 +21,14 @@ impl Client {
         links: &Links,
         gateway: PeerId,
         interface: InterfaceId,
-    ) -> Option<Route> {
+    ) -> Option<FourTuple> {
         let families = self.interfaces[usize::from(interface.0)].families?;
         let link = links.find_on_interface(gateway, interface);
         let current = link.map(|link| &links[link]).map(|link| CurrentAddress {
             address: link.route.remote,
             failure_time: (!link.is_working()).then(|| link.health.unhealthy_since()),
         });
-        Some(Route {
+        Some(FourTuple {
             interface,
             local_ip: None,
             remote: (self.directory).select_address(gateway, interface, families, current)?,
@@ -49,47 +49,47 @@ impl Client {
         restarted: Option<InterfaceId>,
     ) {
         let members = core.list_member_handles(gateway);
-        let shared = &mut core.shared;
-        let routes: Vec<Route> = self
+        let context = &mut core.context;
+        let routes: Vec<FourTuple> = self
             .list_interfaces()
             .filter(|_| !members.is_empty())
-            .filter_map(|(interface, _)| self.find_route(&shared.links, gateway, interface))
+            .filter_map(|(interface, _)| self.find_route(&context.links, gateway, interface))
             .collect();
         let is_obsolete =
-            |route: Route| !routes.contains(&route) || Some(route.interface) == restarted;
-        for link in shared.links.peers[gateway].links.clone() {
-            if is_obsolete(shared.links[link].route) {
-                shared.links.shut_down(link);
+            |route: FourTuple| !routes.contains(&route) || Some(route.interface) == restarted;
+        for link in context.links.peers[gateway].links.clone() {
+            if is_obsolete(context.links[link].route) {
+                context.links.shut_down(link);
             }
         }
         for route in routes.iter().copied() {
-            if shared.links.find(gateway, route).is_none() {
+            if context.links.find(gateway, route).is_none() {
                 let mut link = Link::new(
-                    shared.now,
+                    context.now,
                     gateway,
                     route,
-                    shared.config.congestion,
+                    context.config.congestion,
                     ProbeRole::Client,
                 );
                 link.policy = self.config.interfaces[usize::from(route.interface.0)];
-                let link = shared.links.insert(link);
-                shared.links.peers[gateway].links.push(link);
-                shared.links.mark_changed(link);
+                let link = context.links.insert(link);
+                context.links.peers[gateway].links.push(link);
+                context.links.mark_changed(link);
             }
         }
         for handle in members {
             let Some(connection) = core.connections.modify(handle) else {
                 continue;
             };
-            connection.request_path_review();
+            connection.request_path_update();
             connection
                 .borrow_path_manager()
-                .cancel_migrations(shared, is_obsolete);
+                .cancel_migrations(context, is_obsolete);
             if connection
                 .handshake()
                 .is_some_and(|handshake| is_obsolete(handshake.route()))
             {
-                connection.close(shared, ConnectionError::ConnectTimeout);
+                connection.close(context, ConnectionError::ConnectTimeout);
             }
         }
         self.assign_probe_roles(core, gateway);
@@ -100,7 +100,7 @@ impl Client {
         self.request_advance();
         if self.directory.primary() == Some(gateway) || core.has_member_in_service(gateway) {
             assign_active_roles(core, gateway);
-            self.follow_primary_links(&mut core.shared.links, core.shared.now);
+            self.follow_primary_links(&mut core.context.links, core.context.now);
         } else {
             assign_standby_gateway_roles(core, gateway);
         }
@@ -132,7 +132,7 @@ impl Client {
 /// No flow waits for these links. The failover monitor asks for more probes when it needs them.
 fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
     let has_regular_link = core.has_regular_link(gateway);
-    let links = &mut core.shared.links;
+    let links = &mut core.context.links;
     let is_healthy =
         |link: &Link| !link.policy.backup && link.health.state() == LinkHealth::Healthy;
     let healthy = links
@@ -157,26 +157,26 @@ fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
 }
 
 fn assign_active_roles(core: &mut Core, gateway: PeerId) {
-    let shared = &mut core.shared;
-    let ids = shared.links.peers[gateway].links.clone();
-    let regular = ids.iter().map(|id| &shared.links[*id]).filter(|link| {
-        !link.policy.backup && link.is_working() && !link.is_slow_and_silent(shared.now)
+    let context = &mut core.context;
+    let ids = context.links.peers[gateway].links.clone();
+    let regular = ids.iter().map(|id| &context.links[*id]).filter(|link| {
+        !link.policy.backup && link.is_working() && !link.is_slow_and_silent(context.now)
     });
     // The minimum takes up to 20 s to follow a longer route.
     let regular_rtt = regular.map(Link::get_current_rtt).min();
     let is_primary = |link: &Link| {
         link.policy == InterfaceConfig::default() && link.health.state() == LinkHealth::Healthy
     };
-    let candidates = ids.iter().filter(|id| is_primary(&shared.links[**id]));
+    let candidates = ids.iter().filter(|id| is_primary(&context.links[**id]));
     let primary = candidates
         .map(|id| {
-            let link = &shared.links[*id];
+            let link = &context.links[*id];
             let rtt = link.get_current_rtt().saturating_sub(STANDBY_RTT_MARGIN);
             (rtt.max(link.rtt.min()), *id)
         })
         .min();
     for id in ids {
-        let link = &mut shared.links[id];
+        let link = &mut context.links[id];
         let is_covered = |rtt: Duration| {
             link.health.state() != LinkHealth::Unproven
                 && rtt <= link.rtt.min() + STANDBY_RTT_MARGIN
@@ -193,17 +193,17 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) {
         // A fast backup sets a bound that leaves no time to find a rebinding after the decision.
         if role == ProbeRole::Standby && primary.is_none() && link.rtt.min() < FAST_BACKUP_RTT {
             link.health
-                .request_probe(shared.now - BACKUP_PROBE_INTERVAL);
-            shared.links.mark_ready(id);
+                .request_probe(context.now - BACKUP_PROBE_INTERVAL);
+            context.links.mark_ready(id);
         }
-        let previous = std::mem::replace(&mut shared.links[id].probe_role, role);
+        let previous = std::mem::replace(&mut context.links[id].probe_role, role);
         if previous != role {
-            shared.links.mark_ready(id);
+            context.links.mark_ready(id);
         }
         if previous != role && previous == ProbeRole::Standby {
-            shared.links[id].health.start_verification(shared.now);
+            context.links[id].health.start_verification(context.now);
             // Its paths may have announcements to catch up on.
-            shared.links.mark_changed(id);
+            context.links.mark_changed(id);
         }
     }
 }

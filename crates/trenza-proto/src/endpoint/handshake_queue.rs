@@ -9,7 +9,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::wire::ConnectionId;
-use crate::{Class, Instant, Route};
+use crate::{Class, FourTuple, Instant};
 
 /// The length of the client's first destination ID tells the server the class, before any decryption.
 const INITIAL_ID_LENGTH: usize = 16;
@@ -35,7 +35,7 @@ pub(super) fn is_realtime_id(original_destination: &ConnectionId) -> bool {
 }
 
 type Key = (ConnectionId, SocketAddr);
-pub(super) type Datagrams = SmallVec<[(Route, Vec<u8>); 1]>;
+pub(super) type Datagrams = SmallVec<[(FourTuple, Vec<u8>); 1]>;
 
 /// The datagrams of one handshake leave together. A retransmission that waited by itself would
 /// start a second handshake after the first has ended.
@@ -74,7 +74,7 @@ impl HandshakeQueue {
     pub(super) fn push(
         &mut self,
         now: Instant,
-        route: Route,
+        route: FourTuple,
         destination: ConnectionId,
         is_realtime: bool,
         datagram: &[u8],
@@ -128,7 +128,7 @@ mod tests {
     use crate::InterfaceId;
 
     fn push_initial(queue: &mut HandshakeQueue, class: Class, index: u8) {
-        let route = Route {
+        let route = FourTuple {
             interface: InterfaceId(0),
             local_ip: None,
             remote: ([127, 0, 0, 1], 1).into(),

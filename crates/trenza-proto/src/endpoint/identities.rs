@@ -9,9 +9,9 @@ impl Endpoint {
     /// Each identity with which an open connection was authenticated, also one that no application holds.
     /// A client also gives the random number of the gateway's process.
     pub fn list_peer_identities(&self) -> Vec<(Arc<PeerIdentity>, Option<u64>)> {
-        let (shared, connections) = (&self.core.shared, self.core.connections.iter());
-        if shared.side == Side::Server {
-            let peers = shared.links.peers.iter();
+        let (context, connections) = (&self.core.context, self.core.connections.iter());
+        if context.side == Side::Server {
+            let peers = context.links.peers.iter();
             return peers
                 .filter_map(|(_, peer)| Some((peer.identity.clone()?, None)))
                 .collect();
@@ -46,12 +46,12 @@ impl Endpoint {
         (code, reason): (u64, &str),
     ) -> usize {
         let core = &mut self.core;
-        core.shared.advance_time(now);
+        core.context.advance_time(now);
         let is_match =
             |other: Option<&Arc<_>>| other.is_some_and(|other| Arc::ptr_eq(other, identity));
-        let handles: Vec<_> = (core.shared.links.peers.iter())
+        let handles: Vec<_> = (core.context.links.peers.iter())
             .filter(|(_, peer)| {
-                core.shared.side == Side::Client || is_match(peer.identity.as_ref())
+                core.context.side == Side::Client || is_match(peer.identity.as_ref())
             })
             .flat_map(|(peer, _)| core.list_members(peer))
             .filter(|connection| {
@@ -66,7 +66,7 @@ impl Endpoint {
             .collect();
         for handle in &handles {
             if let Some(connection) = core.connections.modify(*handle) {
-                connection.close_by_application(&mut core.shared, code, reason);
+                connection.close_by_application(&mut core.context, code, reason);
             }
         }
         handles.len()

@@ -11,15 +11,15 @@ impl Endpoint {
     /// Production event loops should call this, as the `trenza` crate does. It is off by default so
     /// that simulations and fuzzers see every panic (`journal/connection-components.md`).
     pub fn enable_panic_isolation(&mut self) {
-        self.core.shared.isolates_panics = true;
+        self.core.context.isolates_panics = true;
     }
 
     /// Closes a connection with INTERNAL_ERROR after a call on it has panicked. Its unread data is
     /// not delivered. The error is logged, and counted in [`stats`](Self::stats).
     pub fn abort_connection(&mut self, now: Instant, handle: ConnectionHandle) {
-        self.core.shared.advance_time(now);
+        self.core.context.advance_time(now);
         if let Some(connection) = self.core.connections.modify(handle) {
-            connection.abort(&mut self.core.shared);
+            connection.abort(&mut self.core.context);
         }
     }
 }
@@ -29,13 +29,13 @@ impl Core {
     /// sent packets, which would occupy the shared congestion windows forever.
     #[cold]
     pub(super) fn repair_links(&mut self, peer: PeerId) {
-        let shared = &mut self.shared;
-        let links = shared
+        let context = &mut self.context;
+        let links = context
             .links
             .ids()
-            .filter(|id| shared.links[*id].peer == peer);
+            .filter(|id| context.links[*id].peer == peer);
         for link in Vec::from_iter(links) {
-            let members = shared
+            let members = context
                 .links
                 .peers
                 .get(peer)
@@ -43,10 +43,10 @@ impl Core {
                 .flat_map(|peer| &peer.members);
             let bytes = members
                 .filter_map(|(_, handle)| self.connections.get(*handle))
-                .map(|connection| connection.count_bytes_in_flight(shared, link))
+                .map(|connection| connection.count_bytes_in_flight(context, link))
                 .sum();
-            shared.links[link].congestion.set_bytes_in_flight(bytes);
-            shared.links.mark_ready(link);
+            context.links[link].congestion.set_bytes_in_flight(bytes);
+            context.links.mark_ready(link);
         }
     }
 }

@@ -35,14 +35,14 @@ use smallvec::SmallVec;
 pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
 pub use node_usage::NodeUsage;
 pub(crate) use node_usage::SharedCounter;
-pub use server::Handover;
+pub use server::WorkerMessage;
 pub use traffic::InterfaceTraffic;
 
-use crate::connection::{Connection, ConnectionRef, MemoryBudget, Notice, Shared};
+use crate::connection::{Connection, ConnectionRef, EndpointContext, EndpointEvent, MemoryBudget};
 use crate::connection_id::{IdCodec, LOCAL_ID_LENGTH, LocalId};
 use crate::crypto::{TokenKey, derive_key};
 use crate::link::LinkId;
-use crate::timer::{Armed, TimerOwner, TimerQueue};
+use crate::timer::{TimerOwner, TimerQueue, TimerState};
 use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side};
 
 use client::Client;
@@ -52,7 +52,7 @@ use table::ConnectionTable;
 
 /// The state that every endpoint has.
 struct Core {
-    shared: Shared,
+    context: EndpointContext,
     connections: ConnectionTable,
     timers: TimerQueue,
     modems: modem::ModemArbiter,
@@ -66,16 +66,16 @@ impl Core {
     fn next_deadline(&self) -> Instant {
         self.timers
             .next_deadline()
-            .min(self.shared.ack_groups.next_deadline())
+            .min(self.context.ack_groups.next_deadline())
     }
 
     /// The next connection whose timer has expired. Links whose timer has are made ready.
     fn pop_expired_connection(&mut self) -> Option<ConnectionHandle> {
         loop {
-            let entry = self.timers.pop_entry(self.shared.now)?;
-            match (self.review_timer(entry), entry.1) {
+            let entry = self.timers.pop_entry(self.context.now)?;
+            match (self.check_timer_expiry(entry), entry.1) {
                 (true, TimerOwner::Connection(slot)) => return self.connections.find_handle(slot),
-                (true, TimerOwner::Link(id)) => self.shared.links.mark_ready(id),
+                (true, TimerOwner::Link(id)) => self.context.links.mark_ready(id),
                 (false, _) => {}
             }
         }
@@ -83,34 +83,34 @@ impl Core {
 
     /// Replaces the next timer entries whose deadlines have moved, which saves their wake-ups.
     fn skip_obsolete_timers(&mut self) {
-        while let Some((time, owner)) = self.timers.peek_upcoming(self.shared.now)
-            && find_timer(&mut self.connections, &mut self.shared, owner)
+        while let Some((time, owner)) = self.timers.peek_upcoming(self.context.now)
+            && find_timer(&mut self.connections, &mut self.context, owner)
                 .is_none_or(|armed| armed.deadline() > time)
             && let Some(entry) = self.timers.pop_entry(time)
         {
-            self.review_timer(entry);
+            self.check_timer_expiry(entry);
         }
     }
 
     /// Returns whether the owner of a popped `entry` has reached its deadline.
-    fn review_timer(&mut self, entry: (Instant, TimerOwner)) -> bool {
-        let now = self.shared.now;
-        find_timer(&mut self.connections, &mut self.shared, entry.1)
-            .is_some_and(|armed| self.timers.review_entry(now, entry, armed))
+    fn check_timer_expiry(&mut self, entry: (Instant, TimerOwner)) -> bool {
+        let now = self.context.now;
+        find_timer(&mut self.connections, &mut self.context, entry.1)
+            .is_some_and(|armed| self.timers.check_entry_expiry(now, entry, armed))
     }
 }
 
 fn find_timer<'a>(
     connections: &'a mut ConnectionTable,
-    shared: &'a mut Shared,
+    context: &'a mut EndpointContext,
     owner: TimerOwner,
-) -> Option<&'a mut Armed> {
+) -> Option<&'a mut TimerState> {
     match owner {
         TimerOwner::Connection(slot) => {
             let handle = connections.find_handle(slot)?;
             Some(&mut connections.get_mut(handle)?.registration.timer)
         }
-        TimerOwner::Link(id) => Some(&mut shared.links.get_mut(id)?.timer),
+        TimerOwner::Link(id) => Some(&mut context.links.get_mut(id)?.timer),
     }
 }
 
@@ -133,9 +133,9 @@ impl Endpoint {
     /// A client. `seed` must be unpredictable, except in a simulation.
     pub fn new_client(mut config: ClientConfig, seed: [u8; 32]) -> Self {
         let codec = IdCodec::for_client(&config.secret);
-        let shared = Shared::new(Side::Client, config.transport.clone(), codec, seed);
+        let context = EndpointContext::new(Side::Client, config.transport.clone(), codec, seed);
         let gateways = std::mem::take(&mut config.gateways);
-        let mut endpoint = Self::new(shared, Role::Client(Box::new(Client::new(config))));
+        let mut endpoint = Self::new(context, Role::Client(Box::new(Client::new(config))));
         endpoint.set_gateways(Instant::ZERO, gateways);
         endpoint
     }
@@ -149,8 +149,8 @@ impl Endpoint {
             config.steering(),
             worker_index,
         );
-        let mut shared = Shared::new(Side::Server, config.transport.clone(), codec, seed);
-        shared.memory = MemoryBudget::new(
+        let mut context = EndpointContext::new(Side::Server, config.transport.clone(), codec, seed);
+        context.memory = MemoryBudget::new(
             config.usage.buffered_bytes.clone(),
             config.limits.max_buffered_bytes,
             config.limits.max_buffered_bytes_per_identity,
@@ -161,15 +161,15 @@ impl Endpoint {
             &config.unix_time_at_epoch.as_nanos().to_be_bytes(),
         ]
         .concat();
-        shared.instance = u64::from_be_bytes(derive_key(&config.secret, &label));
-        shared.token_issuer = Some((TokenKey::new(&config.secret), config.unix_time_at_epoch));
-        let server = Server::new(config, worker_index, *shared.reset_tokens.hasher());
-        Self::new(shared, Role::Server(Box::new(server)))
+        context.instance = u64::from_be_bytes(derive_key(&config.secret, &label));
+        context.token_issuer = Some((TokenKey::new(&config.secret), config.unix_time_at_epoch));
+        let server = Server::new(config, worker_index, *context.reset_tokens.hasher());
+        Self::new(context, Role::Server(Box::new(server)))
     }
 
-    fn new(shared: Shared, role: Role) -> Self {
+    fn new(context: EndpointContext, role: Role) -> Self {
         let core = Core {
-            shared,
+            context,
             connections: ConnectionTable::default(),
             timers: TimerQueue::default(),
             modems: Default::default(),
@@ -182,23 +182,23 @@ impl Endpoint {
 
     /// The next event for the application.
     pub fn poll_event(&mut self) -> Option<Event> {
-        if self.core.shared.events.is_empty() {
-            self.settle();
+        if self.core.context.events.is_empty() {
+            self.process_pending_events();
         }
-        self.core.shared.events.pop_front()
+        self.core.context.events.pop_front()
     }
 
     /// Server: whether more datagrams wait in the socket. New handshakes then get a smaller share
     /// of the time, and if the backlog lasts, `bulk` streams get little flow control credit.
     pub fn set_input_backlog(&mut self, has_backlog: bool) {
-        if let (Role::Server(_), shared) = (&self.role, &mut self.core.shared) {
-            shared.load.set_backlog(shared.now, has_backlog);
+        if let (Role::Server(_), context) = (&self.role, &mut self.core.context) {
+            context.load.set_backlog(context.now, has_backlog);
         }
     }
 
     /// Server: whether the worker has so many connections that it trades some delay for CPU time.
     pub fn is_busy(&self) -> bool {
-        self.core.shared.load.is_busy()
+        self.core.context.load.is_busy()
     }
 
     /// When to call [`handle_timeout`](Self::handle_timeout). The time may already have passed.
@@ -210,7 +210,7 @@ impl Endpoint {
                 .as_ref()
                 .map_or(Instant::NEVER, drain::Drain::next_deadline)
                 .min(server.resets.deadline())
-                .min(server.next_handshake_time(&self.core.shared)),
+                .min(server.next_handshake_time(&self.core.context)),
         };
         Some(self.core.next_deadline().min(role_deadline))
             .filter(|deadline| *deadline != Instant::NEVER)
@@ -218,7 +218,7 @@ impl Endpoint {
 
     /// Handles the timers that have expired.
     pub fn handle_timeout(&mut self, now: Instant) {
-        self.core.shared.advance_time(now);
+        self.core.context.advance_time(now);
         if let Role::Server(server) = &mut self.role
             && let Some(drain) = &mut server.drain
         {
@@ -236,7 +236,7 @@ impl Endpoint {
             core.prefetch_connections(handles.iter().map(|handle| handle.slot));
             for handle in handles {
                 if let Some(connection) = core.connections.modify(handle) {
-                    connection.run_isolated(&mut core.shared, Connection::handle_timeout);
+                    connection.run_isolated(&mut core.context, Connection::handle_timeout);
                 }
             }
         }
@@ -248,7 +248,7 @@ impl Endpoint {
         now: Instant,
         handle: ConnectionHandle,
     ) -> Option<ConnectionRef<'_>> {
-        self.core.shared.advance_time(now);
+        self.core.context.advance_time(now);
         let connection = self
             .core
             .connections
@@ -256,7 +256,7 @@ impl Endpoint {
             .filter(|connection| connection.registration.is_held)?;
         Some(ConnectionRef {
             connection,
-            shared: &mut self.core.shared,
+            context: &mut self.core.context,
         })
     }
 
@@ -269,30 +269,33 @@ impl Endpoint {
         call: impl FnOnce(&mut ConnectionRef) -> T,
     ) -> Option<T> {
         let Core {
-            shared,
+            context,
             connections,
             ..
         } = &mut self.core;
-        shared.advance_time(now);
+        context.advance_time(now);
         let connection = connections
             .get_mut(handle)
             .filter(|connection| connection.registration.is_held)?;
-        let result = call(&mut ConnectionRef { connection, shared });
-        connections.update_receiver(shared, handle);
+        let result = call(&mut ConnectionRef {
+            connection,
+            context,
+        });
+        connections.update_receiver(context, handle);
         Some(result)
     }
 
     /// Whether calls on connections have left work for `poll_event` or `poll_transmit`.
     pub fn has_pending_work(&self) -> bool {
-        !self.core.connections.dirty.is_empty() || !self.core.shared.events.is_empty()
+        !self.core.connections.dirty.is_empty() || !self.core.context.events.is_empty()
     }
 
     /// Gives up a handle, which frees the connection once it has closed. An open one is closed with code 0.
     pub fn release_connection(&mut self, now: Instant, handle: ConnectionHandle) {
-        self.core.shared.advance_time(now);
+        self.core.context.advance_time(now);
         if let Some(connection) = self.core.connections.modify(handle) {
             connection.registration.is_held = false;
-            connection.close_by_application(&mut self.core.shared, 0, "");
+            connection.close_by_application(&mut self.core.context, 0, "");
         }
     }
 
@@ -315,7 +318,7 @@ impl Endpoint {
 
     /// The state of every link.
     pub fn link_stats(&self) -> impl Iterator<Item = LinkStats> {
-        let links = &self.core.shared.links;
+        let links = &self.core.context.links;
         links
             .ids()
             .filter(|id| !links[*id].is_down)
@@ -326,26 +329,26 @@ impl Endpoint {
     pub fn stats(&self) -> EndpointStats {
         EndpointStats {
             connection_count: self.core.connections.len(),
-            ..self.core.shared.stats
+            ..self.core.context.stats
         }
     }
 
     /// Carries out everything that follows from earlier input, short of sending.
-    fn settle(&mut self) {
+    fn process_pending_events(&mut self) {
         loop {
-            if let Some((handle, peer)) = self.core.shared.aborted.pop() {
+            if let Some((handle, peer)) = self.core.context.aborted.pop() {
                 self.core.connections.modify(handle);
                 if let Some(peer) = peer {
                     self.core.repair_links(peer);
                 }
-            } else if let Some((handle, notice)) = self.core.shared.notices.pop_front() {
-                self.handle_notice(handle, notice);
-            } else if let Some((link, needs_review)) = self.core.shared.links.pop_changed() {
-                self.handle_link_change(link, needs_review);
+            } else if let Some((handle, event)) = self.core.context.endpoint_events.pop_front() {
+                self.handle_endpoint_event(handle, event);
+            } else if let Some((link, needs_path_update)) = self.core.context.links.pop_changed() {
+                self.handle_link_change(link, needs_path_update);
             } else if let Some(handle) = self.core.connections.dirty.pop_front() {
                 self.update_connection(handle, true);
             } else if let Role::Client(client) = &mut self.role
-                && client.next_deadline() <= self.core.shared.now
+                && client.next_deadline() <= self.core.context.now
             {
                 client.advance(&mut self.core);
             } else {
@@ -354,36 +357,36 @@ impl Endpoint {
         }
     }
 
-    fn handle_notice(&mut self, handle: ConnectionHandle, notice: Notice) {
+    fn handle_endpoint_event(&mut self, handle: ConnectionHandle, event: EndpointEvent) {
         match &mut self.role {
-            Role::Client(client) => client.handle_notice(&mut self.core, handle, notice),
-            Role::Server(server) => server.handle_notice(&mut self.core, handle, notice),
+            Role::Client(client) => client.handle_endpoint_event(&mut self.core, handle, event),
+            Role::Server(server) => server.handle_endpoint_event(&mut self.core, handle, event),
         }
     }
 
-    fn handle_link_change(&mut self, link: LinkId, needs_review: bool) {
-        let changed = &self.core.shared.links[link];
+    fn handle_link_change(&mut self, link: LinkId, needs_path_update: bool) {
+        let changed = &self.core.context.links[link];
         let (peer, is_down) = (changed.peer, changed.is_down);
         if let (Role::Client(client), false) = (&mut self.role, is_down) {
             client.assign_probe_roles(&mut self.core, peer);
         }
         let Core {
-            shared,
+            context,
             connections,
             ..
         } = &mut self.core;
         let members = match &mut self.role {
             // Connections without a path on the link may be waiting to open one.
-            Role::Client(_) if !is_down => &shared.links.peers[peer].members,
-            _ => &shared.links[link].members,
+            Role::Client(_) if !is_down => &context.links.peers[peer].members,
+            _ => &context.links[link].members,
         };
         let members = members
             .iter()
             .map(|(_, handle)| *handle)
-            .take_while(|_| needs_review);
-        for handle in members.chain(shared.links[link].queue.list_waiters()) {
+            .take_while(|_| needs_path_update);
+        for handle in members.chain(context.links[link].queue.list_waiters()) {
             if let Some(connection) = connections.modify(handle) {
-                connection.request_path_review();
+                connection.request_path_update();
             }
         }
     }
@@ -391,7 +394,7 @@ impl Endpoint {
     /// Updates a connection, queues its urgent packet if `may_send`, and arms its timer.
     fn update_connection(&mut self, handle: ConnectionHandle, may_send: bool) {
         let Core {
-            shared,
+            context,
             connections,
             timers,
             ..
@@ -407,11 +410,11 @@ impl Endpoint {
             }
             return;
         }
-        let schedule = connection.run_isolated(shared, |connection, shared| {
-            connection.update(shared);
-            let urgent_time = connection.get_urgent_time(shared.now);
-            let is_urgent = urgent_time <= shared.now && may_send;
-            let deadline = connection.get_deadline(shared).min(if is_urgent {
+        let schedule = connection.run_isolated(context, |connection, context| {
+            connection.update(context);
+            let urgent_time = connection.get_urgent_time(context.now);
+            let is_urgent = urgent_time <= context.now && may_send;
+            let deadline = connection.get_deadline(context).min(if is_urgent {
                 Instant::NEVER
             } else {
                 urgent_time
@@ -424,7 +427,7 @@ impl Endpoint {
             return;
         };
         timers.arm(
-            shared.now,
+            context.now,
             TimerOwner::Connection(handle.slot),
             &mut registration.timer,
             deadline,

@@ -3,13 +3,13 @@
 //! Each link's controller would fill that queue by itself. So each also counts the other's packets, and
 //! a link waits while the other has a higher class to send, or is letting the queue drain. RTT, window
 //! and health stay separate, and `realtime` packets never wait here, so a dead gateway cannot delay
-//! the standby. `journal/shared-modem.md` has the measurements.
+//! the standby. `journal/context-modem.md` has the measurements.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use crate::connection::Shared;
+use crate::connection::EndpointContext;
 use crate::link::{BASE_MTU, Link, LinkHealth, LinkId};
 use crate::{Class, Instant, InterfaceId, Side};
 
@@ -47,15 +47,15 @@ impl ModemArbiter {
     /// Records that the link `id` has sent `length` bytes of `class`.
     pub(super) fn on_data_sent(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         id: LinkId,
         class: Class,
         length: usize,
     ) {
-        if shared.side == Side::Server {
+        if context.side == Side::Server {
             return;
         }
-        let (now, link) = (shared.now, &shared.links[id]);
+        let (now, link) = (context.now, &context.links[id]);
         let previous = self.0.iter().find(|sender| sender.link == id);
         let sender = Sender {
             link: id,
@@ -69,7 +69,7 @@ impl ModemArbiter {
             .retain(|other| other.link != id && now - other.last_data < ACTIVITY_TIMEOUT);
         for sibling in self.list_siblings(sender) {
             // An overloaded gateway is its link's bottleneck, and these packets do not pass it.
-            if let Some(link) = shared.links.get_mut(sibling.link)
+            if let Some(link) = context.links.get_mut(sibling.link)
                 && !link.overload.lasts_beyond(now)
             {
                 link.congestion.on_sibling_sent(now, length);
@@ -81,11 +81,11 @@ impl ModemArbiter {
     /// When the link `id` may send, if its own controller permits that at `send_time`.
     pub(super) fn defer_send_time(
         &self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         id: LinkId,
         send_time: Instant,
     ) -> Instant {
-        let (now, link) = (shared.now, &shared.links[id]);
+        let (now, link) = (context.now, &context.links[id]);
         let sender = self.0.iter().find(|sender| sender.link == id);
         let Some((&sender, class)) = sender
             .and_then(|sender| Some((sender, find_first_class(link)?)))
@@ -99,7 +99,7 @@ impl ModemArbiter {
         let mut time = now;
         for sibling in self.list_siblings(sender) {
             // A gateway that is silent, or limits its uploads, leaves the modem to the others.
-            let Some((link, first)) = (shared.links.get_mut(sibling.link))
+            let Some((link, first)) = (context.links.get_mut(sibling.link))
                 .filter(|link| {
                     link.health.state() == LinkHealth::Healthy && !link.overload.lasts_beyond(now)
                 })
@@ -117,7 +117,7 @@ impl ModemArbiter {
         }
         if time > now {
             // The pause says nothing about the link's capacity.
-            shared.links[id].congestion.on_app_limited();
+            context.links[id].congestion.on_app_limited();
         }
         time
     }

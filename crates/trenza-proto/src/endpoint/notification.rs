@@ -11,7 +11,7 @@ use super::Core;
 use super::client::Client;
 use super::dial::{Purpose, Targets};
 use crate::link::{BASE_MTU, PeerId};
-use crate::{Class, ConnectionHandle, Instant, InterfaceId, Route};
+use crate::{Class, ConnectionHandle, FourTuple, Instant, InterfaceId};
 
 /// Lets the application's first dials go ahead. It adds to the time until a crash is reported.
 const FIRST_DELAY: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ pub(super) struct Notification {
     next_time: Option<Instant>,
     /// The CONNECTION_CLOSE packets of abandoned connections, which may be repeated unchanged
     /// (RFC 9000 section 10.2.1). They end the connections seconds before the new instance does.
-    close_packets: Vec<(Route, Vec<u8>)>,
+    close_packets: Vec<(FourTuple, Vec<u8>)>,
 }
 
 impl Notification {
@@ -51,7 +51,11 @@ impl Notification {
             .retain(|(route, _)| route.interface != interface);
     }
 
-    pub(super) fn send_close_packets(&self, core: &mut Core, is_usable: impl Fn(Route) -> bool) {
+    pub(super) fn send_close_packets(
+        &self,
+        core: &mut Core,
+        is_usable: impl Fn(FourTuple) -> bool,
+    ) {
         for (route, packet) in &self.close_packets {
             if is_usable(*route) {
                 core.responses.push(*route, |buffer| {
@@ -66,7 +70,10 @@ impl Notification {
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_notifications(&mut self, core: &Core) -> Instant {
-        let (now, is_online) = (core.shared.now, self.find_answering_primary(core).is_some());
+        let (now, is_online) = (
+            core.context.now,
+            self.find_answering_primary(core).is_some(),
+        );
         let mut deadline = Instant::NEVER;
         for (id, gateway) in self.gateways.iter_mut().enumerate() {
             let Some(notification) = &mut gateway.notification else {
@@ -85,7 +92,7 @@ impl Client {
                         false => now + FIRST_DELAY,
                     });
             if *next_time <= now {
-                if notification.duration >= core.shared.config.idle_timeout {
+                if notification.duration >= core.context.config.idle_timeout {
                     gateway.notification = None;
                     continue;
                 }
@@ -115,7 +122,7 @@ impl Client {
             return;
         }
         if !core.has_established_member(gateway) {
-            core.shared.links.peers[gateway].abandonment_count += 1;
+            core.context.links.peers[gateway].abandonment_count += 1;
         }
         let mut notification = Notification {
             has_backoff: false,
@@ -124,7 +131,7 @@ impl Client {
         let mut buffer = [0; BASE_MTU as usize];
         for handle in abandoned {
             while let Some(transmit) = (core.connections.modify(*handle))
-                .and_then(|connection| connection.write_urgent(&mut core.shared, &mut buffer))
+                .and_then(|connection| connection.write_urgent(&mut core.context, &mut buffer))
             {
                 let packet = buffer[..transmit.length].to_vec();
                 notification.close_packets.push((transmit.route, packet));

@@ -35,7 +35,7 @@ impl Endpoint {
         }
         for datagram in datagrams {
             let arrival = find_short_destination(datagram).and_then(|id| {
-                let local = core.shared.codec.decode_bytes(id)?;
+                let local = core.context.codec.decode_bytes(id)?;
                 let access = match datagram.len() {
                     MIN_DATA_LENGTH.. => Access::Data(local.path),
                     _ => Access::Any,
@@ -69,17 +69,17 @@ impl Core {
     /// The next member of an expired group of acknowledgments.
     pub(super) fn pop_due_ack(&mut self) -> Option<(u32, PathId)> {
         let to_target = |&(slot, path): &(u32, PathId)| (slot, Access::Ack(path));
-        if self.shared.ack_groups.due.is_empty()
-            && self.shared.ack_groups.next_deadline() <= self.shared.now
+        if self.context.ack_groups.due.is_empty()
+            && self.context.ack_groups.next_deadline() <= self.context.now
         {
-            self.shared.ack_groups.collect_expired(self.shared.now);
+            self.context.ack_groups.collect_expired(self.context.now);
             // Also loads the table's entries, with overlapping cache misses.
-            self.shared
+            self.context
                 .ack_groups
                 .due
                 .retain(|(slot, _)| self.connections.find_by_slot(*slot).is_some());
             self.prefetch_batch(
-                self.shared
+                self.context
                     .ack_groups
                     .due
                     .iter()
@@ -87,8 +87,8 @@ impl Core {
                     .map(to_target),
             );
         }
-        let member = self.shared.ack_groups.due.pop_front()?;
-        self.prefetch_ahead(|index| self.shared.ack_groups.due.get(index).map(to_target));
+        let member = self.context.ack_groups.due.pop_front()?;
+        self.prefetch_ahead(|index| self.context.ack_groups.due.get(index).map(to_target));
         Some(member)
     }
 
@@ -120,7 +120,7 @@ impl Core {
         if self.connections.len() >= MIN_CONNECTION_COUNT
             && let Some(connection) = self.connections.find_by_slot(slot)
         {
-            connection.prefetch_level(&self.shared, access, level);
+            connection.prefetch_level(&self.context, access, level);
         }
     }
 }

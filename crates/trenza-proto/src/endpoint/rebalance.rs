@@ -35,7 +35,7 @@ pub(super) enum Rebalancing {
 
 impl Rebalancing {
     pub(super) fn after_reconfiguration(core: &mut Core) -> Self {
-        Self::Waiting(core.shared.now + core.shared.rng.random_range(RECONFIGURATION_DELAY))
+        Self::Waiting(core.context.now + core.context.rng.random_range(RECONFIGURATION_DELAY))
     }
 
     pub(super) fn is_deciding(self) -> bool {
@@ -44,14 +44,14 @@ impl Rebalancing {
 }
 
 fn has_headroom(core: &Core, gateway: PeerId) -> bool {
-    let mut links = core.shared.links.list_peer_links(gateway);
-    links.all(|link| !(link.overload).lasts_beyond(core.shared.now - HEADROOM_PERIOD))
+    let mut links = core.context.links.list_peer_links(gateway);
+    links.all(|link| !(link.overload).lasts_beyond(core.context.now - HEADROOM_PERIOD))
 }
 
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_rebalancing(&mut self, core: &mut Core) -> Instant {
-        let now = core.shared.now;
+        let now = core.context.now;
         let primary = self.directory.primary();
         let Some(primary) = primary.filter(|primary| core.has_established_member(*primary)) else {
             self.rebalancing = Rebalancing::Idle;
@@ -61,7 +61,7 @@ impl Client {
             Rebalancing::Waiting(time) | Rebalancing::Deciding(time) if time > now => return time,
             Rebalancing::Idle if self.is_balanced(primary) => return Instant::NEVER,
             Rebalancing::Idle => {
-                let delay = core.shared.rng.random_range(ATTEMPT_INTERVAL);
+                let delay = core.context.rng.random_range(ATTEMPT_INTERVAL);
                 self.rebalancing = Rebalancing::Waiting(now + delay);
             }
             Rebalancing::Waiting(_) => {
@@ -102,7 +102,7 @@ impl Client {
             _ => return Gateways::new(),
         };
         let directory = &self.directory;
-        let mut gateways = self.list_standby_candidates(core.shared.now);
+        let mut gateways = self.list_standby_candidates(core.context.now);
         gateways.retain(|gateway| {
             directory.get_rank(*gateway) < directory.get_rank(reference)
                 && standby.is_none_or(|standby| !directory.is_same_node(standby, *gateway))
@@ -113,7 +113,7 @@ impl Client {
     /// Sends new connections to `gateway`, and asks those on worse-ranked gateways to follow.
     pub(super) fn change_primary(&mut self, core: &mut Core, gateway: PeerId) {
         let previous = self.directory.primary();
-        self.directory.set_primary(core.shared.now, gateway);
+        self.directory.set_primary(core.context.now, gateway);
         self.dials.retry_now();
         for gateway in previous.into_iter().chain([gateway]) {
             self.assign_probe_roles(core, gateway);
@@ -143,7 +143,7 @@ impl Client {
             && !(registration.avoids_gateways && is_listed);
         registration.should_move =
             !registration.is_standby && (is_misplaced || registration.is_outdated);
-        connection.report_pending_move(&mut core.shared);
+        connection.report_pending_move(&mut core.context);
     }
 }
 

@@ -5,14 +5,14 @@ use std::collections::VecDeque;
 use rand::RngExt;
 
 use super::{Core, Endpoint, Role};
-use crate::connection::{Connection, Reception, Shared};
+use crate::connection::{Connection, EndpointContext, Reception};
 use crate::connection_id::{LOCAL_ID_LENGTH, LocalId};
 use crate::crypto::Level;
 use crate::link::BASE_MTU;
 use crate::wire::{
     ConnectionId, Header, ParsedPacket, ResetToken, parse_packet, write_version_negotiation,
 };
-use crate::{ConnectionError, ConnectionHandle, Instant, Route, Side, Transmit};
+use crate::{ConnectionError, ConnectionHandle, FourTuple, Instant, Side, Transmit};
 
 /// RFC 9000 section 10.3.
 const MIN_RESET_LENGTH: usize = 21;
@@ -21,11 +21,11 @@ const MAX_QUEUED_RESPONSES: usize = 4096;
 
 /// Datagrams that are sent without connection state.
 #[derive(Default)]
-pub(super) struct Responses(VecDeque<(Route, Vec<u8>)>);
+pub(super) struct Responses(VecDeque<(FourTuple, Vec<u8>)>);
 
 impl Responses {
     /// Queues what `write` puts in a buffer of 1,200 bytes, unless the queue is full.
-    pub(super) fn push(&mut self, route: Route, write: impl FnOnce(&mut [u8]) -> usize) {
+    pub(super) fn push(&mut self, route: FourTuple, write: impl FnOnce(&mut [u8]) -> usize) {
         if self.0.len() < MAX_QUEUED_RESPONSES {
             let mut buffer = [0; BASE_MTU as usize];
             let length = write(&mut buffer);
@@ -51,7 +51,7 @@ pub(super) enum Origin {
 
 /// One packet with the rest of its datagram.
 pub(super) struct Input<'a> {
-    pub(super) route: Route,
+    pub(super) route: FourTuple,
     pub(super) origin: Origin,
     pub(super) datagram_length: usize,
     pub(super) rest: &'a mut [u8],
@@ -69,20 +69,20 @@ pub(super) enum Outcome {
 
 impl Endpoint {
     /// Handles one datagram, which is decrypted in place.
-    pub fn handle_datagram(&mut self, now: Instant, route: Route, datagram: &mut [u8]) {
-        let shared = &mut self.core.shared;
-        shared.advance_time(now);
-        shared.stats.received_datagrams += 1;
-        shared.stats.received_bytes += datagram.len() as u64;
+    pub fn handle_datagram(&mut self, now: Instant, route: FourTuple, datagram: &mut [u8]) {
+        let context = &mut self.core.context;
+        context.advance_time(now);
+        context.stats.received_datagrams += 1;
+        context.stats.received_bytes += datagram.len() as u64;
         self.count_received_traffic(route, datagram.len());
         self.route_datagram(route, datagram, Origin::Network);
     }
 
-    pub(super) fn route_datagram(&mut self, route: Route, datagram: &mut [u8], origin: Origin) {
+    pub(super) fn route_datagram(&mut self, route: FourTuple, datagram: &mut [u8], origin: Origin) {
         if let (Role::Server(_), core) = (&self.role, &mut self.core) {
-            core.shared
+            core.context
                 .load
-                .record_datagram(core.shared.now, core.connections.len());
+                .record_datagram(core.context.now, core.connections.len());
         }
         let datagram_length = datagram.len();
         // Failed decryption destroys the packet.
@@ -116,14 +116,14 @@ impl Endpoint {
             offset += length;
         }
         if !is_recognized {
-            self.core.shared.stats.dropped_packets += 1;
+            self.core.context.stats.dropped_packets += 1;
             if let Some(token) = token {
                 self.detect_reset(route, token);
             }
         }
     }
 
-    fn detect_reset(&mut self, route: Route, token: ResetToken) {
+    fn detect_reset(&mut self, route: FourTuple, token: ResetToken) {
         if !self.core.handle_reset_token(route, token)
             && let Role::Server(server) = &mut self.role
         {
@@ -143,7 +143,7 @@ impl Endpoint {
         };
         let is_short_initial = matches!(input.parsed.header, Header::Initial { .. })
             && input.datagram_length < BASE_MTU.into();
-        if is_short_initial && self.core.shared.side == Side::Server {
+        if is_short_initial && self.core.context.side == Side::Server {
             // RFC 9000 section 14.1.
             return Outcome::Dropped;
         }
@@ -176,7 +176,7 @@ impl Endpoint {
         let is_accepted = self.core.deliver_packet(local, &mut input);
         match &mut self.role {
             Role::Server(server) if is_long => {
-                server.review_handshake(&mut self.core, local.handle)
+                server.update_handshake(&mut self.core, local.handle)
             }
             Role::Client(client) if is_long => client.request_advance(),
             _ => {}
@@ -197,7 +197,7 @@ impl Core {
             .as_ref()
             .is_none_or(|(latest, _)| latest != id)
         {
-            self.latest_id = Some((*id, self.shared.codec.decode_bytes(id)?));
+            self.latest_id = Some((*id, self.context.codec.decode_bytes(id)?));
         }
         self.latest_id.map(|(_, local)| local)
     }
@@ -208,13 +208,13 @@ impl Core {
             return false;
         };
         let reception = connection
-            .run_isolated(&mut self.shared, |connection, shared| {
-                dispatch_packet(connection, shared, local, input)
+            .run_isolated(&mut self.context, |connection, context| {
+                dispatch_packet(connection, context, local, input)
             })
             .unwrap_or(Reception::Dropped);
         if reception == Reception::StreamData {
             self.connections
-                .update_receiver(&mut self.shared, local.handle);
+                .update_receiver(&mut self.context, local.handle);
         } else {
             self.connections.modify(local.handle);
         }
@@ -230,13 +230,13 @@ impl Core {
         else {
             return Outcome::Dropped;
         };
-        if self.shared.side == Side::Client
+        if self.context.side == Side::Client
             || input.rest.len() < BASE_MTU.into()
-            || !self.shared.load.admit_response(self.shared.now)
+            || !self.context.load.admit_response(self.context.now)
         {
             return Outcome::Dropped;
         }
-        let random = self.shared.rng.random();
+        let random = self.context.rng.random();
         self.responses.push(input.route, |buffer| {
             write_version_negotiation(
                 buffer,
@@ -250,7 +250,7 @@ impl Core {
 
     /// Client: a packet for no connection may answer a reachability probe.
     fn handle_probe_answer(&mut self, input: &Input<'_>, destination: &[u8]) -> Outcome {
-        let (now, links) = (self.shared.now, &mut self.shared.links);
+        let (now, links) = (self.context.now, &mut self.context.links);
         for gateway in 0..links.peers.len() {
             if let Some(link) = links.find(gateway, input.route)
                 && matches!(input.parsed.header, Header::VersionNegotiation { .. })
@@ -270,26 +270,26 @@ impl Core {
         if !matches!(input.parsed.header, Header::Short { .. }) || length < MIN_RESET_LENGTH {
             return Outcome::Dropped;
         }
-        let shared = &mut self.shared;
+        let context = &mut self.context;
         self.responses.push(input.route, |buffer| {
             let (random, token) = buffer[..length].split_at_mut(length - size_of::<ResetToken>());
-            shared.rng.fill(random);
+            context.rng.fill(random);
             random[0] = random[0] & 0x3f | 0x40;
-            token.copy_from_slice(&shared.codec.derive_reset_token(&destination).0);
-            shared.stats.stateless_resets += 1;
+            token.copy_from_slice(&context.codec.derive_reset_token(&destination).0);
+            context.stats.stateless_resets += 1;
             length
         });
         Outcome::Consumed
     }
 
     /// Returns whether `token` belongs to a connection of this endpoint.
-    pub(super) fn handle_reset_token(&mut self, route: Route, token: ResetToken) -> bool {
-        let handle: Option<ConnectionHandle> = self.shared.reset_tokens.get(&token).copied();
+    pub(super) fn handle_reset_token(&mut self, route: FourTuple, token: ResetToken) -> bool {
+        let handle: Option<ConnectionHandle> = self.context.reset_tokens.get(&token).copied();
         let connection = handle.and_then(|handle| self.connections.modify(handle));
         connection
             .map(|connection| {
-                connection.run_isolated(&mut self.shared, |connection, shared| {
-                    connection.handle_stateless_reset(shared, route)
+                connection.run_isolated(&mut self.context, |connection, context| {
+                    connection.handle_stateless_reset(context, route)
                 })
             })
             .is_some()
@@ -299,7 +299,7 @@ impl Core {
 /// Passes a packet to the connection's handler for its header type.
 fn dispatch_packet(
     connection: &mut Connection,
-    shared: &mut Shared,
+    context: &mut EndpointContext,
     local: LocalId,
     input: &mut Input<'_>,
 ) -> Reception {
@@ -313,19 +313,19 @@ fn dispatch_packet(
         &mut input.rest[..input.parsed.length],
         input.parsed.packet_number_offset,
     );
-    let is_handshake_route = connection.credit_handshake(route, credited_length);
+    let is_handshake_route = connection.record_handshake_datagram(route, credited_length);
     let is_accepted = match &input.parsed.header {
         Header::Short { .. } => {
-            return connection.handle_short_packet(shared, route, local, packet, number_offset);
+            return connection.handle_short_packet(context, route, local, packet, number_offset);
         }
         _ if !is_handshake_route => false,
         // RFC 9000 section 17.2.2: a server's Initial packet has no token.
-        Header::Initial { token, .. } if shared.side == Side::Client && !token.is_empty() => false,
+        Header::Initial { token, .. } if context.side == Side::Client && !token.is_empty() => false,
         Header::Initial { source, .. } => {
-            connection.handle_long_packet(shared, Level::Initial, *source, packet, number_offset)
+            connection.handle_long_packet(context, Level::Initial, *source, packet, number_offset)
         }
         Header::Handshake { source, .. } => {
-            connection.handle_long_packet(shared, Level::Handshake, *source, packet, number_offset)
+            connection.handle_long_packet(context, Level::Handshake, *source, packet, number_offset)
         }
         Header::Retry { source, token, .. } => connection
             .handshake_mut()
@@ -334,7 +334,7 @@ fn dispatch_packet(
             source,
             offers_version_1: false,
             ..
-        } if shared.side == Side::Client => {
+        } if context.side == Side::Client => {
             // RFC 9000 section 6.2.
             let is_valid = connection.handshake_mut().is_some_and(|handshake| {
                 handshake.last_progress().is_none()
@@ -342,7 +342,7 @@ fn dispatch_packet(
                     && handshake.ids().original_destination == *source
             });
             if is_valid {
-                connection.close(shared, ConnectionError::VersionMismatch);
+                connection.close(context, ConnectionError::VersionMismatch);
             }
             is_valid
         }

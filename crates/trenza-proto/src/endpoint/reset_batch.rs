@@ -7,24 +7,24 @@ use std::sync::Arc;
 
 use crate::rate_limit::RateLimit;
 use crate::wire::ResetToken;
-use crate::{Instant, Route};
+use crate::{FourTuple, Instant};
 
 /// A batch of this length does not wait.
 const FULL_LENGTH: usize = 128;
 const PARTIAL_BATCHES_PER_SECOND: u64 = 20;
 
 /// The source and the last 16 bytes of each datagram that no connection accepted.
-pub(super) type PossibleResets = Arc<[(Route, ResetToken)]>;
+pub(super) type PossibleResets = Arc<[(FourTuple, ResetToken)]>;
 
 #[derive(Default)]
 pub(super) struct ResetBatch {
-    entries: Vec<(Route, ResetToken)>,
+    entries: Vec<(FourTuple, ResetToken)>,
     limit: RateLimit<0>,
 }
 
 impl ResetBatch {
     /// Returns the batch if it is full.
-    pub(super) fn push(&mut self, route: Route, token: ResetToken) -> Option<PossibleResets> {
+    pub(super) fn push(&mut self, route: FourTuple, token: ResetToken) -> Option<PossibleResets> {
         self.entries.push((route, token));
         (self.entries.len() == FULL_LENGTH).then(|| self.entries.drain(..).collect())
     }

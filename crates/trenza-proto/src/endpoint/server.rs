@@ -15,19 +15,19 @@ use super::handshake_queue::HandshakeQueue;
 use super::receive::{Input, Origin, Outcome};
 use super::reset_batch::{PossibleResets, ResetBatch};
 use super::{Core, Endpoint, Role, ServerConfig};
-use crate::connection::{Connection, Control, Notice, Registration};
+use crate::connection::{Connection, Control, EndpointEvent, Registration};
 use crate::connection_id::LocalId;
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::{Peer, PeerId};
 use crate::tls::ServerTls;
 use crate::wire::{ConnectionId, Header, ResetToken};
-use crate::{ConnectionHandle, Instant, PathId, PeerIdentity, Route, Steering};
+use crate::{ConnectionHandle, FourTuple, Instant, PathId, PeerIdentity, Steering};
 
 /// A message from one worker of a server to another.
-pub struct Handover(Message);
+pub struct WorkerMessage(Message);
 
 enum Message {
-    Datagram(Route, Vec<u8>),
+    Datagram(FourTuple, Vec<u8>),
     Connection(Box<Connection>),
     Resets(PossibleResets),
 }
@@ -51,7 +51,7 @@ pub(super) struct Server {
     adopted: KeyedMap<ConnectionId, ConnectionHandle>,
     /// Handshake IDs of the connections that moved away, with their workers, while they exist.
     forwards: KeyedMap<ConnectionId, (u16, Weak<ConnectionId>)>,
-    outbox: VecDeque<(u16, Handover)>,
+    outbox: VecDeque<(u16, WorkerMessage)>,
     pub(super) resets: ResetBatch,
 }
 
@@ -104,7 +104,7 @@ impl Server {
             .map(|(worker, _)| *worker);
         // A stateless reset is not ours to decode, and is shared with all workers instead.
         let is_routable = input.origin == Origin::Network
-            && (is_initial || core.shared.codec.decode(&destination).is_some());
+            && (is_initial || core.context.codec.decode(&destination).is_some());
         let steered = self
             .steering
             .select_worker(input.rest)
@@ -112,14 +112,14 @@ impl Server {
         if let Some(worker) = forward.or(steered) {
             self.outbox.push_back((
                 worker,
-                Handover(Message::Datagram(input.route, input.rest.to_vec())),
+                WorkerMessage(Message::Datagram(input.route, input.rest.to_vec())),
             ));
             return Err(Outcome::Consumed);
         }
         self.admit_client(core, input)
     }
 
-    pub(super) fn share_reset_token(&mut self, route: Route, token: ResetToken) {
+    pub(super) fn share_reset_token(&mut self, route: FourTuple, token: ResetToken) {
         if self.config.worker_count > 1
             && let Some(resets) = self.resets.push(route, token)
         {
@@ -130,12 +130,12 @@ impl Server {
     fn broadcast_resets(&mut self, resets: &PossibleResets) {
         let others = (0..self.config.worker_count).filter(|worker| *worker != self.worker_index);
         self.outbox
-            .extend(others.map(|worker| (worker, Handover(Message::Resets(resets.clone())))));
+            .extend(others.map(|worker| (worker, WorkerMessage(Message::Resets(resets.clone())))));
     }
 
     /// After a long-header packet: drops a connection that has seen no valid packet, and places one
     /// whose handshake is complete.
-    pub(super) fn review_handshake(&mut self, core: &mut Core, handle: ConnectionHandle) {
+    pub(super) fn update_handshake(&mut self, core: &mut Core, handle: ConnectionHandle) {
         let Some(connection) = core.connections.get(handle) else {
             return;
         };
@@ -174,11 +174,11 @@ impl Server {
             ..Registration::default()
         };
         self.outbox
-            .push_back((worker, Handover(Message::Connection(connection))));
+            .push_back((worker, WorkerMessage(Message::Connection(connection))));
     }
 
     fn adopt_connection(&mut self, core: &mut Core, mut connection: Box<Connection>) {
-        let Some(handle) = core.connections.create_handle(&mut core.shared) else {
+        let Some(handle) = core.connections.create_handle(&mut core.context) else {
             return;
         };
         connection.handle = handle;
@@ -195,7 +195,7 @@ impl Server {
 
     fn establish_connection(&mut self, core: &mut Core, handle: ConnectionHandle) {
         let Core {
-            shared,
+            context,
             connections,
             ..
         } = core;
@@ -207,7 +207,7 @@ impl Server {
         };
         let mut create_peer = || {
             let identity = Arc::new(PeerIdentity::new(chain.to_vec()));
-            shared.links.peers.insert(Peer::with_identity(identity))
+            context.links.peers.insert(Peer::with_identity(identity))
         };
         let peer = match chain.first().filter(|_| self.tls.has_unique_clients()) {
             Some(leaf) => *self
@@ -216,50 +216,50 @@ impl Server {
                 .or_insert_with(create_peer),
             None => create_peer(),
         };
-        connections.join_peer(shared, handle, peer);
+        connections.join_peer(context, handle, peer);
         let (limits, total_count) = (self.config.limits, connections.len());
         let (Some(connection), Some(identity)) = (
             connections.modify(handle),
-            shared.links.peers[peer].identity.clone(),
+            context.links.peers[peer].identity.clone(),
         ) else {
             return;
         };
-        if shared.links.peers[peer].members.len() > limits.max_connections_per_identity
+        if context.links.peers[peer].members.len() > limits.max_connections_per_identity
             || total_count > limits.max_connections
         {
-            shared.stats.refusals += 1;
+            context.stats.refusals += 1;
             let reason = format!(
                 "max_connections_per_identity = {} or max_connections = {} is reached",
                 limits.max_connections_per_identity, limits.max_connections
             );
-            return connection.refuse(shared, reason);
+            return connection.refuse(context, reason);
         }
 
-        connection.run_isolated(shared, |connection, shared| {
-            connection.establish(shared, identity)
+        connection.run_isolated(context, |connection, context| {
+            connection.establish(context, identity)
         });
         if self.drain.is_some() {
             connection.queue_control(Control::Drain);
         }
     }
 
-    pub(super) fn handle_notice(
+    pub(super) fn handle_endpoint_event(
         &mut self,
         core: &mut Core,
         handle: ConnectionHandle,
-        notice: Notice,
+        event: EndpointEvent,
     ) {
         let Core {
-            shared,
+            context,
             connections,
             ..
         } = core;
-        match notice {
-            Notice::Closed => {
+        match event {
+            EndpointEvent::Closed => {
                 if let Some(peer) = connections
-                    .leave_peer(shared, handle)
-                    .filter(|peer| shared.links.peers[*peer].members.is_empty())
-                    && let Some(identity) = shared.links.peers.remove(peer).identity
+                    .leave_peer(context, handle)
+                    .filter(|peer| context.links.peers[*peer].members.is_empty())
+                    && let Some(identity) = context.links.peers.remove(peer).identity
                 {
                     self.identities.remove(
                         &identity
@@ -270,12 +270,14 @@ impl Server {
                     );
                 }
             }
-            Notice::Instance(instance) => connections.register_instance(shared, handle, instance),
-            Notice::Confirmed
-            | Notice::InstanceAcknowledged
-            | Notice::Draining
-            | Notice::Probe(..)
-            | Notice::Token(..) => {}
+            EndpointEvent::Instance(instance) => {
+                connections.register_instance(context, handle, instance)
+            }
+            EndpointEvent::Confirmed
+            | EndpointEvent::InstanceAcknowledged
+            | EndpointEvent::Draining
+            | EndpointEvent::Probe(..)
+            | EndpointEvent::Token(..) => {}
         }
     }
 
@@ -304,19 +306,19 @@ impl Server {
 impl Endpoint {
     /// The next message for another worker, with that worker's index. Messages between two workers
     /// must stay in order. Dropping one is like losing a packet.
-    pub fn poll_handover(&mut self) -> Option<(u16, Handover)> {
+    pub fn poll_handover(&mut self) -> Option<(u16, WorkerMessage)> {
         let Role::Server(server) = &mut self.role else {
             return None;
         };
-        if let Some(resets) = server.resets.take_due(self.core.shared.now) {
+        if let Some(resets) = server.resets.take_due(self.core.context.now) {
             server.broadcast_resets(&resets);
         }
         server.outbox.pop_front()
     }
 
     /// Handles a message from another worker.
-    pub fn accept_handover(&mut self, now: Instant, handover: Handover) {
-        self.core.shared.advance_time(now);
+    pub fn accept_handover(&mut self, now: Instant, handover: WorkerMessage) {
+        self.core.context.advance_time(now);
         match (handover.0, &mut self.role) {
             (Message::Datagram(route, mut datagram), _) => {
                 self.route_datagram(route, &mut datagram, Origin::Worker)
@@ -336,7 +338,7 @@ impl Endpoint {
     /// Server: refuses new connections, and asks connected clients to dial another gateway from now on.
     /// It asks about 5,000 connections of the node a second, and all within 10 s.
     pub fn start_draining(&mut self, now: Instant) {
-        self.core.shared.advance_time(now);
+        self.core.context.advance_time(now);
         let Role::Server(server) = &mut self.role else {
             return;
         };

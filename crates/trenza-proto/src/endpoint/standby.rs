@@ -72,7 +72,7 @@ impl Standby {
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_standby(&mut self, core: &mut Core) -> Instant {
-        let (now, standby) = (core.shared.now, &mut self.standby);
+        let (now, standby) = (core.context.now, &mut self.standby);
         if (standby.dial.take_if(|dial| !self.dials.is_active(*dial))).is_some() {
             standby.last_dial_end = now;
         }
@@ -86,7 +86,7 @@ impl Client {
                 && !connection.registration.is_held
             {
                 self.standby.requests.pop_front();
-                connection.pass_to_application(&mut core.shared, request);
+                connection.pass_to_application(&mut core.context, request);
             }
             return Instant::NEVER;
         }
@@ -153,7 +153,7 @@ impl Client {
     ) {
         // A search may end at the primary gateway, and the standby on another one is then still good.
         if self.directory.is_primary_node(gateway) {
-            return self.temporary.add_spare(core.shared.now, handle);
+            return self.temporary.add_spare(core.context.now, handle);
         }
         self.retire_standby(core);
         if let Some(connection) = core.connections.modify(handle) {
@@ -162,12 +162,12 @@ impl Client {
         self.standby.current = Some(Established {
             handle,
             gateway,
-            start_time: core.shared.now,
+            start_time: core.context.now,
         });
     }
 
     fn retire_standby(&mut self, core: &mut Core) {
-        let (now, Some(current)) = (core.shared.now, self.standby.current.take()) else {
+        let (now, Some(current)) = (core.context.now, self.standby.current.take()) else {
             return;
         };
         if now - current.start_time >= STABLE_DURATION {
@@ -182,11 +182,11 @@ impl Client {
             connection.leave_standby();
         }
         if connection.registration.is_held {
-            connection.report_draining(&mut core.shared);
+            connection.report_draining(&mut core.context);
         } else if is_promoted {
             self.temporary.add_spare(now, current.handle);
         } else {
-            connection.close_by_application(&mut core.shared, 0, "");
+            connection.close_by_application(&mut core.context, 0, "");
         }
     }
 }
@@ -203,7 +203,7 @@ impl Endpoint {
     ///
     /// If the endpoint is a server.
     pub fn connect_standby(&mut self, now: Instant) -> DialId {
-        self.core.shared.advance_time(now);
+        self.core.context.advance_time(now);
         let Role::Client(client) = &mut self.role else {
             panic!("connect_standby was called on a server endpoint")
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use slab::Slab;
 
-use crate::connection::{Connection, Shared};
+use crate::connection::{Connection, EndpointContext};
 use crate::connection_id::{MAX_SLOT, SERIAL_MASK};
 use crate::link::PeerId;
 use crate::{ConnectionHandle, PeerIdentity, Side};
@@ -30,13 +30,16 @@ impl ConnectionTable {
     }
 
     /// The handle for the next `insert`, if connection IDs can name another connection.
-    pub(super) fn create_handle(&mut self, shared: &mut Shared) -> Option<ConnectionHandle> {
+    pub(super) fn create_handle(
+        &mut self,
+        context: &mut EndpointContext,
+    ) -> Option<ConnectionHandle> {
         let slot = u32::try_from(self.slots.vacant_key())
             .ok()
             .filter(|slot| *slot <= MAX_SLOT)?;
         // RFC 9000 section 10.3.2: no connection ID may repeat, which random serials would. The
         // random start sets them apart from those of an earlier process with the same key.
-        let serial = self.last_serial.get_or_insert_with(|| shared.rng.random());
+        let serial = self.last_serial.get_or_insert_with(|| context.rng.random());
         *serial = serial.wrapping_add(1) & SERIAL_MASK;
         Some(ConnectionHandle {
             slot,
@@ -84,10 +87,14 @@ impl ConnectionTable {
     }
 
     /// Follows a change that concerned only the receiver's state, and so rarely needs a whole update.
-    pub(super) fn update_receiver(&mut self, shared: &mut Shared, handle: ConnectionHandle) {
+    pub(super) fn update_receiver(
+        &mut self,
+        context: &mut EndpointContext,
+        handle: ConnectionHandle,
+    ) {
         match self.get_mut(handle) {
             Some(connection) if !connection.needs_scheduling() => {
-                connection.run_isolated(shared, Connection::update_receiver);
+                connection.run_isolated(context, Connection::update_receiver);
             }
             _ => _ = self.modify(handle),
         }
@@ -114,13 +121,13 @@ impl ConnectionTable {
 
     pub(super) fn join_peer(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         handle: ConnectionHandle,
         peer: PeerId,
     ) {
         if let Some(connection) = self.get_mut(handle) {
             connection.registration.peer =
-                Some((peer, shared.links.peers[peer].members.insert(handle)));
+                Some((peer, context.links.peers[peer].members.insert(handle)));
         }
     }
 
@@ -128,7 +135,7 @@ impl ConnectionTable {
     /// may belong to a crashed predecessor, and must show that they are alive.
     pub(super) fn register_instance(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         handle: ConnectionHandle,
         instance: u64,
     ) {
@@ -142,25 +149,25 @@ impl ConnectionTable {
         registration.is_instance_named = true;
         // The packet may have waited in a link's queue while its sender was replaced.
         if registration.instance.replace(instance).unwrap_or(instance) != instance {
-            connection.check_peer_alive(shared);
+            connection.check_peer_alive(context);
         }
         let identity = connection.get_open_identity().cloned();
-        let is_new = shared.links.peers[peer].add_instance(instance);
+        let is_new = context.links.peers[peer].add_instance(instance);
         // A server has one peer for each certificate, and a client one for each address.
         if let Some(presented) = &mut self.presented_identities
-            && (is_new || shared.side == Side::Client)
+            && (is_new || context.side == Side::Client)
         {
             presented.extend(identity.map(|identity| (identity, instance)));
         }
         if !is_new {
             return;
         }
-        for (_, member) in &shared.links.peers[peer].members {
+        for (_, member) in &context.links.peers[peer].members {
             if let Some(other) = self.modify(*member).filter(|other| other.is_established())
                 && *other.registration.instance.get_or_insert(instance) != instance
             {
-                other.check_peer_alive(shared);
-                other.check_abandonment(shared, instance);
+                other.check_peer_alive(context);
+                other.check_abandonment(context, instance);
             }
         }
     }
@@ -168,23 +175,23 @@ impl ConnectionTable {
     /// Returns the peer that the connection belonged to.
     pub(super) fn leave_peer(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         handle: ConnectionHandle,
     ) -> Option<PeerId> {
         let connection = self.get_mut(handle)?;
         connection
-            .borrow_stall_recovery(shared)
+            .borrow_stall_recovery(context)
             .set_stalled_count(0);
         let registration = &mut connection.registration;
         let (peer, key) = registration.peer.take()?;
-        shared.links.peers[peer].members.remove(key);
-        shared.memory.record_usage(
-            &mut shared.links.peers[peer],
+        context.links.peers[peer].members.remove(key);
+        context.memory.record_usage(
+            &mut context.links.peers[peer],
             &mut registration.buffered_bytes,
             0,
         );
         if let (Some(instance), true) = (registration.instance, registration.is_instance_named) {
-            shared.links.peers[peer].remove_instance(instance);
+            context.links.peers[peer].remove_instance(instance);
         }
         Some(peer)
     }

@@ -55,7 +55,7 @@ impl Client {
 
     /// Returns whether the connection is still open and temporary.
     fn update_temporary_connection(&mut self, core: &mut Core, entry: &mut Entry) -> bool {
-        let now = core.shared.now;
+        let now = core.context.now;
         let connection = core.connections.modify(entry.handle);
         let Some((connection, (gateway, _))) = connection
             .filter(|connection| connection.is_established())
@@ -70,7 +70,7 @@ impl Client {
             && !connection.registration.is_outdated
             && let Some(dial) = self.dials.take_waiting(Class::Realtime)
         {
-            connection.pass_to_application(&mut core.shared, dial);
+            connection.pass_to_application(&mut core.context, dial);
             self.request_advance();
             return false;
         }
@@ -80,7 +80,7 @@ impl Client {
         let is_done =
             entry.expiry <= now || (!entry.is_spare && connection.has_exchanged_instances());
         if is_done {
-            connection.close_by_application(&mut core.shared, 0, "");
+            connection.close_by_application(&mut core.context, 0, "");
         }
         !is_done
     }

@@ -1,7 +1,7 @@
 //! What each of a client's interfaces has carried, as its provider would count it.
 
 use super::{Endpoint, Role};
-use crate::{Route, Transmit};
+use crate::{FourTuple, Transmit};
 
 /// The bytes of all datagrams on one interface, with their IP and UDP headers.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -14,7 +14,7 @@ pub struct InterfaceTraffic {
 }
 
 /// The IP header without options, and the UDP header.
-fn get_header_length(route: Route) -> usize {
+fn get_header_length(route: FourTuple) -> usize {
     if route.remote.ip().to_canonical().is_ipv4() {
         28
     } else {
@@ -39,13 +39,13 @@ impl Endpoint {
         }
     }
 
-    pub(super) fn count_received_traffic(&mut self, route: Route, length: usize) {
+    pub(super) fn count_received_traffic(&mut self, route: FourTuple, length: usize) {
         if let Some(traffic) = self.find_traffic(route) {
             traffic.received_bytes += (length + get_header_length(route)) as u64;
         }
     }
 
-    fn find_traffic(&mut self, route: Route) -> Option<&mut InterfaceTraffic> {
+    fn find_traffic(&mut self, route: FourTuple) -> Option<&mut InterfaceTraffic> {
         match &mut self.role {
             Role::Client(client) => client.traffic.get_mut(usize::from(route.interface.0)),
             Role::Server(_) => None,

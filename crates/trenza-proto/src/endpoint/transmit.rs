@@ -19,9 +19,9 @@ impl Endpoint {
         buffer: &mut [u8],
         max_segments: usize,
     ) -> Option<Transmit> {
-        self.core.shared.advance_time(now);
+        self.core.context.advance_time(now);
         let transmit = self.write_next(buffer, max_segments.max(1))?;
-        let stats = &mut self.core.shared.stats;
+        let stats = &mut self.core.context.stats;
         stats.sent_datagrams += transmit.length.div_ceil(transmit.segment_size) as u64;
         stats.sent_bytes += transmit.length as u64;
         self.count_sent_traffic(&transmit);
@@ -31,7 +31,7 @@ impl Endpoint {
     fn write_next(&mut self, buffer: &mut [u8], max_segments: usize) -> Option<Transmit> {
         let mut empty_turn_count = 0;
         loop {
-            self.settle();
+            self.process_pending_events();
             let transmit = if let Some((slot, path)) = self.core.pop_due_ack() {
                 self.core.write_grouped_ack(slot, path, buffer)
             } else if let Some(handle) = self.core.connections.urgent.pop_front() {
@@ -40,13 +40,13 @@ impl Endpoint {
                 };
                 connection.registration.is_urgent = false;
                 let transmit = connection
-                    .run_isolated(&mut self.core.shared, |connection, shared| {
-                        connection.write_urgent(shared, buffer)
+                    .run_isolated(&mut self.core.context, |connection, context| {
+                        connection.write_urgent(context, buffer)
                     })
                     .flatten();
                 self.update_connection(handle, transmit.is_some());
                 transmit
-            } else if let Some(link) = self.core.shared.links.pop_ready() {
+            } else if let Some(link) = self.core.context.links.pop_ready() {
                 empty_turn_count += 1;
                 self.core.serve_link(
                     link,
@@ -63,7 +63,7 @@ impl Endpoint {
                 if let Role::Client(_) = self.role {
                     self.core.skip_obsolete_timers();
                 }
-                self.core.shared.expected_call = self.core.next_deadline();
+                self.core.context.expected_call = self.core.next_deadline();
                 return None;
             };
             if transmit.is_some() {
@@ -77,7 +77,7 @@ impl Endpoint {
         let Role::Server(server) = &mut self.role else {
             return false;
         };
-        let Some(datagrams) = server.pop_waiting_handshake(&mut self.core.shared) else {
+        let Some(datagrams) = server.pop_waiting_handshake(&mut self.core.context) else {
             return false;
         };
         for (route, mut datagram) in datagrams {
@@ -97,11 +97,11 @@ impl Core {
         let handle = self.connections.find_handle(slot)?;
         let connection = self.connections.get_mut(handle)?;
         let (transmit, is_ack_only) = connection
-            .run_isolated(&mut self.shared, |connection, shared| {
-                connection.write_grouped_ack(shared, path, buffer)
+            .run_isolated(&mut self.context, |connection, context| {
+                connection.write_grouped_ack(context, path, buffer)
             })?;
         if is_ack_only {
-            self.connections.update_receiver(&mut self.shared, handle);
+            self.connections.update_receiver(&mut self.context, handle);
         } else {
             self.connections.modify(handle);
         }
@@ -117,22 +117,22 @@ impl Core {
         may_send: bool,
     ) -> Option<Transmit> {
         let Self {
-            shared,
+            context,
             connections,
             timers,
             modems,
             ..
         } = self;
-        let (now, link) = (shared.now, &shared.links[id]);
+        let (now, link) = (context.now, &context.links[id]);
         let probe_timeout = link.probe_timeout() + link.overload.get_ack_allowance(now, &link.rtt);
-        if shared.links[id].health.failure_deadline(probe_timeout) <= now {
-            shared
+        if context.links[id].health.failure_deadline(probe_timeout) <= now {
+            context
                 .links
                 .update_health(now, id, |health| health.handle_timeout(now, probe_timeout));
             return None;
         }
 
-        let link = &mut shared.links[id];
+        let link = &mut context.links[id];
         let has_members = !link.members.is_empty() && !link.is_down;
         let mut probe_time = if has_members {
             link.health
@@ -156,11 +156,11 @@ impl Core {
                 link.health.on_probe_sent(now);
             }
             let prober = link.select_prober();
-            shared.links.mark_ready(id);
+            context.links.mark_ready(id);
             return connections
                 .modify(prober?)?
-                .run_isolated(shared, |connection, shared| {
-                    connection.write_probe(shared, id, is_padded, buffer)
+                .run_isolated(context, |connection, context| {
+                    connection.write_probe(context, id, is_padded, buffer)
                 })?;
         }
         let stall_probe_time = link.next_stall_probe_time(now);
@@ -168,10 +168,10 @@ impl Core {
             && stall_probe_time <= now
             && let Some(request) = link.stall_probes.pop(now)
         {
-            shared.links.mark_ready(id);
+            context.links.mark_ready(id);
             let connection = connections.modify(request.connection)?;
-            return connection.run_isolated(shared, |connection, shared| {
-                connection.write_stall_probe(shared, id, request.deadline <= now, buffer)
+            return connection.run_isolated(context, |connection, context| {
+                connection.write_stall_probe(context, id, request.deadline <= now, buffer)
             })?;
         }
         // Realtime data may pass the pacer, and so may a lower class whose minimum share comes first.
@@ -182,8 +182,8 @@ impl Core {
             .unwrap_or(Class::Bulk);
         let send_time = link.next_send_time(now, first_class);
         let send_time = link.apply_bulk_limit(now, first_class, send_time);
-        let send_time = modems.defer_send_time(shared, id, send_time);
-        let link = &mut shared.links[id];
+        let send_time = modems.defer_send_time(context, id, send_time);
+        let link = &mut context.links[id];
         let rate = link.congestion.rate();
         let next_class = link.queue.next_class();
         link.busy_since = next_class.map_or(Instant::NEVER, |_| link.busy_since.min(now));
@@ -211,17 +211,17 @@ impl Core {
             .min(link.get_bulk_burst(now, class))
             / usize::from(link.mtu.current()))
         .clamp(1, max_segments.min(fair_limit));
-        shared.links.mark_ready(id);
+        context.links.mark_ready(id);
         let transmit = connections
             .modify(handle?)?
-            .run_isolated(shared, |connection, shared| {
-                connection.write_data(shared, id, class, buffer, segment_count)
+            .run_isolated(context, |connection, context| {
+                connection.write_data(context, id, class, buffer, segment_count)
             })??;
-        let link = shared.links.get_mut(id)?;
+        let link = context.links.get_mut(id)?;
         link.queue
             .on_sent(now, class, transmit.length, rate, link.rtt.min());
         link.charge_bulk_limit(now, class, transmit.length);
-        modems.on_data_sent(shared, id, class, transmit.length);
+        modems.on_data_sent(context, id, class, transmit.length);
         Some(transmit)
     }
 }

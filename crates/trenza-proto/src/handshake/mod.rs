@@ -24,7 +24,7 @@ use crate::crypto::{HandshakeKeys, Level};
 use crate::link::{BASE_MTU, INITIAL_RTT};
 use crate::path::AMPLIFICATION_FACTOR;
 use crate::wire::ConnectionId;
-use crate::{Instant, Route, Side};
+use crate::{FourTuple, Instant, Side};
 
 const DATAGRAM_SIZE: usize = BASE_MTU as usize;
 /// Longer tokens would leave an Initial packet no room.
@@ -47,7 +47,7 @@ impl HandshakeIds {
 }
 
 pub(crate) struct Handshake {
-    route: Route,
+    route: FourTuple,
     ids: HandshakeIds,
     rtt: RttEstimator,
     side: Side,
@@ -55,7 +55,7 @@ pub(crate) struct Handshake {
     spaces: [Option<Space>; 2],
     token: Vec<u8>,
     /// Bytes that the amplification limit still allows; `None` once the address is validated.
-    credit: Option<u64>,
+    amplification_budget: Option<u64>,
     start_time: Instant,
     /// When the last new packet was authenticated.
     last_progress: Option<Instant>,
@@ -75,7 +75,7 @@ impl Handshake {
     pub(crate) fn new(
         now: Instant,
         side: Side,
-        route: Route,
+        route: FourTuple,
         ids: HandshakeIds,
         rtt: Option<Duration>,
     ) -> Self {
@@ -91,7 +91,7 @@ impl Handshake {
                 ))),
                 None,
             ],
-            credit: (side == Side::Server).then_some(0),
+            amplification_budget: (side == Side::Server).then_some(0),
             token: Vec::new(),
             start_time: now,
             last_progress: None,
@@ -107,7 +107,7 @@ impl Handshake {
         }
     }
 
-    pub(crate) fn route(&self) -> Route {
+    pub(crate) fn route(&self) -> FourTuple {
         self.route
     }
 
@@ -136,7 +136,7 @@ impl Handshake {
 
     /// Server: lifts the amplification limit.
     pub(crate) fn mark_address_validated(&mut self) {
-        self.credit = None;
+        self.amplification_budget = None;
     }
 
     pub(crate) fn last_progress(&self) -> Option<Instant> {
@@ -157,15 +157,15 @@ impl Handshake {
         }
     }
 
-    pub(crate) fn add_credit(&mut self, received_length: usize) {
-        if let Some(credit) = &mut self.credit {
-            *credit += AMPLIFICATION_FACTOR * received_length as u64;
+    pub(crate) fn add_amplification_budget(&mut self, received_length: usize) {
+        if let Some(amplification_budget) = &mut self.amplification_budget {
+            *amplification_budget += AMPLIFICATION_FACTOR * received_length as u64;
         }
     }
 
-    fn has_credit(&self) -> bool {
-        self.credit
-            .is_none_or(|credit| credit >= DATAGRAM_SIZE as u64)
+    fn has_amplification_budget(&self) -> bool {
+        self.amplification_budget
+            .is_none_or(|amplification_budget| amplification_budget >= DATAGRAM_SIZE as u64)
     }
 
     fn has_space_with(&self, condition: impl Fn(&Space) -> bool) -> bool {

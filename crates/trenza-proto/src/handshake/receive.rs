@@ -39,7 +39,7 @@ impl Handshake {
         self.last_progress = Some(now);
         if self.side == Side::Server && matches!(level, Level::Handshake) {
             // RFC 9000 section 8.1, RFC 9001 section 4.9.1.
-            self.credit = None;
+            self.amplification_budget = None;
             self.spaces[0] = None;
         }
         Ok((opened.number, opened.payload))

@@ -16,7 +16,7 @@ fn create_handshake(side: Side) -> Handshake {
         original_destination: server,
         retry_source: None,
     };
-    let route = Route {
+    let route = FourTuple {
         interface: InterfaceId(0),
         local_ip: None,
         remote: ([127, 0, 0, 1], 4433).into(),
@@ -39,7 +39,7 @@ fn server_sends_three_times_the_received_bytes_until_the_address_is_validated() 
     let mut server = create_handshake(Side::Server);
     server.queue_crypto(Level::Initial, &[0; 5000]);
     assert!(!server.can_send());
-    server.add_credit(DATAGRAM_SIZE);
+    server.add_amplification_budget(DATAGRAM_SIZE);
     assert_eq!(write_datagrams(&mut server, Instant::ZERO).len(), 3);
     assert_eq!(server.get_probe_deadline(), Instant::NEVER);
     server.mark_address_validated();

@@ -20,7 +20,7 @@ impl Handshake {
     /// A client always has the timer armed, because the server may be blocked by its amplification
     /// limit (RFC 9002 section 6.2.2.1).
     pub(crate) fn get_probe_deadline(&self) -> Instant {
-        if !self.has_credit()
+        if !self.has_amplification_budget()
             || self.is_unsent()
             || !(self.has_packets_in_flight() || self.side == Side::Client)
         {
@@ -32,12 +32,12 @@ impl Handshake {
         }
         let max_interval = self
             .last_progress
-            .filter(|_| self.credit.is_none())
+            .filter(|_| self.amplification_budget.is_none())
             .map_or(Duration::MAX, |_| MAX_PROBE_INTERVAL.max(timeout));
         let deadline =
             self.last_ack_eliciting + (timeout * (1 << self.probe_count.min(16))).min(max_interval);
         let silence = deadline - self.last_progress.unwrap_or(self.start_time);
-        if self.credit.is_some() && silence > SERVER_PROBE_PERIOD {
+        if self.amplification_budget.is_some() && silence > SERVER_PROBE_PERIOD {
             Instant::NEVER
         } else {
             deadline

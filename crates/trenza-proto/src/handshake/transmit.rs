@@ -4,14 +4,14 @@ use super::{DATAGRAM_SIZE, Handshake, HandshakeIds, Space};
 use crate::crypto::{Level, TAG_LENGTH};
 use crate::qlog::{PacketId, Trace};
 use crate::wire::{Frame, Writer, write_long_header};
-use crate::{Instant, Route, Side, TransportError};
+use crate::{FourTuple, Instant, Side, TransportError};
 
 /// Room in which a further coalesced packet is worth starting.
 const MIN_PACKET_ROOM: usize = 128;
 
 impl Handshake {
     pub(crate) fn can_send(&self) -> bool {
-        self.has_credit()
+        self.has_amplification_budget()
             && (self.has_space_with(Space::has_urgent_frames)
                 || (self.has_pending_crypto() && !self.is_queued))
     }
@@ -24,7 +24,7 @@ impl Handshake {
         close: Option<&Frame<'_>>,
         trace: &mut Trace,
     ) -> usize {
-        if !self.has_credit() {
+        if !self.has_amplification_budget() {
             return 0;
         }
         if self.is_unsent() {
@@ -92,8 +92,8 @@ impl Handshake {
                 self.last_ack_eliciting = now;
             }
         }
-        if let Some(credit) = &mut self.credit {
-            *credit -= length as u64;
+        if let Some(amplification_budget) = &mut self.amplification_budget {
+            *amplification_budget -= length as u64;
         }
         length
     }
@@ -102,13 +102,13 @@ impl Handshake {
 /// Answers a client's Initial packet with CONNECTION_CLOSE, without keeping state.
 pub(crate) fn write_initial_close(
     now: Instant,
-    route: Route,
+    route: FourTuple,
     ids: HandshakeIds,
     error: &TransportError,
     buffer: &mut [u8],
 ) -> usize {
     let mut handshake = Handshake::new(now, Side::Server, route, ids, None);
-    handshake.add_credit(DATAGRAM_SIZE);
+    handshake.add_amplification_budget(DATAGRAM_SIZE);
     let frame = Frame::Close {
         code: error.code.0,
         frame_type: Some(error.frame_type),

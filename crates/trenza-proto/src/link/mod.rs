@@ -37,8 +37,8 @@ pub(crate) use table::{LinkId, Links, Membership};
 
 use crate::congestion::{Congestion, RttEstimator, SentInfo};
 use crate::stall::{ProbeQueue, RestartRateLimiter};
-use crate::timer::Armed;
-use crate::{Class, CongestionAlgorithm, ConnectionHandle, Instant, InterfaceConfig, Route};
+use crate::timer::TimerState;
+use crate::{Class, CongestionAlgorithm, ConnectionHandle, FourTuple, Instant, InterfaceConfig};
 
 /// Assumed before the first sample. RFC 9002 section 6.2.2 suggests 333 ms, which would make one
 /// lost Initial packet cost a second; this costs a satellite link one repeated packet instead.
@@ -93,7 +93,7 @@ impl RebindingOrder {
 }
 
 pub(crate) struct Link {
-    pub(crate) route: Route,
+    pub(crate) route: FourTuple,
     pub(crate) peer: PeerId,
     pub(crate) rtt: RttEstimator,
     pub(crate) congestion: Congestion,
@@ -139,17 +139,17 @@ pub(crate) struct Link {
     pub(crate) working_since: Instant,
     pub(crate) sent_bytes: u64,
     pub(crate) received_bytes: u64,
-    pub(crate) timer: Armed,
+    pub(crate) timer: TimerState,
     is_ready: bool,
     is_changed: bool,
-    needs_review: bool,
+    needs_path_update: bool,
 }
 
 impl Link {
     pub(crate) fn new(
         now: Instant,
         peer: PeerId,
-        route: Route,
+        route: FourTuple,
         algorithm: CongestionAlgorithm,
         probe_role: ProbeRole,
     ) -> Self {
@@ -187,10 +187,10 @@ impl Link {
             working_since: Instant::ZERO,
             sent_bytes: 0,
             received_bytes: 0,
-            timer: Armed::default(),
+            timer: TimerState::default(),
             is_ready: false,
             is_changed: false,
-            needs_review: false,
+            needs_path_update: false,
         }
     }
 
@@ -198,7 +198,7 @@ impl Link {
     pub(crate) fn create_successor(
         &self,
         now: Instant,
-        route: Route,
+        route: FourTuple,
         algorithm: CongestionAlgorithm,
     ) -> Self {
         let is_port_change =

@@ -7,7 +7,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::LinkId;
-use crate::{ConnectionHandle, Instant, PeerIdentity, Route};
+use crate::{ConnectionHandle, FourTuple, Instant, PeerIdentity};
 
 /// With more live processes than this under one identity, a new one is not taken for a restart.
 const MAX_TRACKED_INSTANCES: usize = 8;
@@ -21,7 +21,7 @@ const CHALLENGE_MEMORY: Duration = Duration::from_secs(1);
 /// The recent challenges of one address.
 #[derive(Clone, Copy)]
 struct Challenges {
-    route: Route,
+    route: FourTuple,
     first_time: Instant,
     last_time: Instant,
     count: u8,
@@ -99,7 +99,7 @@ impl Peer {
     pub(crate) fn permit_challenge(
         &mut self,
         now: Instant,
-        route: Route,
+        route: FourTuple,
         interval: Duration,
     ) -> Result<(), Instant> {
         self.challenged

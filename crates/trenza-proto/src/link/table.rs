@@ -8,7 +8,7 @@ use tracing::debug;
 
 use super::{Health, Link, LinkHealth, Peer, PeerId};
 use crate::keyed_map::{HashKey, KeyedMap};
-use crate::{ConnectionHandle, Instant, InterfaceId, LinkStats, Route};
+use crate::{ConnectionHandle, FourTuple, Instant, InterfaceId, LinkStats};
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) struct LinkId(u32);
@@ -29,7 +29,7 @@ pub(crate) struct Membership {
 pub(crate) struct Links {
     /// Boxed, so that prefetching a field does not have to load the link.
     links: Slab<Box<Link>>,
-    by_route: KeyedMap<(PeerId, Route), LinkId>,
+    by_route: KeyedMap<(PeerId, FourTuple), LinkId>,
     pub(crate) peers: Slab<Peer>,
     /// Links that may be able to send, or whose timer may have to move.
     ready: VecDeque<LinkId>,
@@ -63,7 +63,7 @@ impl Links {
         self.peers[peer].links.iter().map(|id| &self[*id])
     }
 
-    pub(crate) fn find(&self, peer: PeerId, route: Route) -> Option<LinkId> {
+    pub(crate) fn find(&self, peer: PeerId, route: FourTuple) -> Option<LinkId> {
         self.by_route.get(&(peer, route)).copied()
     }
 
@@ -173,9 +173,9 @@ impl Links {
         }
     }
 
-    /// All members have to review their paths.
+    /// All members have to update their paths.
     pub(crate) fn mark_changed(&mut self, id: LinkId) {
-        self[id].needs_review = true;
+        self[id].needs_path_update = true;
         self.mark_reranked(id);
     }
 
@@ -190,12 +190,12 @@ impl Links {
         pop_flagged(&mut self.ready, &mut self.links, |link| &mut link.is_ready)
     }
 
-    /// A changed link, and whether all its members have to review their paths.
+    /// A changed link, and whether all its members have to update their paths.
     pub(crate) fn pop_changed(&mut self) -> Option<(LinkId, bool)> {
         let id = pop_flagged(&mut self.changed, &mut self.links, |link| {
             &mut link.is_changed
         })?;
-        Some((id, std::mem::take(&mut self[id].needs_review)))
+        Some((id, std::mem::take(&mut self[id].needs_path_update)))
     }
 
     pub(crate) fn get_stats(&self, id: LinkId, standby: bool) -> LinkStats {

@@ -2,7 +2,7 @@ use super::meter::MIN_ROUND_DURATION;
 use super::*;
 use crate::congestion::RttEstimator;
 use crate::link::ProbeRole;
-use crate::{CongestionAlgorithm, InterfaceId, Route};
+use crate::{CongestionAlgorithm, FourTuple, InterfaceId};
 
 const CLIENT_COUNT: usize = 100;
 const ROUNDS_PER_SECOND: u64 = 20;
@@ -26,7 +26,7 @@ struct Worker {
 
 impl Worker {
     fn start(has_uploads: bool) -> Self {
-        let route = Route {
+        let route = FourTuple {
             interface: InterfaceId(0),
             local_ip: None,
             remote: ([127, 0, 0, 1], 1).into(),

@@ -8,18 +8,18 @@ use std::time::Duration;
 
 pub(crate) use ids::{IdState, IdTable, PATH_ID_COUNT, REMOTE_ID_LIMIT, RemoteId};
 pub(crate) use manager::{
-    PacketSource, PathManager, PathOwner, PathValidator, REVIEW_INTERVAL, VALIDATION_TIMEOUT,
+    PacketSource, PathManager, PathOwner, PathValidator, UPDATE_INTERVAL, VALIDATION_TIMEOUT,
     ValidatedAddress, confirm_link, get_challenge_spacing,
 };
 pub(crate) use validation::{
-    AMPLIFICATION_FACTOR, AddressChecks, Candidate, MIN_CREDIT, SentChallenge, Validation,
-    ValidationResult,
+    AMPLIFICATION_FACTOR, AddressChecks, Candidate, MIN_AMPLIFICATION_BUDGET, SentChallenge,
+    Validation, ValidationResult,
 };
 
 use self::validation::MAX_CANDIDATES;
 use crate::link::{INITIAL_RTT, Link, LinkId, Links, Membership};
 use crate::recovery::{ReceivedPackets, SentPackets};
-use crate::{ClassSet, Instant, InterfaceConfig, PathId, Route};
+use crate::{ClassSet, FourTuple, Instant, InterfaceConfig, PathId};
 
 /// Consecutive timeouts on a working link that random loss explains.
 const TOLERATED_TIMEOUTS: u8 = 3;
@@ -69,7 +69,7 @@ impl Announcement {
 pub(crate) struct Path {
     pub(crate) id: PathId,
     pub(crate) state: PathState,
-    pub(crate) route: Route,
+    pub(crate) route: FourTuple,
     /// `None` before a server has validated the address, and after a client's interface went down.
     pub(crate) membership: Option<Membership>,
     /// `None` while the peer has issued no usable connection ID.
@@ -104,7 +104,7 @@ pub(crate) struct Path {
 }
 
 impl Path {
-    pub(crate) fn new(id: PathId, route: Route) -> Self {
+    pub(crate) fn new(id: PathId, route: FourTuple) -> Self {
         Self {
             id,
             state: PathState::Opening,
@@ -135,19 +135,19 @@ impl Path {
     }
 
     /// Whether `route` is the address that the path sends to.
-    pub(crate) fn is_at(&self, route: Route) -> bool {
+    pub(crate) fn is_at(&self, route: FourTuple) -> bool {
         self.membership.is_some() && self.route == route
     }
 
     /// Server: whether a packet on `route` with our connection ID `sequence` has to be answered with
     /// another of the peer's IDs. Only a NAT rebinding keeps the ID (RFC 9000 section 9.5).
-    pub(crate) fn needs_other_id(&self, route: Route, sequence: u32) -> bool {
+    pub(crate) fn needs_other_id(&self, route: FourTuple, sequence: u32) -> bool {
         let is_rebinding = sequence == self.local_sequence && self.has_local_address_of(route);
         let has_empty_id = self.remote_id.is_some_and(|remote| remote.id.is_empty());
         route != self.route && !is_rebinding && !has_empty_id
     }
 
-    pub(crate) fn has_local_address_of(&self, route: Route) -> bool {
+    pub(crate) fn has_local_address_of(&self, route: FourTuple) -> bool {
         (route.interface, route.local_ip) == (self.route.interface, self.route.local_ip)
     }
 
@@ -157,7 +157,7 @@ impl Path {
             .map_or(&[], |checks| &checks.candidates)
     }
 
-    pub(crate) fn find_candidate_mut(&mut self, route: Route) -> Option<&mut Candidate> {
+    pub(crate) fn find_candidate_mut(&mut self, route: FourTuple) -> Option<&mut Candidate> {
         self.checks
             .as_mut()?
             .candidates
@@ -169,7 +169,7 @@ impl Path {
     pub(crate) fn can_send_to(&self, candidate: &Candidate) -> bool {
         let has_id =
             candidate.own_id.is_some() || (!candidate.needs_own_id && self.remote_id.is_some());
-        has_id && candidate.credit >= MIN_CREDIT
+        has_id && candidate.amplification_budget >= MIN_AMPLIFICATION_BUDGET
     }
 
     /// The connection ID for packets to the candidate at `candidate_index`, or else to the path's own address.
@@ -190,7 +190,7 @@ impl Path {
     }
 
     /// The addresses to which the next packets carry responses.
-    pub(crate) fn iter_due_responses(&self) -> impl Iterator<Item = Route> {
+    pub(crate) fn iter_due_responses(&self) -> impl Iterator<Item = FourTuple> {
         let is_own_due = self.sending_link_id().is_some()
             && self
                 .checks
@@ -278,7 +278,7 @@ mod tests {
 
     #[test]
     fn peer_with_a_zero_length_id_migrates_without_another() {
-        let [old, new] = [1, 2].map(|port| Route {
+        let [old, new] = [1, 2].map(|port| FourTuple {
             interface: InterfaceId(0),
             local_ip: None,
             remote: ([127, 0, 0, 1], port).into(),

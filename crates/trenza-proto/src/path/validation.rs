@@ -5,12 +5,12 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::RemoteId;
-use crate::{Instant, Route};
+use crate::{FourTuple, Instant};
 
 /// RFC 9000 section 8.
 pub(crate) const AMPLIFICATION_FACTOR: u64 = 3;
 /// Credit for the largest header and tag (41 bytes), a challenge and an observed address.
-pub(crate) const MIN_CREDIT: u64 = 65;
+pub(crate) const MIN_AMPLIFICATION_BUDGET: u64 = 65;
 /// Challenges whose responses are still accepted: more than one round trip's worth.
 const MAX_OUTSTANDING_CHALLENGES: usize = 12;
 const MAX_GROWN_SPACING: Duration = Duration::from_millis(200);
@@ -164,13 +164,13 @@ impl Responses {
 /// An address other than the path's own. It gets challenges, responses, acknowledgments and copies of stalled bytes.
 #[derive(Debug)]
 pub(crate) struct Candidate {
-    pub(crate) route: Route,
+    pub(crate) route: FourTuple,
     /// `None` once it has succeeded or timed out.
     pub(crate) validation: Option<Validation>,
     pub(crate) result: Option<ValidationResult>,
     pub(crate) responses: Responses,
     /// Bytes that the amplification limit still allows.
-    pub(crate) credit: u64,
+    pub(crate) amplification_budget: u64,
     /// The path moves here once the address is validated.
     pub(crate) is_target: bool,
     /// An endpoint that changes its address on purpose changes connection IDs, and so must the other
@@ -194,13 +194,13 @@ impl Candidate {
         self.packet_count == 0 && self.local_sequence.is_some()
     }
 
-    pub(crate) fn new(now: Instant, route: Route, needs_own_id: bool) -> Self {
+    pub(crate) fn new(now: Instant, route: FourTuple, needs_own_id: bool) -> Self {
         Self {
             route,
             validation: None,
             result: None,
             responses: Responses::default(),
-            credit: 0,
+            amplification_budget: 0,
             is_target: false,
             needs_own_id,
             own_id: None,
@@ -227,7 +227,7 @@ pub(crate) struct AddressChecks {
     pub(crate) is_own_address_alive: bool,
     /// Whether a packet from a candidate arrived again from the path's own address.
     pub(crate) is_raced: bool,
-    pub(crate) next_review: Instant,
+    pub(crate) next_update_time: Instant,
     /// When a broken path is abandoned if its own address has not answered.
     pub(crate) abandon_time: Instant,
 }
@@ -252,7 +252,7 @@ impl AddressChecks {
         candidates.chain(own).min().unwrap_or_default()
     }
 
-    pub(crate) fn find_candidate(&self, route: Route) -> Option<usize> {
+    pub(crate) fn find_candidate(&self, route: FourTuple) -> Option<usize> {
         self.candidates
             .iter()
             .position(|candidate| candidate.route == route)

@@ -89,14 +89,14 @@ mod tests {
     use crate::congestion::SentInfo;
     use crate::link::ProbeRole;
     use crate::recovery::MAX_ACK_DELAY;
-    use crate::{InterfaceId, PathId, Route};
+    use crate::{FourTuple, InterfaceId, PathId};
 
     const SENT_TIME: Instant = Instant::from_nanos(1_000_000_000);
     const LONG_DELAY: Duration = Duration::from_millis(75);
 
     /// A path with one packet in flight since `SENT_TIME`, and its link.
     fn create_path(size: u16, requests_immediate_ack: bool) -> (Path, Link) {
-        let route = Route {
+        let route = FourTuple {
             interface: InterfaceId(0),
             local_ip: None,
             remote: ([127, 0, 0, 1], 4433).into(),

@@ -8,7 +8,7 @@ use crate::wire::StreamFrame;
 
 impl Streams {
     /// Records whether the reader should get `frame`, which has been handled, without delay.
-    pub fn review_urgency(&mut self, frame: StreamFrame<'_>, has_length: bool) {
+    pub fn update_urgency(&mut self, frame: StreamFrame<'_>, has_length: bool) {
         let StreamFrame::Data {
             id,
             offset,

@@ -187,7 +187,7 @@ impl Streams {
     }
 
     /// Handles the acknowledgment of a frame, also a repeated one or one after its loss. `expected_time`
-    /// is when it was due: one that comes later is old news, and does not show that the stream moves.
+    /// is when it was due. Progress is dated at that time, so a late acknowledgment does not end a stall.
     pub fn on_acknowledged(&mut self, expected_time: Instant, frame: SentStreamFrame) {
         match frame {
             SentStreamFrame::Data(chunk) => {

@@ -11,7 +11,7 @@ use trenza_proto::tls::{build_client_tls, build_server_tls};
 use trenza_proto::wire::find_short_destination;
 use trenza_proto::{
     Class, ClientConfig, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionRef, DialId,
-    Endpoint, Event, Families, Instant, InterfaceConfig, InterfaceId, Route, ServerConfig,
+    Endpoint, Event, Families, FourTuple, Instant, InterfaceConfig, InterfaceId, ServerConfig,
 };
 
 pub const SERVER_NAME: &str = "gateway.test";
@@ -370,7 +370,7 @@ impl Network {
             .map(|node| &mut self.nodes[node]);
         if let Some(node) = node.filter(|node| !node.is_paused && !node.workers.is_empty()) {
             let worker = node.config.steering().select_worker(datagram).unwrap_or(0);
-            let route = Route {
+            let route = FourTuple {
                 interface: InterfaceId(0),
                 local_ip: Some(destination.ip()),
                 remote: source,
@@ -398,7 +398,7 @@ impl Network {
                     Direction::Downlink => {
                         self.client.handle_datagram(
                             now,
-                            Route {
+                            FourTuple {
                                 interface: InterfaceId(index as u16),
                                 local_ip: None,
                                 remote: source,

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use trenza_emulator::{Direction, Packet, RebindMode, Spoofing};
-use trenza_proto::{Class, InterfaceId, Route};
+use trenza_proto::{Class, FourTuple, InterfaceId};
 
 use crate::feed::{Feed, get_recovery_bound, measure_rate, run_feeds};
 use crate::network::{Network, Pair, Setup, build_link, get_node_address, milliseconds};
@@ -195,7 +195,7 @@ fn no_worker_or_other_node_reveals_the_reset_token_of_a_live_connection() {
             let now = network.instant();
             for (node, worker) in (0..2).flat_map(|node| (0..4).map(move |worker| (node, worker))) {
                 let local_ip = Some(get_node_address(node).ip());
-                let route = Route {
+                let route = FourTuple {
                     interface: InterfaceId(0),
                     local_ip,
                     remote: get_forged_address(1),
@@ -214,7 +214,7 @@ fn no_worker_or_other_node_reveals_the_reset_token_of_a_live_connection() {
             .unwrap()
             .into_iter()
             .map(|(_, packet)| packet);
-        let route = Route {
+        let route = FourTuple {
             interface: InterfaceId(0),
             local_ip: None,
             remote: get_node_address(0),

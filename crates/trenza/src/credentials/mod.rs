@@ -1,9 +1,9 @@
 //! Where an endpoint's certificates and keys come from.
 
 mod clock;
-mod guard;
 mod key_log;
 mod monitor;
+mod reloader;
 mod renewals;
 
 use std::io;
@@ -14,10 +14,10 @@ use rustls::pki_types::pem::PemObject;
 
 use crate::{Credentials, EndpointError};
 
-pub use guard::CLOSE_CODE_UNAUTHORIZED;
-pub(crate) use guard::{Guard, TlsSettings};
 pub(crate) use monitor::CredentialMonitor;
 pub use monitor::{CredentialStatus, expires_soon};
+pub use reloader::CLOSE_CODE_UNAUTHORIZED;
+pub(crate) use reloader::{CredentialReloader, TlsSettings};
 
 /// Every certificate, key and revocation list in DER format has this byte, and text does not.
 const DER_OBJECT_IDENTIFIER_TAG: u8 = 0x06;

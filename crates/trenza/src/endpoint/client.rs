@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use trenza_proto::{self as proto, InterfaceConfig};
 
 use super::{Endpoint, Role, Shared};
-use crate::credentials::{CredentialMonitor, Guard, TlsSettings};
+use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
 use crate::network::{Monitor, Resolver, parse_gateways};
 use crate::secret::load_secret;
 use crate::worker::{Driver, Worker, create_inbox};
@@ -53,7 +53,8 @@ impl Endpoint {
         let endpoint = proto::Endpoint::new_client(proto_config, rand::random());
         let worker = Worker::new(endpoint, Instant::now());
         let workers = vec![worker.clone()];
-        let guard = Guard::new(settings, config.credentials, credentials, &workers)?;
+        let reloader =
+            CredentialReloader::new(settings, config.credentials, credentials, &workers)?;
 
         let (inbox, commands) = create_inbox();
         let driver = Driver::new(worker.clone(), config.links.len(), commands);
@@ -79,7 +80,7 @@ impl Endpoint {
         // Dropping the set ends its tasks.
         let mut tasks = JoinSet::new();
         tasks.spawn(monitor.run(worker));
-        tasks.spawn(guard.clone().run());
+        tasks.spawn(reloader.clone().run());
         tasks.spawn(resolution);
         let (running_sender, running) = watch::channel(());
         tokio::spawn(async move {
@@ -88,7 +89,7 @@ impl Endpoint {
         });
         Ok(Self(Arc::new(Shared {
             workers,
-            guard,
+            reloader,
             running,
             role,
         })))

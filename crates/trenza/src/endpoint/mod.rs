@@ -11,7 +11,7 @@ use tokio::sync::{Mutex, mpsc, watch};
 use trenza_proto::tls::PeerVerifier;
 
 use self::standby::SharedStandby;
-use crate::credentials::Guard;
+use crate::credentials::CredentialReloader;
 use crate::network::{GatewayEntry, parse_gateways};
 use crate::worker::Worker;
 use crate::{
@@ -28,7 +28,7 @@ pub struct Endpoint(Arc<Shared>);
 
 struct Shared {
     workers: Vec<Arc<Worker>>,
-    guard: Arc<Guard>,
+    reloader: Arc<CredentialReloader>,
     /// Each worker holds a sender until it has stopped and closed its sockets.
     running: watch::Receiver<()>,
     role: Role,
@@ -191,25 +191,25 @@ impl Endpoint {
     /// Reads the [credential files](crate::CredentialSource::Files) now, instead of within a second,
     /// and then acts like [`set_credentials`](Self::set_credentials).
     pub fn reload_credentials(&self) -> Result<(), EndpointError> {
-        self.0.guard.reload_files()
+        self.0.reloader.reload_files()
     }
 
     /// Uses `credentials` for later handshakes, and closes the connections of peers that they do not
     /// accept with [`CLOSE_CODE_UNAUTHORIZED`](crate::CLOSE_CODE_UNAUTHORIZED). An error changes
     /// nothing. It blocks for about 0.1 ms for each peer.
     pub fn set_credentials(&self, credentials: Credentials) -> Result<(), EndpointError> {
-        self.0.guard.set_credentials(&credentials)
+        self.0.reloader.set_credentials(&credentials)
     }
 
     /// The expiry of this endpoint's certificate and of its peers', and the clients that it has refused.
     pub fn credential_status(&self) -> CredentialStatus {
-        self.0.guard.get_status()
+        self.0.reloader.get_status()
     }
 
     /// The verifier of the current credentials, for chains that peers pass on from their own peers.
     /// It changes whenever the credentials do.
     pub fn watch_verifier(&self) -> watch::Receiver<PeerVerifier> {
-        self.0.guard.watch_verifier()
+        self.0.reloader.watch_verifier()
     }
 
     /// Closes every connection, waits up to 2 s until the closes are sent, and closes the sockets.

@@ -10,7 +10,7 @@ use trenza_proto as proto;
 
 use super::{Endpoint, Role, Shared};
 use crate::config::MAX_WORKER_COUNT;
-use crate::credentials::{CredentialMonitor, Guard, TlsSettings};
+use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
 use crate::io::{Backend, UdpIo, register_reader};
 use crate::secret::load_secret;
 use crate::worker::{Command, Driver, Handler, Inbox, Server, Worker, create_inbox};
@@ -21,7 +21,7 @@ struct Group {
     workers: Vec<Arc<Worker>>,
     inboxes: Arc<[Inbox]>,
     handler: Handler,
-    guard: Arc<Guard>,
+    reloader: Arc<CredentialReloader>,
     /// Closing one socket of a `SO_REUSEPORT` group would renumber the others.
     _sockets: Vec<OwnedFd>,
     _running: watch::Sender<()>,
@@ -99,14 +99,14 @@ fn start_server(
         .map(|index| proto::Endpoint::new_server(proto_config.clone(), index, rand::random()))
         .map(|endpoint| Worker::new(endpoint, epoch))
         .collect();
-    let guard = Guard::new(settings, config.credentials, credentials, &workers)?;
+    let reloader = CredentialReloader::new(settings, config.credentials, credentials, &workers)?;
     let (inboxes, commands): (Vec<_>, Vec<_>) = workers.iter().map(|_| create_inbox()).unzip();
     let (running_sender, running) = watch::channel(());
     let group = Arc::new(Group {
         workers: workers.clone(),
         inboxes: inboxes.into(),
         handler,
-        guard: guard.clone(),
+        reloader: reloader.clone(),
         _sockets: descriptors,
         _running: running_sender,
     });
@@ -117,7 +117,7 @@ fn start_server(
     // After an error below, dropping the endpoint stops the workers that have started.
     let endpoint = Endpoint(Arc::new(Shared {
         workers,
-        guard,
+        reloader,
         running,
         role,
     }));
@@ -198,7 +198,7 @@ fn start_worker(
         driver
     };
     if index == 0 {
-        runtime.spawn(group.guard.clone().run());
+        runtime.spawn(group.reloader.clone().run());
     }
     let run_worker = move || {
         // Without one of its workers, the server would silently ignore that worker's clients.

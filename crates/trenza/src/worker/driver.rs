@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
-use trenza_proto::{Endpoint, Families, Handover, Instant, InterfaceId, Route};
+use trenza_proto::{Endpoint, Families, FourTuple, Instant, InterfaceId, WorkerMessage};
 
 use super::moderation::Moderator;
 use super::sockets::Sockets;
@@ -33,7 +33,7 @@ pub(crate) fn create_inbox() -> (Inbox, mpsc::Receiver<Command>) {
 
 /// Input from outside the worker.
 pub(crate) enum Command {
-    Handover(Handover),
+    WorkerMessage(WorkerMessage),
     /// A client's interface has a new socket, or none.
     SetInterface(InterfaceId, Option<Box<(AsyncFd<Backend>, Families)>>),
 }
@@ -170,7 +170,7 @@ impl Driver {
         endpoint.start_prefetch(self.received.first_datagrams());
         for (addresses, datagrams) in self.received.iter_messages() {
             endpoint.advance_prefetch();
-            let route = Route {
+            let route = FourTuple {
                 interface,
                 local_ip: addresses.local_ip.filter(|_| self.server.is_some()),
                 remote: addresses.remote,
@@ -202,7 +202,7 @@ impl Driver {
             .poll_recv_many(context, &mut self.commands, INBOX_CAPACITY);
         for command in self.commands.drain(..) {
             match command {
-                Command::Handover(handover) => state.endpoint.accept_handover(now, handover),
+                Command::WorkerMessage(handover) => state.endpoint.accept_handover(now, handover),
                 Command::SetInterface(id, update) => {
                     let (socket, families) = update.map(|update| *update).unzip();
                     self.sockets.replace_socket(id, socket);
@@ -217,7 +217,7 @@ impl Driver {
         let Some(server) = &self.server else { return };
         while let Some((index, handover)) = state.endpoint.poll_handover() {
             if let Err(error) =
-                server.inboxes[usize::from(index)].try_send(Command::Handover(handover))
+                server.inboxes[usize::from(index)].try_send(Command::WorkerMessage(handover))
             {
                 tracing::debug!(worker_index = index, %error, "dropped a handover");
             }

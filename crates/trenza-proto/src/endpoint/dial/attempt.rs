@@ -16,8 +16,8 @@ use crate::handshake::{Handshake, HandshakeIds};
 use crate::link::PeerId;
 use crate::wire::ConnectionId;
 use crate::{
-    Class, ConnectionError, ConnectionHandle, ErrorCode, Event, Instant, PathId, PeerIdentity,
-    Route, Side,
+    Class, ConnectionError, ConnectionHandle, ErrorCode, Event, FourTuple, Instant, PathId,
+    PeerIdentity, Side,
 };
 
 /// A modem without coverage may queue a search's Initial packets in front of the data. With these
@@ -32,21 +32,21 @@ impl Client {
         core: &mut Core,
         position: usize,
         gateway: PeerId,
-        route: Route,
+        route: FourTuple,
     ) -> Result<ConnectionHandle, ConnectionError> {
         let Dial { class, purpose, .. } = self.dials.active[position];
-        let shared = &mut core.shared;
+        let context = &mut core.context;
         self.dials
             .refusals
-            .check_address(shared.now, route.remote)?;
-        let handle = core.connections.create_handle(shared).ok_or(
+            .check_address(context.now, route.remote)?;
+        let handle = core.connections.create_handle(context).ok_or(
             ErrorCode::INTERNAL_ERROR.with_reason("the endpoint has too many connections"),
         )?;
         let random: Vec<u8> = (0..get_initial_id_length(class))
-            .map(|_| shared.rng.random())
+            .map(|_| context.rng.random())
             .collect();
         let remote = ConnectionId::new(&random).unwrap_or(ConnectionId::EMPTY);
-        let local = shared.codec.encode(LocalId {
+        let local = context.codec.encode(LocalId {
             handle,
             path: PathId(0),
             sequence: 0,
@@ -60,22 +60,22 @@ impl Client {
         let session = TlsSession::new_client(
             self.config.tls.clone(),
             self.config.server_name.clone(),
-            &Connection::build_parameters(shared, &ids),
+            &Connection::build_parameters(context, &ids),
         )?;
-        let known_rtt = shared
+        let known_rtt = context
             .links
             .find(gateway, route)
-            .map(|link| &shared.links[link].rtt)
+            .map(|link| &context.links[link].rtt)
             .filter(|rtt| rtt.has_sample());
         let mut handshake = Handshake::new(
-            shared.now,
+            context.now,
             Side::Client,
             route,
             ids,
             known_rtt.map(|rtt| rtt.smoothed()),
         );
         handshake.set_min_initial_timeout(match (purpose, known_rtt) {
-            (Purpose::Search, _) => self.select_search_timeout(shared.now, position, gateway),
+            (Purpose::Search, _) => self.select_search_timeout(context.now, position, gateway),
             // These dials are repeated for as long as their gateway is down.
             (Purpose::Standby | Purpose::Notification | Purpose::AddressCheck(_), _) => {
                 LATER_DIAL_TIMEOUT
@@ -92,12 +92,12 @@ impl Client {
         {
             handshake.set_token(token);
         }
-        let mut connection = Box::new(Connection::new(shared, handle, session, handshake, class));
+        let mut connection = Box::new(Connection::new(context, handle, session, handshake, class));
         connection.registration.gateway = Some(self.directory.get_node(gateway));
-        connection.advance_tls(shared)?;
+        connection.advance_tls(context)?;
         core.connections.insert(connection);
-        core.connections.join_peer(shared, handle, gateway);
-        if shared.links.peers[gateway].members.len() == 1 {
+        core.connections.join_peer(context, handle, gateway);
+        if context.links.peers[gateway].members.len() == 1 {
             self.synchronize_links(core, gateway, None);
         }
         Ok(handle)
@@ -128,15 +128,15 @@ impl Client {
         let (Some(position), Some(chain)) = (self.dials.find_by_attempt(handle), chain) else {
             return;
         };
-        let known = &mut core.shared.links.peers[gateway].identity;
+        let known = &mut core.context.links.peers[gateway].identity;
         known.take_if(|identity| identity.certificates != chain);
         let identity = known
             .get_or_insert_with(|| Arc::new(PeerIdentity::new(chain.to_vec())))
             .clone();
         let dial = self.dials.active.remove(position);
         dial.close_attempts(core, Some(handle));
-        for link in core.shared.links.peers[gateway].links.clone() {
-            core.shared.links[link].overload.on_connection_admitted();
+        for link in core.context.links.peers[gateway].links.clone() {
+            core.context.links[link].overload.on_connection_admitted();
         }
         let Some(&winner) = dial
             .attempts
@@ -145,7 +145,7 @@ impl Client {
         else {
             return;
         };
-        let (now, links) = (core.shared.now, &core.shared.links);
+        let (now, links) = (core.context.now, &core.context.links);
         self.directory.record_handshake(now, winner.route);
         self.dials.refusals.record_success(winner.route.remote);
         let time = core
@@ -180,13 +180,13 @@ impl Client {
             Purpose::Application => {
                 connection.registration.is_held = true;
                 connection.registration.avoids_gateways = !dial.follows_primary();
-                core.shared.events.push_back(Event::Connected {
+                core.context.events.push_back(Event::Connected {
                     dial: dial.id,
                     connection: handle,
                 });
             }
         }
-        connection.establish(&mut core.shared, identity);
+        connection.establish(&mut core.context, identity);
         if connection.has_exchanged_instances() {
             self.complete_notification(core, gateway);
         }
@@ -201,7 +201,7 @@ impl Client {
 
     /// Makes the gateway of `winner` the primary, unless the present one can still take connections.
     fn update_primary(&mut self, core: &mut Core, dial: &Dial, winner: Attempt) {
-        let now = core.shared.now;
+        let now = core.context.now;
         // The next dials need not wait for the gateways that this one tried in vain.
         let tried = dial.attempts.iter().map(|attempt| attempt.gateway);
         for gateway in tried.take_while(|gateway| *gateway != winner.gateway) {
@@ -241,7 +241,7 @@ impl Client {
         ) {
             self.dials
                 .refusals
-                .record_failure(core.shared.now, attempt.route.remote, error);
+                .record_failure(core.context.now, attempt.route.remote, error);
         }
         dial.attempts.retain(|attempt| attempt.handle != handle);
         if dial.attempts.is_empty() {
@@ -259,7 +259,7 @@ impl Client {
             Some(ConnectionError::PeerTransport(error))
                 if error.code == ErrorCode::INVALID_TOKEN =>
             {
-                dial.next_attempt_time = core.shared.now + STAGE_DELAY
+                dial.next_attempt_time = core.context.now + STAGE_DELAY
             }
             Some(error) => self.reject_gateway(core, position, gateway, error),
         }
@@ -272,7 +272,7 @@ impl Client {
         gateway: PeerId,
         error: ConnectionError,
     ) {
-        let gateways = self.order_gateways(core.shared.now);
+        let gateways = self.order_gateways(core.context.now);
         let dial = &mut self.dials.active[position];
         if !dial.rejected.contains(&gateway) {
             dial.rejected.push(gateway);
@@ -283,7 +283,7 @@ impl Client {
             .iter()
             .any(|gateway| dial.may_try(&self.directory, *gateway))
         {
-            dial.deadline = core.shared.now;
+            dial.deadline = core.context.now;
         }
     }
 }

@@ -20,8 +20,8 @@ use super::directory::{Directory, Gateways};
 use super::{Core, Endpoint, Role};
 use crate::link::{LinkHealth, PeerId};
 use crate::{
-    Class, ConnectionError, ConnectionHandle, DialId, ErrorCode, Event, GatewayId, Instant,
-    InterfaceId, Route,
+    Class, ConnectionError, ConnectionHandle, DialId, ErrorCode, Event, FourTuple, GatewayId,
+    Instant, InterfaceId,
 };
 
 /// How long regular links are tried alone, and then one gateway, without any answer.
@@ -36,7 +36,7 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 struct Attempt {
     handle: ConnectionHandle,
     gateway: PeerId,
-    route: Route,
+    route: FourTuple,
     start_time: Instant,
 }
 
@@ -161,7 +161,7 @@ impl Dials {
     pub(super) fn is_answered(&self, core: &Core, id: DialId) -> bool {
         self.active
             .iter()
-            .any(|dial| dial.id == id && dial.get_progress_deadline(core) > core.shared.now)
+            .any(|dial| dial.id == id && dial.get_progress_deadline(core) > core.context.now)
     }
 
     fn find_by_attempt(&self, handle: ConnectionHandle) -> Option<usize> {
@@ -203,7 +203,7 @@ impl Dial {
                     .handshake()
                     .is_some_and(|handshake| handshake.last_progress().is_some());
                 connection.close(
-                    &mut core.shared,
+                    &mut core.context,
                     if is_answered {
                         error.into()
                     } else {
@@ -217,7 +217,7 @@ impl Dial {
     fn fail(self, core: &mut Core) {
         self.close_attempts(core, None);
         if self.purpose == Purpose::Application {
-            core.shared.events.push_back(Event::ConnectFailed {
+            core.context.events.push_back(Event::ConnectFailed {
                 dial: self.id,
                 error: self.error,
             });
@@ -226,10 +226,10 @@ impl Dial {
 
     /// Whether an attempt that may wait behind others has a healthy link.
     fn is_queued(&self, core: &Core) -> bool {
-        let links = &core.shared.links;
+        let links = &core.context.links;
         self.class != Class::Realtime
             && self.attempts.iter().any(|attempt| {
-                core.shared.now < attempt.start_time + QUEUE_TIMEOUT
+                core.context.now < attempt.start_time + QUEUE_TIMEOUT
                     && links
                         .find(attempt.gateway, attempt.route)
                         .is_some_and(|link| links[link].health.state() == LinkHealth::Healthy)
@@ -252,7 +252,7 @@ impl Dial {
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_dials(&mut self, core: &mut Core) -> Instant {
-        let now = core.shared.now;
+        let now = core.context.now;
         let mut deadline = Instant::NEVER;
         for dial in self
             .dials
@@ -335,15 +335,15 @@ impl Client {
     }
 
     fn get_dial_limit(&self, core: &Core, class: Class) -> usize {
-        let links = &core.shared.links;
-        let Some(gateway) = self.order_gateways(core.shared.now).first().copied() else {
+        let links = &core.context.links;
+        let Some(gateway) = self.order_gateways(core.context.now).first().copied() else {
             return 1;
         };
         let healthy = links
             .list_peer_links(gateway)
             .filter(|link| link.is_working() && link.policy.classes.contains(class));
         let best = healthy.min_by_key(|link| (link.policy.backup, link.rtt.min()));
-        best.filter(|link| !link.overload.is_severe(core.shared.now))
+        best.filter(|link| !link.overload.is_severe(core.context.now))
             .map_or(1, |link| {
                 self.dials
                     .window
@@ -376,12 +376,12 @@ impl Endpoint {
         class: Class,
         avoided: &[GatewayId],
     ) -> DialId {
-        self.core.shared.advance_time(now);
+        self.core.context.advance_time(now);
         let Role::Client(client) = &mut self.role else {
             panic!("connect was called on a server endpoint")
         };
         client.request_advance();
-        let (now, directory) = (self.core.shared.now, &client.directory);
+        let (now, directory) = (self.core.context.now, &client.directory);
         let targets = match avoided {
             [] => Targets::All,
             _ => Targets::Except(avoided.to_vec()),
@@ -405,7 +405,7 @@ impl Endpoint {
 
     /// Client: gives up a dial. Its result may already be waiting as an event.
     pub fn cancel_connect(&mut self, now: Instant, dial: DialId) {
-        self.core.shared.advance_time(now);
+        self.core.context.advance_time(now);
         if let Role::Client(client) = &mut self.role {
             client.dials.cancel(&mut self.core, dial);
             client.standby.cancel_request(dial);

@@ -9,7 +9,7 @@ use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::directory::Gateways;
 use crate::link::{Link, LinkHealth, PeerId};
-use crate::{Instant, InterfaceId, Route};
+use crate::{FourTuple, Instant, InterfaceId};
 
 /// Gateways often fail together. If a second one does not answer, a search dials up to this many at once.
 const SEARCH_FAN_OUT: usize = 6;
@@ -32,7 +32,7 @@ impl Client {
 
     /// The gateways that `dial` may try now, in order.
     fn list_targets(&self, core: &Core, dial: &Dial) -> Gateways {
-        let now = core.shared.now;
+        let now = core.context.now;
         let is_connected =
             |id: PeerId| dial.purpose == Purpose::Search && core.has_established_member(id);
         let mut gateways = self.order_gateways(now);
@@ -77,7 +77,7 @@ impl Client {
     /// Once the standby's gateway or the first one of a search has not answered, dials the next
     /// gateways over the fastest regular link.
     fn fan_out_search(&mut self, core: &mut Core, position: usize) {
-        let (dial, links) = (&self.dials.active[position], &core.shared.links);
+        let (dial, links) = (&self.dials.active[position], &core.context.links);
         let first = dial.attempts.first().map(|attempt| attempt.gateway);
         let (Purpose::Search, Some(primary), Some(second)) = (
             dial.purpose,
@@ -106,13 +106,13 @@ impl Client {
         }
     }
 
-    fn add_attempt(&mut self, core: &mut Core, position: usize, gateway: PeerId, route: Route) {
+    fn add_attempt(&mut self, core: &mut Core, position: usize, gateway: PeerId, route: FourTuple) {
         match self.start_attempt(core, position, gateway, route) {
             Ok(handle) => self.dials.active[position].attempts.push(Attempt {
                 handle,
                 gateway,
                 route,
-                start_time: core.shared.now,
+                start_time: core.context.now,
             }),
             Err(error) => self.reject_gateway(core, position, gateway, error),
         }
@@ -124,8 +124,8 @@ impl Client {
         core: &Core,
         dial: &Dial,
         gateway: PeerId,
-    ) -> SmallVec<[(Stage, Route); 4]> {
-        let links = &core.shared.links;
+    ) -> SmallVec<[(Stage, FourTuple); 4]> {
+        let links = &core.context.links;
         // A dial in the background takes the state of each interface from the primary gateway's link.
         let is_background = matches!(dial.purpose, Purpose::Standby | Purpose::Notification);
         let measured = (self.directory.primary())

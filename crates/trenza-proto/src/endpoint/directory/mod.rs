@@ -14,7 +14,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use crate::link::PeerId;
-use crate::{Families, GatewayId, Instant, InterfaceId, Route};
+use crate::{Families, FourTuple, GatewayId, Instant, InterfaceId};
 
 /// How long a gateway that failed or is draining is dialled last. It returns empty, so the next
 /// failure should not pass it over.
@@ -264,7 +264,7 @@ impl Directory {
     }
 
     /// Records that a handshake over `route` has authenticated a gateway.
-    pub(super) fn record_handshake(&mut self, now: Instant, route: Route) {
+    pub(super) fn record_handshake(&mut self, now: Instant, route: FourTuple) {
         if let Some(gateway) = self.find_candidate(route.remote) {
             let candidate = &mut self.candidates[gateway];
             candidate.is_unanswered = false;

@@ -30,7 +30,7 @@ fn build_directory(entries: &[&[SocketAddr]]) -> Directory {
 }
 
 fn complete_handshake(directory: &mut Directory, seconds: u64, gateway: PeerId, instance: u64) {
-    let route = Route {
+    let route = FourTuple {
         interface: INTERFACE,
         local_ip: None,
         remote: directory.candidates[gateway].address,

@@ -81,7 +81,7 @@ fn request_probe(links: &mut Links, link: LinkId, time: Instant) {
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_monitors(&mut self, core: &mut Core) -> Instant {
-        let now = core.shared.now;
+        let now = core.context.now;
         let (mut deadline, mut needs_search) = (Instant::NEVER, false);
         for gateway in self.directory.list_ids() {
             let monitor = self.gateways[gateway].monitor.take();
@@ -91,7 +91,7 @@ impl Client {
             if !is_in_use {
                 continue;
             }
-            let suspicion_time = get_suspicion_time(&core.shared.links, gateway);
+            let suspicion_time = get_suspicion_time(&core.context.links, gateway);
             if suspicion_time > now {
                 deadline = deadline.min(suspicion_time);
                 continue;
@@ -106,7 +106,7 @@ impl Client {
                 monitor.evidence.fill_with(|| None);
             }
             needs_search |=
-                !comparison.has_answer && monitor.is_silent(&core.shared.links, gateway);
+                !comparison.has_answer && monitor.is_silent(&core.context.links, gateway);
             deadline = deadline.min(match comparison.is_probing {
                 true => now + SLOT_DURATION / 4,
                 false => now + OUTAGE_PROBE_INTERVAL / 2,
@@ -127,7 +127,7 @@ impl Client {
             .filter(|other| !self.directory.is_same_node(*other, gateway))
             .filter(|other| core.has_established_member(*other))
             .collect();
-        let (now, links) = (core.shared.now, &mut core.shared.links);
+        let (now, links) = (core.context.now, &mut core.context.links);
         let has_backup =
             (links.list_peer_links(gateway)).any(|link| link.policy.backup && link.is_working());
         let last_activity = links.list_peer_links(gateway).map(get_last_activity).max();
@@ -180,7 +180,7 @@ impl Client {
         suspicion_time: Instant,
     ) {
         debug!(gateway, successor, "gateway failed");
-        let now = core.shared.now;
+        let now = core.context.now;
         self.directory.avoid_node(now, gateway);
         if self.directory.is_primary_node(gateway) {
             self.change_primary(core, successor);
@@ -191,17 +191,17 @@ impl Client {
                 continue;
             };
             let class = connection.default_class();
-            let is_carried = (core.shared.links.list_peer_links(gateway)).any(|link| {
+            let is_carried = (core.context.links.list_peer_links(gateway)).any(|link| {
                 link.is_working()
                     && link.policy.classes.contains(class)
                     && link.health.latest_round_trip() >= suspicion_time
             });
             if !connection.is_established() {
-                connection.close(&mut core.shared, ConnectionError::ConnectTimeout);
+                connection.close(&mut core.context, ConnectionError::ConnectTimeout);
             } else if is_carried && connection.registration.is_in_service() {
-                connection.report_draining(&mut core.shared);
+                connection.report_draining(&mut core.context);
             } else {
-                connection.close(&mut core.shared, ConnectionError::GatewayFailed);
+                connection.close(&mut core.context, ConnectionError::GatewayFailed);
                 abandoned.push(handle);
             }
         }

@@ -39,7 +39,7 @@ impl Search {
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_search(&mut self, core: &mut Core, is_needed: bool) -> Instant {
-        let (now, search) = (core.shared.now, &mut self.search);
+        let (now, search) = (core.context.now, &mut self.search);
         search.dial.take_if(|dial| !self.dials.is_active(*dial));
         if !is_needed {
             if let Some(dial) = search.dial {

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use super::PathValidator;
 use super::validated_links::confirm_link;
-use crate::connection::Shared;
+use crate::connection::EndpointContext;
 use crate::link::{LinkHealth, LinkId};
 use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation, ValidationResult};
-use crate::{Route, Side};
+use crate::{FourTuple, Side};
 
 /// RFC 9000 section 8.2.4: three times the initial PTO.
 pub(crate) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -18,21 +18,21 @@ pub(crate) const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ACTIVE_VALIDATION_EXTENSION: Duration = Duration::from_secs(6);
 const MAX_ACTIVE_SILENCE: Duration = Duration::from_secs(1);
 /// How often a candidate checks whether another connection has validated its address.
-pub(crate) const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Whether the link is healthy, and the latest challenge of its address is not overdue.
-fn is_answering(shared: &Shared, link_id: LinkId) -> bool {
-    let link = &shared.links[link_id];
+fn is_answering(context: &EndpointContext, link_id: LinkId) -> bool {
+    let link = &context.links[link_id];
     link.health.state() == LinkHealth::Healthy
         && link.challenges.last_recheck().is_some_and(|time| {
-            link.health.has_delivered_since(time) || shared.now - time < link.probe_timeout()
+            link.health.has_delivered_since(time) || context.now - time < link.probe_timeout()
         })
 }
 
 /// Where an authenticated packet came from.
 #[derive(Clone, Copy)]
 pub(crate) struct PacketSource {
-    pub(crate) route: Route,
+    pub(crate) route: FourTuple,
     /// Sequence number of its destination connection ID.
     pub(crate) local_sequence: u32,
     pub(crate) is_duplicate: bool,
@@ -47,24 +47,24 @@ pub(crate) enum ValidatedAddress {
 
 impl PathValidator<'_> {
     /// Server: accounts for a packet from an address that is not the path's own.
-    pub(crate) fn credit_candidate(
+    pub(crate) fn record_candidate_packet(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         source: PacketSource,
         length: usize,
     ) {
-        let now = shared.now;
-        let probe_timeout = self.path.get_probe_timeout(&shared.links);
+        let now = context.now;
+        let probe_timeout = self.path.get_probe_timeout(&context.links);
         // A new IP address has no RTT estimate yet.
         let path = &*self.path;
         let link = path
             .link_id()
             .filter(|_| path.route.remote.ip() == source.route.remote.ip());
-        let challenge_timeout = self.owner.get_standard_timeout(shared, link);
+        let challenge_timeout = self.owner.get_standard_timeout(context, link);
         let path = &mut *self.path;
         if path.find_candidate_mut(source.route).is_none() && path.can_add_candidate() {
             if let Some(evicted) = path.select_eviction(source.is_duplicate) {
-                self.remove_candidate(shared, evicted);
+                self.remove_candidate(context, evicted);
             }
             let needs_own_id = self
                 .path
@@ -76,7 +76,7 @@ impl PathValidator<'_> {
             self.add_candidate(candidate);
         }
         let checks = self.path.get_checks_mut();
-        checks.next_review = checks.next_review.min(now + REVIEW_INTERVAL);
+        checks.next_update_time = checks.next_update_time.min(now + UPDATE_INTERVAL);
         if !source.is_duplicate {
             for candidate in &mut checks.candidates {
                 candidate.has_newest_packet = candidate.route == source.route;
@@ -85,7 +85,7 @@ impl PathValidator<'_> {
         let Some(candidate) = self.path.find_candidate_mut(source.route) else {
             return;
         };
-        candidate.credit += AMPLIFICATION_FACTOR * length as u64;
+        candidate.amplification_budget += AMPLIFICATION_FACTOR * length as u64;
         candidate.packet_count = candidate.packet_count.saturating_add(1);
         candidate.last_received = now;
         candidate.local_sequence = Some(source.local_sequence);
@@ -101,12 +101,12 @@ impl PathValidator<'_> {
     /// Updates the targets from a new packet's source. Returns whether that has become a target.
     pub(crate) fn select_target(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         source: PacketSource,
         is_newest: bool,
     ) -> bool {
-        let now = shared.now;
-        let spacing = self.path.get_probe_timeout(&shared.links);
+        let now = context.now;
+        let spacing = self.path.get_probe_timeout(&context.links);
         let path = &mut *self.path;
         let (is_own_address, is_opening) =
             (path.is_at(source.route), path.state == PathState::Opening);
@@ -118,7 +118,7 @@ impl PathValidator<'_> {
         {
             validation.on_packet_received(now, super::get_challenge_spacing(spacing));
         }
-        if shared.side == Side::Server && (is_newest || is_opening) {
+        if context.side == Side::Server && (is_newest || is_opening) {
             checks.is_own_address_alive = is_own_address;
             let mut is_new_target = false;
             for candidate in &mut checks.candidates {
@@ -127,7 +127,7 @@ impl PathValidator<'_> {
                 // Until its own address is heard, an earlier target may be the genuine one.
                 candidate.is_target = is_source || (candidate.is_target && !is_own_address);
             }
-            self.reassign_last_id(shared, source.route);
+            self.reassign_last_id(context, source.route);
             return is_new_target;
         }
         false
@@ -136,7 +136,7 @@ impl PathValidator<'_> {
     /// Handles a PATH_RESPONSE frame. Returns `None` if `data` answers no challenge of this path.
     pub(crate) fn handle_response(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
         data: u64,
     ) -> Option<ValidatedAddress> {
         let link = self.path.link_id();
@@ -148,8 +148,8 @@ impl PathValidator<'_> {
         {
             checks.validation = None;
             if let Some(link) = link {
-                confirm_link(shared, link, Some(shared.now - challenge.time));
-                shared.links[link].needs_padded_challenge = false;
+                confirm_link(context, link, Some(context.now - challenge.time));
+                context.links[link].needs_padded_challenge = false;
             }
             return Some(ValidatedAddress::Own);
         }
@@ -161,11 +161,11 @@ impl PathValidator<'_> {
             {
                 candidate.validation = None;
                 candidate.result = Some(ValidationResult {
-                    rtt: shared.now - challenge.time,
+                    rtt: context.now - challenge.time,
                     is_padded: challenge.is_padded,
                 });
                 // The rest of the packet may have a challenge for one of the candidates.
-                *self.needs_path_review = true;
+                *self.needs_path_update = true;
                 return Some(ValidatedAddress::Candidate);
             }
         }
@@ -174,13 +174,16 @@ impl PathValidator<'_> {
 
     /// Gives the path the connection IDs of a target whose address is validated. Returns the link
     /// to which the caller has to move the path.
-    pub(crate) fn adopt_validated_target(&mut self, shared: &mut Shared) -> Option<LinkId> {
+    pub(crate) fn adopt_validated_target(
+        &mut self,
+        context: &mut EndpointContext,
+    ) -> Option<LinkId> {
         let path = &*self.path;
         let checks = path.checks.as_ref()?;
         // An observer can forward a challenge too, so a validated copier does not replace a working address.
         if let Some(link) = path
             .link_id()
-            .filter(|link| checks.is_raced && is_answering(shared, *link))
+            .filter(|link| checks.is_raced && is_answering(context, *link))
         {
             if checks
                 .candidates
@@ -188,58 +191,58 @@ impl PathValidator<'_> {
                 .any(|candidate| candidate.is_target)
             {
                 // An idle link stays healthy until something is sent on it.
-                shared.links[link]
+                context.links[link]
                     .health
-                    .request_probe(shared.now - REVIEW_INTERVAL);
-                shared.links.mark_ready(link);
+                    .request_probe(context.now - UPDATE_INTERVAL);
+                context.links.mark_ready(link);
             }
             return None;
         }
         let is_ready = |candidate: &Candidate| {
             candidate.is_target
-                && (candidate.result.is_some() || self.is_validated_by_another(shared, candidate))
+                && (candidate.result.is_some() || self.is_validated_by_another(context, candidate))
         };
         let position = checks.candidates.iter().rposition(is_ready)?;
         let target = checks.candidates[position].route;
         if path.iter_due_responses().any(|route| route != target) {
             return None;
         }
-        let link = self.find_target_link(shared, &checks.candidates[position])?;
+        let link = self.find_target_link(context, &checks.candidates[position])?;
         let candidate = self.path.get_checks_mut().candidates.remove(position);
-        self.remove_candidates(shared, |_| true);
-        let previous = self.create_previous_candidate(shared, candidate.own_id.is_some());
+        self.remove_candidates(context, |_| true);
+        let previous = self.create_previous_candidate(context, candidate.own_id.is_some());
         let checks = self.path.get_checks_mut();
         checks.candidates = Vec::from_iter(previous);
         checks.validation = None;
         checks.is_raced = false;
         checks.responses = candidate.responses;
         if let Some(own_id) = candidate.own_id {
-            self.replace_remote_id(shared, Some(own_id));
+            self.replace_remote_id(context, Some(own_id));
         }
         if let Some(sequence) = candidate.local_sequence {
             self.path.local_sequence = sequence;
         }
-        self.retire_paired_ids(shared, false);
+        self.retire_paired_ids(context, false);
         Some(link)
     }
 
     /// Ends the validations that have timed out, and removes stale candidates.
-    pub(crate) fn expire_validations(&mut self, shared: &mut Shared) {
-        let now = shared.now;
-        self.retire_paired_ids(shared, true);
-        self.validate_mtu(shared);
+    pub(crate) fn expire_validations(&mut self, context: &mut EndpointContext) {
+        let now = context.now;
+        self.retire_paired_ids(context, true);
+        self.validate_mtu(context);
         let is_open = self.path.state == PathState::Open;
         let Some(checks) = &mut self.path.checks else {
             return;
         };
-        checks.next_review = checks.find_first_activity().max(now) + REVIEW_INTERVAL;
+        checks.next_update_time = checks.find_first_activity().max(now) + UPDATE_INTERVAL;
         if checks.abandon_time > now {
-            checks.next_review = checks.next_review.min(checks.abandon_time);
+            checks.next_update_time = checks.next_update_time.min(checks.abandon_time);
         }
         checks
             .validation
             .take_if(|validation| is_open && validation.deadline() <= now);
-        if shared.side == Side::Server {
+        if context.side == Side::Server {
             for candidate in &mut checks.candidates {
                 // A first challenge that had to wait for a connection ID is not sent to a silent address.
                 let silence = now - candidate.last_received;
@@ -257,16 +260,16 @@ impl PathValidator<'_> {
                 }
             }
             // A target stays without being challenged, in case another connection validates it.
-            // An address that `search_peer` has tried keeps its connection ID until one can be replaced.
-            let is_reachable = self.path.get_working_link(&shared.links).is_some();
+            // An address that `challenge_peer_address` has tried keeps its connection ID until one can be replaced.
+            let is_reachable = self.path.get_working_link(&context.links).is_some();
             let is_stale = |candidate: &Candidate| {
                 !candidate.is_target
                     && now - candidate.last_received > VALIDATION_TIMEOUT
                     && (is_reachable || candidate.packet_count > 0)
             };
-            self.remove_candidates(shared, is_stale);
-            self.revalidate_targets(shared);
-            self.retire_paired_ids(shared, true);
+            self.remove_candidates(context, is_stale);
+            self.revalidate_targets(context);
+            self.retire_paired_ids(context, true);
         }
         self.path.checks.take_if(|checks| checks.is_empty());
     }

@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use super::PathManager;
 use super::addresses::VALIDATION_TIMEOUT;
 use super::get_challenge_spacing;
-use crate::Route;
-use crate::connection::{Notice, Shared};
+use crate::FourTuple;
+use crate::connection::{EndpointContext, EndpointEvent};
 use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{Candidate, Path, Validation};
 
@@ -26,33 +26,37 @@ const ANSWER_LIFETIME: Duration = Duration::from_millis(700);
 
 impl PathManager<'_> {
     /// Probes the links of `targets` and no others. The first that answers gets a path.
-    pub(crate) fn set_migration_targets(&mut self, shared: &mut Shared, targets: &[LinkId]) {
-        let routes: SmallVec<[Route; 4]> = targets
+    pub(crate) fn set_migration_targets(
+        &mut self,
+        context: &mut EndpointContext,
+        targets: &[LinkId],
+    ) {
+        let routes: SmallVec<[FourTuple; 4]> = targets
             .iter()
-            .map(|link| shared.links[*link].route)
+            .map(|link| context.links[*link].route)
             .chain(self.paths.iter().flat_map(Path::iter_due_responses))
             .collect();
-        self.cancel_migrations(shared, |route| !routes.contains(&route));
+        self.cancel_migrations(context, |route| !routes.contains(&route));
         for link in targets {
-            self.advance_migration(shared, *link);
+            self.advance_migration(context, *link);
         }
     }
 
     /// Stops probing the routes that `is_obsolete` selects.
     pub(crate) fn cancel_migrations(
         &mut self,
-        shared: &mut Shared,
-        is_obsolete: impl Fn(Route) -> bool,
+        context: &mut EndpointContext,
+        is_obsolete: impl Fn(FourTuple) -> bool,
     ) {
         for index in 0..self.paths.len() {
             self.borrow_validator(index)
-                .remove_candidates(shared, |candidate| is_obsolete(candidate.route));
+                .remove_candidates(context, |candidate| is_obsolete(candidate.route));
         }
     }
 
-    fn advance_migration(&mut self, shared: &mut Shared, link: LinkId) {
-        let (now, route) = (shared.now, shared.links[link].route);
-        let answer_time = shared.links[link]
+    fn advance_migration(&mut self, context: &mut EndpointContext, link: LinkId) {
+        let (now, route) = (context.now, context.links[link].route);
+        let answer_time = context.links[link]
             .last_answer_time()
             .filter(|time| now - *time < ANSWER_LIFETIME);
         for index in 0..self.paths.len() {
@@ -66,14 +70,14 @@ impl PathManager<'_> {
             if let Some(time) = answer_time {
                 validation.on_packet_received(
                     time,
-                    get_challenge_spacing(shared.links[link].probe_timeout()),
+                    get_challenge_spacing(context.links[link].probe_timeout()),
                 );
             }
             if validation
                 .get_age(now)
                 .is_some_and(|age| age >= REACHABILITY_PROBE_INTERVAL)
             {
-                self.probe_reachability(shared, index, link);
+                self.probe_reachability(context, index, link);
             }
             return;
         }
@@ -93,16 +97,16 @@ impl PathManager<'_> {
             .map_or(0, |slot| slot.max_remote_count);
         let reserved_count = MIN_RESERVED_IDS.max(usize::from(id_count) / 2);
         if answer_time.is_none() && self.count_spare_ids(path) <= reserved_count {
-            return self.probe_reachability(shared, index, link);
+            return self.probe_reachability(context, index, link);
         }
-        let first_answer = shared.links[link].reachability.first_answer;
+        let first_answer = context.links[link].reachability.first_answer;
         if let Some(delay) = self.find_scarcity_delay()
             && let stable_time = first_answer.unwrap_or(now) + delay
             && now < stable_time
         {
-            self.probe_reachability(shared, index, link);
+            self.probe_reachability(context, index, link);
             let checks = self.paths[index].get_checks_mut();
-            checks.next_review = checks.next_review.min(stable_time);
+            checks.next_update_time = checks.next_update_time.min(stable_time);
             return;
         }
         if let Some(slot) = self.ids.get_mut(path.id) {
@@ -112,10 +116,10 @@ impl PathManager<'_> {
         let candidate = Candidate {
             validation: Some(Validation::new(
                 1,
-                self.owner.get_standard_timeout(shared, Some(link)),
+                self.owner.get_standard_timeout(context, Some(link)),
                 VALIDATION_TIMEOUT,
             )),
-            credit: u64::MAX,
+            amplification_budget: u64::MAX,
             is_target: true,
             ..Candidate::new(now, route, true)
         };
@@ -146,20 +150,20 @@ impl PathManager<'_> {
             .map_or(0, |slot| slot.count_spare_remotes())
     }
 
-    /// One probe serves all connections. The path at `index` is reviewed when the next is due.
-    fn probe_reachability(&mut self, shared: &mut Shared, index: usize, link: LinkId) {
-        let link = &mut shared.links[link];
-        if let Some(nonce) = link.reachability.start_probe(shared.now, &mut shared.rng) {
-            shared
-                .notices
-                .push_back((self.owner.handle, Notice::Probe(link.route, nonce)));
+    /// One probe serves all connections. The path at `index` is updated when the next is due.
+    fn probe_reachability(&mut self, context: &mut EndpointContext, index: usize, link: LinkId) {
+        let link = &mut context.links[link];
+        if let Some(nonce) = link.reachability.start_probe(context.now, &mut context.rng) {
+            context
+                .endpoint_events
+                .push_back((self.owner.handle, EndpointEvent::Probe(link.route, nonce)));
         }
         let (checks, time) = (
             self.paths[index].get_checks_mut(),
             link.reachability.next_probe_time,
         );
-        if checks.next_review <= shared.now || checks.next_review > time {
-            checks.next_review = time;
+        if checks.next_update_time <= context.now || checks.next_update_time > time {
+            checks.next_update_time = time;
         }
     }
 

@@ -14,14 +14,14 @@ mod validated_links;
 
 use std::time::Duration;
 
-pub(crate) use addresses::{PacketSource, REVIEW_INTERVAL, VALIDATION_TIMEOUT, ValidatedAddress};
+pub(crate) use addresses::{PacketSource, UPDATE_INTERVAL, VALIDATION_TIMEOUT, ValidatedAddress};
 pub(crate) use validated_links::confirm_link;
 
 use super::{IdTable, Path};
 use crate::congestion::RttEstimator;
-use crate::connection::{ControlQueue, Shared};
+use crate::connection::{ControlQueue, EndpointContext};
 use crate::link::{INITIAL_RTT, Link, LinkId, PeerId, ProbeRole, compute_standard_timeout};
-use crate::{ConnectionHandle, Route};
+use crate::{ConnectionHandle, FourTuple};
 
 /// Least time between the challenges that arriving packets cause. Repeating within a round trip
 /// keeps one lost packet from costing a satellite link most of a second.
@@ -40,19 +40,28 @@ pub(crate) struct PathOwner {
 }
 
 impl PathOwner {
-    pub(crate) fn create_server_link(&self, shared: &Shared, peer: PeerId, route: Route) -> Link {
+    pub(crate) fn create_server_link(
+        &self,
+        context: &EndpointContext,
+        peer: PeerId,
+        route: FourTuple,
+    ) -> Link {
         let role = if self.has_fleet_extension {
             ProbeRole::Server
         } else {
             ProbeRole::ServerAlone
         };
-        Link::new(shared.now, peer, route, shared.config.congestion, role)
+        Link::new(context.now, peer, route, context.config.congestion, role)
     }
 
     /// The standard PTO of `link`, or else of an address without an RTT sample.
-    pub(crate) fn get_standard_timeout(&self, shared: &Shared, link: Option<LinkId>) -> Duration {
+    pub(crate) fn get_standard_timeout(
+        &self,
+        context: &EndpointContext,
+        link: Option<LinkId>,
+    ) -> Duration {
         let rtt = link.map_or(RttEstimator::new(INITIAL_RTT), |link| {
-            shared.links[link].rtt
+            context.links[link].rtt
         });
         compute_standard_timeout(&rtt, self.max_ack_delay)
     }
@@ -64,7 +73,7 @@ pub(crate) struct PathManager<'a> {
     paths: &'a mut [Path],
     ids: &'a mut IdTable,
     control: &'a mut ControlQueue,
-    needs_path_review: &'a mut bool,
+    needs_path_update: &'a mut bool,
 }
 
 /// Operations on the addresses of one path. It holds the path itself, so no lookup can fail.
@@ -73,7 +82,7 @@ pub(crate) struct PathValidator<'a> {
     path: &'a mut Path,
     ids: &'a mut IdTable,
     control: &'a mut ControlQueue,
-    needs_path_review: &'a mut bool,
+    needs_path_update: &'a mut bool,
 }
 
 impl<'a> PathManager<'a> {
@@ -82,14 +91,14 @@ impl<'a> PathManager<'a> {
         paths: &'a mut [Path],
         ids: &'a mut IdTable,
         control: &'a mut ControlQueue,
-        needs_path_review: &'a mut bool,
+        needs_path_update: &'a mut bool,
     ) -> Self {
         Self {
             owner,
             paths,
             ids,
             control,
-            needs_path_review,
+            needs_path_update,
         }
     }
 
@@ -99,7 +108,7 @@ impl<'a> PathManager<'a> {
             path: &mut self.paths[index],
             ids: self.ids,
             control: self.control,
-            needs_path_review: self.needs_path_review,
+            needs_path_update: self.needs_path_update,
         }
     }
 
@@ -109,7 +118,7 @@ impl<'a> PathManager<'a> {
             self.paths,
             self.ids,
             self.control,
-            self.needs_path_review,
+            self.needs_path_update,
         )
         .into_validator(index)
     }

@@ -3,9 +3,9 @@
 //! An ID has its reset token registered from its first packet until it is retired (section 10.3.1).
 
 use super::PathValidator;
-use crate::connection::{Control, Shared};
+use crate::connection::{Control, EndpointContext};
 use crate::path::{Candidate, RemoteId};
-use crate::{PathId, Route};
+use crate::{FourTuple, PathId};
 
 impl PathValidator<'_> {
     fn take_id(&mut self, path: PathId, local_sequence: Option<u32>) -> Option<RemoteId> {
@@ -20,55 +20,63 @@ impl PathValidator<'_> {
     }
 
     /// Notes a packet to the candidate at `candidate_index`, or else to the path's own address.
-    pub(crate) fn use_remote_id(&mut self, shared: &mut Shared, candidate_index: Option<usize>) {
+    pub(crate) fn use_remote_id(
+        &mut self,
+        context: &mut EndpointContext,
+        candidate_index: Option<usize>,
+    ) {
         if let Some(id) = self.path.select_id_mut(candidate_index)
             && !std::mem::replace(&mut id.is_used, true)
             && let Some(token) = id.token
         {
-            shared
+            context
                 .reset_tokens
                 .entry(token)
                 .or_insert(self.owner.handle);
         }
     }
 
-    fn retire_id(&mut self, shared: &mut Shared, path: PathId, id: RemoteId) {
+    fn retire_id(&mut self, context: &mut EndpointContext, path: PathId, id: RemoteId) {
         if let Some(token) = id
             .token
-            .filter(|token| shared.reset_tokens.get(token) == Some(&self.owner.handle))
+            .filter(|token| context.reset_tokens.get(token) == Some(&self.owner.handle))
         {
-            shared.reset_tokens.remove(&token);
+            context.reset_tokens.remove(&token);
         }
         if let Some(slot) = self.ids.get_mut(path) {
             slot.retire_remote(id.sequence, self.control);
         }
     }
 
-    pub(crate) fn take_remote_id(&mut self, shared: &mut Shared) {
+    pub(crate) fn take_remote_id(&mut self, context: &mut EndpointContext) {
         let spare = self.take_id(self.path.id, None);
-        self.replace_remote_id(shared, spare);
+        self.replace_remote_id(context, spare);
     }
 
-    pub(crate) fn replace_remote_id(&mut self, shared: &mut Shared, new: Option<RemoteId>) {
+    pub(crate) fn replace_remote_id(
+        &mut self,
+        context: &mut EndpointContext,
+        new: Option<RemoteId>,
+    ) {
         if let (Some(new), Some(slot)) = (new, self.ids.get_mut(self.path.id)) {
             slot.unpair_remote(new.sequence);
         }
         if let Some(old) = std::mem::replace(&mut self.path.remote_id, new) {
-            self.retire_id(shared, self.path.id, old);
+            self.retire_id(context, self.path.id, old);
         }
     }
 
     /// Replaces the IDs that the peer has retired, and supplies those that were missing.
-    pub(crate) fn refresh_remote_ids(&mut self, shared: &mut Shared) {
+    pub(crate) fn refresh_remote_ids(&mut self, context: &mut EndpointContext) {
         let id = self.path.id;
         if !self.is_id_active(id, self.path.remote_id) {
-            self.take_remote_id(shared);
+            self.take_remote_id(context);
         }
         for position in 0..self.path.candidates().len() {
             let candidate = &self.path.candidates()[position];
             if candidate.needs_own_id && !self.is_id_active(id, candidate.own_id) {
                 if let Some(old) = candidate.own_id {
-                    self.retire_id(shared, id, old);
+                    self.retire_id(context, id, old);
                 }
                 self.take_candidate_id(position);
             }
@@ -77,7 +85,7 @@ impl PathValidator<'_> {
 
     /// Server: gives the peer's last ID to the address of its newest non-probing packet, which came on
     /// `route`. The path's own address gives up only an ID that it has not used.
-    pub(super) fn reassign_last_id(&mut self, shared: &mut Shared, route: Route) {
+    pub(super) fn reassign_last_id(&mut self, context: &mut EndpointContext, route: FourTuple) {
         let path = &mut *self.path;
         let (path_id, local_sequence) = (path.id, path.local_sequence);
         if path.is_at(route) {
@@ -90,8 +98,8 @@ impl PathValidator<'_> {
                     let shared_id = candidate.own_id.take_if(|own| own.sequence == id.sequence);
                     candidate.needs_own_id &= shared_id.is_none();
                 }
-                self.replace_remote_id(shared, Some(id));
-                *self.needs_path_review = true;
+                self.replace_remote_id(context, Some(id));
+                *self.needs_path_update = true;
             }
             return;
         }
@@ -131,7 +139,7 @@ impl PathValidator<'_> {
         }
     }
 
-    pub(super) fn remove_candidate(&mut self, shared: &mut Shared, position: usize) {
+    pub(super) fn remove_candidate(&mut self, context: &mut EndpointContext, position: usize) {
         let path = &mut *self.path;
         let (path_id, candidate) = (path.id, path.get_checks_mut().candidates.remove(position));
         if let (Some(own_id), Some(slot)) = (candidate.own_id, self.ids.get(path_id))
@@ -139,13 +147,13 @@ impl PathValidator<'_> {
                 .iter_pairs()
                 .all(|(paired, _)| paired.sequence != own_id.sequence)
         {
-            self.retire_id(shared, path_id, own_id);
+            self.retire_id(context, path_id, own_id);
         }
     }
 
     /// Server: retires paired IDs that no address has. One stays if `keeps_active` and the client may
     /// still use its partner, unless a spare is needed: during an outage nothing would replace it.
-    pub(super) fn retire_paired_ids(&mut self, shared: &mut Shared, keeps_active: bool) {
+    pub(super) fn retire_paired_ids(&mut self, context: &mut EndpointContext, keeps_active: bool) {
         let path = &*self.path;
         let (path_id, Some(slot)) = (path.id, self.ids.get(path.id)) else {
             return;
@@ -164,24 +172,24 @@ impl PathValidator<'_> {
             .filter(|(id, partner)| !is_needed(*id, *partner))
             .collect();
         for (id, _) in obsolete {
-            self.retire_id(shared, path_id, id);
+            self.retire_id(context, path_id, id);
         }
     }
 
     pub(super) fn remove_candidates(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
 
         is_removed: impl Fn(&Candidate) -> bool,
     ) {
         while let Some(position) = self.path.candidates().iter().position(&is_removed) {
-            self.remove_candidate(shared, position);
+            self.remove_candidate(context, position);
         }
     }
 
     /// Ends all validations of the path.
-    pub(crate) fn clear_checks(&mut self, shared: &mut Shared) {
-        self.remove_candidates(shared, |_| true);
+    pub(crate) fn clear_checks(&mut self, context: &mut EndpointContext) {
+        self.remove_candidates(context, |_| true);
         self.path.checks = None;
     }
 }

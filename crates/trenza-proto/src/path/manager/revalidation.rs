@@ -5,10 +5,10 @@ use std::time::Duration;
 use super::PathValidator;
 use super::addresses::VALIDATION_TIMEOUT;
 use super::validated_links::SILENCE_THRESHOLD;
-use crate::connection::Shared;
+use crate::connection::EndpointContext;
 use crate::link::{BASE_MTU, LinkHealth, LinkId, PeerId, compute_standard_timeout};
 use crate::path::{Candidate, Validation};
-use crate::{Instant, Route, Side};
+use crate::{FourTuple, Instant, Side};
 
 /// For an address that the peer is known to have used, so one challenge at a time is enough.
 fn create_revalidation(probe_timeout: Duration) -> Validation {
@@ -17,7 +17,7 @@ fn create_revalidation(probe_timeout: Duration) -> Validation {
 
 /// Challenges an address that the peer has validated, so that the amplification limit does not apply.
 fn challenge_known_address(now: Instant, candidate: &mut Candidate, probe_timeout: Duration) {
-    candidate.credit = candidate.credit.max(BASE_MTU.into());
+    candidate.amplification_budget = candidate.amplification_budget.max(BASE_MTU.into());
     candidate.last_received = now;
     candidate
         .validation
@@ -25,26 +25,26 @@ fn challenge_known_address(now: Instant, candidate: &mut Candidate, probe_timeou
 }
 
 /// The link at `route`, if `peer` has validated it and is sending from it.
-fn find_active_link(shared: &Shared, peer: PeerId, route: Route) -> Option<LinkId> {
-    shared.links.find(peer, route).filter(|link| {
-        let link = &shared.links[*link];
-        link.is_working() && shared.now - link.health.last_received() < SILENCE_THRESHOLD
+fn find_active_link(context: &EndpointContext, peer: PeerId, route: FourTuple) -> Option<LinkId> {
+    context.links.find(peer, route).filter(|link| {
+        let link = &context.links[*link];
+        link.is_working() && context.now - link.health.last_received() < SILENCE_THRESHOLD
     })
 }
 
 impl PathValidator<'_> {
     /// RFC 9000 section 9.3.3: a peer that is still at its old address answers from there. The paths
     /// of a link take turns.
-    pub(crate) fn challenge_own_address(&mut self, shared: &mut Shared) {
+    pub(crate) fn challenge_own_address(&mut self, context: &mut EndpointContext) {
         let Some(link) = self.path.link_id() else {
             return;
         };
-        let probe_timeout = self.owner.get_standard_timeout(shared, Some(link));
+        let probe_timeout = self.owner.get_standard_timeout(context, Some(link));
         self.path
             .get_checks_mut()
             .validation
             .get_or_insert_with(|| {
-                let time = shared.links[link].challenges.reserve_recheck(shared.now);
+                let time = context.links[link].challenges.reserve_recheck(context.now);
                 create_revalidation(probe_timeout).with_start_time(time)
             });
     }
@@ -53,16 +53,16 @@ impl PathValidator<'_> {
     /// RFC 9000 section 9.3.3. `None` if it has had that. If `keeps_id`, it takes the path's connection ID.
     pub(super) fn create_previous_candidate(
         &mut self,
-        shared: &mut Shared,
+        context: &mut EndpointContext,
 
         keeps_id: bool,
     ) -> Option<Candidate> {
         let link = self
             .path
             .link_id()
-            .filter(|_| shared.side == Side::Server)?;
-        let probe_timeout = self.owner.get_standard_timeout(shared, Some(link));
-        let (now, path, link) = (shared.now, &mut *self.path, &mut shared.links[link]);
+            .filter(|_| context.side == Side::Server)?;
+        let probe_timeout = self.owner.get_standard_timeout(context, Some(link));
+        let (now, path, link) = (context.now, &mut *self.path, &mut context.links[link]);
         let validation = path.get_checks_mut().validation.as_ref();
         if validation.is_some_and(|validation| validation.get_age(now).is_some()) {
             return None;
@@ -71,7 +71,7 @@ impl PathValidator<'_> {
         link.reserve_validation_packet(now);
         Some(Candidate {
             validation: Some(create_revalidation(probe_timeout).with_start_time(time)),
-            credit: BASE_MTU.into(),
+            amplification_budget: BASE_MTU.into(),
             own_id: path.remote_id.take_if(|_| keeps_id),
             local_sequence: Some(path.local_sequence),
             ..Candidate::new(time, path.route, keeps_id)
@@ -80,31 +80,31 @@ impl PathValidator<'_> {
 
     /// RFC 9000 section 8.2.1: after an unpadded challenge, one path of the link sends padded ones
     /// until one is answered.
-    pub(crate) fn validate_mtu(&mut self, shared: &mut Shared) {
+    pub(crate) fn validate_mtu(&mut self, context: &mut EndpointContext) {
         let Some(link_id) = self.path.link_id() else {
             return;
         };
-        let link = &mut shared.links[link_id];
+        let link = &mut context.links[link_id];
         if link.needs_padded_challenge
             && link.is_working()
             && *link.validator.get_or_insert(self.owner.handle) == self.owner.handle
         {
-            let probe_timeout = self.owner.get_standard_timeout(shared, Some(link_id));
+            let probe_timeout = self.owner.get_standard_timeout(context, Some(link_id));
             let validation = &mut self.path.get_checks_mut().validation;
             validation
                 .get_or_insert_with(|| create_revalidation(probe_timeout))
-                .extend_deadline(shared.now);
+                .extend_deadline(context.now);
         }
     }
 
     /// Server: challenges a target again once other connections show that the peer is there. An idle
     /// peer whose announcement was acknowledged sends nothing that would restart the validation.
-    pub(super) fn revalidate_targets(&mut self, shared: &Shared) {
+    pub(super) fn revalidate_targets(&mut self, context: &EndpointContext) {
         let max_ack_delay = self.owner.max_ack_delay;
         let path = &mut *self.path;
         let is_reachable = path
             .link_id()
-            .is_some_and(|link| shared.links[link].health.state() == LinkHealth::Healthy);
+            .is_some_and(|link| context.links[link].health.state() == LinkHealth::Healthy);
         let (Some(peer), Some(checks), false) = (self.owner.peer, &mut path.checks, is_reachable)
         else {
             return;
@@ -112,26 +112,26 @@ impl PathValidator<'_> {
         for candidate in &mut checks.candidates {
             if candidate.is_target
                 && candidate.result.is_none()
-                && let Some(link) = find_active_link(shared, peer, candidate.route)
+                && let Some(link) = find_active_link(context, peer, candidate.route)
             {
                 let probe_timeout =
-                    compute_standard_timeout(&shared.links[link].rtt, max_ack_delay);
-                challenge_known_address(shared.now, candidate, probe_timeout);
+                    compute_standard_timeout(&context.links[link].rtt, max_ack_delay);
+                challenge_known_address(context.now, candidate, probe_timeout);
             }
         }
     }
 
     /// Server: challenges the address at which the peer's other connections are. If a NAT changes an
     /// address and changes it back, an idle connection may follow only the first change.
-    pub(crate) fn search_peer(&mut self, shared: &mut Shared) {
-        let (now, path) = (shared.now, &*self.path);
-        let Some(link) = path.link_id().map(|link| &shared.links[link]) else {
+    pub(crate) fn challenge_peer_address(&mut self, context: &mut EndpointContext) {
+        let (now, path) = (context.now, &*self.path);
+        let Some(link) = path.link_id().map(|link| &context.links[link]) else {
             return;
         };
         let Some((time, remote)) = link.last_rebinding else {
             return;
         };
-        let route = Route {
+        let route = FourTuple {
             remote,
             ..path.route
         };
@@ -140,9 +140,9 @@ impl PathValidator<'_> {
                 .candidates()
                 .iter()
                 .all(|candidate| candidate.packet_count == 0)
-            && let Some(active) = find_active_link(shared, link.peer, route)
+            && let Some(active) = find_active_link(context, link.peer, route)
         {
-            let probe_timeout = self.owner.get_standard_timeout(shared, Some(active));
+            let probe_timeout = self.owner.get_standard_timeout(context, Some(active));
             let path = &mut *self.path;
             if path.candidates().len() < 2 && path.find_candidate_mut(route).is_none() {
                 self.add_candidate(Candidate::new(now, route, true));

@@ -129,7 +129,7 @@ fn path_follows_the_newest_of_many_rebindings() {
 #[test]
 fn client_ignores_packets_from_an_unknown_server_address() {
     let mut session = Session::start(Side::Client);
-    let forged = trenza_proto::Route {
+    let forged = trenza_proto::FourTuple {
         remote: ([127, 9, 9, 9], 1).into(),
         ..session.get_route(0)
     };

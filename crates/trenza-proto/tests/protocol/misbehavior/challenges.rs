@@ -3,19 +3,19 @@
 use std::time::Duration;
 
 use trenza_proto::wire::Frame;
-use trenza_proto::{Instant, InterfaceId, Route, Side};
+use trenza_proto::{FourTuple, Instant, InterfaceId, Side};
 
 use crate::network::{IPV4, milliseconds};
 use crate::scripted::*;
 
-fn list_responses(session: &Session) -> Vec<(u64, Route)> {
+fn list_responses(session: &Session) -> Vec<(u64, FourTuple)> {
     session.collect(|packet, frame| match frame {
         Frame::PathResponse(data) => Some((data, packet.route)),
         _ => None,
     })
 }
 
-fn list_challenge_times(session: &Session, route: Route) -> Vec<Instant> {
+fn list_challenge_times(session: &Session, route: FourTuple) -> Vec<Instant> {
     session.collect(|packet, frame| {
         (packet.route == route && matches!(frame, Frame::PathChallenge(_))).then_some(packet.time)
     })

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use trenza_proto::wire::Frame;
-use trenza_proto::{ConnectionError, ErrorCode, InterfaceId, Route, Side};
+use trenza_proto::{ConnectionError, ErrorCode, FourTuple, InterfaceId, Side};
 
 use super::{list_data_routes, start_download};
 use crate::network::IPV4;
@@ -51,14 +51,14 @@ fn set_interface_up(session: &mut Session, index: u16, is_up: bool) {
 }
 
 /// The sequence numbers of the connection IDs in the logged packets to `route`.
-fn list_used_ids(session: &Session, route: Route) -> Vec<u64> {
+fn list_used_ids(session: &Session, route: FourTuple) -> Vec<u64> {
     let packets = session.received.iter();
     let sequences = packets.filter_map(|packet| (packet.route == route).then_some(packet.sequence));
     Vec::from_iter(BTreeSet::from_iter(sequences))
 }
 
 /// Sends a padded challenge from `route` with the server's connection ID `sequence`.
-fn send_probe(session: &mut Session, route: Route, sequence: u64) {
+fn send_probe(session: &mut Session, route: FourTuple, sequence: u64) {
     let ids = session.peers[0].ids.clone();
     session.peers[0].ids.retain(|key, _| *key == (0, sequence));
     let mut payload = encode_frames(&[Frame::PathChallenge(1)]);
@@ -186,7 +186,7 @@ fn client_without_an_address_or_a_spare_id_fails_at_once() {
 #[test]
 fn server_uses_a_new_id_from_another_local_address() {
     let mut session = start_single_path(Side::Server);
-    let route = Route {
+    let route = FourTuple {
         local_ip: Some([127, 0, 0, 9].into()),
         ..session.get_route(0)
     };
@@ -226,7 +226,7 @@ fn start_id_replacement(frame_range: Range<usize>) -> (Session, [Vec<u8>; 2]) {
 }
 
 #[track_caller]
-fn assert_download_reaches(session: &mut Session, route: Route) {
+fn assert_download_reaches(session: &mut Session, route: FourTuple) {
     session.run_for(3 * RTT);
     start_download(session, 100);
     session.run_for(RTT / 2);

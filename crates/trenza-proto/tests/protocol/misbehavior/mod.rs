@@ -13,7 +13,7 @@ mod tokens;
 mod violations;
 
 use trenza_proto::wire::{Frame, StreamFrame};
-use trenza_proto::{Direction, Route, StreamId};
+use trenza_proto::{Direction, FourTuple, StreamId};
 
 use crate::scripted::Session;
 
@@ -29,14 +29,14 @@ fn start_download(session: &mut Session, length: usize) -> StreamId {
 }
 
 /// The route of each logged STREAM frame.
-fn list_data_routes(session: &Session) -> Vec<Route> {
+fn list_data_routes(session: &Session) -> Vec<FourTuple> {
     session.collect(|packet, frame| {
         matches!(frame, Frame::Stream(StreamFrame::Data { .. })).then_some(packet.route)
     })
 }
 
 /// The data of the logged challenges to `route`.
-fn list_challenges(session: &Session, route: Route) -> Vec<u64> {
+fn list_challenges(session: &Session, route: FourTuple) -> Vec<u64> {
     session.collect(|packet, frame| match frame {
         Frame::PathChallenge(data) if packet.route == route => Some(data),
         _ => None,

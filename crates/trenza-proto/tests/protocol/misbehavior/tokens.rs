@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use trenza_proto::crypto::{TlsOutput, TlsSession, TokenKey, TokenStatus};
 use trenza_proto::wire::{ConnectionId, Frame};
-use trenza_proto::{Route, Side};
+use trenza_proto::{FourTuple, Side};
 
 use super::handshakes::forge_initial;
 use crate::scripted::*;
@@ -20,7 +20,7 @@ fn start_silent_client() -> Session {
     session
 }
 
-fn list_tokens(session: &Session, route: Route) -> Vec<Vec<u8>> {
+fn list_tokens(session: &Session, route: FourTuple) -> Vec<Vec<u8>> {
     session.collect(|packet, frame| match frame {
         Frame::NewToken(token) if packet.route == route => Some(token.to_vec()),
         _ => None,

@@ -231,7 +231,7 @@ fn only_the_right_token_from_the_right_address_resets_a_connection() {
         let mut session = Session::start(side);
         session.send(&[session.build_new_id(0, 1, 1), session.build_new_id(0, 2, 1)]);
         let own_route = session.get_route(0);
-        let other_route = trenza_proto::Route {
+        let other_route = trenza_proto::FourTuple {
             remote: ([127, 9, 9, 9], 1).into(),
             ..own_route
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trenza_proto::wire::{ConnectionId, Frame, Header, parse_packet, write_version_negotiation};
-use trenza_proto::{Event, Instant, Route, Side};
+use trenza_proto::{Event, FourTuple, Instant, Side};
 
 use super::peer::{PEER_ID_LENGTH, parse_id};
 use super::{RTT, Session, encode_ack, encode_frames};
@@ -20,13 +20,13 @@ pub struct Account {
 
 impl Session {
     /// Gives the endpoint a datagram now, and collects its output.
-    pub fn deliver(&mut self, route: Route, datagram: &[u8]) {
+    pub fn deliver(&mut self, route: FourTuple, datagram: &[u8]) {
         self.deliver_in_batch(route, datagram);
         self.flush_output();
     }
 
     /// Gives the endpoint a datagram, but no chance to send.
-    pub fn deliver_in_batch(&mut self, route: Route, datagram: &[u8]) {
+    pub fn deliver_in_batch(&mut self, route: FourTuple, datagram: &[u8]) {
         self.accounts.entry(route).or_default().received_bytes += datagram.len();
         self.endpoint
             .handle_datagram(self.now, route, &mut datagram.to_vec());
@@ -77,7 +77,7 @@ impl Session {
         }
     }
 
-    fn receive_datagram(&mut self, route: Route, mut datagram: &mut [u8]) {
+    fn receive_datagram(&mut self, route: FourTuple, mut datagram: &mut [u8]) {
         let account = self.accounts.entry(route).or_default();
         account.sent_bytes += datagram.len();
         let is_exempt = account.is_validated || self.side == Side::Client;
@@ -141,7 +141,7 @@ impl Session {
     }
 
     /// Logs a packet. A reachable peer acknowledges it and answers its challenges.
-    fn receive_short(&mut self, route: Route, destination: &ConnectionId, packet: &mut [u8]) {
+    fn receive_short(&mut self, route: FourTuple, destination: &ConnectionId, packet: &mut [u8]) {
         let Some(peer) = self.peers.get_mut(parse_id(destination).0) else {
             return;
         };

@@ -19,7 +19,7 @@ use trenza_proto::crypto::{HandshakeKeys, TlsSession};
 use trenza_proto::wire::{ConnectionId, Frame, StreamFrame, TransportParameters};
 use trenza_proto::{
     Class, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionRef, Endpoint, ErrorCode,
-    Instant, InterfaceId, PathEvent, PathId, Route, Side, StreamId,
+    FourTuple, Instant, InterfaceId, PathEvent, PathId, Side, StreamId,
 };
 
 use crate::network::{IPV4, Setup, build_link, get_node_address, milliseconds};
@@ -71,11 +71,11 @@ pub struct Session {
     pub received: Vec<Received>,
     pub events: Vec<ConnectionEvent>,
     /// Packets to other routes are logged, but get no reply.
-    pub reachable: HashSet<Route>,
+    pub reachable: HashSet<FourTuple>,
     /// Without this a peer answers only challenges, like one that acknowledges on a broken path.
     pub is_acknowledging: bool,
-    replies: VecDeque<(Instant, Route, Vec<u8>)>,
-    accounts: HashMap<Route, Account>,
+    replies: VecDeque<(Instant, FourTuple, Vec<u8>)>,
+    accounts: HashMap<FourTuple, Account>,
 }
 
 impl Session {
@@ -113,15 +113,15 @@ impl Session {
     }
 
     /// A client address as a server sees it, or an interface of a client. Handshakes use index 0.
-    pub fn get_route(&self, index: u16) -> Route {
+    pub fn get_route(&self, index: u16) -> FourTuple {
         let node = get_node_address(0);
         match self.side {
-            Side::Server => Route {
+            Side::Server => FourTuple {
                 interface: InterfaceId(0),
                 local_ip: Some(node.ip()),
                 remote: (Ipv4Addr::from(0x7f40_0001 + u32::from(index)), 5000).into(),
             },
-            Side::Client => Route {
+            Side::Client => FourTuple {
                 interface: InterfaceId(index),
                 local_ip: None,
                 remote: node,
@@ -234,7 +234,7 @@ impl Session {
     }
 
     /// The bytes that the endpoint has sent to `route`.
-    pub fn count_sent_bytes(&self, route: Route) -> usize {
+    pub fn count_sent_bytes(&self, route: FourTuple) -> usize {
         self.accounts
             .get(&route)
             .map_or(0, |account| account.sent_bytes)
@@ -283,12 +283,12 @@ impl Session {
         self.send_on(0, self.get_route(0), frames);
     }
 
-    pub fn send_on(&mut self, path: u32, route: Route, frames: &[Frame<'_>]) {
+    pub fn send_on(&mut self, path: u32, route: FourTuple, frames: &[Frame<'_>]) {
         self.send_payload(path, route, &encode_frames(frames));
     }
 
     /// Does nothing if the endpoint has issued no connection ID for `path`.
-    pub fn send_payload(&mut self, path: u32, route: Route, payload: &[u8]) {
+    pub fn send_payload(&mut self, path: u32, route: FourTuple, payload: &[u8]) {
         if let Some(datagram) = self.peers[self.selected].seal_short(path, payload) {
             self.deliver(route, &datagram);
         }

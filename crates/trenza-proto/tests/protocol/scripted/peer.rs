@@ -9,7 +9,7 @@ use trenza_proto::wire::{
     ConnectionId, Frame, Frames, Header, ParsedPacket, ResetToken, Writer, write_long_header,
     write_short_header,
 };
-use trenza_proto::{Instant, PathId, Route};
+use trenza_proto::{FourTuple, Instant, PathId};
 
 pub const PEER_ID_LENGTH: usize = 8;
 const CRYPTO_CHUNK_LENGTH: usize = 1000;
@@ -77,7 +77,7 @@ pub fn seal_long_packet(
 #[derive(Clone, Debug)]
 pub struct Received {
     pub time: Instant,
-    pub route: Route,
+    pub route: FourTuple,
     pub path: u32,
     /// Sequence number of the connection ID that it was sent to.
     pub sequence: u64,
@@ -211,7 +211,7 @@ impl Peer {
     pub fn open_short(
         &mut self,
         time: Instant,
-        route: Route,
+        route: FourTuple,
         destination: &ConnectionId,
         packet: &mut [u8],
     ) -> Option<Received> {

@@ -18,14 +18,14 @@ use crate::overload::{Load, OverloadController};
 use crate::recovery::SentPacket;
 use crate::wire::ResetToken;
 use crate::{
-    ConnectionHandle, EndpointStats, Event, Instant, InterfaceId, Route, Side, TransportConfig,
+    ConnectionHandle, EndpointStats, Event, FourTuple, Instant, InterfaceId, Side, TransportConfig,
 };
 
 /// A timer that is this late shows that the process was not running.
 const MIN_PAUSE: Duration = Duration::from_millis(200);
 
 /// Something about one connection that concerns the endpoint or its other connections.
-pub(crate) enum Notice {
+pub(crate) enum EndpointEvent {
     /// Client: the server confirmed the handshake.
     Confirmed,
     Closed,
@@ -36,12 +36,12 @@ pub(crate) enum Notice {
     /// Client: the gateway knows this process.
     InstanceAcknowledged,
     /// Client: a reachability probe is due on this route.
-    Probe(Route, ProbeNonce),
+    Probe(FourTuple, ProbeNonce),
     /// The peer named its process.
     Instance(u64),
 }
 
-pub(crate) struct Shared {
+pub(crate) struct EndpointContext {
     pub(crate) now: Instant,
     /// When the process last resumed after being suspended. Earlier packets measure the pause.
     pub(crate) last_pause_end: Instant,
@@ -63,7 +63,7 @@ pub(crate) struct Shared {
     /// The tokens of the peers' connection IDs that are in use (RFC 9000 section 10.3.1).
     pub(crate) reset_tokens: KeyedMap<ResetToken, ConnectionHandle>,
     pub(crate) events: VecDeque<Event>,
-    pub(crate) notices: VecDeque<(ConnectionHandle, Notice)>,
+    pub(crate) endpoint_events: VecDeque<(ConnectionHandle, EndpointEvent)>,
     pub(crate) stats: EndpointStats,
     /// See [`Endpoint::enable_panic_isolation`](crate::Endpoint::enable_panic_isolation).
     pub(crate) isolates_panics: bool,
@@ -75,7 +75,7 @@ pub(crate) struct Shared {
     pub(crate) acknowledged: Vec<SentPacket>,
 }
 
-impl Shared {
+impl EndpointContext {
     pub(crate) fn new(
         side: Side,
         config: Arc<TransportConfig>,
@@ -101,7 +101,7 @@ impl Shared {
             token_issuer: None,
             reset_tokens: KeyedMap::with_hasher(hash_key),
             events: VecDeque::new(),
-            notices: VecDeque::new(),
+            endpoint_events: VecDeque::new(),
             stats: EndpointStats::default(),
             isolates_panics: false,
             aborted: Vec::new(),

@@ -84,7 +84,7 @@ impl TlsSettings {
     }
 }
 
-pub(crate) struct Guard {
+pub(crate) struct CredentialReloader {
     settings: TlsSettings,
     workers: Vec<Weak<Worker>>,
     verifier: watch::Sender<PeerVerifier>,
@@ -111,7 +111,7 @@ fn are_equal(left: &Credentials, right: &Credentials) -> bool {
         && left.revocation_lists == right.revocation_lists
 }
 
-impl Guard {
+impl CredentialReloader {
     /// `credentials` are those from `source` with which `workers` were created.
     pub fn new(
         settings: TlsSettings,
@@ -147,8 +147,8 @@ impl Guard {
         let mut last_error = None;
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
-            let guard = self.clone();
-            let result = tokio::task::spawn_blocking(move || guard.reload_files()).await;
+            let reloader = self.clone();
+            let result = tokio::task::spawn_blocking(move || reloader.reload_files()).await;
             let error = result
                 .ok()
                 .and_then(Result::err)

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Connection, Shared};
+use super::{Connection, EndpointContext};
 use crate::link::LinkId;
 use crate::stream::Chunk;
 use crate::{Class, Instant, InterfaceConfig};
@@ -16,7 +16,7 @@ const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 impl Connection {
     /// Queues the frames in flight on the path at `index` again, if a much faster link has become
     /// available since they were sent.
-    pub(super) fn hand_over_flight(&mut self, shared: &mut Shared, index: usize) {
+    pub(super) fn reinject_in_flight_data(&mut self, context: &mut EndpointContext, index: usize) {
         let path = &self.paths[index];
         let (Some(link_id), Some(oldest)) = (path.link_id(), path.sent.oldest_pending()) else {
             return;
@@ -27,7 +27,7 @@ impl Connection {
         if path.sent.list_pending_chunks().all(is_mirrored)
             && self.is_mirror_path(index, Class::Realtime)
             || !self.streams.has_unacknowledged_data()
-            || !self.has_new_faster_link(shared, link_id, sent_time)
+            || !self.has_new_faster_link(context, link_id, sent_time)
         {
             return;
         }
@@ -38,24 +38,24 @@ impl Connection {
         // A copy on the slow link would replace the retransmission on the fast one.
         self.redundancy.remove_copies(self.paths[index].id);
         // These packets no longer time out, so a probe has to show whether the link works.
-        shared.links[link_id].health.request_probe(sent_time);
-        shared.links.mark_ready(link_id);
+        context.links[link_id].health.request_probe(sent_time);
+        context.links.mark_ready(link_id);
     }
 
     /// Whether an unrestricted link with under half the RTT of `link_id` has started to work after `time`.
     pub(super) fn has_new_faster_link(
         &self,
-        shared: &Shared,
+        context: &EndpointContext,
         link_id: LinkId,
         time: Instant,
     ) -> bool {
-        let slow = &shared.links[link_id];
+        let slow = &context.links[link_id];
         slow.probe_timeout() >= MIN_PROBE_TIMEOUT
             && self
                 .paths
                 .iter()
                 .filter(|path| path.policy == InterfaceConfig::default())
-                .filter_map(|path| path.get_working_link(&shared.links))
+                .filter_map(|path| path.get_working_link(&context.links))
                 .any(|link| link.working_since > time && 2 * link.rtt.min() < slow.rtt.min())
     }
 }
