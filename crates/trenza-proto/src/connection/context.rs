@@ -13,7 +13,7 @@ use super::ack_groups::AckGroups;
 use crate::connection_id::IdCodec;
 use crate::crypto::{TokenKey, derive_key};
 use crate::keyed_map::{HashKey, KeyedMap};
-use crate::link::{Links, PeerId, ProbeNonce};
+use crate::link::{LinkId, Links, PeerId, ProbeNonce};
 use crate::overload::{Load, OverloadController};
 use crate::recovery::SentPacket;
 use crate::wire::ResetToken;
@@ -119,6 +119,15 @@ impl EndpointContext {
             }
         }
         self.now = self.now.max(now);
+    }
+
+    /// Passes a link's latest RTT sample to the worker's measurement.
+    pub(crate) fn record_overload_sample(&mut self, link: LinkId) {
+        let (now, link) = (self.now, &mut self.links[link]);
+        if self.side == Side::Server && !link.policy.backup {
+            self.overload.record_sample(now, link);
+            self.update_overload_limits();
+        }
     }
 
     pub(crate) fn update_overload_limits(&mut self) {

@@ -6,21 +6,14 @@
 
 use std::time::Duration;
 
-use tracing::trace;
-
 use super::{Connection, EndpointContext};
-use crate::link::{LinkHealth, LinkId};
+use crate::link::LinkId;
 use crate::path::Path;
-use crate::recovery::{LossDetector, SentFrame, SentPacket};
+use crate::recovery::{LossDetector, PathRecovery, SentFrame, SentPacket};
 use crate::stall::is_awaited_control;
 use crate::stream::SentStreamFrame;
 use crate::wire::Ack;
 use crate::{ErrorCode, FourTuple, Instant, Side, TransportError};
-
-/// A packet that is acknowledged later than this, plus the unloaded RTT, may have arrived long before.
-const MAX_ACK_LAG: Duration = Duration::from_millis(150);
-/// Without a round trip on the link itself for this long, acknowledgments on other links measure its RTT.
-const OWN_SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
 
 impl Connection {
     pub(super) fn handle_ack(
@@ -67,7 +60,10 @@ impl Connection {
             .last()
             .map(|newest| (newest.number, newest.info.time));
         let is_timed = receive_time.is_some();
-        let has_sample = self.measure_link(context, index, source, ack, newest, is_timed);
+        let exponent = self.peer.ack_delay_exponent;
+        let has_sample = self.borrow_recovery(index).is_some_and(|mut recovery| {
+            recovery.measure_link(context, source, ack, exponent, newest, is_timed)
+        });
         if let (true, Some(newest), Some(time)) = (has_sample, packets.last(), receive_time) {
             context.links[link_id]
                 .rtt
@@ -89,7 +85,7 @@ impl Connection {
             self.on_packet_acknowledged(context, index, link_id, packet, is_indirect);
         }
         context.acknowledged = packets;
-        self.declare_losses(context, index, link_id);
+        self.declare_losses(context, index);
         let link = &mut context.links[link_id];
         if !self.peer.fleet_extension && !link.queue.carries_realtime(context.now) {
             link.congestion
@@ -103,76 +99,6 @@ impl Connection {
             self.refresh_window_rtt(context);
         }
         Ok(())
-    }
-
-    /// Updates the link's health and RTT from the newest acknowledged packet. Returns whether that gave a sample.
-    fn measure_link(
-        &mut self,
-        context: &mut EndpointContext,
-        index: usize,
-        source: FourTuple,
-        ack: &Ack<'_>,
-        newest: Option<(u64, Instant)>,
-        is_timed: bool,
-    ) -> bool {
-        let (now, path) = (context.now, &mut self.paths[index]);
-        let Some(link_id) = path.link_id() else {
-            return false;
-        };
-        // If every packet is raced, the copies are the only measurements of the link.
-        let is_raced_copy = path
-            .checks
-            .as_ref()
-            .is_some_and(|checks| checks.is_raced && checks.find_candidate(source).is_some());
-        let is_own_link = source == path.route || is_raced_copy;
-        let delay =
-            Duration::from_micros(ack.delay.saturating_mul(1 << self.peer.ack_delay_exponent));
-        // A frame that is repeated after an outage shows neither the RTT nor that the link still delivers.
-        let is_current = delay <= self.peer.max_ack_delay + MAX_ACK_LAG;
-        // A faster link may deliver every acknowledgment first. The late one still proves this link.
-        let overtaken = path
-            .first_overtaken
-            .take_if(|(number, _)| is_own_link && ack.largest >= *number)
-            .filter(|_| is_current);
-        let Some((number, sent_time)) = newest.or(overtaken) else {
-            return false;
-        };
-        if !is_own_link {
-            path.first_overtaken.get_or_insert((number, sent_time));
-        }
-        let link = &mut context.links[link_id];
-        let may_be_raced = !is_timed
-            && self.peer.fleet_extension
-            && context.side == Side::Client
-            && link.rtt.has_sample();
-        let has_sample = is_current
-            && !may_be_raced
-            && number == ack.largest
-            && (is_own_link
-                || (!self.peer.fleet_extension
-                    && now - link.health.latest_round_trip() > OWN_SAMPLE_LIFETIME))
-            && sent_time >= context.last_pause_end
-            && link.health.accept_rtt_sample(now, sent_time);
-        if has_sample {
-            link.rtt
-                .update(now, now - sent_time, delay.min(self.peer.max_ack_delay));
-        }
-        if has_sample {
-            super::overload::record_overload_sample(context, link_id);
-        }
-        let link = &context.links[link_id];
-        // A Trenza peer acknowledges a probe on the link that carried it. Other peers may
-        // never acknowledge there.
-        let proves_link = is_own_link
-            || (!self.peer.fleet_extension && link.health.state() != LinkHealth::Healthy);
-        context.links.update_health(now, link_id, |health| {
-            if proves_link {
-                health.on_round_trip(now, sent_time)
-            } else {
-                health.on_delivered(now, sent_time)
-            }
-        });
-        has_sample
     }
 
     fn on_packet_acknowledged(
@@ -270,7 +196,7 @@ impl Connection {
         else {
             return;
         };
-        if self.declare_losses(context, index, link_id) {
+        if self.declare_losses(context, index) {
             let link = &mut context.links[link_id];
             link.congestion.on_ack_end(context.now, &link.rtt, false);
             context.links.mark_ready(link_id);
@@ -284,108 +210,31 @@ impl Connection {
         }
     }
 
-    fn declare_losses(
-        &mut self,
-        context: &mut EndpointContext,
-        index: usize,
-        link_id: LinkId,
-    ) -> bool {
-        let mut has_losses = false;
-        while self
-            .create_loss_detector()
-            .get_loss_time(&self.paths[index], &context.links[link_id])
-            <= context.now
+    fn borrow_recovery(&mut self, index: usize) -> Option<PathRecovery<'_>> {
+        PathRecovery::new(
+            self.get_path_owner(),
+            self.paths.get_mut(index)?,
+            &mut self.trace,
+        )
+    }
+
+    /// Queues the frames of the lost packets again. Returns whether any packet was lost.
+    fn declare_losses(&mut self, context: &mut EndpointContext, index: usize) -> bool {
+        let (detector, mut has_losses) = (self.create_loss_detector(), false);
+        while let Some(mut recovery) = self.borrow_recovery(index)
+            && let Some(frames) = recovery.pop_lost_packet(context, &detector)
         {
-            let path = &self.paths[index];
-            let (link, Some(oldest)) = (&context.links[link_id], path.sent.oldest()) else {
-                break;
-            };
-            // RFC 9000 section 9.4: packets sent to a dead address are no sign of congestion.
-            let is_moving = path.checks.as_ref().is_some_and(|checks| {
-                checks
-                    .candidates
-                    .iter()
-                    .any(|candidate| candidate.is_target)
-            });
-            let is_signal =
-                link.is_working() && oldest.info.time >= link.health.outage_end() && !is_moving;
-            // The packets that overtook it may have gone to another address. After a very long queue,
-            // a packet that nothing has overtaken is also given up before it is overdue.
-            if is_moving || !oldest.is_mtu_probe {
-                let (now, sent_time) = (context.now, oldest.info.time);
-                context
-                    .links
-                    .update_health(now, link_id, |health| health.on_overdue(now, sent_time));
-            }
-            self.remove_oldest_packet(context, index, link_id, is_signal);
+            self.requeue_frames(index, &frames);
             has_losses = true;
         }
         has_losses
     }
 
-    /// Takes the oldest packet out of flight. `is_signal` says whether its loss tells anything about the link.
-    fn remove_oldest_packet(
-        &mut self,
-        context: &mut EndpointContext,
-        index: usize,
-        link_id: LinkId,
-        is_signal: bool,
-    ) {
-        let (now, link, sent) = (
-            context.now,
-            &mut context.links[link_id],
-            &mut self.paths[index].sent,
-        );
-        let Some(packet) = sent.pop_oldest() else {
-            return;
-        };
-        let was_overdue = sent.is_overdue(&packet);
-        let watch_duration = link
-            .reordering
-            .get_watch_duration(now, link.congestion.loss_rate());
-        if sent.record_loss(now, &packet, watch_duration) {
-            link.reordering.on_confirmed_loss();
-        }
-        sent.retain_lost_chunks(&packet);
-        self.trace
-            .record_lost(now, self.paths[index].id, packet.number);
-        trace!(
-            connection = self.handle.slot,
-            path = self.paths[index].id.0,
-            number = packet.number,
-            is_signal,
-            "packet lost"
-        );
-        match (packet.is_mtu_probe, is_signal) {
-            (true, true) => link.mtu.on_probe_lost(now, packet.info.size),
-            (true, false) => link.mtu.on_probe_discarded(),
-            (false, true) if !was_overdue => {
-                link.mtu.on_missing(now, packet.info.time, packet.info.size)
-            }
-            (false, _) => {}
-        }
-        let may_be_too_large = packet.is_mtu_probe
-            || link
-                .mtu
-                .may_be_too_large(packet.info.time, packet.info.size);
-        let is_congestion =
-            is_signal && !may_be_too_large && !link.reordering.is_loss_spurious(now);
-        match (packet.is_in_flight, is_congestion) {
-            (true, true) => link.congestion.on_lost(now, packet.info),
-            (true, false) => link.congestion.on_discarded(packet.info),
-            (false, _) => {}
-        }
-        if !was_overdue {
-            self.requeue_frames(index, &packet.frames);
-        }
-    }
-
     pub(super) fn discard_flight(&mut self, context: &mut EndpointContext, index: usize) {
-        let Some(link_id) = self.paths[index].link_id() else {
-            return;
-        };
-        while !self.paths[index].sent.is_empty() {
-            self.remove_oldest_packet(context, index, link_id, false);
+        while let Some(mut recovery) = self.borrow_recovery(index)
+            && let Some(frames) = recovery.remove_oldest_packet(context, false)
+        {
+            self.requeue_frames(index, &frames);
         }
     }
 
@@ -395,33 +244,14 @@ impl Connection {
         index: usize,
         link_id: LinkId,
     ) {
-        let (now, path) = (context.now, &mut self.paths[index]);
-        let Some(packet) = path.sent.mark_overdue() else {
-            return;
-        };
-        let (sent_time, size, frames) = (packet.info.time, packet.info.size, packet.frames.clone());
-        trace!(
-            connection = self.handle.slot,
-            path = path.id.0,
-            number = packet.number,
-            "packet overdue"
-        );
-        if packet.is_mtu_probe {
-            return;
-        }
-        let link = &mut context.links[link_id];
-        link.mtu.on_missing(now, sent_time, size);
-        if link.health.has_delivered_since(sent_time) && sent_time >= path.last_timeout {
-            path.timeout_count = path.timeout_count.saturating_add(1);
-            path.last_timeout = now;
-        }
-        self.requeue_frames(index, &frames);
-        let previous = link.health.state();
-        context
-            .links
-            .update_health(now, link_id, |health| health.on_overdue(now, sent_time));
-        if context.side == Side::Server && context.links[link_id].health.state() != previous {
-            self.probe_idle_links(context, sent_time);
+        let previous = context.links[link_id].health.state();
+        if let Some(mut recovery) = self.borrow_recovery(index)
+            && let Some((sent_time, frames)) = recovery.mark_overdue_packet(context)
+        {
+            self.requeue_frames(index, &frames);
+            if context.side == Side::Server && context.links[link_id].health.state() != previous {
+                self.probe_idle_links(context, sent_time);
+            }
         }
     }
 

@@ -7,22 +7,12 @@ use std::time::Duration;
 
 use super::packet::Packet;
 use super::{Connection, EndpointContext, EndpointEvent};
-use crate::Side;
 use crate::link::LinkId;
 use crate::overload::{MIN_BULK_RATE, MIN_CLIENT_COUNT};
 use crate::wire::Frame;
 
 /// A reconnect storm overloads a gateway only for moments. After this long, it is full.
 const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(5);
-
-/// Passes a link's latest RTT sample to the worker's measurement.
-pub(super) fn record_overload_sample(context: &mut EndpointContext, link: LinkId) {
-    let (now, link) = (context.now, &mut context.links[link]);
-    if context.side == Side::Server && !link.policy.backup {
-        context.overload.record_sample(now, link);
-        context.update_overload_limits();
-    }
-}
 
 impl Connection {
     /// Server: adds the frame to a packet that is sent anyway.

@@ -2,10 +2,12 @@
 
 mod ack_delay;
 mod loss_detector;
+mod path_recovery;
 mod received;
 mod sent;
 
 pub(crate) use ack_delay::AckDelay;
 pub(crate) use loss_detector::LossDetector;
+pub(crate) use path_recovery::PathRecovery;
 pub(crate) use received::{AckPolicy, MAX_ACK_DELAY, ReceivedPackets};
 pub(crate) use sent::{SentFrame, SentFrames, SentPacket, SentPackets};
