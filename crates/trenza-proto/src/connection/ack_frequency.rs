@@ -22,7 +22,7 @@ const SMALL_WINDOW_PACKETS: u64 = 40;
 /// least this many packets. Its window is then smaller, and so is its queue after a fall of the rate.
 const SATURATED_ACK_RATE: u64 = 100;
 const MIN_SATURATED_ACK_PACKETS: u64 = 5;
-/// What a busy server and its clients ask of each other.
+/// The `max_ack_delay` that a busy server and its clients request from each other.
 const LONG_ACK_DELAY: Duration = Duration::from_millis(75);
 
 impl Connection {
@@ -74,7 +74,8 @@ impl Connection {
             if max_delay == LONG_ACK_DELAY {
                 self.request_long_ack_delay();
             }
-            // A group may outlast the new delay.
+            // The deadline of an ACK group may be later than `max_delay` allows, so the paths use their
+            // own timers.
             self.paths
                 .iter_mut()
                 .for_each(|path| path.is_ack_grouped = false);
@@ -92,7 +93,8 @@ impl Connection {
             && link.bytes_since_immediate_ack >= window / 4;
         let is_saturated = now - link.get_saturation_start() >= MAX_ACK_DELAY;
         let needs_feedback = if self.peer.max_ack_delay > MAX_ACK_DELAY {
-            // A client takes the request for a stall probe and probes its link, which a lone message does not justify.
+            // A client treats IMMEDIATE_ACK as a stall probe and starts to probe its link. A server
+            // therefore omits the frame when nothing else is in flight.
             let is_lone_message =
                 context.side == Side::Server && link.congestion.bytes_in_flight() == 0;
             (self.has_single_link && !is_lone_message || fills_window || is_saturated)

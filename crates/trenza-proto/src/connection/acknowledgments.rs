@@ -252,7 +252,8 @@ impl Connection {
         ack_path_index: usize,
         packet: &mut Packet<'_>,
     ) {
-        // First, so that the acknowledgment of duplicate bytes does not count as progress.
+        // Offset reports precede the ACK frame, so that the peer does not count acknowledged duplicates
+        // as progress.
         self.streams.write_reports(&mut packet.writer);
         self.write_own_ack(context, ack_path_index, packet);
         let Some(ack_link) = self.paths[ack_path_index]

@@ -18,7 +18,7 @@ const EXTRA_TIMEOUT: Duration = Duration::from_millis(200);
 /// A server cannot replace a path, so it keeps one through an outage of this length. With the challenges
 /// that follow, a longer one would pass the recovery bound (journal/foreign-multipath-peers.md).
 const MAX_TOLERATED_OUTAGE: Duration = Duration::from_millis(800);
-/// Added to the timeout, for how old the answer on another path may be.
+/// A round trip on another path counts as recent for the timeout plus this margin.
 const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
 impl Connection {

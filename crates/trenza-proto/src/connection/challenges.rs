@@ -30,7 +30,7 @@ fn get_candidate_send_time(path: &Path, candidate: &Candidate) -> Instant {
     if !path.can_send_to(candidate) {
         return Instant::NEVER;
     }
-    // An acknowledgment never uses the credit that the next challenge needs.
+    // An acknowledgment is sent only if `amplification_budget` also covers the next challenge.
     let has_ack =
         candidate.is_ack_due && candidate.amplification_budget >= 3 * MIN_AMPLIFICATION_BUDGET;
     get_send_time(
@@ -69,7 +69,8 @@ impl Connection {
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let candidate_count = self.paths[index].checks.as_ref()?.candidates.len();
-        // A move waits for the responses to the addresses that it gives up.
+        // A migration is deferred while PATH_RESPONSE frames are due, so it is retried after this
+        // packet.
         self.needs_path_update |=
             candidate_count > 0 && self.paths[index].iter_due_responses().next().is_some();
         (0..candidate_count)
@@ -215,7 +216,7 @@ impl Connection {
         let path = &mut self.paths[index];
         let can_send = path.can_send_to(&path.candidates()[position]);
         let candidate = &mut path.get_checks_mut().candidates[position];
-        // Each connection owes its previous address a challenge, and has reserved a turn for it.
+        // The challenge of a previous address is mandatory and already paced, so it is not deferred.
         if can_send
             && !candidate.is_previous_address()
             && let Some(validation) = candidate

@@ -126,7 +126,8 @@ impl Connection {
             self.detach_path(context, index);
             self.borrow_path_validator(index).clear_checks(context);
         }
-        // Unless the old process answers, closes would only delay the new one's handshakes.
+        // After a client restart, CONNECTION_CLOSE is sent only in response to a packet, because it
+        // would delay the handshakes of the new process.
         let next_target = match error {
             ConnectionError::ClientRestarted => targets.len(),
             _ => 0,

@@ -33,19 +33,21 @@ pub(crate) enum EndpointEvent {
     Draining,
     /// Client: a token for later connections over this interface.
     Token(InterfaceId, Vec<u8>),
-    /// Client: the gateway knows this process.
+    /// Client: the gateway has acknowledged the INSTANCE frame.
     InstanceAcknowledged,
     /// Client: a reachability probe is due on this route.
     Probe(FourTuple, ProbeNonce),
-    /// The peer named its process.
+    /// The peer has sent its process identifier in an INSTANCE frame.
     Instance(u64),
 }
 
 pub(crate) struct EndpointContext {
     pub(crate) now: Instant,
-    /// When the process last resumed after being suspended. Earlier packets measure the pause.
+    /// When the process last resumed after being suspended. Packets sent before then give no RTT
+    /// sample.
     pub(crate) last_pause_end: Instant,
-    /// When the caller was asked to call again.
+    /// The next timer deadline. A call that comes `MIN_PAUSE` later shows that the process was
+    /// suspended.
     pub(crate) expected_call: Instant,
     pub(crate) side: Side,
     pub(crate) config: Arc<TransportConfig>,
@@ -71,7 +73,7 @@ pub(crate) struct EndpointContext {
     pub(crate) aborted: Vec<(ConnectionHandle, Option<PeerId>)>,
     /// The connections that may have unacknowledged `realtime` bytes, so that a query need not visit all.
     pub(crate) realtime_slots: BTreeSet<u32>,
-    /// Reused by every ACK frame.
+    /// A scratch buffer for the packets of one ACK frame, which saves an allocation.
     pub(crate) acknowledged: Vec<SentPacket>,
 }
 

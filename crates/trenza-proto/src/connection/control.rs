@@ -131,7 +131,8 @@ impl Connection {
         }
     }
 
-    /// The peer must not get stream data without knowing whose crash would end it.
+    /// Adds INSTANCE until it is acknowledged. The peer needs it with the first stream data to detect a
+    /// restart of this process.
     pub(super) fn write_pending_instance(
         &mut self,
         context: &mut EndpointContext,
@@ -164,7 +165,7 @@ impl Connection {
             return is_written || !self.peer.requests_observed_address;
         }
         let token = match control {
-            // The client files a token under the interface on which it arrives.
+            // The client stores a token for the interface on which it arrives.
             Control::NewToken => self
                 .find_control_path(context)
                 .and_then(|index| context.issue_address_token(self.paths[index].route.remote.ip())),

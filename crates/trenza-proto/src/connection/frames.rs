@@ -54,7 +54,8 @@ impl Connection {
                     .link_id()
                     .filter(|_| arrival.requests_immediate_ack && context.side == Side::Client)
                 {
-                    // The stream may have stalled, and then has little time left for a rebinding.
+                    // The stream may be stalled, so the link is verified now to detect a NAT rebinding
+                    // within the recovery bound.
                     context.links[link].health.start_verification(context.now);
                     context.links.mark_ready(link);
                 }

@@ -151,7 +151,8 @@ impl Connection {
                 validation.extend_deadline(now);
                 PATH_UNSTABLE_OR_POOR
             }
-            // The client gives up first, unless it is gone.
+            // The client normally abandons an unvalidated path. The server does so only after the
+            // client's longest timeout.
             (Side::Server, PathState::Opening, Some(checks))
                 if checks
                     .candidates
@@ -194,7 +195,8 @@ impl Connection {
         else {
             return;
         };
-        // On a slow link, the failure verdict takes longer than a fast link's bound.
+        // A slow link that is silent does not count as healthy, because its failure detection exceeds
+        // the recovery bound of a fast link.
         let has_healthy_path = self
             .paths
             .iter()

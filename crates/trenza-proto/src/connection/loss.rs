@@ -127,7 +127,8 @@ impl Connection {
                 self.stall_detector.end_control_wait();
             }
             match frame {
-                // Doubtful progress is dated one RTT earlier, which leaves time for more stall probes.
+                // These bytes may be duplicates, so the progress is dated at the send time. The next
+                // stall probe then comes one RTT earlier.
                 SentFrame::Stream(frame) if self.streams.is_within_stall(frame) => {
                     self.streams.on_acknowledged(packet.info.time, frame)
                 }

@@ -192,7 +192,7 @@ pub(crate) struct Connection {
     /// A link's health or address changed, or a path ID became usable.
     needs_path_update: bool,
     is_stalled: bool,
-    /// Overdue data has no other link to go to, short of a backup.
+    /// At most one regular link works, so overdue data cannot move to another.
     has_single_link: bool,
     /// While set, every packet with stream data carries INSTANCE.
     is_instance_unacknowledged: bool,
@@ -313,7 +313,8 @@ impl Connection {
         context.load.is_busy() && self.peer.fleet_extension
     }
 
-    /// A pending acknowledgment bounds the delay, and loads the connection into the cache anyway.
+    /// Whether stream events wait for the pending acknowledgment. That bounds their delay and saves a
+    /// cache miss.
     fn defers_events(&self, context: &EndpointContext) -> bool {
         self.is_batching(context)
             && self.streams.default_class() != Class::Realtime

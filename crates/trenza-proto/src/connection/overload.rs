@@ -11,7 +11,7 @@ use crate::link::LinkId;
 use crate::overload::{MIN_BULK_RATE, MIN_CLIENT_COUNT};
 use crate::wire::Frame;
 
-/// A reconnect storm overloads a gateway only for moments. After this long, it is full.
+/// A gateway that reports overload for longer than this is full. A reconnect storm ends sooner.
 const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 
 impl Connection {

@@ -5,7 +5,8 @@ use crate::PathId;
 use crate::path::Path;
 use crate::prefetch::prefetch_value;
 
-/// What a connection is about to do. A wrong guess only costs time.
+/// The predicted next operation, which selects the fields to prefetch. A misprediction does not affect
+/// results.
 #[derive(Clone, Copy)]
 pub(crate) enum Access {
     /// Receive stream data on this path.

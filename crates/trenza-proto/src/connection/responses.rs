@@ -22,7 +22,7 @@ impl Connection {
             return true;
         }
         if let Some(candidate) = self.paths[arrival.path_index].find_candidate_mut(arrival.route) {
-            // The suspicion may be wrong, so the addresses take turns.
+            // The candidate may be the genuine address, so its next challenge is accepted.
             candidate.is_suspected_copier = false;
         }
         false
@@ -68,7 +68,8 @@ impl Connection {
         if let Some(link) = path.link_id().filter(|_| path.route == arrival.route) {
             let checks = path.get_checks_mut();
             if let (Some(validation), Side::Client) = (&mut checks.validation, context.side) {
-                // It replaces padding, and guards against the loss of the last one.
+                // A new challenge replaces padding in the response's packet, in case the previous
+                // challenge was lost.
                 validation.request_challenge();
             }
             let responses = &mut checks.responses;

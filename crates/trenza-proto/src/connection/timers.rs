@@ -11,7 +11,7 @@ use crate::{ConnectionError, Instant, Side};
 const REOPEN_DELAY: Duration = Duration::from_secs(1);
 /// How long a connection may stay silent after a new instance of its peer has connected.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same after the client has said that it abandoned its connections.
+/// Replaces `RESTART_TIMEOUT` after the client has reported that it abandoned its connections.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A client's instance grows by 2 with each abandonment, and that of another process is random.
 const MAX_ABANDONMENT_DISTANCE: u64 = 1 << 16;
@@ -234,7 +234,8 @@ impl Connection {
         }
     }
 
-    /// Another instance of the peer has connected, so this connection's may have crashed.
+    /// Starts a liveness check. Another process of the peer has connected, so this connection's process
+    /// may have crashed.
     pub(crate) fn check_peer_alive(&mut self, context: &EndpointContext) {
         // A client's connections share the link on which the new instance has just answered.
         let working = self

@@ -18,10 +18,11 @@ const STREAM_PACKET_OVERHEAD: u64 = 64;
 /// A packet with less room left is padded, so that the next can share its segmentation batch.
 const MAX_BATCH_PADDING: usize = 32;
 
-/// From a new address, a probe with this payload earns the server the credit for two challenges.
+/// A probe with this payload from a new address gives the server the amplification budget for two
+/// challenges.
 const RECOVERY_PROBE_PAYLOAD: usize = 12;
 
-/// One turn of a connection on a link.
+/// A connection's opportunity to send on one link.
 struct SendOpportunity {
     index: usize,
     link: LinkId,
@@ -78,7 +79,8 @@ impl Connection {
                     && context.links[link].health.state() != LinkHealth::Healthy
                 {
                     if !connection.paths[index].announcement.is_unacknowledged {
-                        // If the handshake's ID and the address changed together, the answer needs a spare.
+                        // If the connection ID and the address changed together, the peer needs a spare
+                        // connection ID to answer.
                         connection.write_missing_id(context, connection.paths[index].id, packet);
                     }
                     packet

@@ -35,13 +35,14 @@ pub(super) struct Measurement {
     pub(super) queue_delay: Duration,
     /// Most links are delayed whose own traffic cannot be the cause.
     pub(super) are_quiet_links_delayed: bool,
-    /// Their median delay, if they are more than usual. The network may queue only some sources.
+    /// The median delay of the delayed quiet links, if there are more of them than usual. The network
+    /// may queue only some sources.
     pub(super) unusual_delay: Option<Duration>,
     /// The worker receives much less than usual, so a delay is no queue in front of it.
     pub(super) is_input_low: bool,
-    /// Of the busiest link, in bytes per second.
+    /// The rate of the busiest link, in bytes per second.
     pub(super) max_link_rate: u64,
-    /// Started per second.
+    /// The handshakes started per second.
     pub(super) handshake_rate: u64,
     pub(super) max_handshake_wait: Duration,
 }

@@ -49,7 +49,7 @@ impl Report {
         self.queue_delay = round.queue_delay + extrapolation.min(MAX_EXTRAPOLATION);
     }
 
-    /// Not to zero at once, since one round may have too few samples to show the queue.
+    /// Lowers `queue_delay` gradually, since one round may have too few samples to show the queue.
     pub(super) fn decay_delay(&mut self, now: Instant, round_duration: Duration) {
         if self.presumption_end <= now {
             self.queue_delay = self.queue_delay.saturating_sub(round_duration) / 2;

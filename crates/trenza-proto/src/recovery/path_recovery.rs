@@ -51,7 +51,8 @@ impl<'a> PathRecovery<'a> {
     ) -> bool {
         let (now, path) = (context.now, &mut *self.path);
 
-        // If every packet is raced, the copies are the only measurements of the link.
+        // If forwarded copies overtake every packet, their acknowledgments are the link's only RTT
+        // samples.
         let is_raced_copy = path
             .checks
             .as_ref()

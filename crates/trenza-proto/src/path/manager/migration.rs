@@ -15,7 +15,8 @@ use crate::connection::{EndpointContext, EndpointEvent};
 use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{Candidate, Path, Validation};
 
-/// The spares of each path ID that are not spent on a link that may be dead: half of its IDs, and at least this.
+/// Half of a path ID's connection IDs, and at least this many, are reserved for links that have
+/// answered a probe.
 const MIN_RESERVED_IDS: usize = 3;
 /// How long a link must have answered before it gets the last spare, and the one before that. One
 /// that keeps restarting may answer each probe, but bring no new IDs. The shorter time is within the
@@ -137,7 +138,7 @@ impl PathManager<'_> {
         let max_spare_count: usize = slots
             .map(|slot| usize::from(slot.max_remote_count.saturating_sub(1)))
             .sum();
-        // The previous migration may have taken one.
+        // One missing spare causes no delay, because the previous migration may have used it.
         LAST_ID_DELAYS
             .get(spare_count.checked_sub(1)?)
             .copied()
