@@ -45,6 +45,11 @@ data, and 17 failing schedules with a mean age above ideal of 919 ms.
 Spacing is a real trade-off. It costs 45 ms at p95, and saves 11% of the bytes. It also halves the packets, and so the cases in which a
 packet and its repetition are both lost. Those cost a satellite round trip, and decide p99.9 on a link with 1% loss.
 
+A retransmission is no longer copied to a link that still holds the chunk. When both links' rates fell, the feed had tripled its own rate:
+30 seeds of `cell_rate_fall.toml` had 26 violations before, and 4 after.
+
+After later changes to the stall probes and the controller, two of the scenario's five seeds have one violation each. They are not traced.
+
 ## Failures and wrong guesses
 
 - **A link whose RTT jumped never learned it.** Each late acknowledgment ended an "outage", whose samples are discarded, and the link failed again before the next.
