@@ -12,6 +12,8 @@ milliseconds. CUBIC gets 7% of such a link, and fills a lossless one's 2 s queue
 Figures are medians of five seeds from `examples/compare_congestion.rs`, unless marked "full stack"
 (`trenza-lab run --simulate`). `j30` means 30 ms of jitter. The current tables are in `docs/congestion-control.md`.
 
+Later decisions replace parts of this entry: see `crowded-cell.md` and `weak-link-control.md`.
+
 ## Designs
 
 | Design | 10 Mbit/s, 60 ms, 3% loss: rate; queue p50, p99.9 | Traces: mean rate | Beside CUBIC, worst share |

@@ -1,4 +1,72 @@
 # A crowded cell
 
-24 vehicles in two cells took each other for loss-based flows, switched to CUBIC, and filled their own 1.5 MB queues: the feed was 5 to 7 s old.
-Without that switch its p99.9 age is 184 ms, and an upload beside CUBIC gets 10 to 33% of the link instead of 33 to 46%.
+## Problem
+
+In `scenarios/crowded_cell.toml`, 24 vehicles get about 1 Mbit/s each from two cells. The feed was 5 to 7 s old: the vehicles took a
+rising baseline for a loss-based flow, switched to CUBIC, and filled their own 1.5 MB queues. Without the switch the median was still 70 ms.
+
+We first blamed the varying share of the cell. One vehicle's trace showed a baseline of 89 ms on a 37 ms route, and the cause was ours. Video could
+lead the simulated queue by 24 ms, also during a drain. With video always waiting, no drain completed, each timed out, and the
+timeout declared our own queue part of the baseline.
+
+## The lead
+
+Ages are of the feed in milliseconds, as means of two to four seeds. Late frames are those of the recorded trace pair C2. Each row differs from the last in one rule.
+
+| Design | Median | p99.9 | Late frames, % |
+| --- | --- | --- | --- |
+| The previous controller without CUBIC | 69 | 190 | 4.39 |
+| A lead on every slow link | 59 | 142 | 4.45 |
+| No lead | 35 | 114 | 4.83 |
+| Every drain pauses video at once | 36 | 129 | 4.69 |
+| CUBIC allowed (`Competitive`) | 36 | 400 | 4.54 |
+| **A lead only below 80% of the recent peak rate; a drain pauses video after two timeouts** | 36 | 115 | 4.59 |
+
+Deleting the lead looked nearly free on the traces, and we did so. A link that alternates between 480 and 1,500 kbit/s each second then delivered 62% of
+its frames in time instead of 96%. Making the lead depend on the measured queue gave a median of 40 to 43 ms and 78 to 83% of those frames.
+C1, C3 and C4, and the p99 age on all four pairs, did not move.
+
+Six variations took no part in these choices. One seed each, against the previous controller without CUBIC:
+
+| Vehicles; kbit/s each; modem queue | Median and p99.9 before | After |
+| --- | --- | --- |
+| 3; 4,000 and 3,000; 3 MB | 27, 102 | 27, 66 |
+| 12; 1,800 and 2,200; 750 kB | 40, 88 | 30, 91 |
+| 16; 1,400 and 800; 100 kB | 49, 180 | 26, 152 |
+| 32; 700 and 700; 5 MB | 112, 344 | 46, 172 |
+| 48; 450 and 550; 1.5 MB | 99, 282 | 45, 147 |
+| 60; 250 and 300; 1.5 MB | 48, 194 | 52, 172 |
+
+## Several senders in one queue
+
+A cell gives each modem its own queue, but a shared backhaul does not. There each sender takes the others' queue for its baseline and adds its own target,
+so twelve senders on 10 Mbit/s reached 570 ms within a minute, and kept rising.
+
+| Option | Median queue of 12, ms | Share beside CUBIC, 200 ms queue |
+| --- | --- | --- |
+| None | 574 | 33% |
+| No probes while the baseline is elevated | 526 | 9% |
+| Raise the baseline 12 ms short of the measurement | 489 | 8% |
+| Raise it by 70% of the elevation | 161 | 7% |
+| Drain whenever another sender's drain is seen | 599 | 19% |
+| **After repeated rises, keep the minimum RTT and pause for the whole elevation** | 121 | 13% |
+| That pause without waiting for repeated rises | 140 | 14%, and 5 to 12 points less after a longer route |
+
+Beside CUBIC the feed waits in that flow's queue under either design (160 and 167 ms), so competing costs the feed nothing there, and gives the upload 52% instead of 13%.
+The cost of competing is its false alarms: among three more Trenza senders the p99.9 delay is 2,000 ms instead of 177. `Model` therefore
+yields, and `Competitive` is the switch.
+
+A run against the kernel's CUBIC through one `htb` class showed nothing: TCP Small Queues kept the local queue at 10 ms, and both designs
+got 56 to 63%. It needs a router between the senders and the queue.
+
+## The gateway's false overload
+
+Late vehicles sometimes took 9 s to open their 75 connections, which broke promise 3 in half of the seeds. Two thirds of the links had 15 to 30 ms
+in their own modems, the gateway took that for its own queue, and cut its handshakes to two a second. A delay that only busy links show, while
+the worker has no backlog, now counts from 50 ms.
+
+## Constants
+
+The aim was fewer rules. Disabling 30 of them one at a time, on the single-link cases and on 3,000 random schedules, removed four: restoring the rate after a raised
+baseline, the minimum length of a jump's interval, the early drain after a lowered baseline, and the smoothness test. The weak links and the shared queue
+needed more than that, so the controller has about 17 more constants than before.

@@ -19,5 +19,29 @@ The last works because a PATH_RESPONSE must use the path of its challenge.
 
 ## Cost
 
-An outage of about half a second on one link now closes its path. Our client opens another at once; a foreign client
-has to do so itself. Peers with the fleet extension move their acknowledgments themselves, and keep their paths.
+An outage of about half a second on one link closes a client's path, and it opens another at once. A noq client opens none, so
+two short outages on different links ended its connection. A server now challenges again 0.8 s after the first overdue packet, and abandons the path
+one probe timeout later. Never abandoning is no option: noq's probes go to the broken path, so its data there is lost until then. Peers with the fleet extension move their acknowledgments themselves, and keep their paths.
+
+## A failover test that hung
+
+`transfer_survives_the_failure_of_two_links` timed out in about 1 of 1,000 runs, 50 at a time. Traces showed two causes.
+
+- **PATH_ABANDON waited for the congestion window.** Only the peer's acknowledgments could open it, and they waited for that frame. In 60 s the sender wrote 1,726 stall
+  probes and no other frame. The frame now also rides in challenges, which ignore the window.
+- **A server with nothing to send never found the broken path**, while the client's last bytes were lost on it. It now probes a foreign client's regular paths every 200 ms
+  while stream data arrives.
+
+## Transfers in both directions
+
+A foreign peer sends no receive times, so the queue that its CUBIC builds on the way back looks like ours. A cell gives our share of 20 Mbit/s with 200 ms queues.
+
+| Controller | First 8 s | 40 s |
+| --- | --- | --- |
+| `Model` | 19% | 32% |
+| `Competitive`, which takes seconds to detect the flow | 30% | 53% |
+| CUBIC as soon as the peer sends a transfer and the RTT rises | 48% | 87% |
+| **That, without restarting the window after CUBIC's overshoot** | 87% | 95% |
+| CUBIC throughout | 98% | 99% |
+
+A link with a feed never switches, since CUBIC would fill the queue in front of it.
