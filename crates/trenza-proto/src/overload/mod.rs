@@ -25,20 +25,20 @@ pub(crate) const MIN_CLIENT_COUNT: usize = 12;
 /// Saturated links in a crowded cell have this much queue of their own, all at once.
 const MAX_BUSY_LINK_DELAY: Duration = Duration::from_millis(50);
 
-/// In handshakes per second. No worker reaches this rate.
+/// The value of `handshake_rate`, in handshakes per second, that means no limit.
 const MAX_HANDSHAKE_RATE: u64 = 1_000_000;
-/// The rate for each client with which a storm starts.
+/// The handshakes per second and client that are allowed at the start of a reconnect storm.
 const INITIAL_CLIENT_RATE: u64 = 4;
 /// However long the queue lasts, this many clients get one handshake a second.
 const CLIENTS_PER_MIN_HANDSHAKE: u64 = 16;
 /// `realtime` handshakes do not wait for the limit, and delay the others by up to this long.
 const MAX_HANDSHAKE_DEBT: Duration = Duration::from_millis(500);
-/// While handshakes wait longer, any spare time is theirs.
+/// `bulk_rate` does not grow while handshakes wait longer than this.
 const MAX_HANDSHAKE_WAIT: Duration = Duration::from_millis(50);
 
 /// In bytes per second on each link. The slowest supported link is never limited.
 pub(crate) const MIN_BULK_RATE: u64 = 32_000;
-/// A limit that has grown to this rate ends.
+/// The value of `bulk_rate` that means no limit.
 const MAX_BULK_RATE: u64 = 1 << 27;
 /// A queue of this length halves the `bulk` rate in one round, and a shorter one cuts it in proportion.
 const HALVING_DELAY: Duration = Duration::from_millis(100);
@@ -169,7 +169,8 @@ impl OverloadController {
             if is_persistent(delay, previous.unusual_delay.unwrap_or_default())
                 && !self.reduce_bulk_rate(round, 2.0)
             {
-                // That is weaker evidence, so the rate stays higher.
+                // A delay on a minority of the links is weak evidence, so each client keeps one
+                // handshake a second.
                 self.reduce_handshake_rate(round, client_count);
             }
         } else {
@@ -200,10 +201,10 @@ impl OverloadController {
         if round.max_handshake_wait <= MAX_HANDSHAKE_WAIT {
             self.raise_bulk_rate(round);
         } else if 4 * round.handshake_rate < 3 * self.handshake_rate {
-            // They wait for the worker's time, and not for their limit.
+            // The handshakes wait for CPU time, not for `handshake_rate`, so uploads have to yield.
             self.reduce_bulk_rate(round, 1.25);
         }
-        // A rate that is not used has not been tested.
+        // The limit stays within twice the measured rate, because a higher rate is untested.
         let max_rate = (2 * round.handshake_rate).max(INITIAL_CLIENT_RATE * client_count);
         let growth = round.count_steps() as u64 * self.handshake_rate.max(client_count) / 8;
         self.handshake_rate = max_rate.min(self.handshake_rate + growth);

@@ -9,7 +9,7 @@ use crate::path::{PathState, RemoteId};
 use crate::recovery::AckPolicy;
 use crate::stall::policy::{FEW_STALLED_COUNT, HEADER_LENGTH, MIN_LENGTH, STALL_TIMEOUT};
 use crate::wire::{ConnectionId, TransportParameters, Writer};
-use crate::{Direction, InterfaceId, PathId, Route, Side, StreamId, TransportConfig};
+use crate::{Direction, FourTuple, InterfaceId, PathId, Side, StreamId, TransportConfig};
 
 const RTT: Duration = Duration::from_millis(50);
 const HANDLE: ConnectionHandle = ConnectionHandle { slot: 0, serial: 0 };
@@ -32,7 +32,7 @@ impl Fixture {
         let mut links = Links::new(HashKey(Default::default()));
         let peer = links.peers.insert(Peer::default());
         let create_path = |index: u8| {
-            let route = Route {
+            let route = FourTuple {
                 interface: InterfaceId(index.into()),
                 local_ip: None,
                 remote: ([127, 0, 0, 1], 443).into(),
