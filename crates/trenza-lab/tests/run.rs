@@ -81,7 +81,7 @@ fn shipped_programs_keep_the_promises_through_every_fault() {
 fn connector_keeps_feeds_open_through_every_gateway_fault() {
     let text = include_str!("gateway_faults.toml");
     check_real_run(run_scenario(text, &PROGRAM_ARGUMENTS));
-    let (output, _) = run_scenario(text, &["--simulate"]);
+    let (output, _) = run_scenario(text, &[]);
     assert!(String::from_utf8_lossy(&output.stderr).contains("node_upgrade needs --programs"));
 }
 
