@@ -25,9 +25,6 @@ use crate::service::Services;
 use crate::status::{ConnectorStatus, Status, StatusSource, http};
 use crate::upload::Manifest;
 
-/// The default number of workers, at most. The host's other cores are the service's.
-const MAX_DEFAULT_WORKER_COUNT: usize = 4;
-
 /// What all connections of a connector share.
 struct Shared {
     instance: InstanceId,
@@ -104,11 +101,10 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
 
 fn build_server_config(config: &ConnectorConfig, key_log: bool) -> Result<ServerConfig> {
     let defaults = ServerConfig::new(config.listen, config.tls.to_credential_files());
-    let default_worker_count = defaults.worker_count.min(MAX_DEFAULT_WORKER_COUNT);
     Ok(ServerConfig {
         roles: PeerRoles::GatewayToConnector,
         state_directory: Some(config.state_directory.clone()),
-        worker_count: (config.workers).map_or(default_worker_count, |count| count.get().into()),
+        worker_count: (config.workers).map_or(defaults.worker_count, |count| count.get().into()),
         transport: adapt_transport(build_transport_config(config.qlog_directory.as_deref())?),
         key_log,
         ..defaults
