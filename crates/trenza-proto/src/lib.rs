@@ -65,8 +65,3 @@ pub use route::{Families, FourTuple, Transmit};
 pub use stats::{ConnectionStats, EndpointStats, LinkStats, PathStats, RealtimeStatus};
 pub use stream::{ReadError, StreamEvent, WriteError};
 pub use time::Instant;
-
-/// The name of [`FourTuple`] in the first release.
-pub type Route = FourTuple;
-/// The name of [`WorkerMessage`] in the first release.
-pub type Handover = WorkerMessage;

@@ -54,7 +54,7 @@ pub use trenza_proto::tls::{Credentials, PeerRoles, PeerVerifier};
 pub use trenza_proto::{
     Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
     ErrorCode, FourTuple, GatewayId, InterfaceId, InterfaceTraffic, LinkHealth, LinkStats,
-    PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus, Route,
+    PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus,
     SendDatagramError, ServerLimits, StreamId, TransportConfig, TransportError, WriteError,
 };
 
