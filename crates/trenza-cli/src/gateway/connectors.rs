@@ -188,7 +188,8 @@ impl ConnectorService {
             .collect()
     }
 
-    /// Chooses by rendezvous hashing among the connectors that are in the best state.
+    /// Chooses by rendezvous hashing among the connectors that are in the best state. Fails during
+    /// the first dial of a higher-ranked one, so that the order of the handshakes does not decide.
     fn select_connector(&self, vehicle_name: &str) -> Result<Arc<Connector>, Refusal> {
         let connectors = self.list_connectors();
         let addresses = Vec::from_iter(
@@ -196,18 +197,22 @@ impl ConnectorService {
                 .iter()
                 .map(|connector| connector.address().to_string()),
         );
-        let ranking = rank_gateways(vehicle_name, &addresses).into_iter();
-        let rate = |index: usize| -> Option<(Preference, _)> {
+        let ranking = rank_gateways(vehicle_name, &addresses);
+        let rate = |&index: &usize| -> Option<(Preference, _)> {
             Some((connectors[index].get_preference(&self.config.name)?, index))
         };
         // Of equal elements, `max_by_key` returns the last.
         let best = ranking
+            .iter()
             .rev()
             .filter_map(rate)
             .max_by_key(|(preference, _)| *preference);
-        Ok(Arc::clone(
-            &connectors[best.ok_or(Refusal::ConnectorUnreachable)?.1],
-        ))
+        let (_, best_index) = best.ok_or(Refusal::ConnectorUnreachable)?;
+        let mut higher_ranked = ranking.iter().take_while(|index| **index != best_index);
+        if higher_ranked.any(|index| connectors[*index].is_starting()) {
+            return Err(Refusal::ConnectorUnreachable);
+        }
+        Ok(Arc::clone(&connectors[best_index]))
     }
 
     fn find_instance(&self, instance: InstanceId) -> Result<Arc<Connector>, Refusal> {
