@@ -81,6 +81,8 @@ pub(super) fn merge_records(
     let mut add_backend = |path: PathBuf, totals: &mut [ResourceSample]| {
         let records = BackendRecords::load(&path, duration, &mut recording)
             .with_context(|| format!("cannot load the records in {}", path.display()))?;
+        // A busy host kills late, and the process delivers until then.
+        recording.crash_delay = recording.crash_delay.max(records.crash_delay);
         records.add_usage(&mut recording.resources);
         records.add_usage(totals);
         for (total, sample) in services.iter_mut().zip(&records.samples) {

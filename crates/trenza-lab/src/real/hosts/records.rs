@@ -27,6 +27,8 @@ pub struct BackendRecords {
     pub samples: Vec<UsageSample>,
     /// The periods from each drain's timeout to the gateway's exit.
     pub drain_timeouts: Vec<Period>,
+    /// The longest time from a scheduled crash to the exit.
+    pub crash_delay: Time,
 }
 
 impl BackendRecords {
@@ -36,6 +38,7 @@ impl BackendRecords {
             activity: Vec::new(),
             samples: vec![UsageSample::default(); (end / SECOND) as usize + 1],
             drain_timeouts: Vec::new(),
+            crash_delay: 0,
         };
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
@@ -45,6 +48,11 @@ impl BackendRecords {
                 Some("drains") => {
                     for line in fs::read_to_string(path)?.lines() {
                         records.drain_timeouts.push(serde_json::from_str(line)?);
+                    }
+                }
+                Some("crashes") => {
+                    for line in fs::read_to_string(path)?.lines() {
+                        records.crash_delay = records.crash_delay.max(line.parse()?);
                     }
                 }
                 _ => {}

@@ -64,6 +64,7 @@ impl BackendProgram {
         signal_hook::flag::register(signal_hook::consts::SIGTERM, Arc::clone(&is_terminated))?;
         let mut usage_file = File::create(self.events_path.with_extension("usage"))?;
         let mut drain_file = File::create(self.events_path.with_extension("drains"))?;
+        let mut crash_file = File::create(self.events_path.with_extension("crashes"))?;
         if let Some(timeout_s) = self.drain_timeout_s {
             self.node
                 .merge_config(toml! { drain_timeout_s = timeout_s })?;
@@ -74,11 +75,10 @@ impl BackendProgram {
         while time_s * SECOND <= end {
             let now = clock.now();
             let is_stopping = is_terminated.load(Ordering::Relaxed);
-            let transition = self
+            let (scheduled_time, transition) = self
                 .transitions
                 .pop_front_if(|(time, _)| *time <= now)
-                .unzip()
-                .1;
+                .unzip();
             match (transition, self.node.process.is_some()) {
                 (Some(NodeTransition::Start), false) => self.spawn_process()?,
                 (Some(NodeTransition::Pause), true) => self.node.send_signal(Signal::STOP)?,
@@ -86,6 +86,11 @@ impl BackendProgram {
                 (Some(NodeTransition::Crash), true) => {
                     self.node.send_signal(Signal::KILL)?;
                     (earlier, drain_start) = (self.reap_process(earlier, latest)?, None);
+                    writeln!(
+                        crash_file,
+                        "{}",
+                        clock.now() - scheduled_time.unwrap_or(now)
+                    )?;
                 }
                 _ => {}
             }
