@@ -82,3 +82,19 @@ Two tests then failed, and both had a cause outside the deleted rules.
 
 The first ideal sender needed no acknowledgments and never lost a packet. Every black hole of the downlink, and every packet lost just before an outage, then counted
 as the whole outage, and the 90th percentile of most kinds of fault was about 12 s. It now needs both directions, and time without any link does not count.
+
+## A feed's backlog on a slow only link
+
+Eight of seeds 8,000,000 to 8,099,999 left messages unread. In each, a feed and 74 other flows resume on an only link of 256 kbit/s. In a trace of 8021200, the link's
+baseline RTT included the full queue (233 ms instead of 58), and the vehicle offered three times the link's rate for 10 s. The table has the monitor's median age over the run, in seconds, on six seeds of three reduced schedules.
+
+| Variant | 8021200 | 8008816 | 8082004 |
+| --- | --- | --- | --- |
+| Commit 6558d14, on twelve seeds | 9.5 to 10.7 | 9.6 to 15.0 | |
+| The default | 15.7 to 18.6 | 12.5 to 15.6 | 20.8 to 22.2 |
+| The feed earns no credit from probes | 17.5 to 18.6 | 11.5 to 13.1 | 19.7 to 20.8 |
+| The limiter covers the feed | 15.5 to 18.0 | 13.1 to 18.7 | 16.8 to 22.1 |
+| Both | 15.3 to 17.3 | 11.4 to 12.8 | 9.8 to 11.5 |
+| Both, but only above 25% loss | unchanged | unchanged | unchanged |
+
+The two exemptions thus cost the feed on such a link, although each helps on average, and they do not explain the first schedule. That is unresolved; the baseline is the next thing to examine.
