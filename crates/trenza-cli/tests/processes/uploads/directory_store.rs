@@ -63,6 +63,18 @@ fn a_full_disk_fails_send_and_keeps_spooled_files_until_there_is_space() {
 }
 
 #[test]
+fn an_upload_waits_for_the_space_of_a_file_that_another_node_has_just_saved() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let script = "mkdir uploads/ambulance-001 && fallocate -l 7M uploads/ambulance-001/saved";
+    let store = start_with_small_store(&mut testbed, 8, script);
+    let mut upload = Upload::start(&testbed, 0, "scan.dcm", 3 * MIB).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    fs::remove_file(store.join("ambulance-001/saved")).unwrap();
+    assert!(upload.process.wait_for_exit().unwrap().success());
+    assert!(!testbed.gateways[0].read_log().contains("upload failed"));
+}
+
+#[test]
 fn content_and_directories_are_synced_before_the_receipt() {
     let mut testbed = create_clean_testbed(1, 1, 200);
     let trace_path = testbed.directory().join("trace");

@@ -116,7 +116,11 @@ impl SpaceManager {
             *reclaim_time = Some(Instant::now());
         }
         let activity_time = *self.activity_time.lock().unwrap();
-        Ok(activity_time.is_some_and(|time| time.elapsed() < ACTIVITY_TIMEOUT))
+        // This shows a file that another node, or an earlier process, has saved.
+        let save_age = (root.join(&upload.vehicle).metadata().ok())
+            .and_then(|metadata| metadata.modified().ok()?.elapsed().ok());
+        let ages = [activity_time.map(|time| time.elapsed()), save_age];
+        Ok(ages.into_iter().flatten().any(|age| age < ACTIVITY_TIMEOUT))
     }
 }
 
