@@ -165,3 +165,73 @@ Every change since fd52bed's check that removed lines from a test, a scenario or
 | Two queue tests are replaced (2fd0cb6) | Both still passed when restored |
 | `unavoidable_violation_count` and `recovery_bound_ratio` (6adb96f, a14f89a) | Additions. An unavoidable violation still fails its schedule |
 | Failover times (41f25e4, 2c5e09d) | Stricter |
+
+## Second check: connectors and gateway redundancy
+
+The checker had written none of the product before this check, but wrote the fixes below, except the one for a paused connector. Its programs are not in the repository.
+
+**In 36 runs of f6aa5f4, no byte was altered or repeated, no receipt was false, and no feed, connection or upload stopped for good.** One clean end after a truncation was recorded, probably in error;
+see below. The runs had 1,142 faults, 99,758 TCP connections, 8.7 GiB, 1.57 million datagrams and 6,968 files. About 75 runs of earlier builds preceded them.
+
+### Method
+
+Three agents, three gateways and one or two connectors ran in a network namespace, behind `trenza emulate`. Each vehicle had links of 30 and 70 ms and a 650 ms backup, with 1.5% loss,
+duplicates, corruption and reordering. Every load ran both directly and through a connector, in both directions: 50 Hz feeds, short half-closed or reset connections, services that speak first,
+200 idle connections, slow readers, transfers of up to 8 MiB, and `realtime` and `video` UDP. Files went through `trenza send` and the spool.
+
+One program verified every byte and recorded each end. Another judged the record, and reported each of seven defects planted in one. A run has 70 s of random faults, and up to 55 s to settle.
+Twelve ran at a time on a busy machine. The recorder lagged by up to about 1 s, and no stall was excused for that.
+
+| Schedules | Faults |
+| --- | --- |
+| Links | One-way and silent failures, stalls, rebinds; 30 to 1,000 kbit/s, 40% loss, 2 s RTT, small MTUs |
+| Processes | Kill, pause, drain, and restart with empty state of gateways, connectors and agents: alone, overlapping, and during link faults |
+| Partitions | A gateway from the vehicles, from both carriers, or from the connectors, in one or both directions |
+| Versions | Agents of 6558d14 with new gateways, the reverse, and a rolling upgrade that then adds a connector |
+| Long, on earlier builds only | 280 s without coverage, with gateway restarts; 250 s without gateways; readers that pause for 400 s |
+
+28 directed cases tried further inputs of known kinds: changed files, lost mounts, full and frozen stores, revocation lists, roles, renewals, clock steps, wrong DNS answers, dropped 5-tuples,
+blocked logs, exhausted descriptors, reloads, 8,190 connections and 4.5 GB on one stream. Promise 4, S3, power loss and capacity were not checked.
+
+### Found and fixed
+
+| Symptom | Cause and fix |
+| --- | --- |
+| A damaged upload could get a receipt | See [the store](upload-store.md#writing-each-byte-once) |
+| A revoked vehicle was accepted | The PEM parser skipped an appended list whose first line was indented |
+| A resumed gateway delivered a request after its repetition | Attachments had no pause guard, which is needed once their agent has crashed |
+| A UDP flow stayed for good where its service was down | A UDP socket always connects. ICMP errors for 3 s now count as a refusal |
+| No upload was saved while one gateway had lost its mount | The agent now tries another gateway |
+| Uploads to a briefly full store failed on a new node | It knew only its own activity |
+| After a connector's 28 s pause, the service kept 218 dead connections | The agent now keeps offering its reset |
+| The downlink of a resumable stream stalled for up to 12 s | Its window updates waited behind the uplink's backlog |
+
+For the last, a limit on the backlog was rejected without building it, since any backlog is too long once the rate falls. A second attachment without data needs no rate estimate. At 250 kbit/s up and 10 Mbit/s down, in one run
+each, it took the downlink's longest gap from 2.10 to 0.25 s and its rate from 5.2 to 8.3 Mbit/s. The uplink fell from 196 to 169 kbit/s. A direct stream has 0.09 s, 8.5 Mbit/s and 178 kbit/s.
+
+### What is left
+
+| When | What happens | Runs |
+| --- | --- | --- |
+| A connector resumes after a 28 s pause | It delivers what had reached it just before, although the vehicle's program has had a reset: up to two samples, and once a whole request with a clean end | 2 of 2 |
+| Faults of two or three gateways overlap | A feed stalls for 2 to 7 s, and other streams for up to 8.2 s, while a gateway and a link work | 5 of 36 |
+| Both regular links are weak | A new resumable `standard` stream's first byte takes up to 3.9 s (4.5 s earlier) against 2.95 s. Not traced | 2 of 2 |
+| Coverage returns after 280 s, on an earlier build | Streams that were opened meanwhile wait for up to 7.9 s. Not traced | 1 |
+| 8,190 `realtime` streams lose a gateway | Attachments meet the gateway's limit of 8,192. None was reset, but one round of echoes took 14 to 67 s | 3 of 3 |
+
+The clean end came from an agent of 6558d14 at its SIGTERM. A blocked write on that socket failed in the same millisecond, and Linux reports a reset only once, so that a later read returns 0
+(100 of 100 times without Trenza). The recorder can see the two in the wrong order. No packets were captured, so this is not proven. A failed echo among 4,000 connections did not recur once the client handled short reads.
+
+### Changed checks since 6558d14
+
+| Change | Verdict |
+| --- | --- |
+| `a_damaged_part…` wrote 1,024 times; the sync test accepted any earlier sync; stored uploads had no stall check | Weaker, and mended |
+| The default controller needs 3% of a link beside CUBIC, not 25% | Weaker, by design. `Competitive` keeps the old limit |
+| `GatewayFailed` is excused after a pause or partition of over 1.5 s | Weaker than before, and what the promises allow |
+| The lab accepts a stream that is reset before its header | Weaker as an integrity error. A flow's own stream still fails as undelivered |
+| A feed's `reconnect_ms` ends at its first new sample; connections move one by one; a hedged stream leaves a drained gateway 300 ms later | They follow deliberate changes |
+| The emulator lets packets overtake when a delay falls by over 500 ms | Another model: less delay and more reordering |
+| The throttle's, the resolver's and the assembly's unit tests | Removed with their mechanisms |
+| Crash exclusions end after 30 s; `faults_3` and `faults_12` are the originals again; `idle_day` has three nodes | Stricter |
+| The monitor's integrity tests use priority 1, beside a new test for feeds; the other store, S3, namespace, congestion and frame tests | As strict |
