@@ -37,7 +37,9 @@ With 2,400 vehicles and one connector on its own host, feeds were old without an
 
 Each of the connector's four workers showed 60% in `top`, and its packets were full, so I blamed the delay-based controller on a short path with jitter. Both changes made it worse, and are reverted.
 The constant 2.5 cores should have told me sooner. The host also had 0.9 cores of softirq time, from the loopback writes, and 0.4 of steal time, which add up to four saturated workers.
-With 960 vehicles the same connector took 1.8 cores, and the median was 30 ms. A run with four connectors was meant to confirm this, but its records were lost.
+With 960 vehicles the same connector took 1.8 cores, and the median was 30 ms. On one machine, 10 workers instead of 4 took p99.9 for 2,400 feeds from 501 to 96 ms, which confirms it.
+
+On separate hosts, 8 workers on 8 vCPUs gave 2.1 s in `node_faults`. Their load was uneven, since each gateway worker has one connection and there were only 24. Assigning a new connection to the least loaded worker is the next thing to try.
 
 ## Other findings
 
