@@ -199,7 +199,11 @@ impl Health {
     /// For how long the link has delivered only packets from before its recovery. That is a lower bound
     /// of its RTT, while no sample is accepted.
     pub(crate) fn unmeasured_delay(&self) -> Duration {
-        self.last_progress - self.recovery_time.unwrap_or(Instant::NEVER)
+        // Acknowledgments on other links give no sample, and so leave `recovery_time` set.
+        let start = self
+            .recovery_time
+            .filter(|time| !self.has_delivered_since(*time));
+        self.last_progress - start.unwrap_or(Instant::NEVER)
     }
 
     pub(crate) fn last_progress(&self) -> Instant {
