@@ -70,3 +70,16 @@ After later changes to the stall probes and the controller, two of the scenario'
 - At 96 kbit/s with 75 flows, acknowledgments of the gateway's stall probes take so much that a 64 kbit/s feed does not catch up.
 - While a link is too slow for the feed, the feed still takes nearly all of it, as the test for releasing the backup. Status messages get about ten small packets a second.
 - A code that repairs two consecutive losses at the same overhead would remove the remaining tail on satellite links.
+
+## Stall probes beside the mirror
+
+The throttled-modem process test passed its bound of 1.18 s in a third of its runs. A trace showed a stalled `standard` stream
+being probed on the satellite link every 22 ms, beside a mirror that used 90% of it. The queue overflowed, and the feed lost a round trip.
+The first guess, a cold congestion window, was wrong.
+
+| Change | Runs past the bound | Worst age |
+| --- | --- | --- |
+| None | 8 of 24 | 1,305 ms |
+| No probe on a mirroring backup while the same bytes are in flight there | 11 of 30 | 1,338 ms |
+| No remainder for a probe whose bytes become pending again, which restarted it without end | 8 of 30 | 1,307 ms |
+| Both | 0 of 30 | 715 ms |

@@ -49,6 +49,7 @@ impl StallRecovery<'_> {
                 )
                 && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
                 && !matches!(target, ProbeTarget::Stream(id) if self.is_probe_redundant(choice, id))
+                && !(is_spare && self.would_displace_feed(choice, target))
         });
         let first = due.next();
         let second = due.find(|choice| {
@@ -60,6 +61,18 @@ impl StallRecovery<'_> {
             .chain(second)
             .map(|choice| choice.path_index)
             .collect()
+    }
+
+    /// Whether a probe would repeat bytes that are still in flight on a backup that mirrors a feed.
+    /// The mirror leaves little capacity, so repetitions would overflow the backup's queue.
+    fn would_displace_feed(&self, choice: &Choice, target: ProbeTarget) -> bool {
+        let ProbeTarget::Stream(id) = target else {
+            return false;
+        };
+        self.links[choice.link].queue.carries_realtime(self.now)
+            && self
+                .find_head_packet(id, choice.path_index)
+                .is_some_and(|packet| !self.paths[choice.path_index].sent.is_overdue(packet))
     }
 
     /// The latest packet on the path at `index` that has the stream's first unacknowledged byte.

@@ -235,11 +235,11 @@ impl StallRecovery<'_> {
             .filter(|path| class.is_some_and(|class| path.policy.classes.contains(class)));
         let mut links = paths.filter_map(|path| path.get_working_link(self.links));
         if links.any(|link| !link.policy.backup && link.rtt.min() + STALL_TIMEOUT < rtt) {
+            // The chunks are pending again, so a remainder would repeat them without end.
             for chunk in chunks {
                 self.streams.on_lost(SentStreamFrame::Data(chunk));
             }
-        }
-        if !is_complete {
+        } else if !is_complete {
             self.detector.insert_pending(PendingProbe {
                 deadline: probe.deadline.max(self.now + STALL_TIMEOUT),
                 attempt: Attempt::Remainder,
