@@ -3,7 +3,7 @@
 //! Each link's controller would fill that queue by itself. So each also counts the other's packets, and
 //! a link waits while the other has a higher class to send, or is letting the queue drain. RTT, window
 //! and health stay separate, and `realtime` packets never wait here, so a dead gateway cannot delay
-//! the standby. `journal/context-modem.md` has the measurements.
+//! the standby. `journal/shared-modem.md` has the measurements.
 
 use std::time::Duration;
 
