@@ -62,3 +62,8 @@ Of 18 planted faults, the short tests caught 17: overlap kept whole or by one by
 or kept at a jump, sent bytes forgotten, the window exceeded, OFFSET omitted, ATTACH's offset ignored, FIN or reset not repeated, a failure
 read as a clean end, an ended number revived, the owner ignored, expired datagrams resent, and the budget ignored. The other removed a report
 after the loss of an attachment, which was redundant and is gone. The fuzz target ran 5.2 million inputs without a failure.
+
+## A crash with only the satellite link
+
+The process test of that case passed the bound in 10 of 98 runs, with stalls of up to 3.9 s. A failover there needs a request to the standby and its answer, each alone in its packet, and the bound has
+little room for repairing a loss. A report now follows each by 50 ms, so that the transport can repeat the previous chunk. That gave 3 of 120, with at most 3.3 s, on a quieter host. The rest is not traced.

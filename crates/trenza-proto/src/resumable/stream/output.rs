@@ -20,6 +20,9 @@ const HEDGED_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const DEFAULT_REPORT_INTERVAL: Duration = Duration::from_millis(2500);
 /// A request that detects faults waits at most this long for a write whose packet it can share.
 const REQUEST_DELAY: Duration = Duration::from_millis(30);
+/// On a metered link, a report follows this long after a standby's request or answer. Its packet repeats
+/// the previous one, whose loss would cost a failover another round trip.
+const REPETITION_DELAY: Duration = Duration::from_millis(50);
 /// A distributed stream has no hop behind the gateway, so fewer bytes than this need no early report.
 const MIN_REPORTED_BYTES: u64 = 2000;
 /// The RTT that an expiry allows for before there is a sample. It covers a satellite link.
@@ -166,7 +169,9 @@ impl<P> Stream<P> {
         {
             attachment.queue_frame(&Frame::Role { epoch, is_metered });
         }
+        let owed_answer = attachment.owes_answer;
         attachment.queue_report(now, &mut self.receive);
+        let has_answered = owed_answer && !attachment.owes_answer;
         if selection.primary == Some(index) {
             self.queue_data(now, index);
         } else if selection.hedge == Some(index) && self.budget.get_hedge_time() <= now {
@@ -177,8 +182,14 @@ impl<P> Stream<P> {
                 self.attachments[index].needs_probe = true;
             }
         }
-        if self.compute_request_time(index) <= now {
-            self.attachments[index].queue_request(now);
+        let has_requested = self.compute_request_time(index) <= now;
+        let is_standby = find_primary(&self.attachments) != Some(index);
+        let attachment = &mut self.attachments[index];
+        if has_requested {
+            attachment.queue_request(now);
+        }
+        if is_metered && is_standby && (has_requested || has_answered) {
+            attachment.report_time = attachment.report_time.min(now + REPETITION_DELAY);
         }
     }
 
