@@ -5,6 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use nix::sched::{CloneFlags, unshare};
 use toml::toml;
 use trenza_cli::testbed::Testbed;
 
@@ -18,8 +19,12 @@ struct Mount {
 }
 
 impl Mount {
-    /// Creates `directory`, and mounts an empty image on it.
+    /// Creates `directory`, and mounts an empty image on it, for this thread and its children only.
+    /// A mount namespace that a concurrent test creates would otherwise copy the mount, and keep
+    /// the file system mounted after `umount`.
     fn create(directory: &Path) -> Self {
+        unshare(CloneFlags::CLONE_NEWNS).unwrap();
+        run_successfully(Command::new("mount").args(["--make-rprivate", "/"]));
         let image = directory.with_extension("image");
         fs::create_dir(directory).unwrap();
         fs::File::create(&image)
