@@ -19,7 +19,7 @@ use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::daemon::descriptors::check_descriptor;
 use crate::protocol::Refusal;
 use crate::relay::dialer::ServiceDialer;
-use crate::relay::stream::{ByteReceiver, ByteSender};
+use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream};
 use crate::relay::udp::{DatagramSocket, QueueBudget};
 use crate::relay::{TrafficCounters, tcp};
 use crate::status::ServiceStatus;
@@ -75,6 +75,7 @@ impl Service {
         send: &mut impl ByteSender,
         receive: &mut impl ByteReceiver,
     ) -> Result<()> {
+        confirm_stream(receive, &receive.create_pause_guard()).await?;
         let _permit = origin.vehicle.reserve_socket()?;
         let record = self.counters.start_record();
         // Boxed so that the task of an idle connection keeps no room for it.

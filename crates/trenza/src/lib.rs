@@ -26,6 +26,7 @@ mod events;
 mod file_thread;
 pub mod io;
 mod network;
+mod pause_guard;
 pub mod qlog;
 mod receipt;
 pub mod resumable;
@@ -42,6 +43,7 @@ pub use endpoint::Endpoint;
 pub use error::EndpointError;
 pub use events::{ConnectionEvent, Events};
 pub use network::{CustomLink, InterfaceStatus};
+pub use pause_guard::{ConfirmationError, PauseGuard};
 pub use qlog::{QlogDirectory, QlogLimits};
 pub use receipt::ReceiptError;
 pub use stream::{

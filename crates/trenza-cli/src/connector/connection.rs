@@ -128,7 +128,7 @@ impl ResumableRequest {
         match self
             .shared
             .acceptor
-            .accept(owner, label, stream.send, stream.receive)
+            .accept_quic(owner, label, stream.send, stream.receive)
             .await?
         {
             Accepted::Session => {}
@@ -182,8 +182,14 @@ impl ResumableRequest {
                     .await
             }
             // Boxed to keep the task of a TCP connection small.
-            StreamKind::Datagrams(_) => {
-                Box::pin(self.relay_udp(&*find_service(Protocol::Udp)?, sender, receiver)).await
+            StreamKind::Datagrams(expiry) => {
+                Box::pin(self.relay_udp(
+                    &*find_service(Protocol::Udp)?,
+                    expiry.deadline,
+                    sender,
+                    receiver,
+                ))
+                .await
             }
             StreamKind::Distributed => bail!(Refusal::InvalidRequest),
         }
@@ -192,6 +198,7 @@ impl ResumableRequest {
     async fn relay_udp(
         &self,
         service: &Service,
+        deadline: Duration,
         sender: &mut Sender,
         receiver: &mut Receiver,
     ) -> Result<()> {
@@ -205,8 +212,12 @@ impl ResumableRequest {
             counters: &service.counters,
             is_active: &AtomicBool::default(),
         };
-        let replies =
-            stream::repeat(()).then(|()| async { (socket.receive().await.0, Instant::now()) });
+        let replies = stream::repeat(()).then(|()| async {
+            (
+                socket.receive(deadline, &service.counters).await.0,
+                Instant::now(),
+            )
+        });
         flow.relay(replies, receiver, writer)
             .await
             .inspect_err(|_| service.record_flow_end(&socket))?;

@@ -1,7 +1,7 @@
 //! What a relay needs of a stream, whether it is a QUIC stream or a resumable one.
 
 use anyhow::Result;
-use trenza::{Connection, RecvStream, SendStream, resumable};
+use trenza::{PauseGuard, RecvStream, SendStream, resumable};
 
 /// The methods of [`SendStream`] with the same names.
 pub trait ByteSender: Send + Sync {
@@ -19,28 +19,23 @@ pub trait ByteReceiver: Send + Sync {
 
     fn failed(&self) -> impl Future<Output = anyhow::Error> + Send;
 
-    fn create_pause_guard(&self) -> PauseGuard {
-        PauseGuard::default()
-    }
+    fn create_pause_guard(&self) -> PauseGuard;
 }
 
-/// Keeps a gateway that was paused from delivering what the vehicle has abandoned in the meantime.
-/// The default allows every delivery.
-#[derive(Default)]
-pub struct PauseGuard(Option<Connection>);
-
-impl PauseGuard {
-    pub fn allows_delivery(&self) -> bool {
-        self.0.as_ref().is_none_or(Connection::is_peer_confirmed)
+/// Waits for `guard`, which belongs to `receive`. Fails if the stream was reset in the meantime.
+pub async fn confirm_stream(receive: &impl ByteReceiver, guard: &PauseGuard) -> Result<()> {
+    if guard.is_peer_confirmed() {
+        return Ok(());
     }
-
-    pub async fn wait_for_confirmation(&self) -> Result<()> {
-        if let Some(connection) = self.0.as_ref().filter(|_| !self.allows_delivery()) {
-            // Boxed so that the task of each forwarded connection keeps no room for it.
-            Box::pin(connection.confirm_peer()).await?;
+    // Boxed so that the task of each forwarded connection keeps no room for it.
+    Box::pin(async {
+        tokio::select! {
+            biased;
+            error = receive.failed() => Err(error),
+            result = guard.confirm_peer() => Ok(result?),
         }
-        Ok(())
-    }
+    })
+    .await
 }
 
 impl ByteSender for SendStream {
@@ -70,7 +65,7 @@ impl ByteReceiver for RecvStream {
     }
 
     fn create_pause_guard(&self) -> PauseGuard {
-        PauseGuard(Some(self.connection().clone()))
+        self.connection().create_pause_guard()
     }
 }
 
@@ -98,5 +93,9 @@ impl ByteReceiver for resumable::Receiver {
 
     async fn failed(&self) -> anyhow::Error {
         self.failed().await.into()
+    }
+
+    fn create_pause_guard(&self) -> PauseGuard {
+        self.create_pause_guard()
     }
 }

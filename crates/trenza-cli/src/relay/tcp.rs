@@ -5,15 +5,18 @@ use std::io::{self, ErrorKind, Read};
 use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use futures_util::{FutureExt, TryFutureExt};
 use socket2::{SockRef, Socket};
 use tokio::io::{Interest, ReadBuf};
 use tokio::net::TcpStream;
+use trenza::PauseGuard;
 
-use super::stream::{ByteReceiver, ByteSender, PauseGuard};
+use super::stream::{ByteReceiver, ByteSender, confirm_stream};
 use super::{TrafficCounters, add_to_counter};
 use crate::backoff::Backoff;
 use crate::daemon::listener::create_tcp_socket;
@@ -43,20 +46,26 @@ pub async fn relay(
     receive: &mut impl ByteReceiver,
     counters: &TrafficCounters,
 ) -> Result<()> {
+    let guard = DeliveryGuard {
+        pause_guard: receive.create_pause_guard(),
+        has_sent_end: AtomicBool::new(false),
+    };
     let both_directions = async {
         tokio::try_join!(
-            copy_to_stream(&socket, send, counters),
-            copy_to_socket(receive, &socket, counters),
+            copy_to_stream(&socket, send, counters)
+                .inspect_ok(|()| guard.has_sent_end.store(true, Relaxed)),
+            copy_to_socket(receive, &socket, &guard, counters),
         )
     };
     tokio::select! {
         biased;
-        result = both_directions => result?,
-        // Notices a reset while neither direction is reading or writing the socket.
+        // Notices a reset while neither direction is reading or writing the socket. It comes first
+        // because Linux keeps the bytes and the FIN readable that a program has since aborted.
         _ = socket.ready(Interest::ERROR) => {
             let error = socket.take_error()?;
             return Err(error.unwrap_or(ErrorKind::ConnectionReset.into()).into());
         }
+        result = both_directions => result?,
     };
     SockRef::from(&socket).set_linger(None)?;
     Ok(wait_for_close(&socket).await?)
@@ -155,16 +164,36 @@ fn poll_transfer_backlog(
     })
 }
 
+/// Holds back, after a pause, what the other program may have repeated after a reset.
+struct DeliveryGuard {
+    pause_guard: PauseGuard,
+    /// Whether the peer has acknowledged the end of the opposite direction.
+    has_sent_end: AtomicBool,
+}
+
+impl DeliveryGuard {
+    async fn wait_for_confirmation(&self, receive: &impl ByteReceiver) -> Result<()> {
+        match confirm_stream(receive, &self.pause_guard).await {
+            // Both directions have arrived whole, so the other program has seen a clean end, and
+            // its peer may have left for that reason.
+            Err(_) if self.has_sent_end.load(Relaxed) => {
+                receive.failed().now_or_never().map_or(Ok(()), Err)
+            }
+            result => result,
+        }
+    }
+}
+
 async fn copy_to_socket(
     receive: &mut impl ByteReceiver,
     socket: &TcpStream,
+    guard: &DeliveryGuard,
     counters: &TrafficCounters,
 ) -> Result<()> {
-    let guard = receive.create_pause_guard();
     // Returns the bytes that have to wait.
     let write_directly = |chunk: &[u8]| {
         add_to_counter(&counters.received_bytes, chunk.len());
-        let length = match guard.allows_delivery() {
+        let length = match guard.pause_guard.is_peer_confirmed() {
             true => try_write(socket, chunk)?,
             false => 0,
         };
@@ -173,11 +202,11 @@ async fn copy_to_socket(
     while let Some(remainder) = receive.read_with(write_directly).await?.transpose()? {
         if !remainder.is_empty() {
             // Boxed so that the task of an idle connection keeps no room for it.
-            Box::pin(write_remainder(socket, &remainder, receive, &guard)).await?;
+            Box::pin(write_remainder(socket, &remainder, receive, guard)).await?;
         }
         tokio::task::consume_budget().await;
     }
-    guard.wait_for_confirmation().await?;
+    guard.wait_for_confirmation(receive).await?;
     Ok(SockRef::from(socket).shutdown(Shutdown::Write)?)
 }
 
@@ -185,12 +214,12 @@ async fn write_remainder(
     socket: &TcpStream,
     mut chunk: &[u8],
     receive: &impl ByteReceiver,
-    guard: &PauseGuard,
+    guard: &DeliveryGuard,
 ) -> Result<()> {
     let write = async {
         while !chunk.is_empty() {
             socket.writable().await?;
-            guard.wait_for_confirmation().await?;
+            guard.wait_for_confirmation(receive).await?;
             chunk = &chunk[try_write(socket, chunk)?..];
         }
         Ok(())

@@ -20,7 +20,7 @@ pub use self::backlog::{Backlog, QueueBudget, QueueReceiver, QueueSender};
 pub use self::resumable::ResumableFlow;
 pub use self::socket::{DatagramSocket, Peer, create_socket};
 pub use self::writer::DatagramWriter;
-use super::stream::ByteReceiver;
+use super::stream::{ByteReceiver, confirm_stream};
 use super::{TrafficCounters, add_to_counter};
 use crate::protocol::{EXPIRY_CODE, UdpRequest};
 
@@ -153,13 +153,7 @@ impl Flow<'_> {
                     duplicate_count -= 1;
                     continue;
                 }
-                if !guard.allows_delivery() {
-                    tokio::select! {
-                        biased;
-                        error = receive.failed() => bail!(error),
-                        result = guard.wait_for_confirmation() => result?,
-                    }
-                }
+                confirm_stream(receive, &guard).await?;
                 writer.write(interval, &frame[HEADER_LENGTH..]).await?;
                 *next_index = next_index.saturating_add(1);
             }

@@ -42,7 +42,6 @@ impl PlainStreams {
 
     pub async fn serve_tcp(&self, name: &Name, origin: &Origin, stream: &mut Stream) -> Result<()> {
         let service = self.services.find(name, Protocol::Tcp)?;
-        Box::pin(self.connection.confirm_peer()).await?;
         service
             .relay_tcp(origin, &mut stream.send, &mut stream.receive)
             .await

@@ -46,6 +46,7 @@ impl UdpFlow {
         let backlog = Backlog::new(queue, request);
         // The agent may repeat datagrams until their deadline.
         let linger_timeout = udp::IDLE_TIMEOUT.max(backlog.get_max_age());
+        let deadline = Duration::from_millis(request.deadline_ms.into());
         let (socket, replies) = (Arc::new(socket), Arc::new(Mutex::new(backlog)));
         let (connection, vehicle, counters) =
             (connection.clone(), vehicle.clone(), counters.clone());
@@ -63,7 +64,7 @@ impl UdpFlow {
             _permit: vehicle.reserve_socket()?,
             _reply_task: AbortOnDropHandle::new(tokio::spawn(async move {
                 loop {
-                    let (payload, _) = socket.receive().await;
+                    let (payload, _) = socket.receive(deadline, &counters).await;
                     vehicle.datagram_budget.enqueue(&sender, payload, &counters);
                     // Without a stream, nothing else drops the late replies.
                     if let Ok(mut backlog) = replies.try_lock() {

@@ -1,14 +1,17 @@
-//! Gateways and readers that pause.
+//! Processes and readers that pause.
+
+mod agent;
+mod connector;
 
 use std::io::Write;
-use std::net::{Shutdown, TcpStream, UdpSocket};
+use std::net::{Shutdown, SocketAddr, TcpStream, UdpSocket};
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use socket2::SockRef;
-use trenza_cli::testbed::{Connection, Service, Testbed};
+use trenza_cli::testbed::{Connection, Node, Service, Testbed};
 
 use crate::operations::*;
 use crate::tcp_forwarding::read_to_end;
@@ -16,7 +19,31 @@ use crate::udp_forwarding::{add_udp_forward, bind_socket};
 
 /// Starts a testbed with one UDP flow, and returns the client's socket and the service's.
 fn start_udp_flow(testbed: &mut Testbed, deadline_ms: Option<u32>) -> (UdpSocket, UdpSocket) {
-    let [forward, service] = add_udp_forward(testbed, 0, deadline_ms);
+    let addresses = add_udp_forward(testbed, 0, deadline_ms);
+    open_udp_flow(testbed, addresses)
+}
+
+/// Like [`start_udp_flow`], with every service behind a connector.
+fn start_resumable_udp_flow(
+    testbed: &mut Testbed,
+    deadline_ms: Option<u32>,
+) -> (UdpSocket, UdpSocket) {
+    let addresses = add_udp_forward(testbed, 0, deadline_ms);
+    testbed.add_connectors(1).unwrap();
+    testbed.add_connector_service("udp-0").unwrap();
+    let service = toml::toml! {
+        [[services]]
+        name = "udp-0"
+        udp = (addresses[1].to_string())
+    };
+    testbed.connectors[0].merge_config(service).unwrap();
+    open_udp_flow(testbed, addresses)
+}
+
+fn open_udp_flow(
+    testbed: &mut Testbed,
+    [forward, service]: [SocketAddr; 2],
+) -> (UdpSocket, UdpSocket) {
     let (client, service) = (bind_socket((testbed.ip(), 0).into()), bind_socket(service));
     client.connect(forward).unwrap();
     testbed.start().unwrap();
@@ -25,12 +52,68 @@ fn start_udp_flow(testbed: &mut Testbed, deadline_ms: Option<u32>) -> (UdpSocket
     (client, service)
 }
 
+/// Returns once every thread of `node` has stopped.
+fn pause_node(node: &Node) {
+    node.send_signal(Signal::STOP).unwrap();
+    let id = Pid::from_child(&node.process.as_ref().unwrap().0);
+    waitpid(Some(id), WaitOptions::UNTRACED).unwrap();
+}
+
+fn write_request(mut socket: &TcpStream) {
+    socket.write_all(b"request").unwrap();
+    socket.shutdown(Shutdown::Write).unwrap();
+}
+
+/// Returns the address from which the service got the datagram.
 #[track_caller]
-fn assert_next_datagram(client: &UdpSocket, service: &UdpSocket, payload: &str) {
+fn assert_next_datagram(client: &UdpSocket, service: &UdpSocket, payload: &str) -> SocketAddr {
     client.send(payload.as_bytes()).unwrap();
     let mut buffer = [0; 64];
-    let length = service.recv(&mut buffer).unwrap();
+    let (length, source) = service.recv_from(&mut buffer).unwrap();
     assert_eq!(String::from_utf8_lossy(&buffer[..length]), payload);
+    source
+}
+
+/// Asserts that the next datagram in each direction is one that this call has sent.
+#[track_caller]
+fn assert_only_new_datagrams(client: &UdpSocket, service: &UdpSocket) {
+    let receive = |socket: &UdpSocket| {
+        socket.set_nonblocking(true).unwrap();
+        let mut buffer = [0; 64];
+        let (length, source) = socket.recv_from(&mut buffer).ok()?;
+        assert_eq!(String::from_utf8_lossy(&buffer[..length]), "new");
+        Some(source)
+    };
+    // A flow that changes its connection drops what was in flight.
+    wait_until("an echo", || {
+        client.send(b"new").unwrap();
+        while let Some(source) = receive(service) {
+            service.send_to(b"new", source).unwrap();
+        }
+        receive(client).is_some()
+    });
+}
+
+/// Pauses `node` for 3 s, with a request and a datagram on their way in each direction.
+#[track_caller]
+fn assert_delivery_after_pause(
+    testbed: &Testbed,
+    node: &Node,
+    (udp_client, udp_service): (UdpSocket, UdpSocket),
+) {
+    let source = assert_next_datagram(&udp_client, &udp_service, "second");
+    let Connection { client, server, .. } = testbed.connect(0, Service::Records).unwrap();
+    pause_node(node);
+    udp_client.send(b"expired").unwrap();
+    udp_service.send_to(b"expired reply", source).unwrap();
+    write_request(&client);
+    write_request(&server);
+    sleep(Duration::from_secs(3));
+
+    node.send_signal(Signal::CONT).unwrap();
+    assert_eq!(read_to_end(&server), b"request");
+    assert_eq!(read_to_end(&client), b"request");
+    assert_only_new_datagrams(&udp_client, &udp_service);
 }
 
 #[test]

@@ -50,7 +50,7 @@ pub(super) struct Attachment<P> {
     payload_length: u64,
     requested_position: u64,
     blocked_limit: u64,
-    last_request: Instant,
+    pub last_request: Instant,
     last_data: Instant,
     pub last_sent_report: Instant,
     /// Frames that the pipe has not accepted yet.

@@ -85,10 +85,32 @@ impl Acceptor {
         send: impl AsyncWrite + Send + Unpin + 'static,
         receive: impl AsyncRead + Send + Unpin + 'static,
     ) -> Result<Accepted, AcceptError> {
+        self.accept_pipe(owner, label, Pipe::new(send, receive))
+            .await
+    }
+
+    /// Like [`accept`](Self::accept), for a pipe that is a QUIC stream. Its endpoint detects this
+    /// process's pauses for [`Receiver::create_pause_guard`].
+    pub async fn accept_quic(
+        &self,
+        owner: &str,
+        label: &[u8],
+        send: SendStream,
+        receive: RecvStream,
+    ) -> Result<Accepted, AcceptError> {
+        self.accept_pipe(owner, label, Pipe::with_confirmation(send, receive))
+            .await
+    }
+
+    async fn accept_pipe(
+        &self,
+        owner: &str,
+        label: &[u8],
+        mut pipe: Pipe,
+    ) -> Result<Accepted, AcceptError> {
         if label.len() > MAX_LABEL_LENGTH {
             return Err(AcceptError::LabelTooLong(label.len()));
         }
-        let mut pipe = Pipe::new(send, receive);
         let rejection = match read_first_frame(&mut pipe).await? {
             Frame::Attach(attach) if attach.kind != StreamKind::Distributed => {
                 match self.find_stream(owner, &attach) {

@@ -12,6 +12,7 @@ use trenza_proto::Instant;
 use trenza_proto::resumable::{Attach, Stream};
 
 use super::pipe::{Connections, Pipe, TaskPipes};
+use crate::worker::Worker;
 
 const SCRATCH_LENGTH: usize = 64 << 10;
 
@@ -25,6 +26,10 @@ pub(super) fn read_clock() -> Instant {
     Instant::ZERO + EPOCH.elapsed()
 }
 
+pub(super) fn convert_instant(instant: std::time::Instant) -> Instant {
+    Instant::ZERO + instant.saturating_duration_since(EPOCH.into_std())
+}
+
 /// Lends `call` the thread's buffer.
 pub(super) fn with_scratch<T>(call: impl FnOnce(&mut [u8]) -> T) -> T {
     let mut buffer = SCRATCH.take();
@@ -35,7 +40,7 @@ pub(super) fn with_scratch<T>(call: impl FnOnce(&mut [u8]) -> T) -> T {
 }
 
 #[derive(Clone)]
-pub(super) struct Driver(Arc<Mutex<State>>);
+pub(crate) struct Driver(Arc<Mutex<State>>);
 
 pub(super) struct State {
     pub stream: Stream<Pipe>,
@@ -45,12 +50,16 @@ pub(super) struct State {
     timer_deadline: Instant,
     pub reader: Option<Waker>,
     pub writer: Option<Waker>,
-    /// They wait for the stream's failure or for the confirmation of its end.
-    pub end_waiters: SmallVec<[Waker; 1]>,
+    /// They wait for the stream's failure or for the confirmation of its end or its peer.
+    end_waiters: SmallVec<[Waker; 1]>,
+    /// Detects the process's pauses. It is that of the latest connection.
+    pub worker: Option<Arc<Worker>>,
+    /// Set while one of `end_waiters` waits for the peer's answer after a pause.
+    pub unconfirmed_pause_end: Option<Instant>,
 }
 
 impl Driver {
-    pub fn new(stream: Stream<Pipe>) -> Self {
+    pub(super) fn new(stream: Stream<Pipe>) -> Self {
         Self(Arc::new(Mutex::new(State {
             stream,
             connections: Connections::default(),
@@ -59,15 +68,17 @@ impl Driver {
             reader: None,
             writer: None,
             end_waiters: SmallVec::new(),
+            worker: None,
+            unconfirmed_pause_end: None,
         })))
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, State> {
+    pub(super) fn lock(&self) -> MutexGuard<'_, State> {
         self.0.lock()
     }
 
     /// Runs `change`, and sends its frames without waiting for the task's turn.
-    pub fn update<T>(&self, change: impl FnOnce(&mut Stream<Pipe>, Instant) -> T) -> T {
+    pub(super) fn update<T>(&self, change: impl FnOnce(&mut Stream<Pipe>, Instant) -> T) -> T {
         let mut state = self.lock();
         let now = read_clock();
         let result = change(&mut state.stream, now);
@@ -75,15 +86,23 @@ impl Driver {
         result
     }
 
-    pub fn set_connections(&self, connections: Connections) {
+    pub(super) fn set_connections(&self, connections: Connections) {
         let mut state = self.lock();
         state.stream.set_routes(connections.get_routes());
+        if let Some(connection) = connections
+            .primary
+            .as_ref()
+            .or(connections.standby.as_ref())
+        {
+            state.worker = Some(Arc::clone(&connection.0.worker));
+        }
         state.connections = connections;
         state.task.wake_by_ref();
     }
 
-    pub fn attach(&self, attach: &Attach, pipe: Pipe) {
+    pub(super) fn attach(&self, attach: &Attach, mut pipe: Pipe) {
         let mut state = self.lock();
+        state.worker = pipe.worker.take();
         let (stream, mut pipes) = state.split();
         stream.attach(read_clock(), &mut pipes, attach, pipe);
         state.flush(read_clock());
@@ -91,7 +110,7 @@ impl Driver {
     }
 
     /// Runs the stream until it is drained. If the task is dropped first, the stream fails.
-    pub async fn run(&self) {
+    pub(super) async fn run(&self) {
         let _guard = scopeguard::guard((), |()| {
             self.update(|stream, _| stream.detach());
             self.lock().connections = Connections::default();
@@ -124,6 +143,12 @@ impl Driver {
 }
 
 impl State {
+    pub fn add_end_waiter(&mut self, waker: &Waker) {
+        if !self.end_waiters.iter().any(|other| other.will_wake(waker)) {
+            self.end_waiters.push(waker.clone());
+        }
+    }
+
     /// Transmits outside the task, and wakes that if it has work.
     pub fn flush(&mut self, now: Instant) {
         if self.transmit(now) < self.timer_deadline || self.stream.is_drained() {
@@ -142,7 +167,9 @@ impl State {
             .take_if(|_| self.stream.poll_readable().is_ready());
         let writer = self.writer.take_if(|_| self.stream.is_writable());
         reader.into_iter().chain(writer).for_each(Waker::wake);
-        if self.stream.poll_finished().is_ready() {
+        let confirmed_pause_end = (self.unconfirmed_pause_end)
+            .take_if(|time| self.stream.poll_confirmation(*time).is_ready());
+        if confirmed_pause_end.is_some() || self.stream.poll_finished().is_ready() {
             self.end_waiters.drain(..).for_each(Waker::wake);
         }
         timeout

@@ -11,6 +11,8 @@ use trenza_proto::resumable::{ResumableId, Stream, StreamError};
 
 use super::driver::{Driver, read_clock, with_scratch};
 use super::pipe::Pipe;
+use crate::PauseGuard;
+use crate::pause_guard::GuardedPeer;
 
 /// The sending half of a resumable stream. Every `async` method but `write_all` is cancel-safe.
 ///
@@ -173,6 +175,12 @@ impl Receiver {
         self.driver.lock().stream.id()
     }
 
+    /// A guard that waits for the stream's other end, not for a gateway. At the accepting end, it
+    /// detects pauses only with [`Acceptor::accept_quic`](super::Acceptor::accept_quic).
+    pub fn create_pause_guard(&self) -> PauseGuard {
+        PauseGuard(GuardedPeer::Resumable(self.driver.clone()))
+    }
+
     fn poll_input<T>(
         &mut self,
         context: &Context,
@@ -193,13 +201,8 @@ async fn wait_for_end<T>(driver: &Driver, check: impl Fn(&Stream<Pipe>) -> Poll<
     poll_fn(|context| {
         let mut state = driver.lock();
         let poll = check(&state.stream);
-        if poll.is_pending()
-            && !state
-                .end_waiters
-                .iter()
-                .any(|waker| waker.will_wake(context.waker()))
-        {
-            state.end_waiters.push(context.waker().clone());
+        if poll.is_pending() {
+            state.add_end_waiter(context.waker());
         }
         poll
     })

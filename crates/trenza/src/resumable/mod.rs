@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod client;
+mod confirmation;
 mod driver;
 mod halves;
 mod pipe;
@@ -13,6 +14,7 @@ mod session;
 
 pub use acceptor::{AcceptError, Accepted, Acceptor, accept_distributed};
 pub use client::{Client, ClientConfig};
+pub(crate) use driver::Driver;
 pub use halves::{Receiver, Sender};
 pub use session::{Session, SessionError};
 pub use trenza_proto::resumable::{

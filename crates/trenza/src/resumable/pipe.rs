@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
@@ -10,6 +11,8 @@ use trenza_proto::resumable::{
     Routes,
 };
 
+use super::confirmation::ConfirmedStream;
+use crate::worker::Worker;
 use crate::{Class, Connection, ReadError, RecvStream, SendStream, StreamId, WriteError};
 
 trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -21,6 +24,8 @@ pub(super) struct Pipe {
     duplex: Box<dyn Duplex>,
     /// A client's QUIC stream. At the other end, the first hop does not reach the vehicle's links.
     hop: Option<(Connection, StreamId)>,
+    /// The worker of a QUIC stream, which detects pauses.
+    pub worker: Option<Arc<Worker>>,
 }
 
 impl Pipe {
@@ -31,13 +36,22 @@ impl Pipe {
         Self {
             duplex: Box::new(tokio::io::join(receive, send)),
             hop: None,
+            worker: None,
+        }
+    }
+
+    /// A pipe that is not read after a pause until its connection's peer has answered.
+    pub fn with_confirmation(send: SendStream, receive: RecvStream) -> Self {
+        Self {
+            worker: Some(Arc::clone(&receive.connection().0.worker)),
+            ..Self::new(send, ConfirmedStream::new(receive))
         }
     }
 
     pub fn with_hop(connection: &Connection, send: SendStream, receive: RecvStream) -> Self {
         Self {
             hop: Some((connection.clone(), send.id())),
-            ..Self::new(send, receive)
+            ..Self::with_confirmation(send, receive)
         }
     }
 

@@ -1,27 +1,43 @@
-//! Confirms, after a server's pause, that the client still uses a connection
+//! Confirms, after a worker's pause, that the peer still uses a connection
 //! (journal/gateway-pauses.md).
 
 use std::time::Duration;
 
-use super::Topic;
-use crate::{Connection, ConnectionError};
+use trenza_proto::Instant;
 
-/// The first round trip shows that the client has the connection. The second lets the stream resets
-/// arrive that the client could not send while it considered every link failed.
+use super::{Topic, Worker};
+use crate::pause_guard::GuardedPeer;
+use crate::{Connection, ConnectionError, PauseGuard};
+
+/// The first round trip shows that the peer has the connection. The second lets the stream resets
+/// arrive that the peer could not send while it considered every link failed.
 pub(super) const ROUND_TRIPS_PER_PAUSE: u32 = 2;
 /// The transport's own retransmission is slow after a pause, which it treats as a long queue.
 const INITIAL_PING_INTERVAL: Duration = Duration::from_millis(100);
 
+impl Worker {
+    /// The end of the last pause, which is now if this call is the first activity after one.
+    pub fn find_pause_end(&self) -> Option<std::time::Instant> {
+        let pause_end = self.lock().0.pauses.last_pause_end()?;
+        Some(self.epoch + (pause_end - Instant::ZERO))
+    }
+}
+
 impl Connection {
+    /// A guard that calls [`confirm_peer`](Self::confirm_peer).
+    pub fn create_pause_guard(&self) -> PauseGuard {
+        PauseGuard(GuardedPeer::Connection(self.clone()))
+    }
+
     /// Whether [`confirm_peer`](Self::confirm_peer) would succeed without waiting.
     pub fn is_peer_confirmed(&self) -> bool {
         self.find_next_ping_token().is_none()
     }
 
-    /// Server: if the worker was paused for over 1 s, waits until the client has answered since.
+    /// If the worker was paused for over 1 s, waits until the peer has answered since.
     ///
-    /// What arrived during a pause stays readable, although the client may have reported a failure
-    /// and repeated its request on another server. Call this between a read and its side effect.
+    /// What arrived during a pause stays readable, although the peer may have reported a failure
+    /// and repeated its request elsewhere. Call this between a read and its side effect.
     pub async fn confirm_peer(&self) -> Result<(), ConnectionError> {
         let mut interval = INITIAL_PING_INTERVAL;
         while let Some(token) = self.find_next_ping_token() {

@@ -87,8 +87,6 @@ impl Driver {
         self.sockets.replace_socket(InterfaceId(0), Some(socket));
         self.sockets.is_server = true;
         self.server = Some(server);
-        let (mut state, now) = self.worker.lock();
-        state.pauses.start(now);
     }
 
     /// Runs until the worker has stopped.

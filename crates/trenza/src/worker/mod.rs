@@ -51,7 +51,6 @@ pub(crate) struct State {
     /// Present while the driver waits.
     driver: Option<Waker>,
     phase: Phase,
-    /// Only a server starts it.
     pauses: pause::PauseDetector,
 }
 
@@ -85,7 +84,7 @@ impl Worker {
             dials: HashMap::new(),
             driver: None,
             phase: Phase::Running,
-            pauses: pause::PauseDetector::default(),
+            pauses: pause::PauseDetector::new(Instant::ZERO + epoch.elapsed()),
         });
         Arc::new(Self { state, epoch })
     }

@@ -1,33 +1,33 @@
-//! Detects that a server's worker was not running, as under SIGSTOP or while its host was swapping.
+//! Detects that a worker was not running, as under SIGSTOP or while its host was swapping.
 
 use std::time::Duration;
 
 use trenza_proto::Instant;
 
-/// A client abandons a server only after a longer silence than this.
+/// A peer abandons a connection only after a longer silence than this.
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// An idle worker runs this often, so that its idleness is not taken for a pause.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// The packets that arrived during a pause have been read this long after it.
 const BACKLOG_DURATION: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(crate) struct PauseDetector {
-    /// `None` until [`start`](Self::start).
-    last_activity: Option<Instant>,
+    last_activity: Instant,
     last_pause_end: Instant,
     pause_count: u32,
 }
 
 impl PauseDetector {
-    pub fn start(&mut self, now: Instant) {
-        self.last_activity = Some(now);
+    pub fn new(now: Instant) -> Self {
+        Self {
+            last_activity: now,
+            last_pause_end: now,
+            pause_count: 0,
+        }
     }
 
     pub fn record_activity(&mut self, now: Instant) {
-        if let Some(last_activity) = &mut self.last_activity
-            && now - std::mem::replace(last_activity, now) > MIN_PAUSE
-        {
+        if now - std::mem::replace(&mut self.last_activity, now) > MIN_PAUSE {
             self.last_pause_end = now;
             self.pause_count += 1;
         }
@@ -35,16 +35,20 @@ impl PauseDetector {
 
     /// When the worker must run next, even if it has nothing to do.
     pub fn next_deadline(&self) -> Instant {
-        (self.last_activity).map_or(Instant::NEVER, |time| time + TICK_INTERVAL)
+        self.last_activity + TICK_INTERVAL
     }
 
     pub fn pause_count(&self) -> u32 {
         self.pause_count
     }
 
-    /// The pauses that cannot have delayed the packets of a connection that is accepted now.
+    pub fn last_pause_end(&self) -> Option<Instant> {
+        (self.pause_count > 0).then_some(self.last_pause_end)
+    }
+
+    /// The pauses that cannot have delayed the packets of a connection that is established now.
     pub fn count_earlier_pauses(&self) -> u32 {
-        let has_backlog = self.last_activity < Some(self.last_pause_end + BACKLOG_DURATION);
+        let has_backlog = self.last_activity < self.last_pause_end + BACKLOG_DURATION;
         self.pause_count.saturating_sub(has_backlog.into())
     }
 }
@@ -55,8 +59,7 @@ mod tests {
 
     #[test]
     fn only_a_gap_of_over_a_second_is_a_pause_and_its_backlog_ends() {
-        let mut detector = PauseDetector::default();
-        detector.start(Instant::ZERO);
+        let mut detector = PauseDetector::new(Instant::ZERO);
         for (time_ms, expected) in [
             (1000, (0, 0)),
             (2001, (1, 0)),

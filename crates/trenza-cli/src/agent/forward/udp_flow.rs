@@ -37,8 +37,9 @@ impl Forward {
         let budget = QueueBudget::default();
         let mut queues = HashMap::<Peer, QueueSender>::new();
         let mut next_flow_id = 0;
+        let deadline = Duration::from_millis(self.config.deadline_ms.into());
         loop {
-            let (payload, source) = socket.receive().await;
+            let (payload, source) = socket.receive(deadline, &self.counters).await;
             if queues.get(&source).is_none_or(QueueSender::is_closed) {
                 queues.retain(|_, queue| !queue.is_closed());
                 if queues.len() >= MAX_FLOW_COUNT {

@@ -5,7 +5,7 @@ use trenza::{RecvStream, SendStream};
 
 use crate::protocol::{Stream, find_error_code};
 use crate::relay::TrafficCounters;
-use crate::relay::stream::{ByteReceiver, PauseGuard};
+use crate::relay::stream::{ByteReceiver, confirm_stream};
 
 /// Relays both directions to their ends. A failure aborts both streams, with the peer's code.
 pub async fn join_streams(
@@ -13,18 +13,12 @@ pub async fn join_streams(
     connector: &mut Stream,
     counters: &TrafficCounters,
 ) -> Result<()> {
-    // An attachment needs it too: the agent may have crashed, and its program repeated the request.
-    let guard = vehicle.receive.create_pause_guard();
     let result = tokio::try_join!(
-        copy_bytes(&mut vehicle.receive, &mut connector.send, guard, |length| {
+        copy_bytes(&mut vehicle.receive, &mut connector.send, |length| {
             counters.record_received_bytes(length)
         }),
-        copy_bytes(
-            &mut connector.receive,
-            &mut vehicle.send,
-            PauseGuard::default(),
-            |length| counters.record_sent_bytes(length)
-        ),
+        copy_bytes(&mut connector.receive, &mut vehicle.send, |length| counters
+            .record_sent_bytes(length)),
     );
     if let Err(error) = &result {
         let code = find_error_code(error).unwrap_or(0);
@@ -37,9 +31,10 @@ pub async fn join_streams(
 async fn copy_bytes(
     receive: &mut RecvStream,
     send: &mut SendStream,
-    guard: PauseGuard,
     count_bytes: impl Fn(usize),
 ) -> Result<()> {
+    // An attachment needs it too: its sender may have crashed, and the program repeated its request.
+    let guard = receive.create_pause_guard();
     loop {
         let chunk = tokio::select! {
             biased;
@@ -49,18 +44,15 @@ async fn copy_bytes(
         };
         let Some(chunk) = chunk else { break };
         count_bytes(chunk.len());
-        let write = async {
-            guard.wait_for_confirmation().await?;
-            anyhow::Ok(send.write_all(&chunk).await?)
-        };
+        confirm_stream(receive, &guard).await?;
         tokio::select! {
             biased;
-            result = write => result?,
+            result = send.write_all(&chunk) => result?,
             error = receive.failed() => return Err(error.into()),
         }
         tokio::task::consume_budget().await;
     }
-    guard.wait_for_confirmation().await?;
+    confirm_stream(receive, &guard).await?;
     send.finish()?;
     Ok(send.finished().await?)
 }

@@ -62,6 +62,7 @@ impl ResumableFlow<'_> {
         receiver: &mut Receiver,
         mut writer: DatagramWriter<'_>,
     ) -> Result<()> {
+        let guard = receiver.create_pause_guard();
         loop {
             let result = match receiver.read_datagram().now_or_never() {
                 Some(result) => result,
@@ -77,6 +78,7 @@ impl ResumableFlow<'_> {
                 .split_first_chunk()
                 .context("a datagram is shorter than its header")?;
             self.is_active.store(true, Relaxed);
+            guard.confirm_peer().await?;
             writer
                 .write(
                     Duration::from_micros(u16::from_be_bytes(*interval).into()),

@@ -7,26 +7,31 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use nix::errno::Errno;
 use nix::sys::socket::{
     ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
     sockopt,
 };
+use nix::sys::time::TimeValLike;
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
 use super::IDLE_TIMEOUT;
 use crate::daemon::listener::bind_address;
+use crate::relay::TrafficCounters;
 use crate::relay::dialer::ServiceDialer;
 
 /// Holds a burst such as a video key frame.
 const RECEIVE_BUFFER_LENGTH: usize = 4 << 20;
-/// Room for both `in_pktinfo` and `in6_pktinfo`, which a dual-stack socket reports together.
+/// Room for a timestamp, and for both `in_pktinfo` and `in6_pktinfo` on a dual-stack socket.
 const CONTROL_BUFFER_LENGTH: usize = 128;
 /// A service that refuses datagrams for less time, as in a restart, keeps its flows.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A shorter wait in the socket is a scheduling delay, and drops nothing under any deadline.
+const MIN_EXPIRY_AGE: Duration = Duration::from_secs(1);
 
 thread_local! {
     static PAYLOAD_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]);
@@ -47,12 +52,15 @@ pub struct DatagramSocket {
     is_obsolete: AtomicBool,
     /// From the first to the latest of the ICMP errors that are under [`IDLE_TIMEOUT`] apart.
     refusal_period: Mutex<Option<Range<Instant>>>,
+    /// When a read last found no datagram.
+    empty_time: Mutex<Instant>,
 }
 
 pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let domain = Domain::for_address(address);
     let socket = Socket::new(domain, Type::DGRAM.nonblocking(), None)?;
     socket.set_recv_buffer_size(RECEIVE_BUFFER_LENGTH)?;
+    setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
     Ok(socket)
 }
 
@@ -63,6 +71,7 @@ impl DatagramSocket {
             dialer,
             is_obsolete: AtomicBool::new(false),
             refusal_period: Mutex::default(),
+            empty_time: Mutex::new(Instant::now()),
         })
     }
 
@@ -99,28 +108,40 @@ impl DatagramSocket {
         period.is_some_and(|period| period.end - period.start >= REFUSAL_TIMEOUT)
     }
 
-    /// Receives the next datagram without holding a buffer in the meantime. Cancel-safe.
-    pub async fn receive(&self) -> (Vec<u8>, Peer) {
+    /// Receives the next datagram without holding a buffer in the meantime. Those that have waited
+    /// in the socket for over `deadline`, as during a pause, are counted as dropped. Cancel-safe.
+    pub async fn receive(&self, deadline: Duration, counters: &TrafficCounters) -> (Vec<u8>, Peer) {
         loop {
             let attempt = || PAYLOAD_BUFFER.with_borrow_mut(|buffer| self.try_receive(buffer));
             match self.socket.async_io(Interest::READABLE, attempt).await {
-                Ok(datagram) => return datagram,
+                Ok((payload, peer, age)) if age <= deadline.max(MIN_EXPIRY_AGE) => {
+                    return (payload, peer);
+                }
+                Ok(_) => counters.record_dropped_datagrams(1),
                 Err(error) => drop(self.handle_icmp_error(&error)),
             }
         }
     }
 
-    fn try_receive(&self, buffer: &mut [u8]) -> io::Result<(Vec<u8>, Peer)> {
+    fn try_receive(&self, buffer: &mut [u8]) -> io::Result<(Vec<u8>, Peer, Duration)> {
         let (mut slices, mut controls) =
             ([IoSliceMut::new(buffer)], vec![0; CONTROL_BUFFER_LENGTH]);
         let (descriptor, flags) = (self.socket.as_raw_fd(), MsgFlags::empty());
-        let message = recvmsg(descriptor, &mut slices, Some(&mut controls), flags)?;
+        let message =
+            recvmsg(descriptor, &mut slices, Some(&mut controls), flags).inspect_err(|error| {
+                if *error == Errno::EAGAIN {
+                    *self.empty_time.lock().unwrap() = Instant::now();
+                }
+            })?;
+        // The timestamp is of the wall clock, whose steps show as an age that is impossible.
+        let age = (message.cmsgs()?.find_map(find_age))
+            .filter(|age| *age <= self.empty_time.lock().unwrap().elapsed());
         let peer = Peer {
             remote: (message.address.and_then(convert_address)).ok_or(ErrorKind::InvalidData)?,
             local_ip: message.cmsgs()?.find_map(find_reply_source),
         };
         let length = message.bytes;
-        Ok((buffer[..length].to_vec(), peer))
+        Ok((buffer[..length].to_vec(), peer, age.unwrap_or_default()))
     }
 
     pub(super) async fn writable(&self) -> io::Result<()> {
@@ -217,6 +238,14 @@ impl AsRawFd for DatagramSocket {
 fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {
     let ipv4 = address.as_sockaddr_in().copied().map(SocketAddr::from);
     ipv4.or(address.as_sockaddr_in6().copied().map(SocketAddr::from))
+}
+
+fn find_age(control: ControlMessageOwned) -> Option<Duration> {
+    let ControlMessageOwned::ScmTimestamp(time) = control else {
+        return None;
+    };
+    let arrival = UNIX_EPOCH + Duration::from_micros(time.num_microseconds().try_into().ok()?);
+    arrival.elapsed().ok()
 }
 
 fn find_reply_source(control: ControlMessageOwned) -> Option<IpAddr> {

@@ -114,6 +114,9 @@ impl<P> Stream<P> {
                 is_answer,
                 has_fin,
             } => {
+                if is_answer && attachment.detector.has_request() {
+                    self.confirmation_time = self.confirmation_time.max(attachment.last_request);
+                }
                 // An answer that precedes a pending probe says nothing about the latest role.
                 attachment.is_verified |=
                     attachment.detector.record_report(now, is_answer) && !attachment.needs_probe;

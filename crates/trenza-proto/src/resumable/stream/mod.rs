@@ -1,6 +1,7 @@
 //! One end of a resumable stream: its state, and the calls of its application.
 
 mod attaching;
+mod confirmation;
 mod input;
 mod output;
 mod report_attachment;
@@ -55,6 +56,8 @@ pub struct Stream<P> {
     unreachable_since: Option<Instant>,
     /// When another process of the client's owner last appeared.
     superseded_time: Option<Instant>,
+    /// The peer had the stream open at this time or later.
+    confirmation_time: Instant,
     error: Option<StreamError>,
     phase: Phase,
 }
@@ -86,6 +89,7 @@ impl<P> Stream<P> {
         };
         let mut stream = Self::new(now, id, receive_kind, hedging, 0, budget);
         stream.kind = kind;
+        stream.confirmation_time = now;
         stream.router = Some(Router::new(prefix, hedging != Hedging::Off));
         stream
     }
@@ -135,6 +139,7 @@ impl<P> Stream<P> {
             detached_since: Some(now),
             unreachable_since: None,
             superseded_time: None,
+            confirmation_time: now - confirmation::MAX_ACCEPT_DELAY,
             error: None,
             phase: Phase::Open,
         }
