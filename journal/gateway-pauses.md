@@ -29,6 +29,25 @@ These were compared by reasoning, not built.
 
 Both tests in `pauses.rs` fail on the first release, and pass with its agent against the new gateway.
 
+## A connector or agent that was paused
+
+The first guard covered one direction of one program. A connector that resumed after 28 s still delivered a whole request whose client had been reset.
+Trying each program and each direction found six more such inputs: seven of the nine tests in `pauses/` failed.
+
+| Option for a resumable stream | Why not alone |
+| --- | --- |
+| The gateway's PING, on each attachment's connection | The gateway answers for an agent that has crashed, and bytes that were merged before the pause belong to no attachment |
+| A report request, answered by the other end | An expiry is only an attachment's reset. Datagrams that are merged before that reset arrives stay readable |
+| Close all attachments after a pause | New attachments wait in the socket too |
+| **The first two together** | Chosen. An attachment is not read until its gateway has answered, and nothing is delivered until the other end has. Neither needs a new frame |
+
+These too were compared by reasoning. Every worker now detects pauses, a client's as well, and `PauseGuard` gives the relays one interface for both kinds of stream.
+
+- A guard on the agent could have lost data: a complete response that waits for a slow reader outlives its connection. The relay therefore delivers once both directions have arrived whole.
+- A datagram's deadline began when it was read, so one that lay in a paused process's socket counted as new. `SO_TIMESTAMP` gives its age.
+  That is wall-clock time, so an age counts only if the socket has not been found empty since.
+- Linux keeps bytes and a FIN readable after a later RST. The relay read first and looked for errors second, and so forwarded an aborted request with a clean end.
+
 ## A reader that pauses after both ends
 
 With both directions finished, the relay closed its socket while up to a send buffer of data was unread. Linux gives up such an

@@ -213,7 +213,7 @@ each, it took the downlink's longest gap from 2.10 to 0.25 s and its rate from 5
 
 | When | What happens | Runs |
 | --- | --- | --- |
-| A connector resumes after a 28 s pause | It delivers what had reached it just before, although the vehicle's program has had a reset: up to two samples, and once a whole request with a clean end | 2 of 2 |
+| A connector resumes after a 28 s pause | It delivers what had reached it just before, although the vehicle's program has had a reset: up to two samples, and once a whole request with a clean end. [Fixed since](gateway-pauses.md#a-connector-or-agent-that-was-paused) | 2 of 2 |
 | Faults of two or three gateways overlap | A feed stalls for 2 to 7 s, and other streams for up to 8.2 s, while a gateway and a link work | 5 of 36 |
 | Both regular links are weak | A new resumable `standard` stream's first byte takes up to 3.9 s (4.5 s earlier) against 2.95 s. Not traced | 2 of 2 |
 | Coverage returns after 280 s, on an earlier build | Streams that were opened meanwhile wait for up to 7.9 s. Not traced | 1 |
