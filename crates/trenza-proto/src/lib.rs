@@ -9,6 +9,8 @@ pub mod congestion;
 mod connection;
 #[doc(hidden)]
 pub mod connection_id;
+mod context;
+mod control;
 #[doc(hidden)]
 pub mod crypto;
 mod datagram;
@@ -21,6 +23,7 @@ mod identity;
 mod ids;
 mod keyed_map;
 mod link;
+mod memory_budget;
 mod overload;
 mod path;
 #[cfg(feature = "pki")]

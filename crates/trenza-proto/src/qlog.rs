@@ -13,7 +13,7 @@ use qlog::events::{EventData, RawInfo};
 use qlog::{QLOG_VERSION, QlogSeq, TraceSeq, VantagePoint, VantagePointType};
 use serde_json::{Value, json};
 
-use crate::connection::EndpointContext;
+use crate::context::EndpointContext;
 use crate::crypto::Level;
 use crate::handshake::Handshake;
 use crate::link::Link;

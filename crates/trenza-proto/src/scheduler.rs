@@ -32,6 +32,10 @@ const SUSPECT_PENALTY: Duration = Duration::from_millis(50);
 pub(crate) struct Choice {
     pub(crate) path_index: usize,
     pub(crate) link: LinkId,
+    pub(crate) is_backup: bool,
+    /// The peer ignores the path, although its link works.
+    is_unresponsive: bool,
+    is_undersized: bool,
     /// Predicted time until bytes sent now are delivered.
     pub(crate) arrival: Duration,
 }
@@ -46,7 +50,7 @@ pub(crate) struct Ranking {
 impl Ranking {
     pub(crate) fn for_data(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
         Self::new(now, paths, links, class, false, |path| {
-            path.policy.classes.contains(class)
+            path.policy().classes.contains(class)
         })
     }
 
@@ -58,7 +62,7 @@ impl Ranking {
         class: Class,
     ) -> Self {
         Self::new(now, paths, links, class, true, |path| {
-            path.policy.classes.contains(class)
+            path.policy().classes.contains(class)
         })
     }
 
@@ -88,11 +92,10 @@ impl Ranking {
             .enumerate()
             .filter(|(_, path)| is_allowed(path))
         {
-            let Some(link_id) = path.link_id() else {
+            let Some((link_id, link)) = path.link_id().zip(path.get_link(links)) else {
                 continue;
             };
-            let link = &links[link_id];
-            if !path.policy.backup && link.is_slow_and_silent(now) {
+            if !path.policy().backup && link.is_slow_and_silent(now) {
                 backup_rtt_limit = backup_rtt_limit.max(
                     link.rtt
                         .smoothed()
@@ -107,25 +110,30 @@ impl Ranking {
                 choices.push(Choice {
                     path_index,
                     link: link_id,
+                    is_backup: path.policy().backup,
+                    is_unresponsive: path.is_unresponsive(),
+                    is_undersized: link.mtu.is_undersized(),
                     arrival: predict_arrival(path, link, class),
                 });
             }
         }
         choices.sort_unstable_by_key(|choice| (choice.arrival, choice.path_index));
         // Small packets are enough for `realtime` data. Other classes use them only as a last resort.
-        let is_full_size = |choice: &Choice| !links[choice.link].mtu.is_undersized();
+        let is_full_size = |choice: &Choice| !choice.is_undersized;
         if has_undersized && class != Class::Realtime && choices.iter().any(is_full_size) {
             choices.retain(|choice| is_full_size(choice));
         }
-        let regular = choices.iter().copied().find(|choice| {
-            let path = &paths[choice.path_index];
-            !path.policy.backup && !path.is_unresponsive()
-        });
+        let regular = choices
+            .iter()
+            .copied()
+            .find(|choice| !choice.is_backup && !choice.is_unresponsive);
         let mut spare_backup = None;
         if let Some(regular) = regular.filter(|_| !is_stall_probe) {
             choices.retain(|choice| {
-                let is_spare = paths[choice.path_index].policy.backup
-                    && links[choice.link].rtt.min() >= backup_rtt_limit
+                let is_spare = choice.is_backup
+                    && links
+                        .get(choice.link)
+                        .is_some_and(|link| link.rtt.min() >= backup_rtt_limit)
                     && !(class == Class::Realtime
                         && is_clearly_sooner(now, links, *choice, regular));
                 spare_backup = spare_backup.or(is_spare.then_some(*choice));
@@ -169,11 +177,16 @@ impl Ranking {
     /// The traffic of a link whose acknowledgments are late is about to move to the others, whose rate
     /// may have fallen at the same time. At their old rate, it would leave no link with a short queue.
     pub(crate) fn prepare_failover(&self, now: Instant, links: &mut Links) {
-        let is_late = |choice: &Choice| links[choice.link].congestion.is_ack_late(now);
+        let is_late = |choice: &Choice| {
+            links
+                .get(choice.link)
+                .is_some_and(|link| link.congestion.is_ack_late(now))
+        };
         if self.choices.len() > 1 && self.choices.iter().any(is_late) {
             for choice in &self.choices {
-                let link = &mut links[choice.link];
-                if link.has_spare_capacity(now) {
+                if let Some(link) = links.get_mut(choice.link)
+                    && link.has_spare_capacity(now)
+                {
                     link.congestion.forget_unused_window();
                 }
             }
@@ -191,10 +204,10 @@ impl Ranking {
         let (mut total_rate, mut total_bytes) = (0.0, byte_count as f32);
         let mut seconds = f32::INFINITY;
         for choice in &self.choices {
-            let (link, arrival) = (&links[choice.link], choice.arrival.as_secs_f32());
-            if arrival >= seconds {
+            let arrival = choice.arrival.as_secs_f32();
+            let Some(link) = links.get(choice.link).filter(|_| arrival < seconds) else {
                 break;
-            }
+            };
             let rate = link
                 .queue
                 .compute_available_rate(now, self.class, link.congestion.rate());
@@ -207,10 +220,18 @@ impl Ranking {
 
     /// The bytes of one connection that the paths before `rank` deliver before that path delivers one.
     pub(crate) fn compute_skip(&self, now: Instant, links: &Links, rank: usize) -> u64 {
-        let (arrival, slower) = (self.choices[rank].arrival, &links[self.choices[rank].link]);
+        let Some((own, slower)) = self
+            .choices
+            .get(rank)
+            .and_then(|own| Some((own, links.get(own.link)?)))
+        else {
+            return u64::MAX;
+        };
         let count_bytes = |faster: &Choice| {
-            let link = &links[faster.link];
-            let mut lead = (arrival - faster.arrival).as_secs_f32();
+            let Some(link) = links.get(faster.link) else {
+                return 0;
+            };
+            let mut lead = (own.arrival - faster.arrival).as_secs_f32();
             if self.class == Class::Bulk {
                 // A faster link that runs dry is limited by the window or the application, and its rate
                 // estimate is too low. A slower path would only keep the window occupied for longer,
@@ -232,8 +253,9 @@ impl Ranking {
             let sharer_count = link.queue.waiter_count(self.class).max(1) as u64;
             (capacity as u64).saturating_sub(link.queue.backlog_above(self.class)) / sharer_count
         };
-        self.choices[..rank]
+        self.choices
             .iter()
+            .take(rank)
             .map(count_bytes)
             .fold(0, u64::saturating_add)
     }
@@ -241,11 +263,13 @@ impl Ranking {
 
 /// Whether `backup` is predicted to deliver more than `AGE_MARGIN` before `regular`.
 fn is_clearly_sooner(now: Instant, links: &Links, backup: Choice, regular: Choice) -> bool {
-    let (link, limit) = (&links[regular.link], backup.arrival + AGE_MARGIN);
+    let Some((link, backup_link)) = links.get(regular.link).zip(links.get(backup.link)) else {
+        return false;
+    };
+    let limit = backup.arrival + AGE_MARGIN;
     // The latest sample must agree, because the average of an idle link remembers a spike for long.
     regular.arrival > limit && {
-        let shared_delay =
-            BackupEstimate::new(now, link, &links[backup.link], 0).compute_shared_delay();
+        let shared_delay = BackupEstimate::new(now, link, backup_link, 0).compute_shared_delay();
         link.get_latest_delay() > limit + link.rtt.min() / 2 + shared_delay
     }
 }

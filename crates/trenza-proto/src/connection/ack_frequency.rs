@@ -7,8 +7,10 @@
 
 use std::time::Duration;
 
+use super::Connection;
 use super::establish::MIN_ACK_DELAY;
-use super::{Connection, Control, EndpointContext};
+use crate::context::EndpointContext;
+use crate::control::Control;
 use crate::link::{Link, LinkHealth};
 use crate::recovery::{AckDelay, AckPolicy, MAX_ACK_DELAY};
 use crate::wire::Frame;
@@ -90,7 +92,7 @@ impl Connection {
         let fills_window = link.congestion.bytes_in_flight() + 2 * mtu > window;
         let is_starved = fills_window
             && window < SMALL_WINDOW_PACKETS * mtu
-            && link.bytes_since_immediate_ack >= window / 4;
+            && link.feedback.bytes_since_immediate_ack() >= window / 4;
         let is_saturated = now - link.get_saturation_start() >= MAX_ACK_DELAY;
         let needs_feedback = if self.peer.max_ack_delay > MAX_ACK_DELAY {
             // A client treats IMMEDIATE_ACK as a stall probe and starts to probe its link. A server
@@ -98,14 +100,14 @@ impl Connection {
             let is_lone_message =
                 context.side == Side::Server && link.congestion.bytes_in_flight() == 0;
             (self.has_single_link && !is_lone_message || fills_window || is_saturated)
-                && now - link.last_prompt_packet >= MAX_ACK_DELAY
+                && now - link.feedback.last_prompt_packet() >= MAX_ACK_DELAY
         } else {
             let interval_bytes =
                 (link.congestion.rate() / SATURATED_ACK_RATE).max(MIN_SATURATED_ACK_PACKETS * mtu);
             // A download's acknowledgments would take much of a slow uplink.
             context.side == Side::Client
                 && is_saturated
-                && link.bytes_since_immediate_ack + mtu >= interval_bytes
+                && link.feedback.bytes_since_immediate_ack() + mtu >= interval_bytes
         };
         is_starved || needs_feedback || link.health.state() == LinkHealth::Suspect
     }

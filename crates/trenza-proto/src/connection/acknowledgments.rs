@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
+use super::Connection;
 use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
-use super::{Connection, EndpointContext};
 use crate::congestion::encode_timestamp;
+use crate::context::EndpointContext;
 use crate::link::{BASE_MTU, LinkHealth};
 use crate::recovery::MAX_ACK_DELAY;
 use crate::scheduler::Ranking;
@@ -59,7 +60,7 @@ impl Connection {
         let Some(link) = path.link_id().filter(|_| deadline < previous_deadline) else {
             return;
         };
-        let member = (self.handle.slot, path.id);
+        let member = (self.handle.slot, path.id());
         if std::mem::take(&mut path.is_ack_grouped) {
             context.ack_groups.remove_member(link, member);
         }
@@ -83,7 +84,7 @@ impl Connection {
         else {
             return;
         };
-        if path.policy == InterfaceConfig::default() {
+        if path.policy() == InterfaceConfig::default() {
             let (_, number_length) = path.sent.peek_number();
             let padding = BATCH_PAYLOAD_LENGTH.saturating_sub(number_length + length);
             packet.writer.pad(padding.min(packet.writer.remaining()));
@@ -110,7 +111,7 @@ impl Connection {
         if !self.is_established() || !self.maintain_keys(context) {
             return (None, false);
         }
-        let (route, sent_count) = (self.paths[index].route, self.paths[index].sent.len());
+        let (route, sent_count) = (self.paths[index].route(), self.paths[index].sent.len());
         let transmit = self.write_ack_packet(context, index, buffer);
         let path = &self.paths[index];
         let is_ack_only = transmit
@@ -185,7 +186,7 @@ impl Connection {
             path.is_ack_pinned = true;
         }
         Some(Transmit::from_datagram(
-            self.paths[ack_path_index?].route,
+            self.paths[ack_path_index?].route(),
             length?,
         ))
     }
@@ -269,7 +270,7 @@ impl Connection {
                 || !path.received.is_sparse()
                 || path.is_ack_pinned
                 // A backup carries data only when the regular links are too weak to rely on.
-                || path.policy.backup
+                || path.policy().backup
                 || path.checks.is_some()
             {
                 continue;
@@ -287,7 +288,7 @@ impl Connection {
     /// If a path has failed towards the sender only, the sender would otherwise resend a whole window
     /// of delivered bytes, which takes seconds on a slow link.
     fn repeat_ack(&mut self, context: &EndpointContext, index: usize, packet: &mut Packet<'_>) {
-        let id = self.encode_path_id(self.paths[index].id);
+        let id = self.encode_path_id(self.paths[index].id());
         let path = &mut self.paths[index];
         let link = path.link_id();
         if path.received.take_repeat(context.now, || {
@@ -328,7 +329,7 @@ impl Connection {
         index: usize,
         packet: &mut Packet<'_>,
     ) -> bool {
-        let id = self.encode_path_id(self.paths[index].id);
+        let id = self.encode_path_id(self.paths[index].id());
         self.streams.release_events();
         let path = &mut self.paths[index];
         let answers_probe = std::mem::take(&mut path.is_ack_pinned);

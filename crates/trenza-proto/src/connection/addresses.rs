@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use super::Connection;
 use super::receive::Arrival;
-use super::{Connection, EndpointContext};
+use crate::context::EndpointContext;
 use crate::link::LinkId;
 use crate::path::{PathManager, PathOwner, PathValidator, ValidatedAddress};
 use crate::{ErrorCode, Side};

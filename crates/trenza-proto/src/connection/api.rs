@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Connection, Control, EndpointContext};
+use super::Connection;
+use crate::context::EndpointContext;
+use crate::control::Control;
 use crate::path::PathState;
 use crate::scheduler::{Ranking, compute_repair_share};
 use crate::{
@@ -238,7 +240,7 @@ impl ConnectionRef<'_> {
         let controllers = ranking
             .choices()
             .iter()
-            .map(|choice| &self.context.links[choice.link].congestion);
+            .filter_map(|choice| Some(&self.context.links.get(choice.link)?.congestion));
         controllers
             .map(|congestion| {
                 (congestion.rate() as f32 * (1.0 - congestion.loss_rate()) * PAYLOAD_PERCENT
@@ -256,12 +258,12 @@ impl ConnectionRef<'_> {
     pub fn paths(&self) -> impl Iterator<Item = PathStats> {
         self.connection.paths.iter().filter_map(|path| {
             Some(PathStats {
-                id: path.id,
-                validated: path.state == PathState::Open,
+                id: path.id(),
+                validated: path.state() == PathState::Open,
                 link: self
                     .context
                     .links
-                    .get_stats(path.link_id()?, self.is_standby()),
+                    .get_stats(path.get_link(&self.context.links)?, self.is_standby()),
             })
         })
     }

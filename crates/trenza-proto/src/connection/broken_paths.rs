@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
+use super::Connection;
 use super::lifecycle::PATH_UNSTABLE_OR_POOR;
 use super::packet::Packet;
-use super::{Connection, Control, EndpointContext};
 use crate::Side;
+use crate::context::EndpointContext;
+use crate::control::Control;
 use crate::link::LinkHealth;
 use crate::path::{PathState, VALIDATION_TIMEOUT, Validation};
 
@@ -26,7 +28,7 @@ impl Connection {
     pub(super) fn check_broken_path(&mut self, context: &mut EndpointContext, index: usize) {
         let (now, path) = (context.now, &self.paths[index]);
         // The peer does not use a path on which it has sent nothing.
-        let is_used = path.state == PathState::Open && path.received.next_expected() > 0;
+        let is_used = path.state() == PathState::Open && path.received.next_expected() > 0;
         let link = path
             .link_id()
             .map(|link| &context.links[link])
@@ -36,12 +38,12 @@ impl Connection {
         else {
             return;
         };
-        let (id, probe_timeout) = (path.id, link.probe_timeout());
+        let (id, probe_timeout) = (path.id(), link.probe_timeout());
         let timeout = 2 * probe_timeout + EXTRA_TIMEOUT;
         let has_other_answered = self
             .paths
             .iter()
-            .filter(|other| other.id != id)
+            .filter(|other| other.id() != id)
             .filter_map(|other| other.link_id())
             .any(|other| {
                 let round_trip = context.links[other].health.latest_round_trip();
@@ -78,7 +80,7 @@ impl Connection {
         if context.side == Side::Client || self.paths.len() < 2 {
             return;
         }
-        let regular = self.paths.iter().filter(|path| !path.policy.backup);
+        let regular = self.paths.iter().filter(|path| !path.policy().backup);
         for link in regular.filter_map(|path| path.link_id()) {
             context.links[link].health.on_peer_data(context.now);
             context.links.mark_ready(link);
@@ -91,7 +93,7 @@ impl Connection {
             let link = self.paths[index].link_id();
             let interval = self.get_standard_timeout(context, link);
             let path = &mut self.paths[index];
-            if path.state == PathState::Open && link.is_some() {
+            if path.state() == PathState::Open && link.is_some() {
                 path.get_checks_mut()
                     .validation
                     .get_or_insert_with(|| Validation::new(2, interval, VALIDATION_TIMEOUT))
@@ -109,8 +111,8 @@ impl Connection {
     ) {
         for index in 0..self.paths.len() {
             let path = &self.paths[index];
-            if path.state == PathState::Abandoned && !self.peer.fleet_extension {
-                self.write_control_frame(context, Control::Abandon(path.id), packet);
+            if path.state() == PathState::Abandoned && !self.peer.fleet_extension {
+                self.write_control_frame(context, Control::Abandon(path.id()), packet);
             }
         }
     }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use super::Connection;
 use super::packet::Packet;
-use super::{Connection, EndpointContext};
+use crate::context::EndpointContext;
 use crate::link::{BASE_MTU, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{
     Candidate, MIN_AMPLIFICATION_BUDGET, Path, PathState, SentChallenge, Validation,
@@ -85,7 +86,7 @@ impl Connection {
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         let (now, path) = (context.now, &mut self.paths[index]);
-        let (route, link) = (path.route, path.sending_link_id()?);
+        let (route, link) = (path.route(), path.sending_link_id()?);
         if get_own_send_time(path) > now {
             return None;
         }
@@ -139,7 +140,7 @@ impl Connection {
         if get_candidate_send_time(path, candidate) > now {
             return None;
         }
-        let path_id = path.id;
+        let path_id = path.id();
         let candidate = &mut self.paths[index].get_checks_mut().candidates[position];
         let (route, limit) = (
             candidate.route,
@@ -176,7 +177,7 @@ impl Connection {
                         // Multipath section 3.1: a new path gets no data before its validation.
                         if limit == PADDED_LENGTH
                             && challenge.is_some()
-                            && connection.paths[index].state == PathState::Open
+                            && connection.paths[index].state() == PathState::Open
                         {
                             connection.write_stalled_copies(context, index, packet);
                         }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tracing::debug;
 
-use super::{Connection, EndpointContext, EndpointEvent, Phase};
+use super::{Connection, Phase};
+use crate::context::{EndpointContext, EndpointEvent};
 use crate::link::BASE_MTU;
 use crate::path::PathState;
 use crate::wire::Frame;
@@ -153,14 +154,14 @@ impl Connection {
         let has_regular = self
             .paths
             .iter()
-            .any(|path| !path.policy.backup && path.get_working_link(&context.links).is_some());
+            .any(|path| !path.policy().backup && path.get_working_link(&context.links).is_some());
         let paths = self.paths.iter().enumerate();
         let usable = paths.filter(|(_, path)| {
-            path.state == PathState::Open
+            path.state() == PathState::Open
                 && path
-                    .sending_link_id()
-                    .is_some_and(|link| !context.links[link].is_down)
-                && !(has_regular && path.policy.backup)
+                    .get_sending_link(&context.links)
+                    .is_some_and(|link| !link.is_down())
+                && !(has_regular && path.policy().backup)
         });
         let mut targets: SmallVec<_> = usable.map(|(index, _)| Target::Path(index)).collect();
         // RFC 9000 section 10.2.3: a server that has a path has confirmed the handshake.
@@ -178,7 +179,7 @@ impl Connection {
             closing.targets.retain(|target| {
                 let route = match target {
                     Target::Handshake => self.handshake.as_ref().map(|handshake| handshake.route()),
-                    Target::Path(index) => self.paths.get(*index).map(|path| path.route),
+                    Target::Path(index) => self.paths.get(*index).map(|path| path.route()),
                 };
                 route.is_some_and(|route| route.interface != interface)
             });
@@ -247,7 +248,7 @@ impl Connection {
                 ))
             }
             Target::Path(index) => {
-                let route = self.paths[index].route;
+                let route = self.paths.get(index)?.route();
                 let packet = self.write_packet(
                     context,
                     index,
@@ -270,7 +271,7 @@ impl Connection {
     ) {
         let is_source = |route: FourTuple| route.remote == source.remote;
         if self.paths.iter().any(|path| {
-            is_source(path.route)
+            is_source(path.route())
                 || path
                     .candidates()
                     .iter()

@@ -1,66 +1,14 @@
-//! Control frames that any path may carry.
-//!
-//! The queue names what the peer has to be told. The frame is built from the current state when it
-//! is sent, so a retransmission is never stale and an obsolete one is dropped (RFC 9000 section 13.3).
-
-use std::collections::VecDeque;
+//! Building the frames that the [`ControlQueue`](crate::control::ControlQueue) names.
 
 use super::packet::Packet;
-use super::{AUXILIARY_FLAG, Connection, ConnectionRef, EndpointContext, EndpointEvent};
+use super::{AUXILIARY_FLAG, Connection, ConnectionRef};
 use crate::connection_id::LocalId;
+use crate::context::{EndpointContext, EndpointEvent};
+use crate::control::Control;
 use crate::path::IdState;
 use crate::recovery::SentFrame;
 use crate::wire::Frame;
 use crate::{ConnectionEvent, Instant, PathId, Side};
-
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum Control {
-    Ping,
-    /// A PING whose acknowledgment shows that the peer has not restarted.
-    LivenessCheck,
-    /// A PING whose acknowledgment is reported to the application with this token.
-    ApplicationPing(u32),
-    HandshakeDone,
-    NewToken,
-    /// A handshake is the only sign of a rebinding that happened while the link's paths were idle.
-    ObservedAddress,
-    AckFrequency,
-    NewId {
-        path: PathId,
-        sequence: u32,
-    },
-    RetireId {
-        path: PathId,
-        sequence: u64,
-    },
-    Abandon(PathId),
-    MaxPathId,
-    PathsBlocked(u32),
-    IdsBlocked(PathId),
-    Instance,
-    Drain,
-}
-
-/// The pending frames, and the limit that was last reported as blocking a new path.
-#[derive(Default)]
-pub(crate) struct ControlQueue(VecDeque<Control>, Option<Control>);
-
-impl ControlQueue {
-    /// Returns false if `blocked` is what the peer was told last (multipath section 4.7).
-    pub(crate) fn mark_reported(&mut self, blocked: Control) -> bool {
-        self.1.replace(blocked) != Some(blocked)
-    }
-
-    pub(crate) fn remove(&mut self, control: Control) {
-        self.0.retain(|queued| *queued != control);
-    }
-
-    pub(crate) fn push(&mut self, control: Control) {
-        if !self.0.contains(&control) {
-            self.0.push_back(control);
-        }
-    }
-}
 
 impl ConnectionRef<'_> {
     /// Sends a PING until it is acknowledged, which [`ConnectionEvent::PingAcknowledged`] reports.
@@ -84,7 +32,7 @@ impl Connection {
 
     /// Whether frames that concern no stream are unsent.
     pub(super) fn has_connection_control(&self) -> bool {
-        !self.control.0.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.send.has_pending())
+        !self.control.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.send.has_pending())
     }
 
     /// Client: a probe brings the IDs that its answer may need (RFC 9000 section 8.2).
@@ -113,13 +61,13 @@ impl Connection {
         packet: &mut Packet<'_>,
     ) {
         self.write_stream_controls(usize::MAX, packet);
-        while let Some(&control) = self.control.0.front() {
+        while let Some(control) = self.control.front() {
             if !self.write_control_frame(context, control, packet) {
                 return;
             }
-            self.control.0.pop_front();
+            self.control.pop_front();
         }
-        self.control.0 = VecDeque::new();
+        self.control.shrink_to_fit();
         if let Some(tls) = &mut self.tls
             && let Some(range) =
                 crate::handshake::write_crypto_frame(&mut tls.send, &mut packet.writer)
@@ -157,7 +105,7 @@ impl Connection {
                 .find_control_path(context)
                 .map(|index| &self.paths[index]);
             let is_written = path
-                .map(|path| path.route)
+                .map(|path| path.route())
                 .is_some_and(|route| self.write_observation(context, route, packet));
             packet
                 .frames
@@ -166,9 +114,9 @@ impl Connection {
         }
         let token = match control {
             // The client stores a token for the interface on which it arrives.
-            Control::NewToken => self
-                .find_control_path(context)
-                .and_then(|index| context.issue_address_token(self.paths[index].route.remote.ip())),
+            Control::NewToken => self.find_control_path(context).and_then(|index| {
+                context.issue_address_token(self.paths[index].route().remote.ip())
+            }),
             _ => None,
         };
         let Some(frame) = token
@@ -309,11 +257,11 @@ impl Connection {
         packet: &mut Packet<'_>,
     ) {
         let path = &mut self.paths[index];
-        if context.side == Side::Server || !path.announcement.is_unacknowledged {
+        if context.side == Side::Server || !path.announcement.is_unacknowledged() {
             return;
         }
         let (id, epoch, sequence) = (
-            path.id,
+            path.id(),
             path.announcement.epoch,
             path.announcement.status_sequence,
         );
@@ -324,7 +272,7 @@ impl Connection {
             .link_id()
             .filter(|_| sequence > 0 && self.peer.multipath)
         {
-            let policy = context.links[link].policy;
+            let policy = context.links[link].policy();
             packet.writer.put_frame(&Frame::PathStatus {
                 path: id,
                 sequence: sequence.into(),

@@ -1,8 +1,9 @@
 //! What a duplicate's source says (RFC 9000 section 9.3.3). Its frames are never read (section 12.3).
 
+use super::Connection;
 use super::receive::Arrival;
-use super::{Connection, EndpointContext};
 use crate::Side;
+use crate::context::EndpointContext;
 use crate::link::LinkHealth;
 use crate::path::{Candidate, UPDATE_INTERVAL};
 

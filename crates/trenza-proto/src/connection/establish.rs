@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use rustls::pki_types::CertificateDer;
 
-use super::{Connection, Control, EndpointContext, EndpointEvent, PeerSettings, Phase};
+use super::{Connection, PeerSettings, Phase};
+use crate::context::{EndpointContext, EndpointEvent};
+use crate::control::Control;
 use crate::crypto::{Level, OpenError, TlsOutput};
 use crate::handshake::{HandshakeIds, reassemble_crypto};
 use crate::path::{PATH_ID_COUNT, Path, PathState, REMOTE_ID_LIMIT, RemoteId};
@@ -279,8 +281,13 @@ impl Connection {
             (None, Side::Client) => return,
         };
         // A handshake's RTT includes signing and verifying, so it only seeds a link without samples.
-        let sample = sample.filter(|_| !context.links[link].rtt.has_sample());
-        crate::path::confirm_link(context, link, sample);
+        let sample = sample.filter(|_| {
+            context
+                .links
+                .get(link)
+                .is_some_and(|link| !link.rtt.has_sample())
+        });
+        context.links.mark_validated(context.now, link, sample);
         self.borrow_path_validator(0).take_remote_id(context);
         self.borrow_path_validator(0).use_remote_id(context, None);
         self.attach_path(context, 0, link);
@@ -410,11 +417,11 @@ impl Connection {
         for path in self
             .paths
             .iter()
-            .filter(|path| path.state == PathState::Open)
+            .filter(|path| path.state() == PathState::Open)
         {
             let event = PathEvent::Opened {
-                path: path.id,
-                route: path.route,
+                path: path.id(),
+                route: path.route(),
             };
             self.queue_event(context, crate::ConnectionEvent::Path(event));
         }

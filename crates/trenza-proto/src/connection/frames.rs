@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::close::decode_close;
 use super::memory::MEMORY_UNIT;
 use super::receive::Arrival;
-use super::{AUXILIARY_FLAG, Connection, EndpointContext, EndpointEvent};
+use super::{AUXILIARY_FLAG, Connection};
+use crate::context::{EndpointContext, EndpointEvent};
 use crate::path::{IdState, RemoteId};
 use crate::stream::Accepted;
 use crate::wire::{Frame, StreamFrame};
@@ -299,10 +300,9 @@ impl Connection {
     ) {
         let path = &mut self.paths[arrival.path_index];
         let sequence = u32::try_from(sequence).unwrap_or(u32::MAX);
-        let Some(link_id) = path
-            .link_id()
-            .filter(|_| path.route == arrival.route && sequence >= path.next_observation_sequence)
-        else {
+        let Some(link_id) = path.link_id().filter(|_| {
+            path.route() == arrival.route && sequence >= path.next_observation_sequence
+        }) else {
             return;
         };
         path.next_observation_sequence = sequence.saturating_add(1);

@@ -1,7 +1,8 @@
 //! Connects the handshake to the link on its route.
 
-use super::{Connection, EndpointContext};
-use crate::link::LinkId;
+use super::Connection;
+use crate::context::EndpointContext;
+use crate::link::{Link, LinkId};
 use crate::{Class, Transmit};
 
 impl Connection {
@@ -18,7 +19,7 @@ impl Connection {
         };
         // RFC 9000 section 5.1.2: the server may retire the handshake's ID before HANDSHAKE_DONE arrives.
         handshake.set_replacement_id(self.paths.first().and_then(|path| Some(path.remote_id?.id)));
-        match link.filter(|link| context.links[*link].is_working()) {
+        match link.filter(|link| context.links.get(*link).is_some_and(Link::is_working)) {
             Some(link) => handshake.join_queue(&mut context.links, link, class, self.handle),
             None => handshake.leave_queue(),
         }
@@ -56,7 +57,7 @@ impl Connection {
         let (now, link) = (context.now, self.find_handshake_link(context));
         let handshake = self.handshake.as_mut()?;
         let length = handshake.write_datagram(now, buffer, None, &mut self.trace);
-        if let Some(link) = link.map(|link| &mut context.links[link]) {
+        if let Some(link) = link.and_then(|link| context.links.get_mut(link)) {
             handshake.charge_link(now, link, length);
         }
         Some(Transmit::from_datagram(handshake.route(), length))

@@ -17,11 +17,12 @@ impl ConnectionRef<'_> {
         let class = self.connection.streams.get_class(id)?;
         let latest_link = paths
             .iter()
-            .filter_map(|path| Some(&links[path.link_id()?]))
+            .filter_map(|path| path.get_link(links))
             .max_by_key(|link| link.health.last_progress())?;
         let link = Ranking::for_data(now, paths, links, class)
             .best()
-            .map_or(latest_link, |best| &links[best.link]);
+            .and_then(|best| links.get(best.link))
+            .unwrap_or(latest_link);
         Some(HopStatus {
             acknowledged_offset: self.acknowledged_offset(id)?,
             silence: now - latest_link.health.last_progress(),

@@ -7,7 +7,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use tracing::error;
 
-use super::{Connection, EndpointContext};
+use super::Connection;
+use crate::context::EndpointContext;
 use crate::link::LinkId;
 use crate::{ConnectionError, ErrorCode};
 
@@ -33,7 +34,7 @@ impl Connection {
     /// and the peer learns of that from a stateless reset.
     #[cold]
     pub(crate) fn abort(&mut self, context: &mut EndpointContext) {
-        let remote = self.paths.first().map(|path| path.route.remote);
+        let remote = self.paths.first().map(|path| path.route().remote);
         error!(
             connection = self.handle.slot,
             ?remote,

@@ -8,7 +8,9 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tracing::debug;
 
-use super::{Connection, Control, EndpointContext};
+use super::Connection;
+use crate::context::EndpointContext;
+use crate::control::Control;
 use crate::link::{Link, LinkId, ProbeRole};
 use crate::path::{
     IdState, Path, PathState, VALIDATION_TIMEOUT, Validation, get_challenge_spacing,
@@ -27,7 +29,7 @@ const DOUBLE_ANNOUNCEMENT_RTT: Duration = Duration::from_millis(150);
 
 fn get_announcement_count(context: &EndpointContext, link: &Link) -> u8 {
     1 + u8::from(
-        !context.links.peers[link.peer].has_many_connections()
+        !context.links.peers[link.peer()].has_many_connections()
             && link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT,
     )
 }
@@ -37,7 +39,7 @@ impl Connection {
         for index in 0..self.paths.len() {
             if self.paths[index]
                 .link_id()
-                .is_some_and(|link| context.links[link].is_down)
+                .is_some_and(|link| context.links[link].is_down())
             {
                 self.detach_path(context, index);
                 // Probes from other links go on.
@@ -55,7 +57,7 @@ impl Connection {
             self.reinject_in_flight_data(context, index);
         }
         self.refresh_window_rtt(context);
-        let regular = self.paths.iter().filter(|path| !path.policy.backup);
+        let regular = self.paths.iter().filter(|path| !path.policy().backup);
         self.has_single_link = regular
             .filter_map(|path| path.get_working_link(&context.links))
             .count()
@@ -92,21 +94,24 @@ impl Connection {
     /// that validation if no other connection has.
     fn advance_opening(&mut self, context: &mut EndpointContext, index: usize) {
         let path = &self.paths[index];
-        let Some(link) = path.link_id().filter(|_| path.state == PathState::Opening) else {
+        let Some(link) = path
+            .link_id()
+            .filter(|_| path.state() == PathState::Opening)
+        else {
             return;
         };
         let probe_timeout = self.get_standard_timeout(context, Some(link));
         let (path, link) = (&mut self.paths[index], &mut context.links[link]);
-        if link.is_validated {
+        if link.validation.is_validated() {
             if let Some(checks) = &mut path.checks
                 && checks.validation.take().is_some()
             {
                 path.announce(1);
             }
             self.mark_path_open(context, index);
-        } else if link.validator.is_none() {
-            link.validator = Some(self.handle);
-            let timeout = if link.policy.backup {
+        } else if !link.validation.has_validator() {
+            link.validation.acquire(self.handle);
+            let timeout = if link.policy().backup {
                 BACKUP_OPENING_TIMEOUT
             } else {
                 OPENING_TIMEOUT
@@ -114,7 +119,7 @@ impl Connection {
             path.announce(0);
             path.get_checks_mut().validation = Some(Validation::new(1, probe_timeout, timeout));
         } else if link.is_working()
-            && context.now - link.working_since < VALIDATION_TIMEOUT
+            && context.now - link.working_since() < VALIDATION_TIMEOUT
             && let Some(validation) = path
                 .checks
                 .as_mut()
@@ -164,7 +169,7 @@ impl Connection {
             _ => return,
         };
         if can_abandon {
-            let id = path.id;
+            let id = path.id();
             self.abandon_path(context, id, code);
         }
     }
@@ -177,7 +182,7 @@ impl Connection {
                 continue;
             };
             if path.announcement.epoch != link.observed_address.epoch()
-                && (link.probe_role != ProbeRole::Standby
+                && (link.probe_role() != ProbeRole::Standby
                     || self.streams.default_class() == crate::Class::Realtime)
             {
                 path.announcement.epoch = link.observed_address.epoch();
@@ -211,16 +216,16 @@ impl Connection {
                 .any(|path| path.link_id() == Some(link_id));
             // An announcement is no data, so it need not wait for the validation (multipath section 3.1).
             if is_covered
-                || (link.validator.is_some() && !link.is_working())
+                || (link.validation.has_validator() && !link.is_working())
                 || (has_working_path && self.timers.is_path_opening_delayed(context.now))
             {
                 continue;
             }
-            let is_improvement = !link.policy.backup
+            let is_improvement = !link.policy().backup
                 && self
                     .paths
                     .iter()
-                    .all(|path| path.policy.backup || path.membership.is_none());
+                    .all(|path| path.policy().backup || path.membership.is_none());
             if !self.open_path(context, link_id) && (!has_healthy_path || is_improvement) {
                 migration_targets.push(link_id);
             }
@@ -250,7 +255,7 @@ impl Connection {
             }
             return false;
         };
-        let index = self.add_path(context, Path::new(id, context.links[link_id].route));
+        let index = self.add_path(context, Path::new(id, context.links[link_id].route()));
         self.attach_path(context, index, link_id);
         self.paths[index].announce(get_announcement_count(context, &context.links[link_id]));
         self.advance_opening(context, index);
@@ -258,7 +263,7 @@ impl Connection {
     }
 
     pub(super) fn add_path(&mut self, context: &mut EndpointContext, path: Path) -> usize {
-        let (id, index) = (path.id, self.paths.len());
+        let (id, index) = (path.id(), self.paths.len());
         if let Some(slot) = self.ids.get_mut(id) {
             slot.state = IdState::Used;
         }
@@ -275,26 +280,28 @@ impl Connection {
         link_id: LinkId,
     ) {
         let path = &mut self.paths[index];
-        path.membership = Some(context.links.join(link_id, self.handle));
+        path.membership = context.links.join(link_id, self.handle);
         path.timeout_count = 0;
         let link = &context.links[link_id];
-        path.route = link.route;
+        path.route = link.route();
         path.announcement.epoch = link.observed_address.epoch();
         if context.side == Side::Client
-            && (link.policy != InterfaceConfig::default() || path.announcement.status_sequence > 0)
+            && (link.policy() != InterfaceConfig::default()
+                || path.announcement.status_sequence > 0)
         {
             path.announcement.status_sequence += 1;
             path.announce(1);
         }
-        let id = path.id;
+        let id = path.id();
         self.refresh_policy(context, id);
     }
 
     /// Takes the path off its link. What it had in flight is sent again, and is no sign of congestion.
     pub(super) fn detach_path(&mut self, context: &mut EndpointContext, index: usize) {
         self.discard_flight(context, index);
-        self.borrow_stall_recovery(context).dequeue_path(index);
+
         let path = &mut self.paths[index];
+        path.dequeue_probe(&mut context.links, self.handle);
         path.received.rearm_repeats();
         path.first_overtaken = None;
         path.queued = crate::ClassSet::EMPTY;
@@ -311,11 +318,11 @@ impl Connection {
         if context.side == Side::Client {
             path.announce(2);
         }
-        if path.state == PathState::Open {
+        if path.state() == PathState::Open {
             context.stats.migrations += 1;
             let event = PathEvent::Migrated {
-                path: path.id,
-                route: path.route,
+                path: path.id(),
+                route: path.route(),
             };
             self.emit_path_event(context, event);
         }
@@ -326,11 +333,11 @@ impl Connection {
         let path = &mut self.paths[index];
         self.needs_path_update = true;
         self.stall_detector.restart_attempts(context.now);
-        if path.state == PathState::Opening {
+        if path.state() == PathState::Opening {
             path.state = PathState::Open;
             let event = PathEvent::Opened {
-                path: path.id,
-                route: path.route,
+                path: path.id(),
+                route: path.route(),
             };
             self.emit_path_event(context, event);
         }
@@ -353,7 +360,7 @@ impl Connection {
         if std::mem::replace(&mut path.state, PathState::Abandoned) == PathState::Open {
             let event = PathEvent::Closed {
                 path: id,
-                route: path.route,
+                route: path.route(),
             };
             self.emit_path_event(context, event);
         }
@@ -361,7 +368,7 @@ impl Connection {
 
     pub(super) fn release_abandoned_paths(&mut self, context: &EndpointContext) {
         while let Some(id) = self.ids.release_next(context.now, &mut self.control) {
-            self.paths.retain(|path| path.id != id);
+            self.paths.retain(|path| path.id() != id);
             self.needs_path_update = true;
         }
         self.timers.path_release = self.ids.next_release_time();
@@ -378,8 +385,8 @@ impl Connection {
         let is_peer_backup = slot.is_peer_backup;
         path.policy = match context.side {
             Side::Client => InterfaceConfig {
-                backup: link.policy.backup || is_peer_backup,
-                ..link.policy
+                backup: link.policy().backup || is_peer_backup,
+                ..link.policy()
             },
             Side::Server => InterfaceConfig {
                 backup: is_peer_backup,
@@ -387,7 +394,7 @@ impl Connection {
             },
         };
         if context.side == Side::Server && slot.next_status_sequence > 0 {
-            link.policy = path.policy;
+            link.set_policy(path.policy());
         }
     }
 

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use super::{Connection, EndpointContext};
+use super::Connection;
+use crate::context::EndpointContext;
 use crate::link::LinkId;
 use crate::path::Path;
 use crate::recovery::{LossDetector, PathRecovery, SentFrame, SentPacket};
@@ -35,7 +36,7 @@ impl Connection {
         let path = &mut self.paths[index];
         path.sent.validate_ack(ack)?;
         path.sent
-            .record_largest_acknowledged(ack, source == path.route);
+            .record_largest_acknowledged(ack, source == path.route());
         for chunk in path.sent.take_retained_chunks(ack) {
             self.streams
                 .on_acknowledged(Instant::ZERO, SentStreamFrame::Data(chunk));
@@ -80,7 +81,7 @@ impl Connection {
                 self.streams.cancel_retransmission(chunk);
             }
         }
-        let is_indirect = self.peer.fleet_extension && source != self.paths[index].route;
+        let is_indirect = self.peer.fleet_extension && source != self.paths[index].route();
         for packet in packets.drain(..) {
             self.on_packet_acknowledged(context, index, link_id, packet, is_indirect);
         }
@@ -89,7 +90,7 @@ impl Connection {
         let link = &mut context.links[link_id];
         if !self.peer.fleet_extension && !link.queue.carries_realtime(context.now) {
             link.congestion
-                .on_untimed_ack(context.now, link.received_bytes);
+                .on_untimed_ack(context.now, link.received_bytes());
         }
         link.congestion
             .on_ack_end(context.now, &link.rtt, has_sample);
@@ -262,7 +263,7 @@ impl Connection {
         for link in self
             .paths
             .iter()
-            .filter(|path| !path.policy.backup && path.sent.is_empty())
+            .filter(|path| !path.policy().backup && path.sent.is_empty())
             .filter_map(Path::sending_link_id)
         {
             context.links[link].health.request_probe(since);
@@ -275,7 +276,7 @@ impl Connection {
             let paths = self
                 .paths
                 .iter()
-                .filter(|path| path.policy.backup == backup);
+                .filter(|path| path.policy().backup == backup);
             paths
                 .filter_map(|path| Some(path.get_working_link(&context.links)?.rtt.smoothed()))
                 .max()

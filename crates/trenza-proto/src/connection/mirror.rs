@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use tracing::debug;
 
+use super::Connection;
 use super::packet::Packet;
 use super::redundancy::has_room_for_repetition;
-use super::{Connection, EndpointContext};
+use crate::context::EndpointContext;
 use crate::link::{Link, LinkId, ProbeRole};
+use crate::path::Path;
 use crate::recovery::SentFrame;
 use crate::scheduler::{AGE_MARGIN, BackupDemand, BackupEstimate, Ranking};
 use crate::stream::SentStreamFrame;
@@ -38,16 +40,21 @@ pub(super) fn refresh_backup_mappings(context: &mut EndpointContext, id: LinkId)
         let limit = link.rtt.min() + AGE_MARGIN + link.overload.get_queue_delay(now);
         link.is_working() && link.get_latest_delay() < limit
     };
-    let peer = links[id].peer;
-    if is_prompt(&links[id])
-        || links
-            .list_peer_links(peer)
-            .any(|link| !link.policy.backup && is_prompt(link))
+    let Some(peer) = links
+        .get(id)
+        .filter(|link| !is_prompt(link))
+        .map(Link::peer)
+    else {
+        return;
+    };
+    if links
+        .list_peer_links(peer)
+        .any(|link| !link.policy().backup && is_prompt(link))
     {
         return;
     }
     for id in links.peers[peer].links.clone() {
-        if links[id].probe_role == ProbeRole::Standby {
+        if links.get(id).map(Link::probe_role) == Some(ProbeRole::Standby) {
             links.request_backup_probe(now, id);
         }
     }
@@ -75,7 +82,8 @@ impl Connection {
             context.realtime_slots.insert(self.handle.slot);
         }
         let index = write_time.and_then(|time| self.select_mirror_path(context, &mut state, time));
-        let path = index.map(|index| self.paths[index].id);
+        let backup = index.and_then(|index| self.paths.get(index));
+        let path = backup.map(Path::id);
         if state.next_packet_time > context.now && path.is_some() {
             state.deadline = state.deadline.min(state.next_packet_time);
         }
@@ -83,10 +91,8 @@ impl Connection {
             return;
         }
         debug!(connection = self.handle.slot, side = ?context.side, ?path, "mirror changed");
-        match index {
-            Some(index) => self
-                .streams
-                .start_mirror(self.paths[index].sent.list_pending_chunks()),
+        match backup {
+            Some(backup) => self.streams.start_mirror(backup.sent.list_pending_chunks()),
             None => self.streams.stop_mirror(),
         }
     }
@@ -99,16 +105,15 @@ impl Connection {
         write_time: Instant,
     ) -> Option<usize> {
         let now = context.now;
-        if !self.paths.iter().any(|path| path.policy.backup) {
+        if !self.paths.iter().any(|path| path.policy().backup) {
             return None;
         }
         let ranking = Ranking::for_data(now, &self.paths, &context.links, Class::Realtime);
-        let mut indices = ranking.choices().iter().map(|choice| choice.path_index);
-        if let Some(index) = indices.find(|index| self.paths[*index].policy.backup) {
+        if let Some(backup) = ranking.choices().iter().find(|choice| choice.is_backup) {
             if ranking.choices().len() > 1 {
                 state.demand.extend(now);
             }
-            return Some(index);
+            return Some(backup.path_index);
         }
         let Some(backup) = ranking.spare_backup() else {
             if now - write_time > AGE_MARGIN {
@@ -116,9 +121,9 @@ impl Connection {
             }
             return None;
         };
-        let regular = &context.links[ranking.best()?.link];
+        let regular = context.links.get(ranking.best()?.link)?;
         let backlog = self.streams.backlog(Class::Realtime);
-        let estimate = BackupEstimate::new(now, regular, &context.links[backup.link], backlog);
+        let estimate = BackupEstimate::new(now, regular, context.links.get(backup.link)?, backlog);
         let limit = estimate.compute_age_limit();
         if now - write_time > AGE_MARGIN && estimate.needs_backup_sample() {
             context.links.request_backup_probe(now, backup.link);
@@ -134,9 +139,9 @@ impl Connection {
     /// A failed backup is probed so rarely that it may have returned long ago.
     fn probe_spare_backups(&self, context: &mut EndpointContext) {
         let backups = (self.paths.iter())
-            .filter(|path| path.policy.backup && path.policy.classes.contains(Class::Realtime));
+            .filter(|path| path.policy().backup && path.policy().classes.contains(Class::Realtime));
         for id in backups.filter_map(|path| path.sending_link_id()) {
-            if !context.links[id].is_working() {
+            if !context.links.get(id).is_some_and(Link::is_working) {
                 context.links.request_backup_probe(context.now, id);
             }
         }
@@ -148,7 +153,8 @@ impl Connection {
             && self
                 .mirror
                 .as_ref()
-                .is_some_and(|state| state.path == Some(self.paths[index].id))
+                .zip(self.paths.get(index))
+                .is_some_and(|(state, path)| state.path == Some(path.id()))
     }
 
     /// The index of the mirror's path, if it has a packet to send.
@@ -188,7 +194,7 @@ impl Connection {
         let now = context.now;
         let best = Ranking::for_data(now, &self.paths, &context.links, Class::Realtime).best();
         let best_rtt = (self.paths.iter())
-            .filter(|path| path.policy.classes.contains(Class::Realtime))
+            .filter(|path| path.policy().classes.contains(Class::Realtime))
             .filter_map(|path| Some(path.get_working_link(&context.links)?.rtt.min()))
             .min();
         RealtimeStatus {
@@ -198,7 +204,7 @@ impl Connection {
                 .mirror
                 .as_ref()
                 .is_some_and(|state| state.demand.is_active(now))
-                || best.is_some_and(|best| self.paths[best.path_index].policy.backup),
+                || best.is_some_and(|best| best.is_backup),
         }
     }
 }

@@ -1,14 +1,12 @@
 //! One connection. Its state is declared here; each submodule handles one kind of input or output.
 
 mod ack_frequency;
-mod ack_groups;
 mod acknowledgments;
 mod addresses;
 mod api;
 mod broken_paths;
 mod challenges;
 mod close;
-mod context;
 mod control;
 mod duplicates;
 mod establish;
@@ -36,12 +34,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use api::ConnectionRef;
-pub(crate) use context::{EndpointContext, EndpointEvent};
-pub(crate) use control::{Control, ControlQueue};
-pub(crate) use memory::MemoryBudget;
 pub(crate) use prefetch::{Access, PREFETCH_DEPTH};
 pub(crate) use receive::Reception;
 
+use crate::context::EndpointContext;
+use crate::control::ControlQueue;
 use crate::crypto::{ApplicationKeys, TlsSession};
 use crate::datagram::Datagrams;
 use crate::handshake::Handshake;
@@ -342,12 +339,12 @@ impl Connection {
     }
 
     fn find_path(&self, id: PathId) -> Option<usize> {
-        self.paths.iter().position(|path| path.id == id)
+        self.paths.iter().position(|path| path.id() == id)
     }
 
     fn find_live_path(&self, id: PathId) -> Option<usize> {
         self.find_path(id)
-            .filter(|index| self.paths[*index].state != PathState::Abandoned)
+            .filter(|index| self.paths[*index].state() != PathState::Abandoned)
     }
 
     /// The path ID as frames carry it: without multipath, only their RFC 9000 forms exist.

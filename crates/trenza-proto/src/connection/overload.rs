@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use super::Connection;
 use super::packet::Packet;
-use super::{Connection, EndpointContext, EndpointEvent};
+use crate::context::{EndpointContext, EndpointEvent};
 use crate::link::LinkId;
 use crate::overload::{MIN_BULK_RATE, MIN_CLIENT_COUNT};
 use crate::wire::Frame;

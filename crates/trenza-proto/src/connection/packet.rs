@@ -1,7 +1,8 @@
 //! Framing, protecting and recording one 1-RTT packet.
 
-use super::{Connection, EndpointContext};
+use super::Connection;
 use crate::congestion::SentInfo;
+use crate::context::EndpointContext;
 use crate::crypto::{Level, TAG_LENGTH};
 use crate::qlog::PacketId;
 use crate::recovery::{MAX_ACK_DELAY, SentFrames, SentPacket};
@@ -48,8 +49,12 @@ impl Connection {
         buffer: &mut [u8],
         fill: impl FnOnce(&mut Self, &mut EndpointContext, &mut Packet<'_>),
     ) -> Option<SealedPacket> {
-        let destination = self.paths[index].select_id_mut(candidate_index)?.id;
-        let (number, number_length) = self.paths[index].sent.peek_number();
+        let destination = self
+            .paths
+            .get_mut(index)?
+            .select_id_mut(candidate_index)?
+            .id;
+        let (number, number_length) = self.paths.get(index)?.sent.peek_number();
         let layout = write_short_header(
             buffer,
             &destination,
@@ -78,8 +83,8 @@ impl Connection {
         let length = layout.length + writer.position() + TAG_LENGTH;
         self.borrow_path_validator(index)
             .use_remote_id(context, candidate_index);
-        let path = &mut self.paths[index];
-        let id = PacketId(Level::Application, path.id, number);
+        let path = self.paths.get_mut(index)?;
+        let id = PacketId(Level::Application, path.id(), number);
         self.trace.record_sent(
             context.now,
             id,
@@ -88,7 +93,7 @@ impl Connection {
         );
         self.keys
             .as_mut()?
-            .seal(&mut buffer[..length], layout, path.id, number);
+            .seal(&mut buffer[..length], layout, path.id(), number);
         path.sent.advance_number(&mut context.rng);
         Some(SealedPacket {
             length,
@@ -107,7 +112,7 @@ impl Connection {
         buffer: &mut [u8],
         fill: impl FnOnce(&mut Self, &mut EndpointContext, &mut Packet<'_>),
     ) -> Option<usize> {
-        let link_id = self.paths[index].link_id()?;
+        let link_id = self.paths.get(index)?.link_id()?;
         let fill =
             |connection: &mut Self, context: &mut EndpointContext, packet: &mut Packet<'_>| {
                 fill(connection, context, packet);
@@ -115,34 +120,33 @@ impl Connection {
                 connection.join_ack_group(context, index, packet);
             };
         let sealed = self.write_packet(context, index, None, buffer, fill)?;
-        let (now, link) = (context.now, &mut context.links[link_id]);
+        let (now, link) = (context.now, context.links.get_mut(link_id)?);
         link.on_packet_sent(now, sealed.length, sealed.is_ack_eliciting);
         if sealed.is_ack_eliciting {
             let size = sealed.length as u16;
-            link.bytes_since_immediate_ack = if sealed.requests_immediate_ack {
-                0
-            } else {
-                link.bytes_since_immediate_ack + u64::from(size)
-            };
             let ack_delay = self
                 .create_ack_delay(self.peer.max_ack_delay)
                 .get_for_packet(size, sealed.requests_immediate_ack);
             let extra_delay = ack_delay.saturating_sub(MAX_ACK_DELAY);
-            if extra_delay.is_zero() {
-                link.last_prompt_packet = now;
-            }
+            link.feedback.on_packet_sent(
+                now,
+                size,
+                sealed.requests_immediate_ack,
+                extra_delay.is_zero(),
+            );
             let info = SentInfo {
                 time: now,
                 size,
                 state: link.congestion.on_sent_with_delay(now, size, extra_delay),
             };
+            let path = self.paths.get_mut(index)?;
             // Like PTO probes, these packets are limited by a timer. They would hold the shared
             // window for seconds.
-            let is_in_flight = !self.paths[index].is_unresponsive();
+            let is_in_flight = !path.is_unresponsive();
             if !is_in_flight {
                 link.congestion.on_discarded(info);
             }
-            self.paths[index].sent.push(SentPacket {
+            path.sent.push(SentPacket {
                 number: sealed.number,
                 info,
                 is_in_flight,

@@ -1,7 +1,8 @@
 //! What each kind of work touches of a connection, by the number of pointers that lead to it.
 
-use super::{Connection, EndpointContext};
+use super::Connection;
 use crate::PathId;
+use crate::context::EndpointContext;
 use crate::path::Path;
 use crate::prefetch::prefetch_value;
 
@@ -36,7 +37,7 @@ impl Connection {
         }
         match access {
             Access::Data(id) => {
-                self.paths.iter().for_each(|path| prefetch_value(&path.id));
+                self.paths.iter().for_each(Path::prefetch_id);
                 // A path's index equals its ID until one is abandoned.
                 self.paths.get(id.0 as usize).map(prefetch_value);
                 self.streams.prefetch_receivers();
@@ -55,13 +56,17 @@ impl Connection {
     }
 
     fn prefetch_path_parts(&self, context: &EndpointContext, access: Access) {
-        let find_link = |path: &Path| path.link_id().map(|id| (id, &context.links[id]));
+        let find_link = |path: &Path| path.link_id().zip(path.get_link(&context.links));
         match access {
             Access::Data(id) => {
-                let Some(index) = self.find_path(id) else {
+                let Some((index, path)) = self
+                    .paths
+                    .iter()
+                    .enumerate()
+                    .find(|(_, path)| path.id() == id)
+                else {
                     return;
                 };
-                let path = &self.paths[index];
                 if index != id.0 as usize {
                     prefetch_value(path);
                 }
@@ -69,7 +74,7 @@ impl Connection {
                 self.streams.prefetch_page_tables();
                 if let Some((id, link)) = find_link(path) {
                     prefetch_value(&link.health);
-                    prefetch_value(&link.received_bytes);
+                    link.prefetch_counters();
                     context.ack_groups.prefetch_group(id);
                 }
             }
@@ -80,10 +85,10 @@ impl Connection {
                         continue;
                     };
                     prefetch_value(&link.rtt);
-                    if path.id == id {
+                    if path.id() == id {
                         prefetch_value(&link.health);
                         prefetch_value(&link.stall_probes);
-                        prefetch_value(&link.sent_bytes);
+                        link.prefetch_counters();
                     }
                 }
                 if self.streams.has_events() {
@@ -107,9 +112,9 @@ impl Connection {
         if context.load.is_busy() && !self.streams.has_unacknowledged_data() {
             self.prefetch_parts(Access::Ack(PathId(0)));
             self.streams.prefetch_recent();
-            let regular_paths = self.paths.iter().filter(|path| !path.policy.backup);
-            for link in regular_paths.filter_map(Path::link_id) {
-                prefetch_value(&context.links[link]);
+            let regular_paths = self.paths.iter().filter(|path| !path.policy().backup);
+            for link in regular_paths.filter_map(|path| path.get_link(&context.links)) {
+                prefetch_value(link);
             }
         }
     }

@@ -1,7 +1,8 @@
 //! 1-RTT packets: decryption, duplicates, and what their arrival says about paths.
 
-use super::{Connection, EndpointContext, Phase};
+use super::{Connection, Phase};
 use crate::connection_id::LocalId;
+use crate::context::EndpointContext;
 use crate::crypto::{Level, OpenError, Opened};
 use crate::path::{IdState, PacketSource, Path, PathState};
 use crate::qlog::PacketId;
@@ -116,7 +117,7 @@ impl Connection {
             // RFC 9000 section 9: a client discards packets from an unknown server address.
             (Side::Client, Some(index)) => {
                 let path = &self.paths[index];
-                path.route.remote == route.remote
+                path.route().remote == route.remote
                     || path
                         .checks
                         .as_ref()
@@ -133,13 +134,9 @@ impl Connection {
         route: FourTuple,
         local: LocalId,
     ) -> usize {
-        let index = self.add_path(
-            context,
-            Path {
-                local_sequence: local.sequence as u32,
-                ..Path::new(local.path, route)
-            },
-        );
+        let mut path = Path::new(local.path, route);
+        path.local_sequence = local.sequence as u32;
+        let index = self.add_path(context, path);
         if let Some(link) = self
             .borrow_path_validator(index)
             .find_validated_link(context, route, false)
@@ -182,7 +179,8 @@ impl Connection {
         }
         if is_own_address {
             self.paths[index].local_sequence = arrival.local_sequence;
-        } else if context.side == Side::Server && self.paths[index].state != PathState::Abandoned {
+        } else if context.side == Side::Server && self.paths[index].state() != PathState::Abandoned
+        {
             self.borrow_path_validator(arrival.path_index)
                 .record_candidate_packet(context, arrival.source(), packet.len());
         }
@@ -238,18 +236,12 @@ impl Connection {
         }
         if let Some(link_id) = self.paths[index]
             .link_id()
-            .filter(|_| is_plain_data || self.paths[index].route == arrival.route)
+            .filter(|_| is_plain_data || self.paths[index].route() == arrival.route)
         {
             if context.links[link_id].health.detect_return(now) {
                 context.links.mark_changed(link_id);
             }
-            let link = &mut context.links[link_id];
-            link.received_bytes += packet.len() as u64;
-            let rtt = &link.rtt;
-            if link
-                .health
-                .on_received(now, || crate::link::compute_probe_timeout(rtt))
-            {
+            if context.links[link_id].on_packet_received(now, packet.len()) {
                 context.links.mark_ready(link_id);
             }
         }

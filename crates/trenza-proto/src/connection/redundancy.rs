@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use super::Connection;
 use super::packet::Packet;
-use super::{Connection, EndpointContext};
+use crate::context::EndpointContext;
 use crate::link::{Link, LinkHealth, LinkId};
 use crate::rate_limit::RateLimit;
 use crate::recovery::SentFrame;
@@ -94,19 +95,22 @@ impl Connection {
         else {
             return 0;
         };
-        let link = &context.links[best.link];
-        if !has_room_for_repetition(link) {
+        let Some(link) = context
+            .links
+            .get(best.link)
+            .filter(|link| has_room_for_repetition(link))
+        else {
             return 0;
-        }
+        };
         let congestion = &link.congestion;
         // A copy that arrives much later than the next packet would does not replace the repetition.
         match ranking
             .find_alternative(best.link)
             .filter(|second| second.arrival < 2 * best.arrival + Duration::from_millis(40))
+            .and_then(|second| context.links.get(second.link))
         {
             Some(second) => u8::from(
-                congestion.loss_rate() * context.links[second.link].congestion.loss_rate()
-                    > REPEAT_PROBABILITY,
+                congestion.loss_rate() * second.congestion.loss_rate() > REPEAT_PROBABILITY,
             ),
             None => {
                 1 + u8::from(
@@ -140,7 +144,7 @@ impl Connection {
         let second = ranking
             .find_alternative(link)
             .filter(|second| !self.is_mirror_path(second.path_index, chunk.class))
-            .map(|second| self.paths[second.path_index].id);
+            .and_then(|second| Some(self.paths.get(second.path_index)?.id()));
         if let Some(path) = second.or_else(|| self.find_failed_path(context, link, chunk.class))
             && (written.new_bytes > 0 || !self.is_queued_on_path(context, path, chunk))
         {
@@ -155,12 +159,15 @@ impl Connection {
     /// Whether `chunk` was sent on the path `id` before, and may still wait in its link's queue. Another
     /// copy could only arrive later, and would lengthen that queue.
     fn is_queued_on_path(&self, context: &EndpointContext, id: PathId, chunk: Chunk) -> bool {
-        self.find_path(id).is_some_and(|index| {
-            let path = &self.paths[index];
-            let packet = path.sent.find_latest_with(chunk.id, chunk.offset);
-            (packet.zip(path.get_working_link(&context.links)))
-                .is_some_and(|(packet, link)| !link.health.has_delivered_since(packet.info.time))
-        })
+        self.paths
+            .iter()
+            .find(|path| path.id() == id)
+            .is_some_and(|path| {
+                let packet = path.sent.find_latest_with(chunk.id, chunk.offset);
+                (packet.zip(path.get_working_link(&context.links))).is_some_and(|(packet, link)| {
+                    !link.health.has_delivered_since(packet.info.time)
+                })
+            })
     }
 
     /// A retransmission that is lost as well stalls its stream for a second round trip. It is sent twice
@@ -173,12 +180,20 @@ impl Connection {
         chunk: Chunk,
     ) {
         let (now, own) = (context.now, ranking.choices()[rank]);
-        let link = &context.links[own.link];
+        let Some(link) = context.links.get(own.link) else {
+            return;
+        };
         let target = if let Some(other) = ranking.find_alternative(own.link) {
-            let is_timely = context.links[other.link].rtt.smoothed() < 2 * link.rtt.smoothed();
+            let is_timely = context
+                .links
+                .get(other.link)
+                .is_some_and(|other| other.rtt.smoothed() < 2 * link.rtt.smoothed());
             let target = if is_timely { other } else { own };
             if !self.streams.is_window_full(chunk.id)
-                || !context.links[target.link].has_spare_capacity(now)
+                || !context
+                    .links
+                    .get(target.link)
+                    .is_some_and(|link| link.has_spare_capacity(now))
             {
                 return;
             }
@@ -195,8 +210,9 @@ impl Connection {
             budget.spend(now, chunk.length.into(), rate);
             own
         };
-        self.redundancy
-            .queue_copy(self.paths[target.path_index].id, chunk);
+        if let Some(path) = self.paths.get(target.path_index) {
+            self.redundancy.queue_copy(path.id(), chunk);
+        }
     }
 
     /// A regular path for `class` whose link has failed. It may return before `link` delivers.
@@ -207,14 +223,18 @@ impl Connection {
         class: Class,
     ) -> Option<PathId> {
         let is_failed = |other: LinkId| {
-            other != link && context.links[other].health.state() == LinkHealth::Failed
+            other != link
+                && context
+                    .links
+                    .get(other)
+                    .is_some_and(|other| other.health.state() == LinkHealth::Failed)
         };
         let path = self.paths.iter().find(|path| {
-            !path.policy.backup
-                && path.policy.classes.contains(class)
+            !path.policy().backup
+                && path.policy().classes.contains(class)
                 && path.link_id().is_some_and(is_failed)
         })?;
-        Some(path.id)
+        Some(path.id())
     }
 
     /// Forgets the copies that are acknowledged.
@@ -224,15 +244,14 @@ impl Connection {
             .retain(|(_, chunk)| self.streams.is_unacknowledged(*chunk));
     }
 
-    /// Writes the copies that wait for the path at `index`.
+    /// Writes the copies that wait for the path `id`.
     pub(super) fn write_copies(
         &mut self,
-        index: usize,
+        id: PathId,
         class: Class,
         packet: &mut Packet<'_>,
     ) -> ConnectionStats {
-        let (id, streams) = (self.paths[index].id, &mut self.streams);
-
+        let streams = &mut self.streams;
         let mut stats = ConnectionStats::default();
         self.redundancy.copies.retain_mut(|(path, chunk)| {
             let fits = stats.redundant_bytes == 0

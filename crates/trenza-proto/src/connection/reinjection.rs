@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use super::{Connection, EndpointContext};
+use super::Connection;
+use crate::context::EndpointContext;
 use crate::link::LinkId;
 use crate::stream::Chunk;
 use crate::{Class, Instant, InterfaceConfig};
@@ -36,7 +37,7 @@ impl Connection {
             self.requeue_frames(index, &frames);
         }
         // A copy on the slow link would replace the retransmission on the fast one.
-        self.redundancy.remove_copies(self.paths[index].id);
+        self.redundancy.remove_copies(self.paths[index].id());
         // These packets no longer time out, so a probe has to show whether the link works.
         context.links[link_id].health.request_probe(sent_time);
         context.links.mark_ready(link_id);
@@ -54,8 +55,8 @@ impl Connection {
             && self
                 .paths
                 .iter()
-                .filter(|path| path.policy == InterfaceConfig::default())
+                .filter(|path| path.policy() == InterfaceConfig::default())
                 .filter_map(|path| path.get_working_link(&context.links))
-                .any(|link| link.working_since > time && 2 * link.rtt.min() < slow.rtt.min())
+                .any(|link| link.working_since() > time && 2 * link.rtt.min() < slow.rtt.min())
     }
 }

@@ -1,9 +1,10 @@
 //! Which challenges are accepted. Each accepted one gets its one response at once (RFC 9000 section
 //! 8.2.2). A packet with any other is discarded unprocessed, so the peer sees a loss.
 
+use super::Connection;
 use super::receive::Arrival;
-use super::{Connection, EndpointContext};
 use crate::Side;
+use crate::context::EndpointContext;
 use crate::path::PathState;
 use crate::wire::{Frame, Frames};
 
@@ -30,7 +31,7 @@ impl Connection {
 
     fn can_respond(&self, context: &EndpointContext, arrival: &Arrival) -> bool {
         let path = &self.paths[arrival.path_index];
-        if let Some(link) = path.link_id().filter(|_| path.route == arrival.route) {
+        if let Some(link) = path.link_id().filter(|_| path.route() == arrival.route) {
             return match path
                 .checks
                 .as_ref()
@@ -51,7 +52,7 @@ impl Connection {
             Some(candidate) => !candidate.is_suspected_copier && !candidate.responses.is_full(),
             None => {
                 context.side == Side::Server
-                    && path.state != PathState::Abandoned
+                    && path.state() != PathState::Abandoned
                     && path.can_add_candidate()
             }
         }
@@ -65,7 +66,7 @@ impl Connection {
         data: u64,
     ) {
         let path = &mut self.paths[arrival.path_index];
-        if let Some(link) = path.link_id().filter(|_| path.route == arrival.route) {
+        if let Some(link) = path.link_id().filter(|_| path.route() == arrival.route) {
             let checks = path.get_checks_mut();
             if let (Some(validation), Side::Client) = (&mut checks.validation, context.side) {
                 // A new challenge replaces padding in the response's packet, in case the previous

@@ -1,6 +1,7 @@
 //! Entering the connection in the queues of the links that should carry its pending frames.
 
-use super::{Connection, EndpointContext};
+use super::Connection;
+use crate::context::EndpointContext;
 use crate::path::Path;
 use crate::scheduler::Ranking;
 use crate::{Class, ClassSet};
@@ -84,7 +85,10 @@ impl Connection {
             for position in 0..self.redundancy.copies().len() {
                 let (path, chunk) = self.redundancy.copies()[position];
                 if let Some(index) = self.find_path(path)
-                    && self.paths[index].get_working_link(&context.links).is_some()
+                    && self
+                        .paths
+                        .get(index)
+                        .is_some_and(|path| path.get_working_link(&context.links).is_some())
                 {
                     self.enqueue(context, index, chunk.class, chunk.length.into());
                 }
@@ -95,7 +99,10 @@ impl Connection {
         }
         let control_path = self.find_control_path(context);
         for index in 0..self.paths.len() {
-            let must_announce = can_announce(context, &self.paths[index]);
+            let must_announce = self
+                .paths
+                .get(index)
+                .is_some_and(|path| can_announce(context, path));
             if must_announce {
                 self.borrow_stall_recovery(context)
                     .queue_announcement(index);
@@ -107,19 +114,16 @@ impl Connection {
     }
 
     fn enqueue(&mut self, context: &mut EndpointContext, index: usize, class: Class, backlog: u64) {
-        let path = &mut self.paths[index];
-        if let Some(link) = path.link_id().filter(|_| !path.queued.contains(class)) {
-            path.queued.insert(class);
-            context.links[link].queue.push(class, self.handle, backlog);
-            context.links.mark_ready(link);
+        if let Some(path) = self.paths.get_mut(index) {
+            path.enqueue(&mut context.links, self.handle, class, backlog);
         }
     }
 }
 
 /// Whether `path` has an announcement to send, and a link that is known to deliver it.
 pub(super) fn can_announce(context: &EndpointContext, path: &Path) -> bool {
-    path.announcement.unsent_count > 0
+    path.announcement.is_due()
         && path
-            .sending_link_id()
-            .is_some_and(|link| context.links[link].is_working())
+            .get_sending_link(&context.links)
+            .is_some_and(|link| link.is_working())
 }

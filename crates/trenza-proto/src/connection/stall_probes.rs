@@ -1,7 +1,8 @@
 //! Assembles the packets that [`crate::stall`] asks for.
 
+use super::Connection;
 use super::packet::Packet;
-use super::{Connection, EndpointContext};
+use crate::context::EndpointContext;
 use crate::link::LinkId;
 use crate::recovery::SentFrame;
 use crate::stall::{
@@ -45,7 +46,7 @@ impl Connection {
             .take_turn(link, is_late)?;
         let index = turn.path_index;
         self.write_probe_turn(context, turn, buffer).or_else(|| {
-            let is_ack_pending = self.paths[index].received.is_pending();
+            let is_ack_pending = self.paths.get(index)?.received.is_pending();
             is_ack_pending.then(|| self.write_due_ack(context, index, buffer))?
         })
     }
@@ -58,7 +59,11 @@ impl Connection {
     ) -> Option<Transmit> {
         if self.borrow_stall_recovery(context).needs_control_frames() {
             for index in 0..self.paths.len() {
-                let frames = self.paths[index].sent.list_frames().copied();
+                let frames = self
+                    .paths
+                    .get(index)
+                    .into_iter()
+                    .flat_map(|path| path.sent.list_frames().copied());
                 let frames: Vec<_> = frames.filter(is_awaited_control).collect();
                 self.requeue_frames(index, &frames);
             }
@@ -79,7 +84,10 @@ impl Connection {
             self.write_tracked_packet(context, index, &mut buffer[..PROBE_PACKET_SIZE], fill)?;
         self.borrow_stall_recovery(context)
             .finish_packet(&turn, length);
-        Some(Transmit::from_datagram(self.paths[index].route, length))
+        Some(Transmit::from_datagram(
+            self.paths.get(index)?.route(),
+            length,
+        ))
     }
 
     /// Writes the pending targets of the turn's path as far as they fit.
@@ -90,9 +98,8 @@ impl Connection {
         packet: &mut Packet<'_>,
     ) {
         let mut stats = ConnectionStats::default();
-        while let Some(probe) = self
-            .stall_detector
-            .pop_pending(self.paths[turn.path_index].id)
+        while let Some(path) = self.paths.get(turn.path_index)
+            && let Some(probe) = self.stall_detector.pop_pending(path.id())
         {
             match probe.target {
                 ProbeTarget::Stream(id) => {
@@ -126,10 +133,12 @@ impl Connection {
         index: usize,
         packet: &mut Packet<'_>,
     ) {
+        let Some(path) = self.paths.get(index) else {
+            return;
+        };
         // A probing packet does not say which classes its link may carry.
-        let path = &self.paths[index];
         let is_announced = path.received.next_expected() == path.next_non_probing;
-        let Some(slot) = self.ids.get(path.id).filter(|_| is_announced) else {
+        let Some(slot) = self.ids.get(path.id()).filter(|_| is_announced) else {
             return;
         };
         let classes = slot.peer_classes;

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use super::challenges::get_validation_send_time;
-use super::{Connection, Control, EndpointContext, Phase};
+use super::{Connection, Phase};
+use crate::context::EndpointContext;
+use crate::control::Control;
 use crate::path::Path;
 use crate::{ConnectionError, Instant, Side};
 

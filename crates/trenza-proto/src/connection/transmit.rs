@@ -2,9 +2,10 @@
 
 use tracing::trace;
 
+use super::Connection;
 use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
 use super::schedule::can_announce;
-use super::{Connection, EndpointContext};
+use crate::context::EndpointContext;
 use crate::link::{BASE_MTU, LinkHealth, LinkId};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
@@ -76,12 +77,17 @@ impl Connection {
                 connection.write_announcement(context, index, packet);
                 connection.write_own_ack(context, index, packet);
                 if context.side == Side::Client
-                    && context.links[link].health.state() != LinkHealth::Healthy
+                    && context
+                        .links
+                        .get(link)
+                        .is_some_and(|link| link.health.state() != LinkHealth::Healthy)
                 {
-                    if !connection.paths[index].announcement.is_unacknowledged {
+                    if let Some(path) = connection.paths.get(index)
+                        && !path.announcement.is_unacknowledged()
+                    {
                         // If the connection ID and the address changed together, the peer needs a spare
                         // connection ID to answer.
-                        connection.write_missing_id(context, connection.paths[index].id, packet);
+                        connection.write_missing_id(context, path.id(), packet);
                     }
                     packet
                         .writer
@@ -89,7 +95,10 @@ impl Connection {
                 }
             },
         )?;
-        Some(Transmit::from_datagram(self.paths[index].route, length))
+        Some(Transmit::from_datagram(
+            self.paths.get(index)?.route(),
+            length,
+        ))
     }
 
     /// Takes the connection's turn for `class` on `link`: up to `max_segments` packets of equal size.
@@ -106,9 +115,8 @@ impl Connection {
         }
         let index = self
             .paths
-            .iter()
-            .position(|path| path.link_id() == Some(link) && path.queued.contains(class))?;
-        self.paths[index].queued.remove(class);
+            .iter_mut()
+            .position(|path| path.take_turn(link, class))?;
         if !self.maintain_keys(context) {
             return None;
         }
@@ -118,12 +126,17 @@ impl Connection {
             class,
             ranking: Ranking::for_data(context.now, &self.paths, &context.links, class),
         };
-        let route = self.paths[index].route;
+        let (id, route) = self
+            .paths
+            .get(index)
+            .map(|path| (path.id(), path.route()))?;
         if let Some(length) = self.write_mtu_probe(context, &turn, buffer) {
             return Some(Transmit::from_datagram(route, length));
         }
         let segment_size = usize::from(
-            context.links[link]
+            context
+                .links
+                .get(link)?
                 .mtu
                 .current()
                 .min(self.peer.max_udp_payload),
@@ -147,12 +160,16 @@ impl Connection {
         }
         trace!(
             connection = self.handle.slot,
-            path = self.paths[index].id.0,
+            path = id.0,
             ?class,
             length,
             "data sent"
         );
-        context.links[link].reservation.on_data_sent(class, length);
+        context
+            .links
+            .get_mut(link)?
+            .reservation
+            .on_data_sent(class, length);
         (length > 0).then_some(Transmit {
             route,
             length,
@@ -166,8 +183,8 @@ impl Connection {
         turn: &SendOpportunity,
         buffer: &mut [u8],
     ) -> Option<usize> {
-        let link = &context.links[turn.link];
-        let header_extra = if link.route.remote.is_ipv6() {
+        let link = context.links.get_mut(turn.link)?;
+        let header_extra = if link.route().remote.is_ipv6() {
             IPV6_EXTRA_HEADER
         } else {
             0
@@ -189,7 +206,7 @@ impl Connection {
         {
             return None;
         }
-        context.links[turn.link].mtu.on_probe_sent();
+        link.mtu.on_probe_sent();
         self.write_tracked_packet(
             context,
             turn.index,
@@ -211,7 +228,10 @@ impl Connection {
         let rank = turn.ranking.find_rank(index);
         let skip = rank.and_then(|rank| self.find_skip(context, &turn.ranking, rank, class));
         let has_control = self.find_control_path(context) == Some(index);
-        let id = self.paths[index].id;
+        let Some(path) = self.paths.get(index) else {
+            return;
+        };
+        let (id, must_announce) = (path.id(), can_announce(context, path));
         let has_copies = self
             .redundancy
             .copies()
@@ -219,18 +239,16 @@ impl Connection {
             .any(|(path, chunk)| *path == id && chunk.class == class);
         let has_mirrored =
             class == Class::Realtime && self.find_waiting_mirror(context.now) == Some(index);
-        if skip.is_none()
-            && !has_mirrored
-            && !has_control
-            && !has_copies
-            && !can_announce(context, &self.paths[index])
-        {
+        if skip.is_none() && !has_mirrored && !has_control && !has_copies && !must_announce {
             return;
         }
         let empty_room = packet.writer.remaining();
         self.write_announcement(context, index, packet);
         self.write_pending_acks(context, index, packet);
-        if skip.is_some() && self.needs_prompt_ack(context, &context.links[turn.link]) {
+        if skip.is_some()
+            && let Some(link) = context.links.get(turn.link)
+            && self.needs_prompt_ack(context, link)
+        {
             self.write_ack_request(packet);
         }
         if has_copies || has_mirrored || (skip.is_some() && self.streams.backlog(class) > 0) {
@@ -240,12 +258,12 @@ impl Connection {
             self.write_control_frames(context, packet);
         }
         let mut stats = if has_copies {
-            self.write_copies(index, class, packet)
+            self.write_copies(id, class, packet)
         } else {
             ConnectionStats::default()
         };
-        if has_mirrored {
-            stats.add(self.write_mirrored(context.now, &context.links[turn.link], packet));
+        if has_mirrored && let Some(link) = context.links.get(turn.link) {
+            stats.add(self.write_mirrored(context.now, link, packet));
         }
         if let (Some(rank), Some(skip)) = (rank, skip) {
             while self

@@ -34,11 +34,13 @@ impl Client {
             let Some((primary, families)) = primary.zip(interface.families) else {
                 continue;
             };
-            let link = links.find_on_interface(primary, id).map(|id| &links[id]);
+            let link = links
+                .find_on_interface(primary, id)
+                .and_then(|id| links.get(id));
             if link.is_some_and(|link| link.is_working()) {
                 continue;
             }
-            let failed = link.map(|link| link.route.remote);
+            let failed = link.map(|link| link.route().remote);
             let mut candidates = (self.directory).list_possible_aliases(primary, families, failed);
             candidates.retain(|gateway| !core.has_established_member(*gateway));
             let mut check = previous

@@ -13,7 +13,9 @@ use super::rebalance::Rebalancing;
 use super::standby::Standby;
 use super::temporary::TemporaryConnections;
 use super::{ClientConfig, Core, Endpoint, Role};
-use crate::connection::{Connection, Control, EndpointEvent};
+use crate::connection::Connection;
+use crate::context::EndpointEvent;
+use crate::control::Control;
 use crate::link::{Peer, PeerId};
 use crate::rate_limit::RateLimit;
 use crate::wire::write_reserved_version;
@@ -262,7 +264,7 @@ impl Core {
     /// Whether a link to `gateway` works that is not a backup.
     pub(super) fn has_regular_link(&self, gateway: PeerId) -> bool {
         let mut links = self.context.links.list_peer_links(gateway);
-        links.any(|link| !link.policy.backup && link.is_working())
+        links.any(|link| !link.policy().backup && link.is_working())
     }
 }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::Core;
-use crate::connection::Control;
+use crate::control::Control;
 use crate::link::PeerId;
 use crate::{ConnectionError, ConnectionHandle, Instant};
 

@@ -24,10 +24,12 @@ impl Client {
     ) -> Option<FourTuple> {
         let families = self.interfaces[usize::from(interface.0)].families?;
         let link = links.find_on_interface(gateway, interface);
-        let current = link.map(|link| &links[link]).map(|link| CurrentAddress {
-            address: link.route.remote,
-            failure_time: (!link.is_working()).then(|| link.health.unhealthy_since()),
-        });
+        let current = link
+            .and_then(|link| links.get(link))
+            .map(|link| CurrentAddress {
+                address: link.route().remote,
+                failure_time: (!link.is_working()).then(|| link.health.unhealthy_since()),
+            });
         Some(FourTuple {
             interface,
             local_ip: None,
@@ -58,7 +60,12 @@ impl Client {
         let is_obsolete =
             |route: FourTuple| !routes.contains(&route) || Some(route.interface) == restarted;
         for link in context.links.peers[gateway].links.clone() {
-            if is_obsolete(context.links[link].route) {
+            if context
+                .links
+                .get(link)
+                .map(Link::route)
+                .is_some_and(is_obsolete)
+            {
                 context.links.shut_down(link);
             }
         }
@@ -71,7 +78,7 @@ impl Client {
                     context.config.congestion,
                     ProbeRole::Client,
                 );
-                link.policy = self.config.interfaces[usize::from(route.interface.0)];
+                link.set_policy(self.config.interfaces[usize::from(route.interface.0)]);
                 let link = context.links.insert(link);
                 context.links.peers[gateway].links.push(link);
                 context.links.mark_changed(link);
@@ -113,17 +120,17 @@ impl Client {
             return;
         };
         for id in links.peers[primary].links.clone() {
-            let (interface, version) = (
-                links[id].route.interface,
-                (links[id].observed_address.epoch(), links[id].working_since),
-            );
+            let Some(link) = links.get(id) else {
+                continue;
+            };
+            let interface = link.route().interface;
+            let version = (link.observed_address.epoch(), link.working_since());
             let known = &mut self.interfaces[usize::from(interface.0)].link_version;
             if std::mem::replace(known, version) != version
                 && let Some(link) = links.find_on_interface(standby, interface)
-                && links[link].probe_role != ProbeRole::StandbyGatewayBackup
+                && links.get(link).map(Link::probe_role) != Some(ProbeRole::StandbyGatewayBackup)
             {
-                links[link].health.request_probe(now);
-                links.mark_ready(link);
+                links.request_probe(link, now);
             }
         }
     }
@@ -134,23 +141,26 @@ fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
     let has_regular_link = core.has_regular_link(gateway);
     let links = &mut core.context.links;
     let is_healthy =
-        |link: &Link| !link.policy.backup && link.health.state() == LinkHealth::Healthy;
+        |link: &Link| !link.policy().backup && link.health.state() == LinkHealth::Healthy;
     let healthy = links
         .list_peer_links(gateway)
         .filter(|link| is_healthy(link));
     let fastest = healthy
         .min_by_key(|link| link.rtt.min())
-        .map(|link| link.route);
+        .map(|link| link.route());
     for id in links.peers[gateway].links.clone() {
-        let role = match (links[id].policy.backup, has_regular_link) {
-            _ if is_healthy(&links[id]) && Some(links[id].route) != fastest => {
+        let Some(link) = links.get_mut(id) else {
+            continue;
+        };
+        let role = match (link.policy().backup, has_regular_link) {
+            _ if is_healthy(link) && Some(link.route()) != fastest => {
                 ProbeRole::StandbyGatewaySecondary
             }
             (false, _) => ProbeRole::StandbyGateway,
             (true, false) => ProbeRole::Standby,
             (true, true) => ProbeRole::StandbyGatewayBackup,
         };
-        if std::mem::replace(&mut links[id].probe_role, role) != role {
+        if link.replace_probe_role(role) != role {
             links.mark_ready(id);
         }
     }
@@ -159,29 +169,31 @@ fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
 fn assign_active_roles(core: &mut Core, gateway: PeerId) {
     let context = &mut core.context;
     let ids = context.links.peers[gateway].links.clone();
-    let regular = ids.iter().map(|id| &context.links[*id]).filter(|link| {
-        !link.policy.backup && link.is_working() && !link.is_slow_and_silent(context.now)
+    let regular = context.links.list_peer_links(gateway).filter(|link| {
+        !link.policy().backup && link.is_working() && !link.is_slow_and_silent(context.now)
     });
     // The minimum takes up to 20 s to follow a longer route.
     let regular_rtt = regular.map(Link::get_current_rtt).min();
     let is_primary = |link: &Link| {
-        link.policy == InterfaceConfig::default() && link.health.state() == LinkHealth::Healthy
+        link.policy() == InterfaceConfig::default() && link.health.state() == LinkHealth::Healthy
     };
-    let candidates = ids.iter().filter(|id| is_primary(&context.links[**id]));
-    let primary = candidates
-        .map(|id| {
-            let link = &context.links[*id];
+    let primary = ids
+        .iter()
+        .filter_map(|id| {
+            let link = context.links.get(*id).filter(|link| is_primary(link))?;
             let rtt = link.get_current_rtt().saturating_sub(STANDBY_RTT_MARGIN);
-            (rtt.max(link.rtt.min()), *id)
+            Some((rtt.max(link.rtt.min()), *id))
         })
         .min();
     for id in ids {
-        let link = &mut context.links[id];
+        let Some(link) = context.links.get_mut(id) else {
+            continue;
+        };
         let is_covered = |rtt: Duration| {
             link.health.state() != LinkHealth::Unproven
                 && rtt <= link.rtt.min() + STANDBY_RTT_MARGIN
         };
-        let role = if link.policy.backup && regular_rtt.is_some_and(is_covered) {
+        let role = if link.policy().backup && regular_rtt.is_some_and(is_covered) {
             ProbeRole::Standby
         } else if primary.is_some_and(|primary| primary.1 != id && primary < (link.rtt.min(), id)) {
             ProbeRole::Secondary
@@ -190,18 +202,20 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) {
         } else {
             ProbeRole::Client
         };
+        let previous = link.replace_probe_role(role);
         // A fast backup sets a bound that leaves no time to find a rebinding after the decision.
         if role == ProbeRole::Standby && primary.is_none() && link.rtt.min() < FAST_BACKUP_RTT {
-            link.health
-                .request_probe(context.now - BACKUP_PROBE_INTERVAL);
-            context.links.mark_ready(id);
+            context
+                .links
+                .request_probe(id, context.now - BACKUP_PROBE_INTERVAL);
         }
-        let previous = std::mem::replace(&mut context.links[id].probe_role, role);
         if previous != role {
             context.links.mark_ready(id);
         }
         if previous != role && previous == ProbeRole::Standby {
-            context.links[id].health.start_verification(context.now);
+            context
+                .links
+                .modify(id, |link| link.health.start_verification(context.now));
             // Its paths may have announcements to catch up on.
             context.links.mark_changed(id);
         }

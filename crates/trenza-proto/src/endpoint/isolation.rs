@@ -32,8 +32,8 @@ impl Core {
         let context = &mut self.context;
         let links = context
             .links
-            .ids()
-            .filter(|id| context.links[*id].peer == peer);
+            .iter()
+            .filter_map(|(id, link)| (link.peer() == peer).then_some(id));
         for link in Vec::from_iter(links) {
             let members = context
                 .links
@@ -45,8 +45,9 @@ impl Core {
                 .filter_map(|(_, handle)| self.connections.get(*handle))
                 .map(|connection| connection.count_bytes_in_flight(context, link))
                 .sum();
-            context.links[link].congestion.set_bytes_in_flight(bytes);
-            context.links.mark_ready(link);
+            context
+                .links
+                .modify(link, |link| link.congestion.set_bytes_in_flight(bytes));
         }
     }
 }

@@ -38,10 +38,12 @@ pub(crate) use node_usage::SharedCounter;
 pub use server::WorkerMessage;
 pub use traffic::InterfaceTraffic;
 
-use crate::connection::{Connection, ConnectionRef, EndpointContext, EndpointEvent, MemoryBudget};
+use crate::connection::{Connection, ConnectionRef};
 use crate::connection_id::{IdCodec, LOCAL_ID_LENGTH, LocalId};
+use crate::context::{EndpointContext, EndpointEvent};
 use crate::crypto::{TokenKey, derive_key};
 use crate::link::LinkId;
+use crate::memory_budget::MemoryBudget;
 use crate::timer::{TimerOwner, TimerQueue, TimerState};
 use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side};
 
@@ -320,9 +322,9 @@ impl Endpoint {
     pub fn link_stats(&self) -> impl Iterator<Item = LinkStats> {
         let links = &self.core.context.links;
         links
-            .ids()
-            .filter(|id| !links[*id].is_down)
-            .map(|id| links.get_stats(id, !self.core.has_member_in_service(links[id].peer)))
+            .iter()
+            .filter(|(_, link)| !link.is_down())
+            .map(|(_, link)| links.get_stats(link, !self.core.has_member_in_service(link.peer())))
     }
 
     /// The endpoint's counters.
@@ -365,8 +367,10 @@ impl Endpoint {
     }
 
     fn handle_link_change(&mut self, link: LinkId, needs_path_update: bool) {
-        let changed = &self.core.context.links[link];
-        let (peer, is_down) = (changed.peer, changed.is_down);
+        let Some(changed) = self.core.context.links.get(link) else {
+            return;
+        };
+        let (peer, is_down) = (changed.peer(), changed.is_down());
         if let (Role::Client(client), false) = (&mut self.role, is_down) {
             client.assign_probe_roles(&mut self.core, peer);
         }
@@ -375,16 +379,19 @@ impl Endpoint {
             connections,
             ..
         } = &mut self.core;
+        let Some(link) = context.links.get(link) else {
+            return;
+        };
         let members = match &mut self.role {
             // Connections without a path on the link may be waiting to open one.
             Role::Client(_) if !is_down => &context.links.peers[peer].members,
-            _ => &context.links[link].members,
+            _ => link.members.handles(),
         };
         let members = members
             .iter()
             .map(|(_, handle)| *handle)
             .take_while(|_| needs_path_update);
-        for handle in members.chain(context.links[link].queue.list_waiters()) {
+        for handle in members.chain(link.queue.list_waiters()) {
             if let Some(connection) = connections.modify(handle) {
                 connection.request_path_update();
             }

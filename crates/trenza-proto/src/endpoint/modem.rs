@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use crate::connection::EndpointContext;
+use crate::context::EndpointContext;
 use crate::link::{BASE_MTU, Link, LinkHealth, LinkId};
 use crate::{Class, Instant, InterfaceId, Side};
 
@@ -55,11 +55,13 @@ impl ModemArbiter {
         if context.side == Side::Server {
             return;
         }
-        let (now, link) = (context.now, &context.links[id]);
+        let (now, Some(link)) = (context.now, context.links.get(id)) else {
+            return;
+        };
         let previous = self.0.iter().find(|sender| sender.link == id);
         let sender = Sender {
             link: id,
-            interface: link.route.interface,
+            interface: link.route().interface,
             last_data: now,
             last_turn: previous
                 .filter(|_| class == Class::Realtime)
@@ -85,7 +87,9 @@ impl ModemArbiter {
         id: LinkId,
         send_time: Instant,
     ) -> Instant {
-        let (now, link) = (context.now, &context.links[id]);
+        let (now, Some(link)) = (context.now, context.links.get(id)) else {
+            return send_time;
+        };
         let sender = self.0.iter().find(|sender| sender.link == id);
         let Some((&sender, class)) = sender
             .and_then(|sender| Some((sender, find_first_class(link)?)))
@@ -115,9 +119,11 @@ impl ModemArbiter {
                 time = time.max(turn_time);
             }
         }
-        if time > now {
+        if time > now
+            && let Some(link) = context.links.get_mut(id)
+        {
             // The pause says nothing about the link's capacity.
-            context.links[id].congestion.on_app_limited();
+            link.congestion.on_app_limited();
         }
         time
     }

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use rand::RngExt;
 
 use super::{Core, Endpoint, Role};
-use crate::connection::{Connection, EndpointContext, Reception};
+use crate::connection::{Connection, Reception};
 use crate::connection_id::{LOCAL_ID_LENGTH, LocalId};
+use crate::context::EndpointContext;
 use crate::crypto::Level;
 use crate::link::BASE_MTU;
 use crate::wire::{
@@ -254,7 +255,9 @@ impl Core {
         for gateway in 0..links.peers.len() {
             if let Some(link) = links.find(gateway, input.route)
                 && matches!(input.parsed.header, Header::VersionNegotiation { .. })
-                && links[link].reachability.accept_answer(now, destination)
+                && links
+                    .get_mut(link)
+                    .is_some_and(|link| link.reachability.accept_answer(now, destination))
             {
                 links.mark_changed(link);
                 return Outcome::Accepted;

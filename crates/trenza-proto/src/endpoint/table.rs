@@ -6,8 +6,9 @@ use std::sync::Arc;
 use rand::RngExt;
 use slab::Slab;
 
-use crate::connection::{Connection, EndpointContext};
+use crate::connection::Connection;
 use crate::connection_id::{MAX_SLOT, SERIAL_MASK};
+use crate::context::EndpointContext;
 use crate::link::PeerId;
 use crate::{ConnectionHandle, PeerIdentity, Side};
 

@@ -123,20 +123,19 @@ impl Core {
             modems,
             ..
         } = self;
-        let (now, link) = (context.now, &context.links[id]);
+        let (now, link) = (context.now, context.links.get_mut(id)?);
         let probe_timeout = link.probe_timeout() + link.overload.get_ack_allowance(now, &link.rtt);
-        if context.links[id].health.failure_deadline(probe_timeout) <= now {
+        if link.health.failure_deadline(probe_timeout) <= now {
             context
                 .links
                 .update_health(now, id, |health| health.handle_timeout(now, probe_timeout));
             return None;
         }
 
-        let link = &mut context.links[id];
-        let has_members = !link.members.is_empty() && !link.is_down;
+        let has_members = !link.members.is_empty() && !link.is_down();
         let mut probe_time = if has_members {
             link.health
-                .next_probe_time(link.probe_role, link.members.len(), probe_timeout)
+                .next_probe_time(link.probe_role(), link.members.len(), probe_timeout)
         } else {
             Instant::NEVER
         };
@@ -145,17 +144,17 @@ impl Core {
                 probe_time.max(link.health.last_probe() + link.overload.get_probe_spacing(now));
         }
         if has_members && link.is_working() {
-            probe_time = probe_time.min(link.mtu.next_base_probe_time(link.policy.backup));
+            probe_time = probe_time.min(link.mtu.next_base_probe_time(link.policy().backup));
         }
         if probe_time <= now {
             let is_padded =
-                link.is_working() && link.mtu.next_base_probe_time(link.policy.backup) <= now;
+                link.is_working() && link.mtu.next_base_probe_time(link.policy().backup) <= now;
             if is_padded {
                 link.mtu.on_base_probe_sent(now);
             } else {
                 link.health.on_probe_sent(now);
             }
-            let prober = link.select_prober();
+            let prober = link.members.select_prober();
             context.links.mark_ready(id);
             return connections
                 .modify(prober?)?
@@ -183,10 +182,10 @@ impl Core {
         let send_time = link.next_send_time(now, first_class);
         let send_time = link.apply_bulk_limit(now, first_class, send_time);
         let send_time = modems.defer_send_time(context, id, send_time);
-        let link = &mut context.links[id];
+        let link = context.links.get_mut(id)?;
         let rate = link.congestion.rate();
         let next_class = link.queue.next_class();
-        link.busy_since = next_class.map_or(Instant::NEVER, |_| link.busy_since.min(now));
+        link.set_busy(now, next_class.is_some());
         let Some(class) = next_class.filter(|_| send_time <= now && may_send) else {
             if next_class.is_none() && send_time != Instant::NEVER {
                 link.congestion.on_app_limited();

@@ -19,8 +19,7 @@ impl Handshake {
     ) {
         if self.has_pending_crypto() && !self.is_queued {
             self.is_queued = true;
-            links[link].queue.push(class, connection, 0);
-            links.mark_ready(link);
+            links.modify(link, |link| link.queue.push(class, connection, 0));
         }
     }
 
@@ -50,13 +49,10 @@ impl Handshake {
         is_delivered: bool,
     ) {
         for datagram in self.link_flight.drain(..) {
-            let congestion = &mut links[link].congestion;
-            if is_delivered {
-                congestion.on_acknowledged(now, datagram);
-            } else {
-                congestion.on_discarded(datagram);
-            }
-            links.mark_ready(link);
+            links.modify(link, |link| match is_delivered {
+                true => link.congestion.on_acknowledged(now, datagram),
+                false => link.congestion.on_discarded(datagram),
+            });
         }
     }
 

@@ -6,39 +6,45 @@
 
 mod bulk_limit;
 mod challenge_pacer;
+mod feedback;
 mod health;
+mod members;
 mod mtu;
 mod observed_address;
 mod overload;
 mod peer;
 mod queue;
 mod reachability;
+mod rebinding;
 mod reordering;
 mod reservation;
 mod table;
 mod undersized;
+mod validation;
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use slab::Slab;
-
 use challenge_pacer::ChallengePacer;
+use feedback::FeedbackTracker;
 pub use health::LinkHealth;
 pub(crate) use health::{BACKUP_PROBE_INTERVAL, Health, MAX_FIRST_RTT, ProbeRole};
+use members::Members;
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
 use observed_address::ObservedAddress;
 pub(crate) use overload::{LinkOverload, LinkSample, REPORT_LIFETIME};
 pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
 pub(crate) use reachability::{ProbeNonce, REACHABILITY_PROBE_INTERVAL, Reachability};
+use rebinding::RebindingHistory;
 pub(crate) use reordering::Reordering;
 pub(crate) use table::{LinkId, Links, Membership};
+use validation::LinkValidation;
 
 use crate::congestion::{Congestion, RttEstimator, SentInfo};
+use crate::prefetch::prefetch_value;
 use crate::stall::{ProbeQueue, RestartRateLimiter};
 use crate::timer::TimerState;
-use crate::{Class, CongestionAlgorithm, ConnectionHandle, FourTuple, Instant, InterfaceConfig};
+use crate::{Class, CongestionAlgorithm, FourTuple, Instant, InterfaceConfig};
 
 /// Assumed before the first sample. RFC 9002 section 6.2.2 suggests 333 ms, which would make one
 /// lost Initial packet cost a second; this costs a satellite link one repeated packet instead.
@@ -70,31 +76,8 @@ pub(crate) fn compute_standard_timeout(rtt: &RttEstimator, max_ack_delay: Durati
     rtt.smoothed() + (4 * rtt.variation()).max(MIN_RTT_MARGIN) + max_ack_delay
 }
 
-/// Identifies the links that one client socket has had, in the order of its NAT's rebindings.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RebindingOrder {
-    origin: u64,
-    generation: u32,
-}
-
-impl RebindingOrder {
-    pub(crate) fn is_successor_of(self, other: Self) -> bool {
-        self.origin == other.origin && self.generation > other.generation
-    }
-
-    pub(crate) fn succeed(&mut self, other: Self) {
-        if !self.is_successor_of(other) {
-            *self = Self {
-                generation: other.generation.saturating_add(1),
-                ..other
-            };
-        }
-    }
-}
-
+/// The visible fields are components, each of which keeps its own state private.
 pub(crate) struct Link {
-    pub(crate) route: FourTuple,
-    pub(crate) peer: PeerId,
     pub(crate) rtt: RttEstimator,
     pub(crate) congestion: Congestion,
     pub(crate) health: Health,
@@ -106,40 +89,25 @@ pub(crate) struct Link {
     pub(crate) queue: SendQueue,
     pub(crate) stall_probes: ProbeQueue,
     pub(crate) restart_limiter: RestartRateLimiter,
-    /// The connections that have a path on this link.
-    pub(crate) members: Slab<ConnectionHandle>,
-    /// Probes rotate through the members, so that one broken connection cannot fail the link.
-    probe_cursor: usize,
-    pub(crate) probe_role: ProbeRole,
-    /// A client's configuration, or what a server was last told about it.
-    pub(crate) policy: InterfaceConfig,
-    /// A further path on a validated 4-tuple needs no challenge (multipath section 3.1).
-    pub(crate) is_validated: bool,
-    /// Client: the connection that is validating the link for all of them.
-    pub(crate) validator: Option<ConnectionHandle>,
-    /// Client: the interface is gone, and the members have yet to leave.
-    pub(crate) is_down: bool,
-    pub(crate) observed_address: ObservedAddress,
-    pub(crate) challenges: ChallengePacer,
-    pub(crate) rebinding_order: RebindingOrder,
-    /// Server: the time and the other address of the latest rebinding to or from this link.
-    pub(crate) last_rebinding: Option<(Instant, SocketAddr)>,
-    /// Server: the address is validated, but not the MTU.
-    pub(crate) needs_padded_challenge: bool,
-    /// Bytes sent since a packet last asked for an immediate acknowledgment.
-    pub(crate) bytes_since_immediate_ack: u64,
-    /// When a packet was last sent whose acknowledgment takes at most `MAX_ACK_DELAY`.
-    pub(crate) last_prompt_packet: Instant,
-    /// Since when data has been waiting without interruption; `NEVER` while none is.
-    pub(crate) busy_since: Instant,
-    /// The least RTT so far. `rtt.min()` follows a longer route, and also a queue that lasts.
-    pub(crate) least_rtt: Duration,
     pub(crate) reservation: reservation::Reservation,
-    /// When the link last started to work.
-    pub(crate) working_since: Instant,
-    pub(crate) sent_bytes: u64,
-    pub(crate) received_bytes: u64,
+    pub(crate) members: Members,
+    pub(crate) validation: LinkValidation,
+    pub(crate) challenges: ChallengePacer,
+    pub(crate) observed_address: ObservedAddress,
+    pub(crate) rebindings: RebindingHistory,
+    pub(crate) feedback: FeedbackTracker,
     pub(crate) timer: TimerState,
+    route: FourTuple,
+    peer: PeerId,
+    probe_role: ProbeRole,
+    policy: InterfaceConfig,
+    is_down: bool,
+    /// Since when data has been waiting without interruption; `NEVER` while none is.
+    busy_since: Instant,
+    least_rtt: Duration,
+    working_since: Instant,
+    sent_bytes: u64,
+    received_bytes: u64,
     is_ready: bool,
     is_changed: bool,
     needs_path_update: bool,
@@ -167,20 +135,15 @@ impl Link {
             queue: SendQueue::default(),
             stall_probes: ProbeQueue::default(),
             restart_limiter: RestartRateLimiter::default(),
-            members: Slab::new(),
-            probe_cursor: 0,
+            members: Members::default(),
             probe_role,
             policy: InterfaceConfig::default(),
-            is_validated: false,
-            validator: None,
+            validation: LinkValidation::default(),
             is_down: false,
             observed_address: ObservedAddress::default(),
             challenges: ChallengePacer::default(),
-            rebinding_order: RebindingOrder::default(),
-            last_rebinding: None,
-            needs_padded_challenge: false,
-            bytes_since_immediate_ack: 0,
-            last_prompt_packet: now,
+            rebindings: RebindingHistory::default(),
+            feedback: FeedbackTracker::new(now),
             busy_since: Instant::NEVER,
             least_rtt: Duration::MAX,
             reservation: Default::default(),
@@ -214,6 +177,68 @@ impl Link {
         link
     }
 
+    pub(crate) fn route(&self) -> FourTuple {
+        self.route
+    }
+
+    pub(crate) fn peer(&self) -> PeerId {
+        self.peer
+    }
+
+    pub(crate) fn probe_role(&self) -> ProbeRole {
+        self.probe_role
+    }
+
+    /// Returns the previous role.
+    pub(crate) fn replace_probe_role(&mut self, role: ProbeRole) -> ProbeRole {
+        std::mem::replace(&mut self.probe_role, role)
+    }
+
+    /// A client's configuration, or what a server was last told about it.
+    pub(crate) fn policy(&self) -> InterfaceConfig {
+        self.policy
+    }
+
+    pub(crate) fn set_policy(&mut self, policy: InterfaceConfig) {
+        self.policy = policy;
+    }
+
+    /// Client: whether the interface is gone, and the members have yet to leave.
+    pub(crate) fn is_down(&self) -> bool {
+        self.is_down
+    }
+
+    /// The least RTT so far. `rtt.min()` follows a longer route, and also a queue that lasts.
+    pub(crate) fn least_rtt(&self) -> Duration {
+        self.least_rtt
+    }
+
+    /// When the link last started to work.
+    pub(crate) fn working_since(&self) -> Instant {
+        self.working_since
+    }
+
+    pub(crate) fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    pub(crate) fn received_bytes(&self) -> u64 {
+        self.received_bytes
+    }
+
+    pub(crate) fn prefetch_counters(&self) {
+        prefetch_value(&self.sent_bytes);
+        prefetch_value(&self.received_bytes);
+    }
+
+    /// Records whether any connection waits to send data.
+    pub(crate) fn set_busy(&mut self, now: Instant, is_busy: bool) {
+        self.busy_since = match is_busy {
+            true => self.busy_since.min(now),
+            false => Instant::NEVER,
+        };
+    }
+
     pub(crate) fn probe_timeout(&self) -> Duration {
         compute_probe_timeout(&self.rtt).max(self.health.unmeasured_delay())
     }
@@ -240,8 +265,8 @@ impl Link {
 
     /// Whether the link answers small packets only. A client's new link then fails its padded validation.
     pub(crate) fn is_undersized(&self) -> bool {
-        let is_validation_stuck = self.validator.is_some()
-            && !self.is_validated
+        let is_validation_stuck = self.validation.has_validator()
+            && !self.validation.is_validated()
             && self.is_working()
             && self.health.last_progress() - self.working_since > MAX_VALIDATION_TIME;
         self.mtu.is_undersized() || is_validation_stuck
@@ -325,11 +350,10 @@ impl Link {
         }
     }
 
-    /// The member that sends the next probe.
-    pub(crate) fn select_prober(&mut self) -> Option<ConnectionHandle> {
-        let capacity = self.members.capacity();
-        let mut keys = (1..=capacity).map(|step| (self.probe_cursor + step) % capacity);
-        self.probe_cursor = keys.find(|key| self.members.contains(*key))?;
-        Some(self.members[self.probe_cursor])
+    /// Returns true if the time of the next probe may have moved earlier.
+    pub(crate) fn on_packet_received(&mut self, now: Instant, length: usize) -> bool {
+        self.received_bytes += length as u64;
+        self.health
+            .on_received(now, || compute_probe_timeout(&self.rtt))
     }
 }

@@ -18,12 +18,20 @@ pub(crate) type ProbeNonce = [u8; 8];
 #[derive(Default)]
 pub(crate) struct Reachability {
     nonce: Option<ProbeNonce>,
-    pub(crate) next_probe_time: Instant,
-    pub(crate) first_answer: Option<Instant>,
+    next_probe_time: Instant,
+    first_answer: Option<Instant>,
     pub(super) last_answer: Instant,
 }
 
 impl Reachability {
+    pub(crate) fn next_probe_time(&self) -> Instant {
+        self.next_probe_time
+    }
+
+    pub(crate) fn first_answer(&self) -> Option<Instant> {
+        self.first_answer
+    }
+
     /// Returns the nonce if a probe is due, which the caller then sends.
     pub(crate) fn start_probe(&mut self, now: Instant, rng: &mut StdRng) -> Option<ProbeNonce> {
         (self.next_probe_time <= now).then(|| {

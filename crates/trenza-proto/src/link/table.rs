@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
+use std::time::Duration;
 
 use slab::Slab;
 use tracing::debug;
 
-use super::{Health, Link, LinkHealth, Peer, PeerId};
+use super::{Health, Link, LinkHealth, MAX_FIRST_RTT, Peer, PeerId, RebindingHistory};
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::{ConnectionHandle, FourTuple, Instant, InterfaceId, LinkStats};
 
@@ -52,7 +53,7 @@ impl Links {
 
     pub(crate) fn insert(&mut self, mut link: Link) -> LinkId {
         self.created_count += 1;
-        link.rebinding_order.origin = self.created_count;
+        link.rebindings = RebindingHistory::new(self.created_count);
         let key = (link.peer, link.route);
         let id = LinkId(self.links.insert(Box::new(link)) as u32);
         self.by_route.insert(key, id);
@@ -60,7 +61,7 @@ impl Links {
     }
 
     pub(crate) fn list_peer_links(&self, peer: PeerId) -> impl Iterator<Item = &Link> + Clone {
-        self.peers[peer].links.iter().map(|id| &self[*id])
+        self.peers[peer].links.iter().filter_map(|id| self.get(*id))
     }
 
     pub(crate) fn find(&self, peer: PeerId, route: FourTuple) -> Option<LinkId> {
@@ -70,27 +71,44 @@ impl Links {
     /// Client: the link between `interface` and the gateway `peer`.
     pub(crate) fn find_on_interface(&self, peer: PeerId, interface: InterfaceId) -> Option<LinkId> {
         let mut ids = self.peers[peer].links.iter().copied();
-        ids.find(|id| self[*id].route.interface == interface)
+        ids.find(|id| {
+            self.get(*id)
+                .is_some_and(|link| link.route.interface == interface)
+        })
     }
 
-    /// For IDs from timers and work queues, which may outlive their link.
+    pub(crate) fn get(&self, id: LinkId) -> Option<&Link> {
+        self.links.get(id.index()).map(Box::as_ref)
+    }
+
     pub(crate) fn get_mut(&mut self, id: LinkId) -> Option<&mut Link> {
         self.links.get_mut(id.0 as usize).map(Box::as_mut)
     }
 
-    pub(crate) fn join(&mut self, link: LinkId, connection: ConnectionHandle) -> Membership {
-        let key = self[link].members.insert(connection) as u32;
+    /// Applies `update` to the link, which then reconsiders what to send and when.
+    pub(crate) fn modify(&mut self, id: LinkId, update: impl FnOnce(&mut Link)) {
+        if let Some(link) = self.get_mut(id) {
+            update(link);
+            if !std::mem::replace(&mut link.is_ready, true) {
+                self.ready.push_back(id);
+            }
+        }
+    }
+
+    pub(crate) fn join(
+        &mut self,
+        link: LinkId,
+        connection: ConnectionHandle,
+    ) -> Option<Membership> {
+        let key = self.get_mut(link)?.members.insert(connection);
         self.mark_ready(link);
-        Membership { link, key }
+        Some(Membership { link, key })
     }
 
     pub(crate) fn leave(&mut self, membership: Membership) {
-        let link = &mut self[membership.link];
-        let connection = link.members.remove(membership.key as usize);
-        if link
-            .validator
-            .take_if(|validator| *validator == connection)
-            .is_some()
+        if let Some(link) = self.get_mut(membership.link)
+            && let Some(connection) = link.members.remove(membership.key)
+            && link.validation.release(connection)
         {
             self.mark_changed(membership.link);
         }
@@ -100,8 +118,11 @@ impl Links {
 
     /// Client: takes a link out of use. It is removed when its last member has left.
     pub(crate) fn shut_down(&mut self, id: LinkId) {
-        self[id].is_down = true;
-        let (peer, route) = (self[id].peer, self[id].route);
+        let Some(link) = self.get_mut(id) else {
+            return;
+        };
+        link.is_down = true;
+        let (peer, route) = (link.peer, link.route);
         self.by_route.remove(&(peer, route));
         self.peers[peer].links.retain(|other| *other != id);
         self.mark_changed(id);
@@ -109,7 +130,9 @@ impl Links {
     }
 
     fn remove_if_unused(&mut self, id: LinkId) {
-        let link = &self[id];
+        let Some(link) = self.get(id) else {
+            return;
+        };
         let is_listed = self
             .peers
             .get(link.peer)
@@ -129,7 +152,9 @@ impl Links {
         id: LinkId,
         update: impl FnOnce(&mut Health),
     ) {
-        let link = &mut self[id];
+        let Some(link) = self.get_mut(id) else {
+            return;
+        };
         let (previous, was_working) = (link.health.state(), link.health.is_working());
         let outage_end = link.health.outage_end();
         update(&mut link.health);
@@ -138,8 +163,9 @@ impl Links {
             link.congestion.on_outage_end(now);
             self.mark_changed(id);
         }
-        let link = &mut self[id];
-        if state != previous {
+        if state != previous
+            && let Some(link) = self.get_mut(id)
+        {
             debug!(interface = link.route.interface.0, remote = %link.route.remote, ?previous, ?state, "link health changed");
             if !was_working && link.health.is_working() {
                 link.working_since = now;
@@ -158,30 +184,55 @@ impl Links {
         }
     }
 
+    /// Records that the peer has validated the link, after `rtt` if that was measured.
+    pub(crate) fn mark_validated(&mut self, now: Instant, id: LinkId, rtt: Option<Duration>) {
+        let Some(link) = self.get_mut(id) else {
+            return;
+        };
+        if let Some(rtt) = rtt.filter(|rtt| *rtt < MAX_FIRST_RTT) {
+            link.rtt.update(now, rtt, Duration::ZERO);
+            link.congestion.on_ack_end(now, &link.rtt, true);
+        }
+        let sent_time = now - rtt.unwrap_or(link.rtt.smoothed());
+        if link.validation.complete() {
+            self.mark_changed(id);
+        }
+        self.update_health(now, id, |health| health.on_round_trip(now, sent_time));
+    }
+
+    /// Asks for a probe unless one was sent, or a packet delivered, after `since`.
+    pub(crate) fn request_probe(&mut self, id: LinkId, since: Instant) {
+        self.modify(id, |link| link.health.request_probe(since));
+    }
+
     /// Asks for a probe of a backup link that may soon be needed, unless it has had one lately.
     pub(crate) fn request_backup_probe(&mut self, now: Instant, id: LinkId) {
         let since = now - super::BACKUP_PROBE_INTERVAL;
-        if self[id].health.last_probe() < since {
-            self[id].health.request_probe(since);
-            self.mark_ready(id);
+        if self
+            .get(id)
+            .is_some_and(|link| link.health.last_probe() < since)
+        {
+            self.request_probe(id, since);
         }
     }
 
     pub(crate) fn mark_ready(&mut self, id: LinkId) {
-        if !std::mem::replace(&mut self[id].is_ready, true) {
-            self.ready.push_back(id);
-        }
+        self.modify(id, |_| {});
     }
 
     /// All members have to update their paths.
     pub(crate) fn mark_changed(&mut self, id: LinkId) {
-        self[id].needs_path_update = true;
+        if let Some(link) = self.get_mut(id) {
+            link.needs_path_update = true;
+        }
         self.mark_reranked(id);
     }
 
     /// The members that wait to send may prefer another link now.
     fn mark_reranked(&mut self, id: LinkId) {
-        if !std::mem::replace(&mut self[id].is_changed, true) {
+        if let Some(link) = self.get_mut(id)
+            && !std::mem::replace(&mut link.is_changed, true)
+        {
             self.changed.push_back(id);
         }
     }
@@ -195,11 +246,10 @@ impl Links {
         let id = pop_flagged(&mut self.changed, &mut self.links, |link| {
             &mut link.is_changed
         })?;
-        Some((id, std::mem::take(&mut self[id].needs_path_update)))
+        Some((id, std::mem::take(&mut self.get_mut(id)?.needs_path_update)))
     }
 
-    pub(crate) fn get_stats(&self, id: LinkId, standby: bool) -> LinkStats {
-        let link = &self[id];
+    pub(crate) fn get_stats(&self, link: &Link, standby: bool) -> LinkStats {
         LinkStats {
             route: link.route,
             identity: self
@@ -223,8 +273,10 @@ impl Links {
         }
     }
 
-    pub(crate) fn ids(&self) -> impl Iterator<Item = LinkId> {
-        self.links.iter().map(|(key, _)| LinkId(key as u32))
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (LinkId, &Link)> {
+        self.links
+            .iter()
+            .map(|(key, link)| (LinkId(key as u32), &**link))
     }
 }
 

@@ -75,7 +75,7 @@ pub(super) struct Meter {
 impl Meter {
     /// Counts the first RTT sample that `link` has in the round. Returns its delay if a queue has formed.
     pub(super) fn record_sample(&mut self, now: Instant, link: &mut Link) -> Option<Duration> {
-        let total_bytes = link.sent_bytes + link.received_bytes;
+        let total_bytes = link.sent_bytes() + link.received_bytes();
         let sample = link.overload.take_sample(
             now,
             self.start_time,

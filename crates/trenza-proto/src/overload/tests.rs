@@ -58,7 +58,7 @@ impl Worker {
                     true => UPLOAD_RATE.min(overload.bulk_rate),
                     false => 20_000,
                 };
-                link.received_bytes += rate / ROUNDS_PER_SECOND;
+                link.on_packet_received(self.now, (rate / ROUNDS_PER_SECOND) as usize);
                 self.datagram_count += rate / ROUNDS_PER_SECOND / 1000;
                 link.rtt.update(
                     now,

@@ -2,6 +2,7 @@
 
 mod ids;
 mod manager;
+mod queueing;
 mod validation;
 
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 pub(crate) use ids::{IdState, IdTable, PATH_ID_COUNT, REMOTE_ID_LIMIT, RemoteId};
 pub(crate) use manager::{
     PacketSource, PathManager, PathOwner, PathValidator, UPDATE_INTERVAL, VALIDATION_TIMEOUT,
-    ValidatedAddress, confirm_link, get_challenge_spacing,
+    ValidatedAddress, get_challenge_spacing,
 };
 pub(crate) use validation::{
     AMPLIFICATION_FACTOR, AddressChecks, Candidate, MIN_AMPLIFICATION_BUDGET, SentChallenge,
@@ -41,7 +42,7 @@ pub(crate) struct Announcement {
     /// The link's address epoch that this is about.
     pub(crate) epoch: u8,
     /// While set, every packet on the path is an announcement.
-    pub(crate) is_unacknowledged: bool,
+    is_unacknowledged: bool,
     /// Packets to send even if there is nothing else to say.
     pub(crate) unsent_count: u8,
     /// Path Status Sequence Number; 0 while the status is the default and was never sent.
@@ -51,6 +52,15 @@ pub(crate) struct Announcement {
 }
 
 impl Announcement {
+    pub(crate) fn is_unacknowledged(&self) -> bool {
+        self.is_unacknowledged
+    }
+
+    /// Whether a packet is due even if there is nothing else to send.
+    pub(crate) fn is_due(&self) -> bool {
+        self.unsent_count > 0
+    }
+
     /// An acknowledgment that `is_indirect` came on another link, so the server may have seen only a
     /// forged copy's address.
     pub(crate) fn on_acknowledged(&mut self, epoch: u8, is_indirect: bool) {
@@ -67,7 +77,7 @@ impl Announcement {
 }
 
 pub(crate) struct Path {
-    pub(crate) id: PathId,
+    id: PathId,
     pub(crate) state: PathState,
     pub(crate) route: FourTuple,
     /// `None` before a server has validated the address, and after a client's interface went down.
@@ -80,7 +90,7 @@ pub(crate) struct Path {
     pub(crate) policy: InterfaceConfig,
     /// The classes for which the connection waits in the link's queue.
     pub(crate) queued: ClassSet,
-    pub(crate) is_probe_queued: bool,
+    is_probe_queued: bool,
     pub(crate) received: ReceivedPackets,
     /// One more than the largest number of a non-probing packet.
     pub(crate) next_non_probing: u64,
@@ -130,8 +140,41 @@ impl Path {
         }
     }
 
+    pub(crate) fn id(&self) -> PathId {
+        self.id
+    }
+
+    pub(crate) fn prefetch_id(&self) {
+        crate::prefetch::prefetch_value(&self.id);
+    }
+
+    pub(crate) fn state(&self) -> PathState {
+        self.state
+    }
+
+    pub(crate) fn route(&self) -> FourTuple {
+        self.route
+    }
+
+    pub(crate) fn policy(&self) -> InterfaceConfig {
+        self.policy
+    }
+
     pub(crate) fn link_id(&self) -> Option<LinkId> {
         self.membership.map(|membership| membership.link)
+    }
+
+    pub(crate) fn get_link<'a>(&self, links: &'a Links) -> Option<&'a Link> {
+        links.get(self.link_id()?)
+    }
+
+    pub(crate) fn get_link_mut<'a>(&self, links: &'a mut Links) -> Option<&'a mut Link> {
+        links.get_mut(self.link_id()?)
+    }
+
+    /// The link, if packets can be addressed on it.
+    pub(crate) fn get_sending_link<'a>(&self, links: &'a Links) -> Option<&'a Link> {
+        links.get(self.sending_link_id()?)
     }
 
     /// Whether `route` is the address that the path sends to.
@@ -232,16 +275,14 @@ impl Path {
 
     /// The link, if the path can carry data now.
     pub(crate) fn get_working_link<'a>(&self, links: &'a Links) -> Option<&'a Link> {
-        let link = &links[self
-            .sending_link_id()
-            .filter(|_| self.state == PathState::Open)?];
-        link.is_working().then_some(link)
+        self.get_sending_link(links)
+            .filter(|link| self.state == PathState::Open && link.is_working())
     }
 
     /// The link's probe timeout, or a default while the path has no link.
     pub(crate) fn get_probe_timeout(&self, links: &Links) -> Duration {
-        self.link_id()
-            .map_or(3 * INITIAL_RTT, |link| links[link].probe_timeout())
+        self.get_link(links)
+            .map_or(3 * INITIAL_RTT, Link::probe_timeout)
     }
 
     /// Whether the peer ignores this path although it answers other connections on the link.

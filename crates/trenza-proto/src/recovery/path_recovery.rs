@@ -7,7 +7,7 @@ use std::time::Duration;
 use tracing::trace;
 
 use super::{LossDetector, SentFrames};
-use crate::connection::EndpointContext;
+use crate::context::EndpointContext;
 use crate::link::{LinkHealth, LinkId};
 use crate::path::{Path, PathOwner};
 use crate::qlog::Trace;
@@ -57,7 +57,7 @@ impl<'a> PathRecovery<'a> {
             .checks
             .as_ref()
             .is_some_and(|checks| checks.is_raced && checks.find_candidate(source).is_some());
-        let is_own_link = source == path.route || is_raced_copy;
+        let is_own_link = source == path.route() || is_raced_copy;
         let delay = Duration::from_micros(ack.delay.saturating_mul(1 << ack_delay_exponent));
         // A frame that is repeated after an outage shows neither the RTT nor that the link still delivers.
         let is_current = delay <= self.owner.max_ack_delay + MAX_ACK_LAG;
@@ -157,10 +157,10 @@ impl<'a> PathRecovery<'a> {
             link.reordering.on_confirmed_loss();
         }
         sent.retain_lost_chunks(&packet);
-        self.trace.record_lost(now, self.path.id, packet.number);
+        self.trace.record_lost(now, self.path.id(), packet.number);
         trace!(
             connection = self.owner.handle.slot,
-            path = self.path.id.0,
+            path = self.path.id().0,
             number = packet.number,
             is_signal,
             "packet lost"
@@ -198,11 +198,11 @@ impl<'a> PathRecovery<'a> {
         context: &mut EndpointContext,
     ) -> Option<(Instant, SentFrames)> {
         let (now, path) = (context.now, &mut *self.path);
-        let packet = path.sent.mark_overdue()?;
+        let (id, packet) = (path.id(), path.sent.mark_overdue()?);
         let (sent_time, size, frames) = (packet.info.time, packet.info.size, packet.frames.clone());
         trace!(
             connection = self.owner.handle.slot,
-            path = path.id.0,
+            path = id.0,
             number = packet.number,
             "packet overdue"
         );
@@ -226,8 +226,8 @@ impl<'a> PathRecovery<'a> {
 mod tests {
     use super::*;
     use crate::congestion::SentInfo;
-    use crate::connection::Control;
     use crate::connection_id::IdCodec;
+    use crate::control::Control;
     use crate::recovery::{SentFrame, SentPacket};
     use crate::{ConnectionHandle, InterfaceId, PathId};
 
@@ -254,7 +254,7 @@ mod tests {
             .links
             .insert(owner.create_server_link(&context, 0, route));
         let mut path = Path::new(PathId(0), route);
-        path.membership = Some(context.links.join(link, owner.handle));
+        path.membership = context.links.join(link, owner.handle);
         for number in 0..2 {
             let state = context.links[link].congestion.on_sent(context.now, 100);
             path.sent.push(SentPacket {

@@ -8,7 +8,7 @@ use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
 use crate::congestion::SentInfo;
-use crate::connection::Control;
+use crate::control::Control;
 use crate::stream::{Chunk, SentStreamFrame};
 use crate::wire::{Ack, packet_number_length};
 use crate::{ErrorCode, Instant, StreamId, TransportError};

@@ -43,10 +43,11 @@ impl BackupEstimate {
         let has_sample = now - backup.health.last_progress() < SAMPLE_LIFETIME;
         Self {
             regular_rtt: regular.rtt.min(),
-            least_regular_rtt: regular.least_rtt,
+            least_regular_rtt: regular.least_rtt(),
             backup_rtt: backup.rtt.min(),
             drain_time: Duration::from_secs_f32(backlog as f32 / backup.congestion.rate() as f32),
-            backup_queue: has_sample.then(|| backup.rtt.latest().saturating_sub(backup.least_rtt)),
+            backup_queue: has_sample
+                .then(|| backup.rtt.latest().saturating_sub(backup.least_rtt())),
             reported_queue: regular.overload.get_queue_delay(now),
         }
     }

@@ -62,7 +62,7 @@ impl ProbeQueue {
     }
 
     /// A connection has one request, with the earliest of its deadlines.
-    pub(super) fn push(&mut self, connection: ConnectionHandle, deadline: Instant) {
+    pub(crate) fn push(&mut self, connection: ConnectionHandle, deadline: Instant) {
         let request = ProbeRequest {
             connection,
             deadline,
@@ -80,7 +80,7 @@ impl ProbeQueue {
     }
 
     /// Returns whether `connection` had a request.
-    pub(super) fn remove(&mut self, connection: ConnectionHandle) -> bool {
+    pub(crate) fn remove(&mut self, connection: ConnectionHandle) -> bool {
         let mut requests = self.requests.iter();
         let index = requests.position(|request| request.connection == connection);
         index

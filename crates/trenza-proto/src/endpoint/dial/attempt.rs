@@ -65,7 +65,7 @@ impl Client {
         let known_rtt = context
             .links
             .find(gateway, route)
-            .map(|link| &context.links[link].rtt)
+            .and_then(|link| Some(&context.links.get(link)?.rtt))
             .filter(|rtt| rtt.has_sample());
         let mut handshake = Handshake::new(
             context.now,
@@ -136,7 +136,9 @@ impl Client {
         let dial = self.dials.active.remove(position);
         dial.close_attempts(core, Some(handle));
         for link in core.context.links.peers[gateway].links.clone() {
-            core.context.links[link].overload.on_connection_admitted();
+            if let Some(link) = core.context.links.get_mut(link) {
+                link.overload.on_connection_admitted();
+            }
         }
         let Some(&winner) = dial
             .attempts
@@ -155,11 +157,12 @@ impl Client {
         self.dials.confirmed_time = time.or(self.dials.confirmed_time);
         if let Some(link) = links
             .find(gateway, winner.route)
+            .and_then(|link| links.get(link))
             .filter(|_| dial.follows_primary())
         {
             self.dials
                 .window
-                .on_completed(now - winner.start_time, &links[link]);
+                .on_completed(now - winner.start_time, link);
         }
         if dial.follows_primary() {
             self.update_primary(core, &dial, winner);

@@ -232,7 +232,8 @@ impl Dial {
                 core.context.now < attempt.start_time + QUEUE_TIMEOUT
                     && links
                         .find(attempt.gateway, attempt.route)
-                        .is_some_and(|link| links[link].health.state() == LinkHealth::Healthy)
+                        .and_then(|link| links.get(link))
+                        .is_some_and(|link| link.health.state() == LinkHealth::Healthy)
             })
     }
 
@@ -341,8 +342,8 @@ impl Client {
         };
         let healthy = links
             .list_peer_links(gateway)
-            .filter(|link| link.is_working() && link.policy.classes.contains(class));
-        let best = healthy.min_by_key(|link| (link.policy.backup, link.rtt.min()));
+            .filter(|link| link.is_working() && link.policy().classes.contains(class));
+        let best = healthy.min_by_key(|link| (link.policy().backup, link.rtt.min()));
         best.filter(|link| !link.overload.is_severe(core.context.now))
             .map_or(1, |link| {
                 self.dials

@@ -88,7 +88,7 @@ impl Client {
         };
         let regular = links
             .list_peer_links(primary)
-            .filter(|link| !link.policy.backup && link.congestion.rate() >= MIN_FAN_OUT_RATE);
+            .filter(|link| !link.policy().backup && link.congestion.rate() >= MIN_FAN_OUT_RATE);
         let is_due = dial
             .attempts
             .iter()
@@ -98,7 +98,7 @@ impl Client {
         };
         let targets: Vec<_> = (self.list_targets(core, dial).into_iter())
             .filter(|gateway| ![primary, second].contains(gateway))
-            .filter_map(|id| Some((id, self.find_route(links, id, link.route.interface)?)))
+            .filter_map(|id| Some((id, self.find_route(links, id, link.route().interface)?)))
             .take(SEARCH_FAN_OUT)
             .collect();
         for (gateway, route) in targets {
@@ -132,7 +132,7 @@ impl Client {
             .filter(|_| is_background)
             .unwrap_or(gateway);
         let find_link = |gateway: PeerId, interface: InterfaceId| -> Option<&Link> {
-            Some(&links[links.find_on_interface(gateway, interface)?])
+            links.get(links.find_on_interface(gateway, interface)?)
         };
         let mut routes: SmallVec<[_; 4]> = self
             .list_interfaces()

@@ -64,18 +64,12 @@ fn get_last_activity(link: &Link) -> Instant {
 /// failure takes many seconds, so its silence for the failure timeout is enough.
 fn get_suspicion_time(links: &Links, gateway: PeerId) -> Instant {
     let working =
-        (links.list_peer_links(gateway)).filter(|link| !link.policy.backup && link.is_working());
+        (links.list_peer_links(gateway)).filter(|link| !link.policy().backup && link.is_working());
     let times = working.map(|link| match link.probe_timeout() > FAILURE_TIMEOUT {
         true => link.health.last_progress() + FAILURE_TIMEOUT,
         false => Instant::NEVER,
     });
     times.max().unwrap_or(Instant::ZERO)
-}
-
-/// Asks for a probe on `link` unless one was sent since `time`.
-fn request_probe(links: &mut Links, link: LinkId, time: Instant) {
-    links[link].health.request_probe(time);
-    links.mark_ready(link);
 }
 
 impl Client {
@@ -129,31 +123,37 @@ impl Client {
             .collect();
         let (now, links) = (core.context.now, &mut core.context.links);
         let has_backup =
-            (links.list_peer_links(gateway)).any(|link| link.policy.backup && link.is_working());
+            (links.list_peer_links(gateway)).any(|link| link.policy().backup && link.is_working());
         let last_activity = links.list_peer_links(gateway).map(get_last_activity).max();
         let mut comparison = Comparison::default();
         for (index, evidence) in monitor.evidence.iter_mut().enumerate() {
             let interface = InterfaceId(index as u16);
             let own = links.find_on_interface(gateway, interface);
             if has_backup && self.config.interfaces[index].backup {
-                own.inspect(|own| request_probe(links, *own, monitor.start_time));
+                own.inspect(|own| links.request_probe(*own, monitor.start_time));
                 *evidence = None;
                 continue;
             }
             let evidence = evidence.get_or_insert_with(|| Evidence::new(now));
             let others: SmallVec<[LinkId; 2]> = (connected.iter())
                 .filter_map(|other| links.find_on_interface(*other, interface))
-                .filter(|other| !links[*other].members.is_empty())
+                .filter(|other| {
+                    links
+                        .get(*other)
+                        .is_some_and(|link| !link.members.is_empty())
+                })
                 .collect();
             for other in others {
-                if !links[other].is_working() {
-                    request_probe(links, other, now - OUTAGE_PROBE_INTERVAL);
+                if !links.get(other).is_some_and(|link| link.is_working()) {
+                    links.request_probe(other, now - OUTAGE_PROBE_INTERVAL);
                     continue;
                 }
                 for link in own.into_iter().chain([other]) {
-                    request_probe(links, link, evidence.get_slot_start(now));
+                    links.request_probe(link, evidence.get_slot_start(now));
                 }
-                let other = &links[other];
+                let Some(other) = links.get(other) else {
+                    continue;
+                };
                 let (answer, rtt) = (other.health.latest_round_trip(), other.rtt.smoothed());
                 evidence.record_answer(answer);
                 comparison.is_probing = true;
@@ -163,7 +163,7 @@ impl Client {
                 let is_heard = last_activity > evidence.first_answer();
                 let timeout = FAILURE_TIMEOUT.max(FAILURE_TIMEOUT / 2 + 4 * rtt);
                 if evidence.is_conclusive(timeout * (1 + u32::from(is_heard))) {
-                    comparison.successor = Some(other.peer);
+                    comparison.successor = Some(other.peer());
                 }
             }
         }
@@ -193,7 +193,7 @@ impl Client {
             let class = connection.default_class();
             let is_carried = (core.context.links.list_peer_links(gateway)).any(|link| {
                 link.is_working()
-                    && link.policy.classes.contains(class)
+                    && link.policy().classes.contains(class)
                     && link.health.latest_round_trip() >= suspicion_time
             });
             if !connection.is_established() {

@@ -10,8 +10,8 @@ mod tests;
 use slot::IdSlot;
 pub(crate) use slot::{IdState, RemoteId};
 
-use crate::connection::{Control, ControlQueue};
 use crate::connection_id::{MAX_LOCAL_PATH_ID, MAX_LOCAL_SEQUENCE};
+use crate::control::{Control, ControlQueue};
 use crate::{ErrorCode, Instant, PathId, Side, TransportError};
 
 /// Path IDs that exist at once: four links, and a spare for each.

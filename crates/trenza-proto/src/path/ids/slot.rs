@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::REMOTE_ID_LIMIT;
-use crate::connection::{Control, ControlQueue};
+use crate::control::{Control, ControlQueue};
 use crate::wire::{ConnectionId, ResetToken};
 use crate::{ClassSet, ErrorCode, Instant, PathId, TransportError};
 

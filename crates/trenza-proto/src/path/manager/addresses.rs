@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use super::PathValidator;
-use super::validated_links::confirm_link;
-use crate::connection::EndpointContext;
+use crate::context::EndpointContext;
 use crate::link::{LinkHealth, LinkId};
 use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation, ValidationResult};
 use crate::{FourTuple, Side};
@@ -22,7 +21,9 @@ pub(crate) const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Whether the link is healthy, and the latest challenge of its address is not overdue.
 fn is_answering(context: &EndpointContext, link_id: LinkId) -> bool {
-    let link = &context.links[link_id];
+    let Some(link) = context.links.get(link_id) else {
+        return false;
+    };
     link.health.state() == LinkHealth::Healthy
         && link.challenges.last_recheck().is_some_and(|time| {
             link.health.has_delivered_since(time) || context.now - time < link.probe_timeout()
@@ -148,8 +149,12 @@ impl PathValidator<'_> {
         {
             checks.validation = None;
             if let Some(link) = link {
-                confirm_link(context, link, Some(context.now - challenge.time));
-                context.links[link].needs_padded_challenge = false;
+                context
+                    .links
+                    .mark_validated(context.now, link, Some(context.now - challenge.time));
+            }
+            if let Some(link) = self.path.get_link_mut(&mut context.links) {
+                link.validation.set_mtu_validated(true);
             }
             return Some(ValidatedAddress::Own);
         }
@@ -191,10 +196,9 @@ impl PathValidator<'_> {
                 .any(|candidate| candidate.is_target)
             {
                 // An idle link stays healthy until something is sent on it.
-                context.links[link]
-                    .health
-                    .request_probe(context.now - UPDATE_INTERVAL);
-                context.links.mark_ready(link);
+                context
+                    .links
+                    .request_probe(link, context.now - UPDATE_INTERVAL);
             }
             return None;
         }

@@ -11,7 +11,7 @@ use super::PathManager;
 use super::addresses::VALIDATION_TIMEOUT;
 use super::get_challenge_spacing;
 use crate::FourTuple;
-use crate::connection::{EndpointContext, EndpointEvent};
+use crate::context::{EndpointContext, EndpointEvent};
 use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{Candidate, Path, Validation};
 
@@ -34,7 +34,7 @@ impl PathManager<'_> {
     ) {
         let routes: SmallVec<[FourTuple; 4]> = targets
             .iter()
-            .map(|link| context.links[*link].route)
+            .filter_map(|link| Some(context.links.get(*link)?.route()))
             .chain(self.paths.iter().flat_map(Path::iter_due_responses))
             .collect();
         self.cancel_migrations(context, |route| !routes.contains(&route));
@@ -56,8 +56,11 @@ impl PathManager<'_> {
     }
 
     fn advance_migration(&mut self, context: &mut EndpointContext, link: LinkId) {
-        let (now, route) = (context.now, context.links[link].route);
-        let answer_time = context.links[link]
+        let Some(target) = context.links.get(link) else {
+            return;
+        };
+        let (now, route) = (context.now, target.route());
+        let answer_time = target
             .last_answer_time()
             .filter(|time| now - *time < ANSWER_LIFETIME);
         for index in 0..self.paths.len() {
@@ -69,10 +72,7 @@ impl PathManager<'_> {
             };
             // The challenges back off, so it is a probe that finds the end of an outage.
             if let Some(time) = answer_time {
-                validation.on_packet_received(
-                    time,
-                    get_challenge_spacing(context.links[link].probe_timeout()),
-                );
+                validation.on_packet_received(time, get_challenge_spacing(target.probe_timeout()));
             }
             if validation
                 .get_age(now)
@@ -100,7 +100,7 @@ impl PathManager<'_> {
         if answer_time.is_none() && self.count_spare_ids(path) <= reserved_count {
             return self.probe_reachability(context, index, link);
         }
-        let first_answer = context.links[link].reachability.first_answer;
+        let first_answer = target.reachability.first_answer();
         if let Some(delay) = self.find_scarcity_delay()
             && let stable_time = first_answer.unwrap_or(now) + delay
             && now < stable_time
@@ -153,15 +153,17 @@ impl PathManager<'_> {
 
     /// One probe serves all connections. The path at `index` is updated when the next is due.
     fn probe_reachability(&mut self, context: &mut EndpointContext, index: usize, link: LinkId) {
-        let link = &mut context.links[link];
+        let Some(link) = context.links.get_mut(link) else {
+            return;
+        };
         if let Some(nonce) = link.reachability.start_probe(context.now, &mut context.rng) {
             context
                 .endpoint_events
-                .push_back((self.owner.handle, EndpointEvent::Probe(link.route, nonce)));
+                .push_back((self.owner.handle, EndpointEvent::Probe(link.route(), nonce)));
         }
         let (checks, time) = (
             self.paths[index].get_checks_mut(),
-            link.reachability.next_probe_time,
+            link.reachability.next_probe_time(),
         );
         if checks.next_update_time <= context.now || checks.next_update_time > time {
             checks.next_update_time = time;

@@ -15,11 +15,11 @@ mod validated_links;
 use std::time::Duration;
 
 pub(crate) use addresses::{PacketSource, UPDATE_INTERVAL, VALIDATION_TIMEOUT, ValidatedAddress};
-pub(crate) use validated_links::confirm_link;
 
 use super::{IdTable, Path};
 use crate::congestion::RttEstimator;
-use crate::connection::{ControlQueue, EndpointContext};
+use crate::context::EndpointContext;
+use crate::control::ControlQueue;
 use crate::link::{INITIAL_RTT, Link, LinkId, PeerId, ProbeRole, compute_standard_timeout};
 use crate::{ConnectionHandle, FourTuple};
 
@@ -60,9 +60,8 @@ impl PathOwner {
         context: &EndpointContext,
         link: Option<LinkId>,
     ) -> Duration {
-        let rtt = link.map_or(RttEstimator::new(INITIAL_RTT), |link| {
-            context.links[link].rtt
-        });
+        let link = link.and_then(|link| context.links.get(link));
+        let rtt = link.map_or(RttEstimator::new(INITIAL_RTT), |link| link.rtt);
         compute_standard_timeout(&rtt, self.max_ack_delay)
     }
 }

@@ -3,7 +3,8 @@
 //! An ID has its reset token registered from its first packet until it is retired (section 10.3.1).
 
 use super::PathValidator;
-use crate::connection::{Control, EndpointContext};
+use crate::context::EndpointContext;
+use crate::control::Control;
 use crate::path::{Candidate, RemoteId};
 use crate::{FourTuple, PathId};
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::PathValidator;
 use super::addresses::VALIDATION_TIMEOUT;
 use super::validated_links::SILENCE_THRESHOLD;
-use crate::connection::EndpointContext;
-use crate::link::{BASE_MTU, LinkHealth, LinkId, PeerId, compute_standard_timeout};
+use crate::context::EndpointContext;
+use crate::link::{BASE_MTU, LinkHealth, LinkId, PeerId};
 use crate::path::{Candidate, Validation};
 use crate::{FourTuple, Instant, Side};
 
@@ -26,25 +26,27 @@ fn challenge_known_address(now: Instant, candidate: &mut Candidate, probe_timeou
 
 /// The link at `route`, if `peer` has validated it and is sending from it.
 fn find_active_link(context: &EndpointContext, peer: PeerId, route: FourTuple) -> Option<LinkId> {
-    context.links.find(peer, route).filter(|link| {
-        let link = &context.links[*link];
-        link.is_working() && context.now - link.health.last_received() < SILENCE_THRESHOLD
-    })
+    let id = context.links.find(peer, route)?;
+    let link = context.links.get(id)?;
+    (link.is_working() && context.now - link.health.last_received() < SILENCE_THRESHOLD)
+        .then_some(id)
 }
 
 impl PathValidator<'_> {
     /// RFC 9000 section 9.3.3: a peer that is still at its old address answers from there. The paths
     /// of a link take turns.
     pub(crate) fn challenge_own_address(&mut self, context: &mut EndpointContext) {
-        let Some(link) = self.path.link_id() else {
+        let probe_timeout = self
+            .owner
+            .get_standard_timeout(context, self.path.link_id());
+        let Some(link) = self.path.get_link_mut(&mut context.links) else {
             return;
         };
-        let probe_timeout = self.owner.get_standard_timeout(context, Some(link));
         self.path
             .get_checks_mut()
             .validation
             .get_or_insert_with(|| {
-                let time = context.links[link].challenges.reserve_recheck(context.now);
+                let time = link.challenges.reserve_recheck(context.now);
                 create_revalidation(probe_timeout).with_start_time(time)
             });
     }
@@ -62,7 +64,7 @@ impl PathValidator<'_> {
             .link_id()
             .filter(|_| context.side == Side::Server)?;
         let probe_timeout = self.owner.get_standard_timeout(context, Some(link));
-        let (now, path, link) = (context.now, &mut *self.path, &mut context.links[link]);
+        let (now, path, link) = (context.now, &mut *self.path, context.links.get_mut(link)?);
         let validation = path.get_checks_mut().validation.as_ref();
         if validation.is_some_and(|validation| validation.get_age(now).is_some()) {
             return None;
@@ -81,15 +83,14 @@ impl PathValidator<'_> {
     /// RFC 9000 section 8.2.1: after an unpadded challenge, one path of the link sends padded ones
     /// until one is answered.
     pub(crate) fn validate_mtu(&mut self, context: &mut EndpointContext) {
-        let Some(link_id) = self.path.link_id() else {
-            return;
-        };
-        let link = &mut context.links[link_id];
-        if link.needs_padded_challenge
+        if let Some(link) = self.path.get_link_mut(&mut context.links)
+            && link.validation.needs_padded_challenge()
             && link.is_working()
-            && *link.validator.get_or_insert(self.owner.handle) == self.owner.handle
+            && link.validation.acquire(self.owner.handle)
         {
-            let probe_timeout = self.owner.get_standard_timeout(context, Some(link_id));
+            let probe_timeout = self
+                .owner
+                .get_standard_timeout(context, self.path.link_id());
             let validation = &mut self.path.get_checks_mut().validation;
             validation
                 .get_or_insert_with(|| create_revalidation(probe_timeout))
@@ -100,11 +101,10 @@ impl PathValidator<'_> {
     /// Server: challenges a target again once other connections show that the peer is there. An idle
     /// peer whose announcement was acknowledged sends nothing that would restart the validation.
     pub(super) fn revalidate_targets(&mut self, context: &EndpointContext) {
-        let max_ack_delay = self.owner.max_ack_delay;
         let path = &mut *self.path;
         let is_reachable = path
-            .link_id()
-            .is_some_and(|link| context.links[link].health.state() == LinkHealth::Healthy);
+            .get_link(&context.links)
+            .is_some_and(|link| link.health.state() == LinkHealth::Healthy);
         let (Some(peer), Some(checks), false) = (self.owner.peer, &mut path.checks, is_reachable)
         else {
             return;
@@ -114,8 +114,7 @@ impl PathValidator<'_> {
                 && candidate.result.is_none()
                 && let Some(link) = find_active_link(context, peer, candidate.route)
             {
-                let probe_timeout =
-                    compute_standard_timeout(&context.links[link].rtt, max_ack_delay);
+                let probe_timeout = self.owner.get_standard_timeout(context, Some(link));
                 challenge_known_address(context.now, candidate, probe_timeout);
             }
         }
@@ -125,10 +124,10 @@ impl PathValidator<'_> {
     /// address and changes it back, an idle connection may follow only the first change.
     pub(crate) fn challenge_peer_address(&mut self, context: &mut EndpointContext) {
         let (now, path) = (context.now, &*self.path);
-        let Some(link) = path.link_id().map(|link| &context.links[link]) else {
+        let Some(link) = path.get_link(&context.links) else {
             return;
         };
-        let Some((time, remote)) = link.last_rebinding else {
+        let Some((time, remote)) = link.rebindings.latest() else {
             return;
         };
         let route = FourTuple {
@@ -140,7 +139,7 @@ impl PathValidator<'_> {
                 .candidates()
                 .iter()
                 .all(|candidate| candidate.packet_count == 0)
-            && let Some(active) = find_active_link(context, link.peer, route)
+            && let Some(active) = find_active_link(context, link.peer(), route)
         {
             let probe_timeout = self.owner.get_standard_timeout(context, Some(active));
             let path = &mut *self.path;

@@ -32,7 +32,7 @@ fn run_with_validator(test: impl FnOnce(&mut PathValidator<'_>, &mut EndpointCon
     let mut path = Path::new(PathId(0), create_route(1));
     let link = owner.create_server_link(&context, peer, path.route);
     let link = context.links.insert(link);
-    path.membership = Some(context.links.join(link, owner.handle));
+    path.membership = context.links.join(link, owner.handle);
     let mut validator = PathValidator {
         owner,
         path: &mut path,
@@ -77,7 +77,7 @@ fn new_address_is_adopted_only_after_the_matching_response() {
             Some(ValidatedAddress::Candidate)
         );
         let link = validator.adopt_validated_target(context).unwrap();
-        assert_eq!(context.links[link].route, create_route(2));
+        assert_eq!(context.links.get(link).unwrap().route(), create_route(2));
     });
 }
 

@@ -5,53 +5,50 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::PathValidator;
-use crate::connection::EndpointContext;
-use crate::link::{Link, LinkId, Links, MAX_FIRST_RTT};
+use crate::context::EndpointContext;
+use crate::link::{Link, LinkId, Links};
 use crate::path::{Candidate, ValidationResult};
-use crate::{FourTuple, Side};
+use crate::{FourTuple, Instant, Side};
 
 /// The peer has left a link on which it has sent nothing for this long.
 pub(super) const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
 /// A link that has been silent for longer is validated again before it gets a new path.
 const VALIDATION_LIFETIME: Duration = Duration::from_secs(30);
 
-/// Records that the peer answered on `link`, after `rtt` if that was measured.
-pub(crate) fn confirm_link(context: &mut EndpointContext, link_id: LinkId, rtt: Option<Duration>) {
-    let now = context.now;
-    let link = &mut context.links[link_id];
-    if let Some(rtt) = rtt.filter(|rtt| *rtt < MAX_FIRST_RTT) {
-        link.rtt.update(now, rtt, Duration::ZERO);
-        link.congestion.on_ack_end(now, &link.rtt, true);
-    }
-    let sent_time = now - rtt.unwrap_or(link.rtt.smoothed());
-    link.validator = None;
-    if !std::mem::replace(&mut link.is_validated, true) {
-        context.links.mark_changed(link_id);
-    }
-    context
-        .links
-        .update_health(now, link_id, |health| health.on_round_trip(now, sent_time));
-}
-
 /// Follows the rebindings away from `link`, up to but not including the link at `end`.
 fn find_last_successor<'a>(links: &'a Links, mut link: &'a Link, end: FourTuple) -> &'a Link {
-    while let Some((_, remote)) = link
-        .last_rebinding
-        .filter(|(_, remote)| *remote != end.remote)
-        && let Some(next) = links.find(
-            link.peer,
-            FourTuple {
-                remote,
-                ..link.route
-            },
-        )
-        && links[next]
-            .rebinding_order
-            .is_successor_of(link.rebinding_order)
+    while let Some((_, remote)) = link.rebindings.latest()
+        && remote != end.remote
+        && let route = (FourTuple {
+            remote,
+            ..link.route()
+        })
+        && let Some(next) = links.find(link.peer(), route).and_then(|id| links.get(id))
+        && next.rebindings.is_successor_of(&link.rebindings)
     {
-        link = &links[next];
+        link = next;
     }
     link
+}
+
+/// Records that a NAT has rebound the client from the link `old` to `new`, and fails `old`.
+fn record_rebinding(links: &mut Links, now: Instant, old: LinkId, new: LinkId) -> Option<()> {
+    let (old_link, target) = (links.get(old)?, links.get(new)?.route());
+    let source = old_link.route().remote;
+    debug!(from = %source, to = %target.remote, "link rebound");
+    // Other connections may be at a later address, which this one has skipped.
+    let predecessor = find_last_successor(links, old_link, target).rebindings;
+    links
+        .get_mut(new)?
+        .rebindings
+        .record_arrival(now, source, &predecessor);
+    links
+        .get_mut(old)?
+        .rebindings
+        .record_departure(now, target.remote);
+    links.update_health(now, old, |health| health.mark_failed(now));
+    links.mark_changed(old);
+    Some(())
 }
 
 impl PathValidator<'_> {
@@ -67,17 +64,16 @@ impl PathValidator<'_> {
         has_new_id: bool,
     ) -> Option<LinkId> {
         let link_id = context.links.find(self.owner.peer?, route)?;
-        let link = &context.links[link_id];
-        let is_allowed = match self.path.link_id() {
-            _ if context.side == Side::Client => link.is_validated && link.is_working(),
+        let link = context.links.get(link_id)?;
+        let is_allowed = match self.path.get_link(&context.links) {
+            _ if context.side == Side::Client => {
+                link.validation.is_validated() && link.is_working()
+            }
             Some(current) if has_new_id => {
                 link.is_working()
-                    && context.now - context.links[current].health.last_received()
-                        > SILENCE_THRESHOLD
+                    && context.now - current.health.last_received() > SILENCE_THRESHOLD
             }
-            Some(current) => link
-                .rebinding_order
-                .is_successor_of(context.links[current].rebinding_order),
+            Some(current) => link.rebindings.is_successor_of(&current.rebindings),
             None => link.is_working(),
         };
         let last_evidence = link
@@ -118,34 +114,29 @@ impl PathValidator<'_> {
         let link = match (existing, rebound) {
             (Some(link), _) => link,
             _ if context.side == Side::Client => return None,
-            (None, Some(old)) => context.links.insert(context.links[old].create_successor(
-                now,
-                candidate.route,
-                context.config.congestion,
-            )),
+            (None, Some(old)) => context
+                .links
+                .insert(context.links.get(old)?.create_successor(
+                    now,
+                    candidate.route,
+                    context.config.congestion,
+                )),
             (None, None) => context.links.insert(self.owner.create_server_link(
                 context,
                 peer,
                 candidate.route,
             )),
         };
-        confirm_link(context, link, Some(rtt));
+        context.links.mark_validated(now, link, Some(rtt));
         if is_padded || existing.is_none() {
-            context.links[link].needs_padded_challenge = !is_padded;
-        }
-        if let Some(old) = rebound {
-            debug!(from = %context.links[old].route.remote, to = %candidate.route.remote, "link rebound");
-            // Other connections may be at a later address, which this one has skipped.
-            let old_order =
-                find_last_successor(&context.links, &context.links[old], candidate.route)
-                    .rebinding_order;
-            context.links[link].last_rebinding = Some((now, context.links[old].route.remote));
-            context.links[old].last_rebinding = Some((now, candidate.route.remote));
-            context.links[link].rebinding_order.succeed(old_order);
             context
                 .links
-                .update_health(now, old, |health| health.mark_failed(now));
-            context.links.mark_changed(old);
+                .get_mut(link)?
+                .validation
+                .set_mtu_validated(is_padded);
+        }
+        if let Some(old) = rebound {
+            record_rebinding(&mut context.links, now, old, link);
         }
         Some(link)
     }

@@ -6,19 +6,19 @@ use crate::path::Path;
 use crate::{Instant, InterfaceConfig};
 
 fn is_announcement_outstanding(links: &Links, path: &Path) -> bool {
-    path.announcement.is_unacknowledged
+    path.announcement.is_unacknowledged()
         && !path.is_unresponsive()
-        && path.sending_link_id().is_some_and(|link| {
-            links[link].is_working() && links[link].probe_role != ProbeRole::Standby
-        })
+        && path
+            .get_sending_link(links)
+            .is_some_and(|link| link.is_working() && link.probe_role() != ProbeRole::Standby)
 }
 
 impl StallRecovery<'_> {
     /// Whether the server may have no path for some class until an announcement arrives.
     fn is_announcement_urgent(&self) -> bool {
         let is_usable = |path: &Path| {
-            !path.announcement.is_unacknowledged
-                && path.policy == InterfaceConfig::default()
+            !path.announcement.is_unacknowledged()
+                && path.policy() == InterfaceConfig::default()
                 && path.get_working_link(self.links).is_some()
         };
         self.has_single_link || !self.paths.iter().any(is_usable)
@@ -44,7 +44,7 @@ impl StallRecovery<'_> {
         if self.is_announcement_urgent() {
             // The server's streams may have been stalled for any time.
             self.request_turn(index, Instant::ZERO);
-        } else if !self.paths[index].is_probe_queued {
+        } else if !self.paths.get(index).is_some_and(Path::is_probe_queued) {
             self.request_turn(index, self.now);
         }
     }

@@ -11,7 +11,7 @@ pub(crate) use turn::ProbeTurn;
 use super::detector::PendingProbe;
 use super::policy::{MAX_FLOW_COUNT, PROBE_PACKET_SIZE, compute_late_stall};
 use super::{Attempt, ProbeTarget, StallDetector};
-use crate::link::{Link, LinkId, Links, PeerId};
+use crate::link::{Link, Links, PeerId};
 use crate::path::Path;
 use crate::stream::Streams;
 use crate::{Class, ConnectionHandle, Instant};
@@ -57,8 +57,10 @@ impl StallRecovery<'_> {
             self.detector.on_first_backlog(now);
             // The restart rate limiter has to start before the initial window is sent.
             let count = self.list_targets().count();
-            for link in self.paths.iter().filter_map(Path::link_id) {
-                turn::prepare_link(now, &mut self.links[link], count, false);
+            for path in self.paths.iter() {
+                if let Some(link) = path.get_link_mut(self.links) {
+                    turn::prepare_link(now, link, count, false);
+                }
             }
         }
         self.detector
@@ -75,7 +77,7 @@ impl StallRecovery<'_> {
     pub(crate) fn on_paths_changed(&mut self) {
         if self
             .list_working_links()
-            .any(|link| link.working_since == self.now)
+            .any(|link| link.working_since() == self.now)
         {
             self.detector.restart_attempts(self.now);
         }
@@ -134,7 +136,7 @@ impl StallRecovery<'_> {
         self.set_stalled_count(due.count() as u16);
         self.detector.retain_pending(|probe| {
             let mut paths = self.paths.iter();
-            paths.any(|path| path.id == probe.path && path.is_probe_queued)
+            paths.any(|path| path.id() == probe.path && path.is_probe_queued())
         });
         self.drop_obsolete_probes();
         for &(since, target, class) in &stalled {
@@ -179,7 +181,9 @@ impl StallRecovery<'_> {
 
     /// A target that is pending on the path at `index` already keeps its position.
     fn add_probe(&mut self, index: usize, target: ProbeTarget, stall_start: Instant) {
-        let path = self.paths[index].id;
+        let Some(path) = self.paths.get(index).map(Path::id) else {
+            return;
+        };
         let is_same = |probe: &PendingProbe| (probe.path, probe.target) == (path, target);
         self.detector
             .retain_pending(|probe| !(probe.attempt == Attempt::Remainder && is_same(probe)));
@@ -203,35 +207,15 @@ impl StallRecovery<'_> {
 
     /// Queues for the link of the path at `index` and returns the deadline, unless the peer is overloaded.
     fn request_turn(&mut self, index: usize, stall_start: Instant) -> Option<Instant> {
-        let (now, link) = (self.now, &mut self.links[self.paths[index].link_id()?]);
+        let (now, path) = (self.now, self.paths.get_mut(index)?);
+        let link = path.get_link_mut(self.links)?;
         if !link.overload.permit_stall_probe(now, now - stall_start) {
             return None;
         }
         let deadline = self
             .detector
             .compute_deadline(now, stall_start, link.get_stall_rtt());
-        self.enqueue_path(index, deadline);
+        path.enqueue_probe(self.links, self.connection, deadline);
         Some(deadline)
-    }
-
-    /// Enters the connection in the probe queue of the path's link, or moves it ahead.
-    fn enqueue_path(&mut self, index: usize, deadline: Instant) {
-        if let Some(link) = self.paths[index].link_id() {
-            self.paths[index].is_probe_queued = true;
-            self.links[link]
-                .stall_probes
-                .push(self.connection, deadline);
-            self.links.mark_ready(link);
-        }
-    }
-
-    /// Removes the connection from the probe queue of the path's link, and returns that link.
-    pub(crate) fn dequeue_path(&mut self, index: usize) -> Option<LinkId> {
-        let path = &mut self.paths[index];
-        let link = std::mem::take(&mut path.is_probe_queued).then(|| path.link_id())??;
-        self.links[link]
-            .stall_probes
-            .remove(self.connection)
-            .then_some(link)
     }
 }

@@ -28,7 +28,7 @@ impl StallRecovery<'_> {
         stall: Duration,
     ) -> SmallVec<[usize; 2]> {
         let ranking = Ranking::for_stall_probe(self.now, self.paths, self.links, class);
-        let is_backup = |choice: &Choice| self.paths[choice.path_index].policy.backup;
+        let is_backup = |choice: &Choice| choice.is_backup;
         let has_regular = !ranking.choices().iter().all(is_backup);
         // A backup precedes regular links only if it is the fastest of all.
         let mut choices = SmallVec::<[_; 4]>::from_slice(ranking.choices());
@@ -38,7 +38,9 @@ impl StallRecovery<'_> {
         let is_in_flight = self.is_in_flight(target);
         let unsent_timeout = self.detector.get_unsent_timeout(self.now);
         let mut due = choices.iter().filter(|choice| {
-            let link = &self.links[choice.link];
+            let Some(link) = self.links.get(choice.link) else {
+                return false;
+            };
             let is_spare = is_backup(choice) && has_regular;
             stall
                 >= compute_path_timeout(
@@ -53,7 +55,9 @@ impl StallRecovery<'_> {
         });
         let first = due.next();
         let second = due.find(|choice| {
-            let link = &self.links[choice.link];
+            let Some(link) = self.links.get(choice.link) else {
+                return false;
+            };
             stall >= compute_late_stall(link.get_stall_rtt()) && !link.stall_probes.has_backlog()
         });
         first
@@ -69,30 +73,35 @@ impl StallRecovery<'_> {
         let ProbeTarget::Stream(id) = target else {
             return false;
         };
-        self.links[choice.link].queue.carries_realtime(self.now)
+        self.links
+            .get(choice.link)
+            .is_some_and(|link| link.queue.carries_realtime(self.now))
             && self
                 .find_head_packet(id, choice.path_index)
-                .is_some_and(|packet| !self.paths[choice.path_index].sent.is_overdue(packet))
+                .is_some_and(|(_, is_overdue)| !is_overdue)
     }
 
-    /// The latest packet on the path at `index` that has the stream's first unacknowledged byte.
-    fn find_head_packet(&self, id: StreamId, index: usize) -> Option<&SentPacket> {
-        let offset = self.streams.acknowledged_offset(id)?;
-        self.paths[index].sent.find_latest_with(id, offset)
+    /// The latest packet on the path at `index` that has the stream's first unacknowledged byte, and
+    /// whether it is overdue.
+    fn find_head_packet(&self, id: StreamId, index: usize) -> Option<(&SentPacket, bool)> {
+        let sent = &self.paths.get(index)?.sent;
+        let packet = sent.find_latest_with(id, self.streams.acknowledged_offset(id)?)?;
+        Some((packet, sent.is_overdue(packet)))
     }
 
     /// Whether a probe of the stream would only lengthen the queue that a lossless link is draining,
     /// because the stream's next bytes wait there already or are about to expire.
     fn is_probe_redundant(&self, choice: &Choice, id: StreamId) -> bool {
-        let link = &self.links[choice.link];
+        let Some(link) = self.links.get(choice.link) else {
+            return false;
+        };
         let delivery_gap = self.now - link.health.last_progress();
-        let is_queued = |packet: &SentPacket| {
+        let is_queued = |(packet, is_overdue): (&SentPacket, bool)| {
             // Another connection's acknowledgment of a later packet may come first.
             !link.health.has_delivered_since(packet.info.time)
-                || (delivery_gap < MAX_ACK_DELAY
-                    && !self.paths[choice.path_index].sent.is_overdue(packet))
+                || (delivery_gap < MAX_ACK_DELAY && !is_overdue)
         };
-        link.sent_bytes > LOSS_EVIDENCE_BYTES
+        link.sent_bytes() > LOSS_EVIDENCE_BYTES
             && !link.restart_limiter.is_active()
             && link.congestion.loss_rate() < MAX_LOSSLESS_RATE
             && link.rtt.latest() > link.rtt.min() + MIN_QUEUE_DELAY

@@ -42,7 +42,7 @@ impl Fixture {
             link.health.on_round_trip(now, now - RTT);
             let link = links.insert(link);
             let mut path = Path::new(PathId(index.into()), route);
-            path.membership = Some(links.join(link, HANDLE));
+            path.membership = links.join(link, HANDLE);
             path.remote_id = Some(RemoteId::new(0, ConnectionId::default(), None));
             path.state = PathState::Open;
             path
@@ -77,7 +77,7 @@ impl Fixture {
     }
 
     fn get_link(&mut self, index: usize) -> &mut Link {
-        &mut self.links[self.paths[index].link_id().unwrap()]
+        self.paths[index].get_link_mut(&mut self.links).unwrap()
     }
 
     fn write_streams(&mut self, count: usize, length: usize) -> Vec<StreamId> {
@@ -126,7 +126,7 @@ fn only_a_late_probe_takes_a_second_link() {
     for expected in [[true, false], [true, true]] {
         fixture.advance_time(STALL_TIMEOUT);
         assert_eq!(
-            [0, 1].map(|index| fixture.paths[index].is_probe_queued),
+            [0, 1].map(|index| fixture.paths[index].is_probe_queued()),
             expected
         );
     }
@@ -221,7 +221,7 @@ fn copies_for_an_unvalidated_address_stay_pending_and_respect_the_classes() {
 fn announcement_is_repeated_only_without_another_usable_path() {
     for (link_count, expected_count) in [(1, 1), (2, 0)] {
         let mut fixture = Fixture::new(Class::Standard, link_count);
-        fixture.paths[0].announcement.is_unacknowledged = true;
+        fixture.paths[0].announce(0);
         fixture.advance_time(Duration::ZERO);
         fixture.advance_time(STALL_TIMEOUT);
         assert_eq!(fixture.paths[0].announcement.unsent_count, expected_count);

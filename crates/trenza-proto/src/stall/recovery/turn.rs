@@ -47,7 +47,7 @@ pub(super) fn prepare_link(
     has_late_backlog: bool,
 ) {
     let is_rate_unknown =
-        !link.is_working() || now - link.working_since < RESUMPTION_PERIOD || !link.is_measured();
+        !link.is_working() || now - link.working_since() < RESUMPTION_PERIOD || !link.is_measured();
     let rate = if is_rate_unknown {
         BASE_RATE
     } else {
@@ -64,32 +64,30 @@ pub(super) fn prepare_link(
 impl StallRecovery<'_> {
     /// The streams and announcements that share the budget of `link`; at least one.
     fn count_stalled(&self, link: &Link) -> usize {
-        self.links.peers[link.peer]
+        self.links.peers[link.peer()]
             .stalled_count
             .max(link.stall_probes.len() + 1)
     }
 
-    fn create_turn(&self, path_index: usize, link: LinkId, is_late: bool) -> ProbeTurn {
-        ProbeTurn {
+    fn create_turn(&self, path_index: usize, is_late: bool) -> Option<ProbeTurn> {
+        let link = self.paths.get(path_index)?.link_id()?;
+        Some(ProbeTurn {
             path_index,
             link,
             share: 0,
             header_length: HEADER_LENGTH,
             is_late,
-            stalled_count: self.count_stalled(&self.links[link]),
-        }
+            stalled_count: self.count_stalled(self.links.get(link)?),
+        })
     }
 
     /// The connection has reached the front of the probe queue of `link_id`.
     pub(crate) fn take_turn(&mut self, link_id: LinkId, is_late: bool) -> Option<ProbeTurn> {
-        let mut paths = self.paths.iter();
-        let index =
-            paths.position(|path| path.link_id() == Some(link_id) && path.is_probe_queued)?;
-        self.paths[index].is_probe_queued = false;
-        let (mut turn, link) = (
-            self.create_turn(index, link_id, is_late),
-            &self.links[link_id],
-        );
+        let index = self
+            .paths
+            .iter_mut()
+            .position(|path| path.take_probe_turn(link_id))?;
+        let (mut turn, link) = (self.create_turn(index, is_late)?, self.links.get(link_id)?);
         if !link.is_reserved(self.now) && link.stall_probes.has_long_budget(self.now) {
             turn.share = policy::compute_share(
                 link.stall_probes.budget(),
@@ -103,39 +101,44 @@ impl StallRecovery<'_> {
     /// While many streams are stalled, the smallest probe is added to an acknowledgment on the path at
     /// `index`. That makes the packet a third longer, and saves a separate one.
     pub(crate) fn take_turn_with_ack(&mut self, index: usize) -> Option<ProbeTurn> {
-        let (now, path) = (self.now, &self.paths[index]);
+        let (now, path) = (self.now, self.paths.get(index)?);
         let has_targets = self.detector.next_scan() != Instant::NEVER;
-        let link = &self.links[path.link_id().filter(|_| has_targets)?];
+        let link = self.links.get(path.link_id().filter(|_| has_targets)?)?;
         if link.is_reserved(now)
             || self.count_stalled(link) <= FEW_STALLED_COUNT
             || self.list_targets().nth(MAX_TARGETS_WITH_ACK).is_some()
         {
             return None;
         }
-        if path.state == PathState::Open && self.detector.repeat_time() <= now {
+        if path.state() == PathState::Open && self.detector.repeat_time() <= now {
             let late_stall = policy::compute_late_stall(link.get_stall_rtt());
             // Any sooner, and two peers with a backlog would answer each other without a limit.
             let may_add_unsent = self.detector.repeat_time() + late_stall <= now;
             let targets = self.list_targets().filter(|(since, target, class)| {
                 let is_unsent = *since <= now && !self.is_in_flight(*target);
-                path.policy.classes.contains(*class)
+                path.policy().classes.contains(*class)
                     && (now - *since >= late_stall || may_add_unsent && is_unsent)
             });
             for (since, target, _) in targets.collect::<Vec<_>>() {
                 self.add_probe(index, target, since);
             }
         }
-        let link = self.dequeue_path(index)?;
-        Some(self.create_turn(index, link, true))
+        let was_queued = self
+            .paths
+            .get_mut(index)?
+            .dequeue_probe(self.links, self.connection);
+        self.create_turn(index, true).filter(|_| was_queued)
     }
 
     /// Queues the due acknowledgment of the path at `index` behind the late probes, each of which needs
     /// about as much of the link. Returns false if it has to be sent now.
     pub(crate) fn queue_ack(&mut self, index: usize) -> bool {
-        let (now, path) = (self.now, &mut self.paths[index]);
+        let (now, Some(path)) = (self.now, self.paths.get_mut(index)) else {
+            return false;
+        };
         let latest_time = path.received.largest_time() + MAX_ACK_WAIT;
-        let must_wait = path.link_id().is_some_and(|link| {
-            let probes = &mut self.links[link].stall_probes;
+        let must_wait = path.get_link_mut(self.links).is_some_and(|link| {
+            let probes = &mut link.stall_probes;
             probes.has_backlog()
                 && latest_time > now
                 && self.streams.default_class() != Class::Realtime
@@ -145,7 +148,7 @@ impl StallRecovery<'_> {
         });
         if must_wait {
             path.received.postpone_ack(latest_time);
-            self.enqueue_path(index, now);
+            path.enqueue_probe(self.links, self.connection, now);
         }
         must_wait
     }
@@ -171,10 +174,15 @@ impl StallRecovery<'_> {
             self.detector.end_control_wait();
             self.detector.retain_pending(|probe| !is_control(probe));
         }
-        let (now, path) = (self.now, &self.paths[turn.path_index]);
-        let link = &mut self.links[turn.link];
-        let must_announce = path.announcement.unsent_count > 0;
-        let is_needed = must_announce || self.detector.find_pending(path.id).is_some();
+        let (now, Some(path), Some(link)) = (
+            self.now,
+            self.paths.get(turn.path_index),
+            self.links.get_mut(turn.link),
+        ) else {
+            return false;
+        };
+        let must_announce = path.announcement.is_due();
+        let is_needed = must_announce || self.detector.find_pending(path.id()).is_some();
         if !is_needed || !link.is_working() {
             return false;
         }
@@ -224,7 +232,10 @@ impl StallRecovery<'_> {
             });
         // A probe on a slow link must not replace the transmission on a much faster one. A feed is
         // excepted, because it is scheduled by age, and the link with the shorter RTT may be the weak one.
-        let rtt = self.links[turn.link].rtt.min();
+        let rtt = self
+            .links
+            .get(turn.link)
+            .map_or(Duration::ZERO, |link| link.rtt.min());
         let class = self
             .streams
             .get_class(id)
@@ -232,9 +243,9 @@ impl StallRecovery<'_> {
         let paths = self
             .paths
             .iter()
-            .filter(|path| class.is_some_and(|class| path.policy.classes.contains(class)));
+            .filter(|path| class.is_some_and(|class| path.policy().classes.contains(class)));
         let mut links = paths.filter_map(|path| path.get_working_link(self.links));
-        if links.any(|link| !link.policy.backup && link.rtt.min() + STALL_TIMEOUT < rtt) {
+        if links.any(|link| !link.policy().backup && link.rtt.min() + STALL_TIMEOUT < rtt) {
             // The chunks are pending again, so a remainder would repeat them without end.
             for chunk in chunks {
                 self.streams.on_lost(SentStreamFrame::Data(chunk));
@@ -250,22 +261,23 @@ impl StallRecovery<'_> {
 
     /// Charges a packet of `length` bytes. Other connections' first attempts come next on every link.
     pub(crate) fn finish_packet(&mut self, turn: &ProbeTurn, length: usize) {
-        self.links[turn.link]
-            .reservation
-            .on_probe_sent(self.now, length);
-        let probes = &mut self.links[turn.link].stall_probes;
+        let Some(link) = self.links.get_mut(turn.link) else {
+            return;
+        };
+        link.reservation.on_probe_sent(self.now, length);
+        let probes = &mut link.stall_probes;
         probes.on_probe_sent(self.now, length);
         if turn.share > MIN_LENGTH {
             probes.on_long_probe_sent(self.now, length);
         }
-        for index in 0..self.paths.len() {
-            match self.detector.find_pending(self.paths[index].id) {
+        for (index, path) in self.paths.iter_mut().enumerate() {
+            match self.detector.find_pending(path.id()) {
                 Some(probe) if index == turn.path_index => {
-                    self.enqueue_path(index, probe.deadline.max(self.now))
+                    path.enqueue_probe(self.links, self.connection, probe.deadline.max(self.now))
                 }
                 // The next update queues the announcement again, with the deadline of a repetition.
-                None if self.paths[index].announcement.unsent_count > 0 => {
-                    self.dequeue_path(index);
+                None if path.announcement.is_due() => {
+                    path.dequeue_probe(self.links, self.connection);
                 }
                 _ => {}
             }

@@ -35,7 +35,7 @@ pub(crate) struct AckGroups {
 
 impl AckGroups {
     /// Makes the group of `link` expire by `deadline`, and adds `member` to it.
-    pub(super) fn add_member(&mut self, link: LinkId, deadline: Instant, member: AckMember) {
+    pub(crate) fn add_member(&mut self, link: LinkId, deadline: Instant, member: AckMember) {
         if self.groups.len() <= link.index() {
             self.groups.resize_with(link.index() + 1, || Group {
                 deadline: Instant::NEVER,
@@ -47,7 +47,7 @@ impl AckGroups {
         self.advance_deadline(link, deadline);
     }
 
-    pub(super) fn remove_member(&mut self, link: LinkId, member: AckMember) {
+    pub(crate) fn remove_member(&mut self, link: LinkId, member: AckMember) {
         if let Some(Group { members, .. }) = self.groups.get_mut(link.index())
             && let Some(index) = members.iter().rposition(|(_, other)| *other == member)
         {
@@ -64,7 +64,7 @@ impl AckGroups {
     }
 
     /// Makes the group of `link` expire `now`, if it would soon.
-    pub(super) fn expire_early(&mut self, link: LinkId, now: Instant) {
+    pub(crate) fn expire_early(&mut self, link: LinkId, now: Instant) {
         if let Some(group) = self.groups.get(link.index())
             && (now..now + EARLY_PERIOD).contains(&group.deadline)
         {
@@ -102,7 +102,7 @@ impl AckGroups {
         }
     }
 
-    pub(super) fn prefetch_group(&self, link: LinkId) {
+    pub(crate) fn prefetch_group(&self, link: LinkId) {
         self.groups.get(link.index()).map(prefetch_value);
     }
 }

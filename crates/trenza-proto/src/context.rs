@@ -8,14 +8,13 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::MemoryBudget;
-use super::ack_groups::AckGroups;
 use crate::connection_id::IdCodec;
 use crate::crypto::{TokenKey, derive_key};
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::{LinkId, Links, PeerId, ProbeNonce};
+use crate::memory_budget::MemoryBudget;
 use crate::overload::{Load, OverloadController};
-use crate::recovery::SentPacket;
+use crate::recovery::{AckGroups, SentPacket};
 use crate::wire::ResetToken;
 use crate::{
     ConnectionHandle, EndpointStats, Event, FourTuple, Instant, InterfaceId, Side, TransportConfig,
@@ -125,9 +124,11 @@ impl EndpointContext {
 
     /// Passes a link's latest RTT sample to the worker's measurement.
     pub(crate) fn record_overload_sample(&mut self, link: LinkId) {
-        let (now, link) = (self.now, &mut self.links[link]);
-        if self.side == Side::Server && !link.policy.backup {
-            self.overload.record_sample(now, link);
+        if self.side == Side::Server
+            && let Some(link) = self.links.get_mut(link)
+            && !link.policy().backup
+        {
+            self.overload.record_sample(self.now, link);
             self.update_overload_limits();
         }
     }
