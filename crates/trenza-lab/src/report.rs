@@ -54,8 +54,8 @@ pub struct Report {
     pub metrics: Vec<Outcome>,
 }
 
-/// How many of the seconds with late packets are printed.
-const LATE_SECOND_COUNT: usize = 8;
+/// How many of the seconds with late packets, or with samples above a check's limit, are printed.
+const PRINTED_SECOND_COUNT: usize = 8;
 
 /// How well the load generator kept its schedule.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
@@ -106,6 +106,9 @@ pub struct Outcome {
     /// The largest contributions to a check that failed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub incidents: Vec<Incident>,
+    /// If the check has a percentile, the number of samples above its `max` in each second.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub excess_counts: BTreeMap<u64, u64>,
 }
 
 impl Outcome {
@@ -123,6 +126,7 @@ impl Outcome {
             } else {
                 measurement.incidents
             },
+            excess_counts: measurement.excess_counts,
         }
     }
 }
@@ -236,6 +240,15 @@ fn format_value(value: Option<f64>) -> String {
     })
 }
 
+/// The largest of `counts`, which has one for each second, in order of time.
+fn format_worst_seconds(counts: &BTreeMap<u64, u64>) -> String {
+    let worst = (counts.iter()).k_largest_by_key(PRINTED_SECOND_COUNT, |(_, count)| **count);
+    worst
+        .sorted()
+        .map(|(second, count)| format!("{count} at {second} s"))
+        .join(", ")
+}
+
 impl Outcome {
     fn describe_metric(&self) -> String {
         let check = &self.check;
@@ -270,6 +283,14 @@ impl fmt::Display for Outcome {
             if let Some(bound) = bound {
                 write!(formatter, "  {name} {bound}")?;
             }
+        }
+        if !self.passed && !self.excess_counts.is_empty() {
+            let count: u64 = self.excess_counts.values().sum();
+            let list = format_worst_seconds(&self.excess_counts);
+            write!(
+                formatter,
+                "\n       {count} samples above max; most: {list}"
+            )?;
         }
         for incident in self.incidents.iter().take(PRINTED_INCIDENT_COUNT) {
             let flow = incident
@@ -365,14 +386,7 @@ impl fmt::Display for Report {
                 stats.backend_dropped_packets
             )?;
             if !stats.late_packets.is_empty() {
-                let worst = stats
-                    .late_packets
-                    .iter()
-                    .k_largest_by_key(LATE_SECOND_COUNT, |(_, count)| **count);
-                let list = worst
-                    .sorted()
-                    .map(|(second, count)| format!("{count} at {second} s"))
-                    .join(", ");
+                let list = format_worst_seconds(&stats.late_packets);
                 writeln!(formatter, "Most late packets: {list}")?;
             }
         }

@@ -12,6 +12,8 @@ mod tally;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use rayon::prelude::*;
 
 pub use tally::Incident;
@@ -33,6 +35,8 @@ pub struct Measurement {
     pub value: Option<f64>,
     /// The largest contributions.
     pub incidents: Vec<Incident>,
+    /// If the check has a percentile, the number of samples above its `max` in each second.
+    pub excess_counts: BTreeMap<u64, u64>,
 }
 
 /// Measures the metric of each of `checks`. Their windows start and end at the plan's boundaries.
@@ -59,6 +63,7 @@ pub fn measure_checks(
     let finish = |(check, mut tally): (&Check, Tally)| Measurement {
         value: compute_value(plan, recording, check, &mut tally),
         incidents: tally.incidents,
+        excess_counts: tally.excess_counts,
     };
     checks.iter().zip(tallies.tallies).map(finish).collect()
 }

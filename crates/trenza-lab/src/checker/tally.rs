@@ -1,13 +1,14 @@
 //! Accumulates the samples that one check selects.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 
 use crate::percentile::select_percentile;
 use crate::plan::{Flow, Plan};
 use crate::scenario::{Check, FlowClass, Metric, is_selected};
-use crate::time::{Period, Time, to_seconds};
+use crate::time::{Period, SECOND, Time, to_seconds};
 
 const MAX_INCIDENT_COUNT: usize = 20;
 
@@ -45,6 +46,8 @@ pub struct Tally {
     /// Every sample, if the check has a percentile.
     pub samples: Vec<f32>,
     pub incidents: Vec<Incident>,
+    /// If the check has a percentile, the number of samples above its `max` in each second.
+    pub excess_counts: BTreeMap<u64, u64>,
 }
 
 impl Tally {
@@ -53,6 +56,9 @@ impl Tally {
         self.base += other.base;
         self.max = self.max.into_iter().chain(other.max).reduce(f64::max);
         self.samples.extend(other.samples);
+        for (second, count) in other.excess_counts {
+            *self.excess_counts.entry(second).or_default() += count;
+        }
         other
             .incidents
             .into_iter()
@@ -80,6 +86,7 @@ pub struct Selection<'a> {
     pub window: Period,
     pub tally: &'a mut Tally,
     keeps_samples: bool,
+    max: f64,
     vehicle: usize,
     flow: Option<&'a Flow>,
 }
@@ -95,6 +102,9 @@ impl Selection<'_> {
         tally.max = Some(tally.max.map_or(value, |max| max.max(value)));
         if self.keeps_samples {
             tally.samples.push(value as f32);
+            if value > self.max {
+                *tally.excess_counts.entry(time / SECOND).or_default() += 1;
+            }
         }
         let mut incident = Incident {
             time_s: to_seconds(time),
@@ -177,6 +187,7 @@ impl<'a> Tallies<'a> {
             window: plan.get_window(check),
             tally,
             keeps_samples: check.percentile.is_some(),
+            max: check.max.unwrap_or(f64::INFINITY),
             vehicle,
             flow: flows.first(),
         })

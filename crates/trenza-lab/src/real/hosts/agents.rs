@@ -7,7 +7,7 @@ use trenza_proto::EndpointStats;
 
 use super::Settings;
 use super::fleet::{FleetArguments, Share};
-use super::ports::Ports;
+use super::ports::{Ports, find_nat_timeout};
 use crate::plan::Plan;
 use crate::real::clock::Clock;
 use crate::real::event_log::read_events;
@@ -17,12 +17,16 @@ use crate::real::loopback::LoopbackSockets;
 use crate::real::programs::{Application, Shard, count_descriptors};
 use crate::real::system::{abort_on_panic, get_file_limit};
 
+/// The sockets of one vehicle's current and recently abandoned NAT mappings.
+const NAT_SOCKET_COUNT: usize = 20;
+
 pub fn run_agents(arguments: &FleetArguments, settings: &Settings, plan: Plan) -> Result<()> {
     abort_on_panic();
+    let nat_timeout = find_nat_timeout(&plan);
     match settings.is_local {
         true => run_on_sockets(arguments, settings, plan, LoopbackSockets::bind),
         false => run_on_sockets(arguments, settings, plan, || {
-            Ports::new(arguments.source_ip)
+            Ports::new(arguments.source_ip, nat_timeout)
         }),
     }
 }
@@ -42,8 +46,10 @@ fn run_on_sockets<S: Sockets + Send>(
     // An agent's tasks stay on their runtime, so each thread has one shard. It runs on the real
     // clock, so it cannot be visited early or late.
     let share = Share::new(arguments, settings, plan, arguments.count_threads()?, 0)?;
-    let count_descriptors =
-        |vehicle: &usize| count_descriptors(plan, *vehicle, settings.programs.forward_per_flow);
+    let count_descriptors = |vehicle: &usize| {
+        count_descriptors(plan, *vehicle, settings.programs.forward_per_flow)
+            + usize::from(!settings.is_local) * NAT_SOCKET_COUNT
+    };
     let descriptor_count: usize = share.shards.iter().flatten().map(count_descriptors).sum();
     let limit = get_file_limit()?;
     ensure!(

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use comfy_table::{Table, presets};
 use hdrhistogram::Histogram;
@@ -19,7 +19,9 @@ use crate::time::{MILLISECOND, Period, SECOND, Time, merge_periods, to_seconds};
 
 /// How long after its scheduled time a process that the lab itself kills may still deliver.
 const KILL_TOLERANCE: Time = 50 * MILLISECOND;
+/// The table's columns are a multiple of this interval apart.
 const TABLE_INTERVAL_S: usize = 10;
+const MAX_TABLE_COLUMN_COUNT: usize = 22;
 
 /// The arguments of `hosts check`.
 #[derive(Args)]
@@ -48,7 +50,7 @@ pub fn check_records(arguments: CheckArguments) -> Result<bool> {
     Ok(report.is_success())
 }
 
-/// Merges the records in `directory`, and prints each node's connections over time.
+/// Merges the records in `directory`, and prints each node's connections and the memory over time.
 ///
 /// With a `fault_tolerance`, each outage in `plan` moves to the time at which the operator caused it.
 /// A drain that timed out has reset its connections like a crash, and becomes a downtime.
@@ -95,7 +97,9 @@ pub(super) fn merge_records(
         anyhow::Ok(records)
     };
     let mut table = Table::new();
-    let times_s = (0..gateways.len()).step_by(TABLE_INTERVAL_S);
+    let interval_s =
+        (gateways.len().div_ceil(MAX_TABLE_COLUMN_COUNT)).next_multiple_of(TABLE_INTERVAL_S);
+    let times_s = (0..gateways.len()).step_by(interval_s);
     table.load_style(presets::NOTHING);
     table.set_header(
         ["Node".to_owned()]
@@ -118,7 +122,7 @@ pub(super) fn merge_records(
             );
         }
         node.downtimes = merge_periods(node.downtimes.drain(..).chain(records.drain_timeouts));
-        let samples = records.samples.iter().step_by(TABLE_INTERVAL_S);
+        let samples = records.samples.iter().step_by(interval_s);
         table.add_row(
             [index]
                 .into_iter()
@@ -128,6 +132,13 @@ pub(super) fn merge_records(
     let connector_count = settings.connector_addresses.len();
     for index in 0..connector_count {
         add_backend(directory.locate_connector_records(index), &mut connectors)?;
+    }
+    for (name, samples) in [("Nodes' MiB", &gateways), ("Connectors' MiB", &connectors)] {
+        let columns = samples.iter().step_by(interval_s);
+        let cells = columns.map(|sample| (sample.memory_bytes >> 20).to_string());
+        if samples.iter().any(|sample| sample.memory_bytes > 0) {
+            table.add_row([name.to_owned()].into_iter().chain(cells));
+        }
     }
     println!("\nConnections:\n{table}\n");
     if settings.is_local {
@@ -171,7 +182,12 @@ fn add_share(
     stats: &mut GeneratorStats,
     lag: &mut Histogram<u64>,
 ) -> Result<()> {
-    let share: ShareRecord = postcard::from_bytes(&fs::read(path)?)?;
+    let bytes = fs::read(path)?;
+    ensure!(
+        !bytes.is_empty(),
+        "it is empty: its `hosts fleet` process has failed, or had not ended when it was copied"
+    );
+    let share: ShareRecord = postcard::from_bytes(&bytes)?;
     add_known_events(recording, share.events)?;
     for (vehicle, wire) in share.wires {
         *recording

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use trenza_proto::EndpointStats;
 
 use super::agents::run_agents;
-use super::ports::Ports;
+use super::ports::{Ports, find_nat_timeout};
 use super::{RunDirectory, Settings};
 use crate::fleet::Backend;
 use crate::plan::Plan;
@@ -96,8 +96,9 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
         MAX_LOOKAHEAD,
     )?;
     let period = (Clock::new(settings.start), plan.duration);
+    let nat_timeout = find_nat_timeout(&plan);
     let record = share.run(
-        || Ports::new(arguments.source_ip),
+        || Ports::new(arguments.source_ip, nat_timeout),
         |generators| run_generators(generators, thread_count, period, &AtomicBool::new(false)),
     )?;
     share.write_record(&record)

@@ -3,14 +3,16 @@
 
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
+use slab::Slab;
 
 use crate::fleet::Datagram;
+use crate::plan::Plan;
 use crate::real::generator::Sockets;
 use crate::real::system::count_socket_drops;
 
@@ -18,27 +20,45 @@ const EVENT_CAPACITY: usize = 256;
 
 pub struct Ports {
     host_ip: Ipv4Addr,
-    /// Each socket with the emulated address that it stands for. None is closed, so a node's packet
-    /// to an expired mapping is still counted.
-    sockets: Vec<(UdpSocket, SocketAddr)>,
+    mappings: Slab<Mapping>,
     indices: FxHashMap<SocketAddr, usize>,
+    /// A socket is closed after one or two such periods without a packet in either direction.
+    idle_timeout: Duration,
+    last_sweep: Instant,
     poll: Poll,
     events: Events,
     buffer: Vec<u8>,
-    /// Datagrams that the kernel did not accept.
-    failed_send_count: u64,
+    /// Datagrams that the kernel did not accept, or that a socket dropped before it was closed.
+    dropped_count: u64,
+}
+
+struct Mapping {
+    socket: UdpSocket,
+    emulated_address: SocketAddr,
+    /// Whether it has carried a packet since the last sweep.
+    is_active: bool,
+}
+
+/// The longest time for which a NAT of `plan` keeps an unused mapping.
+pub fn find_nat_timeout(plan: &Plan) -> Duration {
+    let links = (0..plan.vehicles.len()).flat_map(|vehicle| plan.plan_links(vehicle));
+    let states = links.flat_map(|link| link.states);
+    let timeouts = states.map(|state| state.config.nat_idle_timeout);
+    timeouts.max().unwrap_or_default()
 }
 
 impl Ports {
-    pub fn new(host_ip: Ipv4Addr) -> Result<Self> {
+    pub fn new(host_ip: Ipv4Addr, idle_timeout: Duration) -> Result<Self> {
         Ok(Self {
             host_ip,
-            sockets: Vec::new(),
+            mappings: Slab::new(),
             indices: FxHashMap::default(),
+            idle_timeout,
+            last_sweep: Instant::now(),
             poll: Poll::new()?,
             events: Events::with_capacity(EVENT_CAPACITY),
             buffer: vec![0; usize::from(u16::MAX)],
-            failed_send_count: 0,
+            dropped_count: 0,
         })
     }
 
@@ -48,41 +68,64 @@ impl Ports {
             None => self.open_socket(datagram.source).with_context(|| {
                 format!(
                     "cannot open socket {} of a thread on {}",
-                    self.sockets.len(),
+                    self.mappings.len(),
                     self.host_ip
                 )
             })?,
         };
-        let result = self.sockets[index]
-            .0
-            .send_to(&datagram.payload, datagram.destination);
-        self.failed_send_count += u64::from(result.is_err());
+        let mapping = &mut self.mappings[index];
+        mapping.is_active = true;
+        let result = (mapping.socket).send_to(&datagram.payload, datagram.destination);
+        self.dropped_count += u64::from(result.is_err());
         Ok(())
     }
 
     fn open_socket(&mut self, emulated_address: SocketAddr) -> Result<usize> {
-        let (mut socket, index) = (
-            UdpSocket::bind((self.host_ip, 0).into())?,
-            self.sockets.len(),
-        );
+        let mut socket = UdpSocket::bind((self.host_ip, 0).into())?;
+        let index = self.mappings.vacant_key();
         self.poll
             .registry()
             .register(&mut socket, Token(index), Interest::READABLE)?;
-        self.sockets.push((socket, emulated_address));
+        self.mappings.insert(Mapping {
+            socket,
+            emulated_address,
+            is_active: true,
+        });
         self.indices.insert(emulated_address, index);
         Ok(index)
     }
+
+    /// Each rebinding leaves a socket behind, so a long run would use up the file descriptors.
+    fn close_idle_sockets(&mut self) -> Result<()> {
+        let mappings = self.mappings.iter().map(|(_, mapping)| mapping);
+        self.dropped_count += count_mapping_drops(mappings.filter(|mapping| !mapping.is_active))?;
+        // A child process holds a copy of each descriptor until its `exec`, which would keep it registered.
+        for (_, mapping) in self.mappings.iter_mut().filter(|(_, each)| !each.is_active) {
+            self.poll.registry().deregister(&mut mapping.socket)?;
+        }
+        (self.mappings).retain(|_, mapping| std::mem::take(&mut mapping.is_active));
+        (self.indices).retain(|_, index| self.mappings.contains(*index));
+        self.last_sweep = Instant::now();
+        Ok(())
+    }
+}
+
+fn count_mapping_drops<'a>(mappings: impl Iterator<Item = &'a Mapping>) -> Result<u64> {
+    let ports = mappings.filter_map(|mapping| Some(mapping.socket.local_addr().ok()?.port()));
+    count_socket_drops(&Vec::from_iter(ports))
 }
 
 impl Sockets for Ports {
     fn count_drops(shards: &[&Self]) -> Result<u64> {
-        let sockets = shards.iter().flat_map(|shard| &shard.sockets);
-        let ports = sockets.filter_map(|(socket, _)| Some(socket.local_addr().ok()?.port()));
-        let failed_send_count: u64 = shards.iter().map(|shard| shard.failed_send_count).sum();
-        Ok(failed_send_count + count_socket_drops(&Vec::from_iter(ports))?)
+        let mappings = shards.iter().flat_map(|shard| &shard.mappings);
+        let dropped_count: u64 = shards.iter().map(|shard| shard.dropped_count).sum();
+        Ok(dropped_count + count_mapping_drops(mappings.map(|(_, mapping)| mapping))?)
     }
 
     fn send_datagrams(&mut self, datagrams: &mut [Datagram]) -> Result<()> {
+        if self.last_sweep.elapsed() > self.idle_timeout {
+            self.close_idle_sockets()?;
+        }
         datagrams
             .iter()
             .try_for_each(|datagram| self.send_datagram(datagram))
@@ -94,19 +137,47 @@ impl Sockets for Ports {
             result => result?,
         }
         for event in &self.events {
-            let (socket, destination) = &self.sockets[event.token().0];
+            let mapping = &mut self.mappings[event.token().0];
+            mapping.is_active = true;
             loop {
-                let (length, source) = match socket.recv_from(&mut self.buffer) {
+                let (length, source) = match mapping.socket.recv_from(&mut self.buffer) {
                     Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                     result => result?,
                 };
                 deliver(Datagram {
                     source,
-                    destination: *destination,
+                    destination: mapping.emulated_address,
                     payload: self.buffer[..length].to_vec(),
                 });
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sockets_of_abandoned_mappings_are_closed_and_an_active_one_keeps_its_port() {
+        let node = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let mut ports = Ports::new(Ipv4Addr::LOCALHOST, Duration::MAX).unwrap();
+        let send_from = |ports: &mut Ports, port| {
+            let datagram = Datagram {
+                source: (Ipv4Addr::new(127, 8, 0, 1), port).into(),
+                destination: node.local_addr().unwrap(),
+                payload: vec![0],
+            };
+            ports.send_datagrams(&mut [datagram]).unwrap();
+            node.recv_from(&mut [0]).unwrap().1
+        };
+        let expected = send_from(&mut ports, 1);
+        for abandoned_port in 2..10 {
+            send_from(&mut ports, abandoned_port);
+            ports.close_idle_sockets().unwrap();
+            assert_eq!(send_from(&mut ports, 1), expected);
+            assert_eq!([ports.mappings.len(), ports.indices.len()], [2, 2]);
+        }
     }
 }
