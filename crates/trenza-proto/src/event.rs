@@ -27,7 +27,7 @@ pub enum Event {
 }
 
 /// An event of one connection.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 #[non_exhaustive]
 pub enum ConnectionEvent {
     /// A stream changed.

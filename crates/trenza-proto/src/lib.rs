@@ -17,6 +17,9 @@ mod datagram;
 mod endpoint;
 mod error;
 mod event;
+mod event_sink;
+#[cfg(test)]
+mod fixture;
 mod gateway_ranking;
 mod handshake;
 mod identity;

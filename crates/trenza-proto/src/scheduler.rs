@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 pub(crate) use backup::{AGE_MARGIN, BackupDemand, BackupEstimate};
 
 use crate::link::{Link, LinkHealth, LinkId, Links, SLOW_VERDICT_RTT};
-use crate::path::Path;
+use crate::path::{Path, PathTable};
 use crate::{Class, Instant};
 
 /// For each class, the packets whose loss delays a reader, as a multiple of one packet's loss rate.
@@ -48,7 +48,7 @@ pub(crate) struct Ranking {
 }
 
 impl Ranking {
-    pub(crate) fn for_data(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
+    pub(crate) fn for_data(now: Instant, paths: &PathTable, links: &Links, class: Class) -> Self {
         Self::new(now, paths, links, class, false, |path| {
             path.policy().classes.contains(class)
         })
@@ -57,7 +57,7 @@ impl Ranking {
     /// For the few bytes that hold up a stream, which backup links may carry at any time.
     pub(crate) fn for_stall_probe(
         now: Instant,
-        paths: &[Path],
+        paths: &PathTable,
         links: &Links,
         class: Class,
     ) -> Self {
@@ -67,7 +67,12 @@ impl Ranking {
     }
 
     /// Control frames keep the connection alive, so they use a restricted link if no other works.
-    pub(crate) fn for_control(now: Instant, paths: &[Path], links: &Links, class: Class) -> Self {
+    pub(crate) fn for_control(
+        now: Instant,
+        paths: &PathTable,
+        links: &Links,
+        class: Class,
+    ) -> Self {
         let ranking = Self::for_data(now, paths, links, class);
         if ranking.choices.is_empty() {
             Self::new(now, paths, links, class, false, |_| true)
@@ -78,7 +83,7 @@ impl Ranking {
 
     fn new(
         now: Instant,
-        paths: &[Path],
+        paths: &PathTable,
         links: &Links,
         class: Class,
         is_stall_probe: bool,

@@ -69,8 +69,7 @@ impl ConnectionRef<'_> {
         let links = self
             .connection
             .paths
-            .iter()
-            .filter_map(|path| path.get_working_link(&self.context.links));
+            .list_working_links(&self.context.links);
         let (rate, repair_share) = links.fold((0, 0.0_f32), |(rate, share), link| {
             (
                 rate + link.congestion.rate(),
@@ -78,8 +77,12 @@ impl ConnectionRef<'_> {
             )
         });
         // The delay includes repairs, and a writer resumes only when half of the window is free.
-        let period =
-            self.connection.window_rtt.mul_f32(1.5 + 4.0 * repair_share) + SEND_WINDOW_MARGIN;
+        let period = self
+            .connection
+            .paths
+            .window_rtt()
+            .mul_f32(1.5 + 4.0 * repair_share)
+            + SEND_WINDOW_MARGIN;
         self.connection
             .streams
             .set_send_window((rate as f32 * period.as_secs_f32()) as u64);
@@ -102,11 +105,12 @@ impl ConnectionRef<'_> {
     /// Copies the next bytes to `buffer`, and returns their count; `None` at the end of the stream.
     pub fn read(&mut self, id: StreamId, buffer: &mut [u8]) -> Result<Option<usize>, ReadError> {
         self.check_readable()?;
-        match self
-            .connection
-            .streams
-            .read(self.context.now, self.connection.window_rtt, id, buffer)
-        {
+        match self.connection.streams.read(
+            self.context.now,
+            self.connection.paths.window_rtt(),
+            id,
+            buffer,
+        ) {
             Err(ReadError::Blocked) => Err(self
                 .check_open()
                 .err()

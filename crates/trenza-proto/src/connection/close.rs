@@ -8,7 +8,7 @@ use tracing::debug;
 use super::{Connection, Phase};
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::link::BASE_MTU;
-use crate::path::PathState;
+use crate::path::{Path, PathState};
 use crate::wire::Frame;
 use crate::{
     ConnectionError, ConnectionEvent, ErrorCode, FourTuple, Instant, InterfaceId, Side, Transmit,
@@ -123,10 +123,7 @@ impl Connection {
             context.now + (3 * self.get_largest_probe_timeout(context)).min(MAX_CLOSING_PERIOD);
         let targets = self.select_close_targets(context);
         self.release_handshake_flight(context, false);
-        for index in 0..self.paths.len() {
-            self.detach_path(context, index);
-            self.borrow_path_validator(index).clear_checks(context);
-        }
+        self.borrow_path_manager().close_paths(context);
         // After a client restart, CONNECTION_CLOSE is sent only in response to a packet, because it
         // would delay the handshakes of the new process.
         let next_target = match error {
@@ -135,7 +132,8 @@ impl Connection {
         };
         self.tls = None;
         self.flush_stream_events(context);
-        self.emit_event(context, ConnectionEvent::Closed(error.clone()));
+        self.borrow_events()
+            .emit(context, ConnectionEvent::Closed(error.clone()));
         context
             .endpoint_events
             .push_back((self.handle, EndpointEvent::Closed));
@@ -270,13 +268,7 @@ impl Connection {
         source: FourTuple,
     ) {
         let is_source = |route: FourTuple| route.remote == source.remote;
-        if self.paths.iter().any(|path| {
-            is_source(path.route())
-                || path
-                    .candidates()
-                    .iter()
-                    .any(|candidate| is_source(candidate.route))
-        }) {
+        if self.paths.iter().flat_map(Path::list_routes).any(is_source) {
             self.close(context, ConnectionError::StatelessReset);
             if let Phase::Closed(closing) = &mut self.phase {
                 closing.frame = None;
@@ -287,11 +279,7 @@ impl Connection {
     /// Drops everything but what the application may still read. A failed handshake stays, since
     /// the server finds its entry by it and then drops the whole connection.
     pub(crate) fn finish_closing(&mut self, context: &mut EndpointContext) {
-        for index in 0..self.paths.len() {
-            self.borrow_path_validator(index)
-                .replace_remote_id(context, None);
-        }
-        self.paths = Vec::new();
+        self.borrow_path_manager().remove_paths(context);
         self.keys = None;
         if let Phase::Closed(closing) = &mut self.phase {
             closing.deadline = Instant::NEVER;
@@ -319,7 +307,8 @@ impl Connection {
         error: ConnectionError,
     ) {
         if self.close_reason().is_none() {
-            self.queue_event(context, ConnectionEvent::Closed(error.clone()));
+            self.borrow_events()
+                .queue(context, ConnectionEvent::Closed(error.clone()));
             context
                 .endpoint_events
                 .push_back((self.handle, EndpointEvent::Closed));

@@ -1,14 +1,15 @@
 //! Building the frames that the [`ControlQueue`](crate::control::ControlQueue) names.
 
+use std::net::SocketAddr;
+
 use super::packet::Packet;
 use super::{AUXILIARY_FLAG, Connection, ConnectionRef};
-use crate::connection_id::LocalId;
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::control::Control;
-use crate::path::IdState;
 use crate::recovery::SentFrame;
+use crate::scheduler::Ranking;
 use crate::wire::Frame;
-use crate::{ConnectionEvent, Instant, PathId, Side};
+use crate::{Class, ConnectionEvent, Instant, PathId, Side};
 
 impl ConnectionRef<'_> {
     /// Sends a PING until it is acknowledged, which [`ConnectionEvent::PingAcknowledged`] reports.
@@ -26,6 +27,23 @@ impl Connection {
         }
     }
 
+    /// Control frames are small and others wait for them, so they are at least `Standard`.
+    pub(super) fn get_control_class(&self) -> Class {
+        self.streams.default_class().min(Class::Standard)
+    }
+
+    pub(super) fn find_control_path(&self, context: &EndpointContext) -> Option<usize> {
+        let ranking = self.has_control_frames().then(|| {
+            Ranking::for_control(
+                context.now,
+                &self.paths,
+                &context.links,
+                self.get_control_class(),
+            )
+        });
+        Some(ranking?.best()?.path_index)
+    }
+
     pub(super) fn has_control_frames(&self) -> bool {
         self.has_connection_control() || self.streams.has_control_frames()
     }
@@ -33,19 +51,6 @@ impl Connection {
     /// Whether frames that concern no stream are unsent.
     pub(super) fn has_connection_control(&self) -> bool {
         !self.control.is_empty() || self.tls.as_ref().is_some_and(|tls| tls.send.has_pending())
-    }
-
-    /// Client: a probe brings the IDs that its answer may need (RFC 9000 section 8.2).
-    pub(super) fn write_issued_ids(
-        &mut self,
-        context: &mut EndpointContext,
-        path: PathId,
-        packet: &mut Packet<'_>,
-    ) {
-        let slot = self.ids.get(path).into_iter();
-        for sequence in Vec::from_iter(slot.flat_map(|slot| slot.iter_issued())) {
-            self.write_control_frame(context, Control::NewId { path, sequence }, packet);
-        }
     }
 
     pub(super) fn write_stream_controls(&mut self, max_count: usize, packet: &mut Packet<'_>) {
@@ -101,22 +106,20 @@ impl Connection {
         packet: &mut Packet<'_>,
     ) -> bool {
         if control == Control::ObservedAddress {
-            let path = self
-                .find_control_path(context)
-                .map(|index| &self.paths[index]);
-            let is_written = path
-                .map(|path| path.route())
-                .is_some_and(|route| self.write_observation(context, route, packet));
+            let is_written = self.find_control_address(context).is_some_and(|address| {
+                self.address_reporter
+                    .write_frame(address, &mut packet.writer)
+            });
             packet
                 .frames
                 .extend(is_written.then_some(SentFrame::Control(control)));
-            return is_written || !self.peer.requests_observed_address;
+            return is_written || !self.address_reporter.is_enabled();
         }
         let token = match control {
             // The client stores a token for the interface on which it arrives.
-            Control::NewToken => self.find_control_path(context).and_then(|index| {
-                context.issue_address_token(self.paths[index].route().remote.ip())
-            }),
+            Control::NewToken => self
+                .find_control_address(context)
+                .and_then(|address| context.issue_address_token(address.ip())),
             _ => None,
         };
         let Some(frame) = token
@@ -137,6 +140,16 @@ impl Connection {
         fits
     }
 
+    /// The peer's address on the path that carries control frames.
+    fn find_control_address(&self, context: &EndpointContext) -> Option<SocketAddr> {
+        Some(
+            self.paths
+                .get(self.find_control_path(context)?)?
+                .route()
+                .remote,
+        )
+    }
+
     fn build_control_frame(
         &self,
         context: &EndpointContext,
@@ -146,54 +159,14 @@ impl Connection {
             Control::Ping | Control::LivenessCheck | Control::ApplicationPing(_) => Frame::Ping,
             Control::HandshakeDone => Frame::HandshakeDone,
             Control::NewToken | Control::ObservedAddress => return None,
-            Control::AckFrequency => self.build_ack_frequency(),
-            Control::NewId { path, sequence } => {
-                self.ids.get(path).filter(|slot| slot.is_issued(sequence))?;
-                let id = context.codec.encode(LocalId {
-                    handle: self.handle,
-                    path,
-                    sequence: sequence.into(),
-                });
-                let retire_prior_to = self.ids.get_retire_prior_to(path);
-                // The handshake's ID was issued by its packet header, and may name another worker.
-                (path.0 > 0 || sequence > 0).then(|| Frame::NewConnectionId {
-                    path: self.encode_path_id(path),
-                    sequence: sequence.into(),
-                    retire_prior_to: retire_prior_to.into(),
-                    id,
-                    token: context.codec.derive_reset_token(&id),
-                })?
-            }
-            Control::RetireId { path, sequence } => {
-                self.ids
-                    .get(path)
-                    .filter(|slot| slot.is_retiring(sequence))?;
-                Frame::RetireConnectionId {
-                    path: self.encode_path_id(path),
-                    sequence,
-                }
-            }
-            Control::Abandon(path) => match self.ids.get(path)?.state {
-                IdState::Abandoned {
-                    code,
-                    is_acknowledged: false,
-                    ..
-                } => Frame::PathAbandon { path, code },
-                _ => return None,
-            },
-            Control::MaxPathId => Frame::MaxPathId(self.ids.local_max().into()),
-            Control::PathsBlocked(limit) => {
-                (limit == self.ids.peer_max()).then_some(Frame::PathsBlocked(limit.into()))?
-            }
-            Control::IdsBlocked(path) => {
-                let slot = self
-                    .ids
-                    .get(path)
-                    .filter(|slot| !slot.has_spare_remote() && !slot.is_abandoned())?;
-                self.peer.multipath.then_some(Frame::PathCidsBlocked {
-                    path,
-                    next_sequence: slot.next_remote(),
-                })?
+            Control::AckFrequency => self.ack_frequency.build_frame(),
+            Control::NewId { .. }
+            | Control::RetireId { .. }
+            | Control::Abandon(_)
+            | Control::MaxPathId
+            | Control::PathsBlocked(_)
+            | Control::IdsBlocked(_) => {
+                self.ids.build_frame(&context.codec, self.handle, control)?
             }
             Control::Instance => {
                 let peer = &context.links.peers[self.registration.peer?.0];
@@ -214,9 +187,9 @@ impl Connection {
     ) {
         match control {
             Control::LivenessCheck => self.timers.restart_verdict = Instant::NEVER,
-            Control::ApplicationPing(token) => {
-                self.emit_event(context, ConnectionEvent::PingAcknowledged(token))
-            }
+            Control::ApplicationPing(token) => self
+                .borrow_events()
+                .emit(context, ConnectionEvent::PingAcknowledged(token)),
             Control::Instance if std::mem::take(&mut self.is_instance_unacknowledged) => context
                 .endpoint_events
                 .push_back((self.handle, EndpointEvent::InstanceAcknowledged)),
@@ -226,26 +199,7 @@ impl Connection {
             // A copy may have been queued when the packet was overdue.
             self.control.remove(control);
         }
-        let (Control::NewId { path, .. } | Control::RetireId { path, .. } | Control::Abandon(path)) =
-            control
-        else {
-            return;
-        };
-        let Some(slot) = self.ids.get_mut(path) else {
-            return;
-        };
-        match (control, &mut slot.state) {
-            (Control::NewId { .. }, _) => slot.is_issue_acknowledged = true,
-            (Control::RetireId { sequence, .. }, _) => slot.on_retirement_acknowledged(sequence),
-            (
-                _,
-                IdState::Abandoned {
-                    is_acknowledged, ..
-                },
-            ) => *is_acknowledged = true,
-            _ => {}
-        }
-        self.timers.path_release = self.ids.next_release_time();
+        self.ids.on_frame_acknowledged(control);
     }
 
     /// Writes what the server needs before it can use a path. It goes on that path, because every
@@ -256,35 +210,23 @@ impl Connection {
         index: usize,
         packet: &mut Packet<'_>,
     ) {
-        let path = &mut self.paths[index];
-        if context.side == Side::Server || !path.announcement.is_unacknowledged() {
+        let (Side::Client, Some(path)) = (context.side, self.paths.get_mut(index)) else {
+            return;
+        };
+        if !path.announcement.is_unacknowledged() {
             return;
         }
-        let (id, epoch, sequence) = (
-            path.id(),
-            path.announcement.epoch,
-            path.announcement.status_sequence,
+        let (id, link) = (path.id(), path.get_link(&context.links));
+        let policy = link
+            .filter(|_| self.ids.is_multipath())
+            .map(|link| link.policy());
+        let epoch = path.announcement.write_frames(
+            id,
+            policy,
+            self.peer.fleet_extension,
+            &mut packet.writer,
         );
-        path.announcement.unsent_count = path.announcement.unsent_count.saturating_sub(1);
-        packet.writer.put_frame(&Frame::Ping);
         packet.frames.push(SentFrame::Announcement(epoch));
-        if let Some(link) = path
-            .link_id()
-            .filter(|_| sequence > 0 && self.peer.multipath)
-        {
-            let policy = context.links[link].policy();
-            packet.writer.put_frame(&Frame::PathStatus {
-                path: id,
-                sequence: sequence.into(),
-                backup: policy.backup,
-            });
-            if self.peer.fleet_extension {
-                packet.writer.put_frame(&Frame::PathClasses {
-                    path: id,
-                    classes: policy.classes,
-                });
-            }
-        }
         self.write_missing_id(context, id, packet);
     }
 
@@ -295,12 +237,8 @@ impl Connection {
         path: PathId,
         packet: &mut Packet<'_>,
     ) {
-        let slot = self
-            .ids
-            .get(path)
-            .filter(|slot| !slot.is_issue_acknowledged);
-        if let Some(sequence) = slot.and_then(|slot| slot.iter_issued().next()) {
-            self.write_control_frame(context, Control::NewId { path, sequence }, packet);
+        if let Some(control) = self.ids.find_missing_id(path) {
+            self.write_control_frame(context, control, packet);
         }
     }
 }

@@ -9,10 +9,12 @@ use super::{Connection, PeerSettings, Phase};
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::control::Control;
 use crate::crypto::{Level, OpenError, TlsOutput};
+use crate::error::reject_frame;
+use crate::event_sink::EventSink;
 use crate::handshake::{HandshakeIds, reassemble_crypto};
-use crate::path::{PATH_ID_COUNT, Path, PathState, REMOTE_ID_LIMIT, RemoteId};
+use crate::path::{AddressReporter, PATH_ID_COUNT, PathState, REMOTE_ID_LIMIT, RemoteId};
 use crate::qlog::PacketId;
-use crate::recovery::MAX_ACK_DELAY;
+use crate::recovery::{AckFrequency, MAX_ACK_DELAY, MIN_ACK_DELAY};
 use crate::stream::Streams;
 use crate::wire::{ConnectionId, Frame, Frames, TransportParameters};
 use crate::{
@@ -22,7 +24,6 @@ use crate::{
 
 /// How long a client keeps its TLS session for the server's tickets.
 const TICKET_WAIT: Duration = Duration::from_secs(5);
-pub(super) const MIN_ACK_DELAY: Duration = Duration::from_millis(1);
 /// Values of the address discovery transport parameter.
 const PROVIDES_ADDRESSES: u64 = 0;
 const REQUESTS_ADDRESSES: u64 = 1;
@@ -149,9 +150,7 @@ impl Connection {
                 } => return Err(super::close::decode_close(code, frame_type, reason)),
                 // RFC 9000 section 12.4, multipath section 4.
                 _ => {
-                    return Err(
-                        super::frames::reject_frame(&frame, "is not allowed before 1-RTT").into(),
-                    );
+                    return Err(reject_frame(&frame, "is not allowed before 1-RTT").into());
                 }
             }
         }
@@ -187,8 +186,7 @@ impl Connection {
         let parameters = tls.session.peer_parameters()?.ok_or_else(missing)?;
         let (ids, route) = (*handshake.ids(), handshake.route());
         self.apply_parameters(context, &ids, &parameters)?;
-        self.paths.reserve_exact(4);
-        self.paths.push(Path::new(PathId(0), route));
+        self.borrow_path_manager().add_first_path(route);
         self.phase = Phase::Authenticated;
         if context.side == Side::Client {
             self.attach_first_path(context);
@@ -210,27 +208,28 @@ impl Connection {
             .then(|| Duration::from_millis(parameters.max_idle_timeout));
         let narrow = |value: u64| u16::try_from(value).unwrap_or(u16::MAX);
         self.peer = PeerSettings {
-            multipath: peer_max_path.is_some(),
             fleet_extension: parameters.fleet_extension,
             overload_frame: parameters.overload_frame,
-            ack_frequency: parameters.min_ack_delay.is_some(),
-            requests_observed_address: parameters
-                .address_discovery
-                .is_some_and(|role| role != PROVIDES_ADDRESSES),
-            allows_migration: !parameters.disable_active_migration,
             ack_delay_exponent: parameters.ack_delay_exponent as u8,
             max_udp_payload: narrow(parameters.max_udp_payload_size),
             max_datagram_frame: parameters
                 .max_datagram_frame_size
                 .filter(|size| *size > 0)
                 .map(narrow),
-            max_ack_delay: Duration::from_millis(parameters.max_ack_delay),
             idle_timeout: context
                 .config
                 .idle_timeout
                 .min(peer_idle_timeout.unwrap_or(Duration::MAX)),
             ..PeerSettings::default()
         };
+        let requests_addresses = parameters
+            .address_discovery
+            .is_some_and(|role| role != PROVIDES_ADDRESSES);
+        self.address_reporter =
+            AddressReporter::new(context.side == Side::Server && requests_addresses);
+        self.ack_frequency = AckFrequency::new(parameters);
+        self.paths
+            .set_migration_allowed(!parameters.disable_active_migration);
         self.streams.set_peer_limits(parameters);
         self.ids
             .set_peer_limit(parameters.active_connection_id_limit);
@@ -241,10 +240,9 @@ impl Connection {
         let preferred = parameters
             .preferred_address_id
             .map(|(id, token)| RemoteId::new(1, id, Some(token)));
-        if let Some(slot) = self.ids.get_mut(PathId(0)) {
-            for id in [first].into_iter().chain(preferred) {
-                slot.add_remote(id, 0, &mut self.control)?;
-            }
+
+        for id in [first].into_iter().chain(preferred) {
+            self.ids.add_handshake_id(id, &mut self.control)?;
         }
         Ok(())
     }
@@ -265,33 +263,12 @@ impl Connection {
 
     /// Puts path 0 on its link, which the handshake has validated and measured.
     fn attach_first_path(&mut self, context: &mut EndpointContext) {
-        let (Some(handshake), Some((peer, _))) = (&self.handshake, self.registration.peer) else {
-            return;
-        };
-        let (route, sample) = (
-            handshake.route(),
-            handshake.rtt().has_sample().then(|| handshake.rtt().min()),
-        );
-        let link = match (context.links.find(peer, route), context.side) {
-            (Some(link), _) => link,
-            (None, Side::Server) => context.links.insert(
-                self.get_path_owner()
-                    .create_server_link(context, peer, route),
-            ),
-            (None, Side::Client) => return,
-        };
-        // A handshake's RTT includes signing and verifying, so it only seeds a link without samples.
-        let sample = sample.filter(|_| {
-            context
-                .links
-                .get(link)
-                .is_some_and(|link| !link.rtt.has_sample())
-        });
-        context.links.mark_validated(context.now, link, sample);
-        self.borrow_path_validator(0).take_remote_id(context);
-        self.borrow_path_validator(0).use_remote_id(context, None);
-        self.attach_path(context, 0, link);
-        self.paths[0].state = PathState::Open;
+        if let Some(handshake) = &self.handshake {
+            let (route, rtt) = (handshake.route(), handshake.rtt());
+            let sample = rtt.has_sample().then(|| rtt.min());
+            self.borrow_path_manager()
+                .attach_first_path(context, route, sample);
+        }
     }
 
     pub(super) fn handle_handshake_done(&mut self, context: &mut EndpointContext) {
@@ -317,7 +294,7 @@ impl Connection {
             self.control.push(Control::Instance);
             self.is_instance_unacknowledged = true;
         }
-        if self.peer.ack_frequency {
+        if self.ack_frequency.is_supported() {
             self.control.push(Control::AckFrequency);
         }
         self.ids.issue_ids(&mut self.control);
@@ -329,7 +306,7 @@ impl Connection {
         self.handshake = None;
         self.phase = Phase::Established;
         self.timers.on_packet_received(context.now);
-        self.needs_path_update = true;
+        self.paths.request_update();
         self.drop_finished_tls(context);
         context.stats.handshakes += 1;
         // Our clients race handshakes, and send INSTANCE only on the winner.
@@ -400,7 +377,8 @@ impl Connection {
     /// Client: asks the application to replace the connection.
     pub(crate) fn report_draining(&mut self, context: &mut EndpointContext) {
         if !std::mem::replace(&mut self.peer.is_draining, true) {
-            self.emit_event(context, crate::ConnectionEvent::Draining);
+            self.borrow_events()
+                .emit(context, crate::ConnectionEvent::Draining);
         }
     }
 
@@ -411,8 +389,9 @@ impl Connection {
             self.registration.is_held = true;
             context.events.push_back(Event::Accepted(self.handle));
         }
+        let events = EventSink::new(self.handle, self.registration.is_held, &mut self.trace);
         if self.peer.is_draining {
-            self.queue_event(context, crate::ConnectionEvent::Draining);
+            events.queue(context, crate::ConnectionEvent::Draining);
         }
         for path in self
             .paths
@@ -423,7 +402,7 @@ impl Connection {
                 path: path.id(),
                 route: path.route(),
             };
-            self.queue_event(context, crate::ConnectionEvent::Path(event));
+            events.queue(context, crate::ConnectionEvent::Path(event));
         }
     }
 

@@ -18,7 +18,7 @@ impl Connection {
             return;
         };
         // RFC 9000 section 5.1.2: the server may retire the handshake's ID before HANDSHAKE_DONE arrives.
-        handshake.set_replacement_id(self.paths.first().and_then(|path| Some(path.remote_id?.id)));
+        handshake.set_replacement_id(self.paths.first().and_then(|path| path.destination_id()));
         match link.filter(|link| context.links.get(*link).is_some_and(Link::is_working)) {
             Some(link) => handshake.join_queue(&mut context.links, link, class, self.handle),
             None => handshake.leave_queue(),

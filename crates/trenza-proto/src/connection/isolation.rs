@@ -54,9 +54,7 @@ impl Connection {
             }))
             .is_err()
         {
-            for membership in self.paths.drain(..).filter_map(|path| path.membership) {
-                context.links.leave(membership);
-            }
+            self.paths.clear(&mut context.links);
             context
                 .reset_tokens
                 .retain(|_, owner| *owner != self.handle);

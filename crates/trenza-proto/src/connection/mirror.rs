@@ -32,6 +32,12 @@ pub(super) struct MirrorState {
     deadline: Instant,
 }
 
+impl MirrorState {
+    pub(super) fn path(&self) -> Option<PathId> {
+        self.path
+    }
+}
+
 /// Client: follows an acknowledgment on the link `id`. When all regular links are late, the server is
 /// about to mirror on a backup, and only a packet from us reveals that its NAT mapping has changed.
 pub(super) fn refresh_backup_mappings(context: &mut EndpointContext, id: LinkId) {
@@ -160,7 +166,7 @@ impl Connection {
     /// The index of the mirror's path, if it has a packet to send.
     pub(super) fn find_waiting_mirror(&mut self, now: Instant) -> Option<usize> {
         let state = self.mirror.as_ref()?;
-        let index = self.find_path(state.path?)?;
+        let index = self.paths.find_index(state.path?)?;
         (state.next_packet_time <= now && self.streams.has_mirror_backlog()).then_some(index)
     }
 

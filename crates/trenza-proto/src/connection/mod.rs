@@ -1,21 +1,19 @@
-//! One connection. Its state is declared here; each submodule handles one kind of input or output.
+//! One connection. It dispatches input to its components, and collects their frames into packets.
+//! No component depends on this module; `components` lends each the parts that it needs.
 
-mod ack_frequency;
 mod acknowledgments;
-mod addresses;
 mod api;
-mod broken_paths;
 mod challenges;
 mod close;
+mod components;
 mod control;
-mod duplicates;
+mod delivery;
 mod establish;
 mod frames;
 mod handshake_pacing;
 mod hop_status;
 mod isolation;
-mod lifecycle;
-mod loss;
+mod key_update;
 mod memory;
 mod mirror;
 mod overload;
@@ -23,12 +21,11 @@ mod packet;
 mod prefetch;
 mod receive;
 mod redundancy;
-mod reinjection;
-mod responses;
 mod schedule;
 mod stall_probes;
 mod timers;
 mod transmit;
+mod update;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +33,7 @@ use std::time::Duration;
 pub use api::ConnectionRef;
 pub(crate) use prefetch::{Access, PREFETCH_DEPTH};
 pub(crate) use receive::Reception;
+pub(crate) use update::UpdateScope;
 
 use crate::context::EndpointContext;
 use crate::control::ControlQueue;
@@ -43,16 +41,16 @@ use crate::crypto::{ApplicationKeys, TlsSession};
 use crate::datagram::Datagrams;
 use crate::handshake::Handshake;
 use crate::link::PeerId;
-use crate::path::{IdTable, Path, PathState};
+use crate::path::{AddressReporter, IdTable, PathTable};
 use crate::qlog::Trace;
-use crate::recovery::{AckPolicy, MAX_ACK_DELAY};
+use crate::recovery::AckFrequency;
 use crate::stall::StallDetector;
 use crate::stream::{ReceiveBuffer, SendBuffer, Streams};
 use crate::timer::TimerState;
 use crate::wire::ConnectionId;
 use crate::{
-    Class, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionStats, Event, Instant,
-    PathId, PeerIdentity,
+    Class, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionStats, Instant,
+    PeerIdentity,
 };
 
 use close::Closing;
@@ -81,42 +79,28 @@ struct Tls {
 /// What the peer's transport parameters and frames said.
 #[derive(Debug)]
 struct PeerSettings {
-    multipath: bool,
     fleet_extension: bool,
     overload_frame: bool,
-    ack_frequency: bool,
-    requests_observed_address: bool,
-    allows_migration: bool,
     is_draining: bool,
     /// Client: HANDSHAKE_DONE has arrived.
     has_confirmed: bool,
     ack_delay_exponent: u8,
     max_udp_payload: u16,
     max_datagram_frame: Option<u16>,
-    max_ack_delay: Duration,
     idle_timeout: Duration,
-    ack_policy: AckPolicy,
-    next_ack_policy_sequence: u64,
 }
 
 impl Default for PeerSettings {
     fn default() -> Self {
         Self {
-            multipath: false,
             fleet_extension: false,
             overload_frame: false,
-            ack_frequency: false,
-            requests_observed_address: false,
-            allows_migration: true,
             is_draining: false,
             has_confirmed: false,
             ack_delay_exponent: 3,
             max_udp_payload: u16::MAX,
             max_datagram_frame: None,
-            max_ack_delay: MAX_ACK_DELAY,
             idle_timeout: Duration::MAX,
-            ack_policy: AckPolicy::DEFAULT,
-            next_ack_policy_sequence: 0,
         }
     }
 }
@@ -174,7 +158,9 @@ pub(crate) struct Connection {
     keys: Option<ApplicationKeys>,
     peer: PeerSettings,
     identity: Option<Arc<PeerIdentity>>,
-    paths: Vec<Path>,
+    paths: PathTable,
+    address_reporter: AddressReporter,
+    ack_frequency: AckFrequency,
     ids: IdTable,
     control: ControlQueue,
     streams: Streams,
@@ -183,17 +169,9 @@ pub(crate) struct Connection {
     /// Allocated by the first `realtime` write.
     mirror: Option<Box<mirror::MirrorState>>,
     stall_detector: StallDetector,
-    /// The largest RTT of the links that carry data, which flow control windows have to cover.
-    window_rtt: Duration,
     timers: timers::Timers,
-    /// A link's health or address changed, or a path ID became usable.
-    needs_path_update: bool,
-    is_stalled: bool,
-    /// At most one regular link works, so overdue data cannot move to another.
-    has_single_link: bool,
     /// While set, every packet with stream data carries INSTANCE.
     is_instance_unacknowledged: bool,
-    observation_sequence: u32,
     stats: ConnectionStats,
     trace: Trace,
 }
@@ -222,7 +200,9 @@ impl Connection {
             keys: None,
             peer: PeerSettings::default(),
             identity: None,
-            paths: Vec::new(),
+            paths: PathTable::default(),
+            address_reporter: AddressReporter::default(),
+            ack_frequency: AckFrequency::default(),
             ids: IdTable::new(context.side),
             control: ControlQueue::default(),
             streams: Streams::new(context.side, &context.config, class),
@@ -230,13 +210,8 @@ impl Connection {
             redundancy: Redundancy::default(),
             mirror: None,
             stall_detector: StallDetector::default(),
-            window_rtt: Duration::ZERO,
             timers: timers::Timers::new(context.now),
-            needs_path_update: false,
-            is_stalled: false,
-            has_single_link: true,
             is_instance_unacknowledged: false,
-            observation_sequence: 0,
             stats: ConnectionStats::default(),
         }
     }
@@ -258,97 +233,17 @@ impl Connection {
 
     /// Client: opens no further paths.
     pub(crate) fn keep_single_path(&mut self) {
-        self.peer.allows_migration = false;
+        self.paths.set_migration_allowed(false);
     }
 
     pub(crate) fn request_path_update(&mut self) {
-        self.needs_path_update = true;
-    }
-
-    /// Brings everything derived from the connection's state up to date after any input: its paths,
-    /// its entries in the links' queues, and the application's events.
-    pub(crate) fn update(&mut self, context: &mut EndpointContext) {
-        if self.close_reason().is_some() {
-            return;
-        }
-        if std::mem::take(&mut self.needs_path_update) {
-            self.update_paths(context);
-            if self.close_without_ids(context) {
-                return;
-            }
-            self.borrow_stall_recovery(context).on_paths_changed();
-        }
-        if self.is_batching(context) && self.is_established() {
-            self.request_long_ack_delay();
-        }
-        if self.borrow_stall_recovery(context).detect_stalls() {
-            for index in 0..self.paths.len() {
-                self.borrow_path_validator(index)
-                    .challenge_peer_address(context);
-            }
-        }
-        self.schedule(context);
-        self.update_receiver(context);
-    }
-
-    /// The part of `update` that receiving, reading or acknowledging stream data always needs.
-    pub(crate) fn update_receiver(&mut self, context: &mut EndpointContext) {
-        self.account_memory(context);
-        if self.is_established() && !self.defers_events(context) {
-            self.flush_stream_events(context);
-        }
-    }
-
-    /// Whether these need the rest of `update` too. They move no deadline earlier.
-    pub(crate) fn needs_scheduling(&self) -> bool {
-        self.streams.has_queued_controls() || !self.is_established()
-    }
-
-    /// Whether acknowledgments and reader events are batched. That requires a Trenza client, because
-    /// other implementations may not tolerate the delay (`journal/worker-batching.md`).
-    fn is_batching(&self, context: &EndpointContext) -> bool {
-        context.load.is_busy() && self.peer.fleet_extension
-    }
-
-    /// Whether stream events wait for the pending acknowledgment. That bounds their delay and saves a
-    /// cache miss.
-    fn defers_events(&self, context: &EndpointContext) -> bool {
-        self.is_batching(context)
-            && self.streams.default_class() != Class::Realtime
-            && self.streams.can_defer_events()
-            && self.paths.iter().any(|path| path.received.is_pending())
+        self.paths.request_update();
     }
 
     fn flush_stream_events(&mut self, context: &mut EndpointContext) {
         while let Some(event) = self.streams.poll_event() {
-            self.emit_event(context, ConnectionEvent::Stream(event));
+            self.borrow_events()
+                .emit(context, ConnectionEvent::Stream(event));
         }
-    }
-
-    fn emit_event(&mut self, context: &mut EndpointContext, event: ConnectionEvent) {
-        self.trace.record_event(context.now, &event);
-        self.queue_event(context, event);
-    }
-
-    fn queue_event(&self, context: &mut EndpointContext, event: ConnectionEvent) {
-        if self.registration.is_held {
-            context
-                .events
-                .push_back(Event::Connection(self.handle, event));
-        }
-    }
-
-    fn find_path(&self, id: PathId) -> Option<usize> {
-        self.paths.iter().position(|path| path.id() == id)
-    }
-
-    fn find_live_path(&self, id: PathId) -> Option<usize> {
-        self.find_path(id)
-            .filter(|index| self.paths[*index].state() != PathState::Abandoned)
-    }
-
-    /// The path ID as frames carry it: without multipath, only their RFC 9000 forms exist.
-    fn encode_path_id(&self, id: PathId) -> Option<PathId> {
-        self.peer.multipath.then_some(id)
     }
 }

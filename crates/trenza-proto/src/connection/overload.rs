@@ -27,7 +27,9 @@ impl Connection {
         let Some((queue_delay, bulk_rate)) = report.filter(|_| packet.writer.position() > 0) else {
             return;
         };
-        let link = &mut context.links[link];
+        let Some(link) = context.links.get_mut(link) else {
+            return;
+        };
         link.overload.set_queue_delay(context.now, queue_delay);
         link.set_bulk_limit(context.now, bulk_rate);
         context.stats.overload_packets += 1;
@@ -57,7 +59,9 @@ impl Connection {
         };
         let is_full = !queue_delay.is_zero() && bulk_rate <= MIN_BULK_RATE;
         for link in context.links.peers[peer].links.clone() {
-            let link = &mut context.links[link];
+            let Some(link) = context.links.get_mut(link) else {
+                continue;
+            };
             link.overload.set_queue_delay(context.now, queue_delay);
             link.set_bulk_limit(context.now, bulk_rate);
             if is_full && link.overload.extend_full_period(context.now) > MAX_OVERLOAD_DURATION {

@@ -8,8 +8,6 @@ use crate::qlog::PacketId;
 use crate::recovery::{MAX_ACK_DELAY, SentFrames, SentPacket};
 use crate::wire::{Frame, Writer, write_short_header};
 
-/// The largest header and the authentication tag.
-pub(super) const SHORT_PACKET_OVERHEAD: usize = 1 + 20 + 4 + TAG_LENGTH;
 /// Header protection needs 4 bytes (RFC 9001 section 5.4.2), and one more lets a stateless reset be
 /// smaller than any packet and still look like one (RFC 9000 section 10.3).
 const MIN_NUMBER_AND_PAYLOAD: usize = 5;
@@ -81,7 +79,7 @@ impl Connection {
         }
         writer.pad(MIN_NUMBER_AND_PAYLOAD.saturating_sub(number_length + writer.position()));
         let length = layout.length + writer.position() + TAG_LENGTH;
-        self.borrow_path_validator(index)
+        self.borrow_path_validator(index)?
             .use_remote_id(context, candidate_index);
         let path = self.paths.get_mut(index)?;
         let id = PacketId(Level::Application, path.id(), number);
@@ -117,7 +115,9 @@ impl Connection {
             |connection: &mut Self, context: &mut EndpointContext, packet: &mut Packet<'_>| {
                 fill(connection, context, packet);
                 connection.report_overload(context, link_id, packet);
-                connection.join_ack_group(context, index, packet);
+                connection
+                    .borrow_acknowledger()
+                    .join_group(context, index, &mut packet.writer);
             };
         let sealed = self.write_packet(context, index, None, buffer, fill)?;
         let (now, link) = (context.now, context.links.get_mut(link_id)?);
@@ -125,7 +125,8 @@ impl Connection {
         if sealed.is_ack_eliciting {
             let size = sealed.length as u16;
             let ack_delay = self
-                .create_ack_delay(self.peer.max_ack_delay)
+                .ack_frequency
+                .peer_ack_delay()
                 .get_for_packet(size, sealed.requests_immediate_ack);
             let extra_delay = ack_delay.saturating_sub(MAX_ACK_DELAY);
             link.feedback.on_packet_sent(
@@ -162,34 +163,14 @@ impl Connection {
 
     /// Makes the packet ack-eliciting, with no delay if the peer supports that.
     pub(super) fn write_ack_request(&self, packet: &mut Packet<'_>) {
-        let frame = if self.peer.ack_frequency {
+        let frame = if self.ack_frequency.is_supported() {
             Frame::ImmediateAck
         } else {
             Frame::Ping
         };
         if packet.writer.put_frame(&frame) {
             packet.is_ack_eliciting = true;
-            packet.requests_immediate_ack = self.peer.ack_frequency;
+            packet.requests_immediate_ack = self.ack_frequency.is_supported();
         }
-    }
-
-    /// Starts a key update that is due, and discards old keys. Returns false if the connection had to close.
-    pub(super) fn maintain_keys(&mut self, context: &mut EndpointContext) -> bool {
-        if !self.is_established()
-            || !self
-                .keys
-                .as_ref()
-                .is_some_and(|keys| keys.needs_maintenance())
-        {
-            return true;
-        }
-        let timeout = self.get_largest_probe_timeout(context);
-        let result = self
-            .keys
-            .as_mut()
-            .map_or(Ok(()), |keys| keys.maintain(context.now, timeout));
-        result
-            .map_err(|error| self.close(context, error.into()))
-            .is_ok()
     }
 }

@@ -43,13 +43,13 @@ impl Connection {
                 self.streams.prefetch_receivers();
             }
             Access::Ack(_) => {
-                prefetch_value(&*self.paths);
+                self.paths.prefetch();
                 if self.streams.has_events() {
                     self.streams.prefetch_receivers();
                 }
             }
             Access::Any => {
-                prefetch_value(&*self.paths);
+                self.paths.prefetch();
                 self.streams.prefetch_recent();
             }
         }
@@ -96,7 +96,7 @@ impl Connection {
                 }
             }
             Access::Any => {
-                for path in &self.paths {
+                for path in self.paths.iter() {
                     if let (Some(packet), Some((_, link))) = (path.sent.oldest(), find_link(path)) {
                         path.received.prefetch();
                         prefetch_value(packet);

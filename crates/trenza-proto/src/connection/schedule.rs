@@ -7,11 +7,6 @@ use crate::scheduler::Ranking;
 use crate::{Class, ClassSet};
 
 impl Connection {
-    /// Control frames are small and others wait for them, so they are at least `Standard`.
-    pub(super) fn get_control_class(&self) -> Class {
-        self.streams.default_class().min(Class::Standard)
-    }
-
     pub(super) fn get_backlog(&self, class: Class) -> u64 {
         self.streams.backlog(class) + self.datagrams.backlog(class)
     }
@@ -39,18 +34,6 @@ impl Connection {
             false => self.get_backlog(class),
         };
         (backlog > skip).then_some(skip)
-    }
-
-    pub(super) fn find_control_path(&self, context: &EndpointContext) -> Option<usize> {
-        let ranking = self.has_control_frames().then(|| {
-            Ranking::for_control(
-                context.now,
-                &self.paths,
-                &context.links,
-                self.get_control_class(),
-            )
-        });
-        Some(ranking?.best()?.path_index)
     }
 
     pub(super) fn schedule(&mut self, context: &mut EndpointContext) {
@@ -84,7 +67,7 @@ impl Connection {
             self.drop_useless_copies();
             for position in 0..self.redundancy.copies().len() {
                 let (path, chunk) = self.redundancy.copies()[position];
-                if let Some(index) = self.find_path(path)
+                if let Some(index) = self.paths.find_index(path)
                     && self
                         .paths
                         .get(index)

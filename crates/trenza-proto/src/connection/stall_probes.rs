@@ -3,7 +3,6 @@
 use super::Connection;
 use super::packet::Packet;
 use crate::context::EndpointContext;
-use crate::link::LinkId;
 use crate::recovery::SentFrame;
 use crate::stall::{
     HEADER_LENGTH, PROBE_PACKET_SIZE, ProbeTarget, ProbeTurn, StallRecovery, is_awaited_control,
@@ -24,7 +23,7 @@ impl Connection {
             now: context.now,
             has_connection_control: self.has_connection_control(),
             control_class: self.get_control_class(),
-            has_single_link: self.has_single_link,
+            has_single_link: self.paths.has_single_link(),
             connection: self.handle,
             peer: self.registration.peer.map(|(peer, _)| peer),
             detector: &mut self.stall_detector,
@@ -34,23 +33,6 @@ impl Connection {
         }
     }
 
-    pub(crate) fn write_stall_probe(
-        &mut self,
-        context: &mut EndpointContext,
-        link: LinkId,
-        is_late: bool,
-        buffer: &mut [u8],
-    ) -> Option<Transmit> {
-        let turn = self
-            .borrow_stall_recovery(context)
-            .take_turn(link, is_late)?;
-        let index = turn.path_index;
-        self.write_probe_turn(context, turn, buffer).or_else(|| {
-            let is_ack_pending = self.paths.get(index)?.received.is_pending();
-            is_ack_pending.then(|| self.write_due_ack(context, index, buffer))?
-        })
-    }
-
     pub(super) fn write_probe_turn(
         &mut self,
         context: &mut EndpointContext,
@@ -58,28 +40,24 @@ impl Connection {
         buffer: &mut [u8],
     ) -> Option<Transmit> {
         if self.borrow_stall_recovery(context).needs_control_frames() {
-            for index in 0..self.paths.len() {
-                let frames = self
-                    .paths
-                    .get(index)
-                    .into_iter()
-                    .flat_map(|path| path.sent.list_frames().copied());
-                let frames: Vec<_> = frames.filter(is_awaited_control).collect();
-                self.requeue_frames(index, &frames);
-            }
+            self.borrow_loss_recovery()
+                .requeue_in_flight(is_awaited_control);
         }
         if !self.borrow_stall_recovery(context).start_packet(&turn) {
             return None;
         }
         let index = turn.path_index;
-        let fill =
-            |connection: &mut Self, context: &mut EndpointContext, packet: &mut Packet<'_>| {
-                connection.write_ack_request(packet);
-                connection.write_announcement(context, index, packet);
-                connection.write_pending_instance(context, packet);
-                connection.write_pending_acks(context, index, packet);
-                connection.write_probe_targets(context, &mut turn, packet);
-            };
+        let fill = |connection: &mut Self,
+                    context: &mut EndpointContext,
+                    packet: &mut Packet<'_>| {
+            connection.write_ack_request(packet);
+            connection.write_announcement(context, index, packet);
+            connection.write_pending_instance(context, packet);
+            connection
+                .borrow_acknowledger()
+                .write_pending_acks(context, index, &mut packet.writer);
+            connection.write_probe_targets(context, &mut turn, packet);
+        };
         let length =
             self.write_tracked_packet(context, index, &mut buffer[..PROBE_PACKET_SIZE], fill)?;
         self.borrow_stall_recovery(context)
@@ -133,15 +111,14 @@ impl Connection {
         index: usize,
         packet: &mut Packet<'_>,
     ) {
-        let Some(path) = self.paths.get(index) else {
-            return;
-        };
         // A probing packet does not say which classes its link may carry.
-        let is_announced = path.received.next_expected() == path.next_non_probing;
-        let Some(slot) = self.ids.get(path.id()).filter(|_| is_announced) else {
+        let path = self
+            .paths
+            .get(index)
+            .filter(|path| path.is_latest_non_probing());
+        let Some(classes) = path.and_then(|path| self.ids.get_peer_classes(path.id())) else {
             return;
         };
-        let classes = slot.peer_classes;
         let chunks = self
             .borrow_stall_recovery(context)
             .write_untracked_copies(classes, &mut packet.writer);

@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use super::challenges::get_validation_send_time;
 use super::{Connection, Phase};
 use crate::context::EndpointContext;
 use crate::control::Control;
 use crate::path::Path;
+use crate::recovery::LossDetector;
 use crate::{ConnectionError, Instant, Side};
 
-/// A path that the peer abandoned is replaced after this long, so that a refusal causes no busy loop.
-const REOPEN_DELAY: Duration = Duration::from_secs(1);
 /// How long a connection may stay silent after a new instance of its peer has connected.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
 /// Replaces `RESTART_TIMEOUT` after the client has reported that it abandoned its connections.
@@ -26,8 +24,6 @@ pub(super) struct Timers {
     /// The last packet received, or the first ack-eliciting one sent after it (RFC 9000 section 10.1).
     idle_start: Instant,
     is_keep_alive_queued: bool,
-    pub(super) path_release: Instant,
-    path_opening: Instant,
     /// The connection fails then, unless its liveness check is acknowledged first. Any other
     /// packet may have been sent before the crash.
     pub(super) restart_verdict: Instant,
@@ -39,8 +35,6 @@ impl Timers {
             last_received: now,
             idle_start: now,
             is_keep_alive_queued: false,
-            path_release: Instant::NEVER,
-            path_opening: Instant::NEVER,
             restart_verdict: Instant::NEVER,
         }
     }
@@ -55,14 +49,6 @@ impl Timers {
         if self.idle_start == self.last_received {
             self.idle_start = now;
         }
-    }
-
-    pub(super) fn delay_path_opening(&mut self, now: Instant) {
-        self.path_opening = now + REOPEN_DELAY;
-    }
-
-    pub(super) fn is_path_opening_delayed(&self, now: Instant) -> bool {
-        self.path_opening != Instant::NEVER && self.path_opening > now
     }
 }
 
@@ -86,9 +72,9 @@ impl Connection {
         let times = self
             .paths
             .iter()
-            .map(|path| match path.received.deadline() {
-                deadline if deadline > now && path.is_ack_grouped => get_validation_send_time(path),
-                deadline => deadline.min(get_validation_send_time(path)),
+            .map(|path| match path.is_ack_left_to_group(now) {
+                true => path.next_validation_time(),
+                false => path.next_validation_time().min(path.received.deadline()),
             });
         times.min().unwrap_or(Instant::NEVER)
     }
@@ -98,24 +84,22 @@ impl Connection {
         if let Phase::Closed(closing) = &self.phase {
             return closing.deadline;
         }
-        let mut deadline = match &self.handshake {
+        let deadline = match &self.handshake {
             Some(handshake) => handshake.get_deadline().min(handshake.get_probe_deadline()),
             None => self
                 .get_idle_deadline(context)
                 .min(self.get_keep_alive_time(context.side)),
         };
-        for path in &self.paths {
-            deadline = deadline.min(self.get_recovery_deadline(context, path));
-            if let Some(checks) = &path.checks {
-                deadline = deadline.min(checks.next_update_time);
-            }
-        }
-        let timers = &self.timers;
+        let detector = LossDetector::new(
+            self.ack_frequency.peer_ack_delay(),
+            self.paths.has_single_link(),
+        );
         let tls_expiry = self.tls.as_ref().map_or(Instant::NEVER, |tls| tls.expiry);
         [
-            timers.path_release,
-            timers.path_opening,
-            timers.restart_verdict,
+            detector.get_deadline(&self.paths, &context.links),
+            self.paths.next_update_time(),
+            self.ids.next_release_time(),
+            self.timers.restart_verdict,
             tls_expiry,
             self.get_orphan_time(),
             self.stall_detector.next_scan(),
@@ -132,10 +116,10 @@ impl Connection {
             return deadline;
         }
         // RFC 9000 section 10.1.
-        let timeouts = self
-            .paths
-            .iter()
-            .map(|path| self.get_standard_timeout(context, path.link_id()));
+        let timeouts = self.paths.iter().map(|path| {
+            self.get_path_owner()
+                .get_standard_timeout(context, path.link_id())
+        });
         deadline.max(self.timers.idle_start + 3 * timeouts.max().unwrap_or_default())
     }
 
@@ -143,8 +127,11 @@ impl Connection {
     /// given up, it cannot say so: a stateless reset needs a token that it never sent.
     fn get_orphan_time(&self) -> Instant {
         let is_unheard =
-            |path: &Path| path.membership.is_some() && path.received.next_expected() == 0;
-        if self.registration.is_tentative && self.paths.len() == 1 && is_unheard(&self.paths[0]) {
+            |path: &Path| path.link_id().is_some() && path.received.next_expected() == 0;
+        if self.registration.is_tentative
+            && self.paths.len() == 1
+            && self.paths.iter().all(is_unheard)
+        {
             self.timers.last_received + ORPHAN_TIMEOUT
         } else {
             Instant::NEVER
@@ -183,22 +170,15 @@ impl Connection {
             self.control.push(Control::Ping);
         }
         for index in 0..self.paths.len() {
-            self.detect_losses(context, index);
-            self.needs_path_update |= self.paths[index]
-                .checks
-                .as_ref()
-                .is_some_and(|checks| checks.next_update_time <= now);
+            self.borrow_loss_recovery().detect_losses(context, index);
         }
+        self.paths.handle_timeout(now);
         if self.get_orphan_time() <= now {
             // The client may only have lost its uplink. Its next packet brings the path back.
-            self.detach_path(context, 0);
+            self.borrow_path_manager().detach_path(context, 0);
         }
-        if self.timers.path_release <= now {
-            self.release_abandoned_paths(context);
-        }
-        if self.timers.path_opening <= now {
-            self.timers.path_opening = Instant::NEVER;
-            self.needs_path_update = true;
+        if self.ids.next_release_time() <= now {
+            self.borrow_path_manager().release_abandoned_paths(context);
         }
         if self.streams.next_deadline() <= now {
             self.streams.expire_deadlines(now);
@@ -240,10 +220,7 @@ impl Connection {
     /// may have crashed.
     pub(crate) fn check_peer_alive(&mut self, context: &EndpointContext) {
         // A client's connections share the link on which the new instance has just answered.
-        let working = self
-            .paths
-            .iter()
-            .filter_map(|path| path.get_working_link(&context.links));
+        let working = self.paths.list_working_links(&context.links);
         let probe_timeout = (working.map(|link| link.probe_timeout()).min())
             .filter(|_| context.side == Side::Client)
             .unwrap_or_else(|| self.get_largest_probe_timeout(context));

@@ -3,9 +3,10 @@
 use tracing::trace;
 
 use super::Connection;
-use super::packet::{Packet, SHORT_PACKET_OVERHEAD};
+use super::packet::Packet;
 use super::schedule::can_announce;
 use crate::context::EndpointContext;
+use crate::crypto::SHORT_PACKET_OVERHEAD;
 use crate::link::{BASE_MTU, LinkHealth, LinkId};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
@@ -47,7 +48,7 @@ impl Connection {
         (0..self.paths.len()).find_map(|index| {
             self.write_validation_packet(context, index, buffer)
                 .or_else(|| {
-                    let is_ack_due = self.paths[index].received.deadline() <= context.now;
+                    let is_ack_due = self.paths.get(index)?.received.deadline() <= context.now;
                     is_ack_due.then(|| self.write_ack_packet(context, index, buffer))?
                 })
         })
@@ -75,7 +76,9 @@ impl Connection {
                     return packet.pad();
                 }
                 connection.write_announcement(context, index, packet);
-                connection.write_own_ack(context, index, packet);
+                connection
+                    .borrow_acknowledger()
+                    .write_own_ack(context, index, &mut packet.writer);
                 if context.side == Side::Client
                     && context
                         .links
@@ -99,6 +102,24 @@ impl Connection {
             self.paths.get(index)?.route(),
             length,
         ))
+    }
+
+    /// Takes the connection's turn in the stall probe queue of `link`.
+    pub(crate) fn write_stall_probe(
+        &mut self,
+        context: &mut EndpointContext,
+        link: LinkId,
+        is_late: bool,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        let turn = self
+            .borrow_stall_recovery(context)
+            .take_turn(link, is_late)?;
+        let index = turn.path_index;
+        self.write_probe_turn(context, turn, buffer).or_else(|| {
+            let is_ack_pending = self.paths.get(index)?.received.is_pending();
+            is_ack_pending.then(|| self.write_due_ack(context, index, buffer))?
+        })
     }
 
     /// Takes the connection's turn for `class` on `link`: up to `max_segments` packets of equal size.
@@ -244,10 +265,13 @@ impl Connection {
         }
         let empty_room = packet.writer.remaining();
         self.write_announcement(context, index, packet);
-        self.write_pending_acks(context, index, packet);
+        self.borrow_acknowledger()
+            .write_pending_acks(context, index, &mut packet.writer);
         if skip.is_some()
             && let Some(link) = context.links.get(turn.link)
-            && self.needs_prompt_ack(context, link)
+            && self
+                .ack_frequency
+                .needs_prompt_ack(context, link, self.paths.has_single_link())
         {
             self.write_ack_request(packet);
         }

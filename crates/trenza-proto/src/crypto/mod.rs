@@ -14,6 +14,7 @@ pub use application_keys::ApplicationKeys;
 pub(crate) use compact_keys::AES_128_GCM_SUITE;
 pub use handshake_keys::HandshakeKeys;
 pub(crate) use mac::{MacKey, derive_key};
+pub(crate) use protection::SHORT_PACKET_OVERHEAD;
 pub use protection::{OpenError, Opened, TAG_LENGTH};
 pub use retry::{verify_retry, write_retry};
 pub(crate) use sealing_key::SealingKey;

@@ -9,6 +9,8 @@ use crate::{ErrorCode, PathId, TransportError};
 
 /// The length of the authentication tag that ends each protected packet.
 pub const TAG_LENGTH: usize = 16;
+/// The largest short header and the authentication tag.
+pub(crate) const SHORT_PACKET_OVERHEAD: usize = 1 + 20 + 4 + TAG_LENGTH;
 
 const MAX_PACKET_NUMBER_LENGTH: usize = 4;
 const SAMPLE_LENGTH: usize = 16;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rand::RngExt;
 
 use super::{Core, Endpoint, Role};
-use crate::connection::{Connection, Reception};
+use crate::connection::{Connection, Reception, UpdateScope};
 use crate::connection_id::{LOCAL_ID_LENGTH, LocalId};
 use crate::context::EndpointContext;
 use crate::crypto::Level;
@@ -213,7 +213,7 @@ impl Core {
                 dispatch_packet(connection, context, local, input)
             })
             .unwrap_or(Reception::Dropped);
-        if reception == Reception::StreamData {
+        if reception == Reception::Accepted(UpdateScope::Receiver) {
             self.connections
                 .update_receiver(&mut self.context, local.handle);
         } else {
@@ -352,7 +352,7 @@ fn dispatch_packet(
         _ => false,
     };
     if is_accepted {
-        Reception::NeedsUpdate
+        Reception::Accepted(UpdateScope::Connection)
     } else {
         Reception::Dropped
     }

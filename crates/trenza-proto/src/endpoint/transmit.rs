@@ -1,6 +1,7 @@
 //! Choosing what the endpoint sends next.
 
 use super::{Core, Endpoint, Role};
+use crate::connection::UpdateScope;
 use crate::link::{LinkHealth, LinkId};
 use crate::timer::TimerOwner;
 use crate::{Class, Instant, PathId, Transmit};
@@ -96,11 +97,11 @@ impl Core {
     ) -> Option<Transmit> {
         let handle = self.connections.find_handle(slot)?;
         let connection = self.connections.get_mut(handle)?;
-        let (transmit, is_ack_only) = connection
+        let (transmit, scope) = connection
             .run_isolated(&mut self.context, |connection, context| {
                 connection.write_grouped_ack(context, path, buffer)
             })?;
-        if is_ack_only {
+        if scope == UpdateScope::Receiver {
             self.connections.update_receiver(&mut self.context, handle);
         } else {
             self.connections.modify(handle);

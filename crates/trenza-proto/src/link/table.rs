@@ -1,7 +1,6 @@
 //! All links and peers of an endpoint, and the work that they have pending.
 
 use std::collections::VecDeque;
-use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use slab::Slab;
@@ -200,6 +199,20 @@ impl Links {
         self.update_health(now, id, |health| health.on_round_trip(now, sent_time));
     }
 
+    /// Records a packet of `length` bytes that has arrived on the link.
+    pub(crate) fn on_packet_received(&mut self, now: Instant, id: LinkId, length: usize) {
+        let Some(link) = self.get_mut(id) else {
+            return;
+        };
+        let has_returned = link.health.detect_return(now);
+        if link.on_packet_received(now, length) {
+            self.mark_ready(id);
+        }
+        if has_returned {
+            self.mark_changed(id);
+        }
+    }
+
     /// Asks for a probe unless one was sent, or a packet delivered, after `since`.
     pub(crate) fn request_probe(&mut self, id: LinkId, since: Instant) {
         self.modify(id, |link| link.health.request_probe(since));
@@ -291,18 +304,4 @@ fn pop_flagged(
             .get_mut(id.0 as usize)
             .is_some_and(|link| std::mem::take(get_flag(link)))
     })
-}
-
-impl Index<LinkId> for Links {
-    type Output = Link;
-
-    fn index(&self, id: LinkId) -> &Link {
-        &self.links[id.0 as usize]
-    }
-}
-
-impl IndexMut<LinkId> for Links {
-    fn index_mut(&mut self, id: LinkId) -> &mut Link {
-        &mut self.links[id.0 as usize]
-    }
 }

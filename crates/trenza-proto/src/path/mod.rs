@@ -1,31 +1,32 @@
 //! One path of a connection: its packet number space, its address and its link.
 
+mod address_discovery;
+mod announcement;
 mod ids;
 mod manager;
 mod queueing;
+mod responsiveness;
+mod table;
 mod validation;
 
 use std::time::Duration;
 
-pub(crate) use ids::{IdState, IdTable, PATH_ID_COUNT, REMOTE_ID_LIMIT, RemoteId};
-pub(crate) use manager::{
-    PacketSource, PathManager, PathOwner, PathValidator, UPDATE_INTERVAL, VALIDATION_TIMEOUT,
-    ValidatedAddress, get_challenge_spacing,
-};
-pub(crate) use validation::{
-    AMPLIFICATION_FACTOR, AddressChecks, Candidate, MIN_AMPLIFICATION_BUDGET, SentChallenge,
-    Validation, ValidationResult,
+pub(crate) use address_discovery::AddressReporter;
+use announcement::Announcement;
+use ids::IdState;
+pub(crate) use ids::{IdTable, PATH_ID_COUNT, REMOTE_ID_LIMIT, RemoteId};
+pub(crate) use manager::{PacketSource, PathManager, PathOwner, PathValidator, ValidationPacket};
+pub(crate) use table::PathTable;
+pub(crate) use validation::AMPLIFICATION_FACTOR;
+use validation::{
+    AddressChecks, Candidate, MAX_CANDIDATES, MIN_AMPLIFICATION_BUDGET, SentChallenge, Validation,
+    ValidationResult,
 };
 
-use self::validation::MAX_CANDIDATES;
 use crate::link::{INITIAL_RTT, Link, LinkId, Links, Membership};
-use crate::recovery::{ReceivedPackets, SentPackets};
+use crate::recovery::{AckState, ReceivedPackets, SentPackets};
+use crate::wire::ConnectionId;
 use crate::{ClassSet, FourTuple, Instant, InterfaceConfig, PathId};
-
-/// Consecutive timeouts on a working link that random loss explains.
-const TOLERATED_TIMEOUTS: u8 = 3;
-const MAX_INDIRECT_ACKS: u8 = 4;
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum PathState {
@@ -36,81 +37,38 @@ pub(crate) enum PathState {
     Abandoned,
 }
 
-/// A client's duty to tell the server about a path: when it opens, and when its NAT has rebound it.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Announcement {
-    /// The link's address epoch that this is about.
-    pub(crate) epoch: u8,
-    /// While set, every packet on the path is an announcement.
-    is_unacknowledged: bool,
-    /// Packets to send even if there is nothing else to say.
-    pub(crate) unsent_count: u8,
-    /// Path Status Sequence Number; 0 while the status is the default and was never sent.
-    pub(crate) status_sequence: u32,
-    /// Acknowledgments that came on other links.
-    indirect_ack_count: u8,
-}
-
-impl Announcement {
-    pub(crate) fn is_unacknowledged(&self) -> bool {
-        self.is_unacknowledged
-    }
-
-    /// Whether a packet is due even if there is nothing else to send.
-    pub(crate) fn is_due(&self) -> bool {
-        self.unsent_count > 0
-    }
-
-    /// An acknowledgment that `is_indirect` came on another link, so the server may have seen only a
-    /// forged copy's address.
-    pub(crate) fn on_acknowledged(&mut self, epoch: u8, is_indirect: bool) {
-        if epoch == self.epoch && self.is_unacknowledged {
-            self.indirect_ack_count += u8::from(is_indirect);
-            self.is_unacknowledged = is_indirect && self.indirect_ack_count < MAX_INDIRECT_ACKS;
-            self.unsent_count = self.is_unacknowledged.into();
-        }
-    }
-
-    pub(crate) fn on_lost(&mut self) {
-        self.unsent_count = self.unsent_count.max(self.is_unacknowledged.into());
-    }
-}
-
+/// The visible fields are components, each of which keeps its own state private. Only the path manager
+/// changes a path's address, link and state.
 pub(crate) struct Path {
-    id: PathId,
-    pub(crate) state: PathState,
-    pub(crate) route: FourTuple,
-    /// `None` before a server has validated the address, and after a client's interface went down.
-    pub(crate) membership: Option<Membership>,
-    /// `None` while the peer has issued no usable connection ID.
-    pub(crate) remote_id: Option<RemoteId>,
-    /// Sequence number of our connection ID in the latest packet from `route`.
-    pub(crate) local_sequence: u32,
-    /// The stricter of our policy and the peer's.
-    pub(crate) policy: InterfaceConfig,
-    /// The classes for which the connection waits in the link's queue.
-    pub(crate) queued: ClassSet,
-    is_probe_queued: bool,
     pub(crate) received: ReceivedPackets,
-    /// One more than the largest number of a non-probing packet.
-    pub(crate) next_non_probing: u64,
-    /// The latest packet came from another address while the path's own was in use. It may be a copy
-    /// that took a faster network, so its acknowledgment has no RECEIVE_TIME and gives no RTT sample.
-    pub(crate) is_latest_raced: bool,
-    /// An IMMEDIATE_ACK is answered on its own path, so that it measures a round trip of the link.
-    pub(crate) is_ack_pinned: bool,
-    /// Server: the path is in a link's group of acknowledgments, which replaces its timer.
-    pub(crate) is_ack_grouped: bool,
+    pub(crate) ack: AckState,
     pub(crate) sent: SentPackets,
-    /// Number and send time of the first packet that only other links have acknowledged.
-    pub(crate) first_overtaken: Option<(u64, Instant)>,
-    /// Rounds of packets that went unanswered on this path while its link worked.
-    pub(crate) timeout_count: u8,
-    pub(crate) last_timeout: Instant,
     pub(crate) announcement: Announcement,
+    id: PathId,
+    state: PathState,
+    route: FourTuple,
+    /// `None` before a server has validated the address, and after a client's interface went down.
+    membership: Option<Membership>,
+    /// `None` while the peer has issued no usable connection ID.
+    remote_id: Option<RemoteId>,
+    /// Sequence number of our connection ID in the latest packet from `route`.
+    local_sequence: u32,
+    /// The stricter of our policy and the peer's.
+    policy: InterfaceConfig,
+    /// The classes for which the connection waits in the link's queue.
+    queued: ClassSet,
+    is_probe_queued: bool,
+    /// One more than the largest number of a non-probing packet.
+    next_non_probing: u64,
+    is_latest_raced: bool,
+    /// Number and send time of the first packet that only other links have acknowledged.
+    first_indirect_ack: Option<(u64, Instant)>,
+    /// Rounds of packets that went unanswered on this path while its link worked.
+    timeout_count: u8,
+    last_timeout: Instant,
     /// Client: earlier OBSERVED_ADDRESS frames are obsolete. Those of other paths may overtake them.
-    pub(crate) next_observation_sequence: u32,
-    pub(crate) checks: Option<Box<AddressChecks>>,
+    next_observation_sequence: u32,
+    checks: Option<Box<AddressChecks>>,
 }
 
 impl Path {
@@ -128,15 +86,30 @@ impl Path {
             received: ReceivedPackets::default(),
             next_non_probing: 0,
             is_latest_raced: false,
-            is_ack_pinned: false,
-            is_ack_grouped: false,
+            ack: AckState::default(),
             sent: SentPackets::default(),
-            first_overtaken: None,
+            first_indirect_ack: None,
             timeout_count: 0,
             last_timeout: Instant::ZERO,
             announcement: Announcement::default(),
             next_observation_sequence: 0,
             checks: None,
+        }
+    }
+
+    /// An open path of `connection` on `link`.
+    #[cfg(test)]
+    pub(crate) fn create_open(
+        id: PathId,
+        links: &mut Links,
+        link: LinkId,
+        connection: crate::ConnectionHandle,
+    ) -> Self {
+        Self {
+            state: PathState::Open,
+            membership: links.join(link, connection),
+            remote_id: Some(RemoteId::new(0, ConnectionId::new(&[0; 8]).unwrap(), None)),
+            ..Self::new(id, links.get(link).unwrap().route())
         }
     }
 
@@ -154,6 +127,11 @@ impl Path {
 
     pub(crate) fn route(&self) -> FourTuple {
         self.route
+    }
+
+    /// The peer's connection ID for packets to the path's own address.
+    pub(crate) fn destination_id(&self) -> Option<ConnectionId> {
+        Some(self.remote_id?.id)
     }
 
     pub(crate) fn policy(&self) -> InterfaceConfig {
@@ -178,29 +156,29 @@ impl Path {
     }
 
     /// Whether `route` is the address that the path sends to.
-    pub(crate) fn is_at(&self, route: FourTuple) -> bool {
+    fn is_at(&self, route: FourTuple) -> bool {
         self.membership.is_some() && self.route == route
     }
 
     /// Server: whether a packet on `route` with our connection ID `sequence` has to be answered with
     /// another of the peer's IDs. Only a NAT rebinding keeps the ID (RFC 9000 section 9.5).
-    pub(crate) fn needs_other_id(&self, route: FourTuple, sequence: u32) -> bool {
+    fn needs_other_id(&self, route: FourTuple, sequence: u32) -> bool {
         let is_rebinding = sequence == self.local_sequence && self.has_local_address_of(route);
         let has_empty_id = self.remote_id.is_some_and(|remote| remote.id.is_empty());
         route != self.route && !is_rebinding && !has_empty_id
     }
 
-    pub(crate) fn has_local_address_of(&self, route: FourTuple) -> bool {
+    fn has_local_address_of(&self, route: FourTuple) -> bool {
         (route.interface, route.local_ip) == (self.route.interface, self.route.local_ip)
     }
 
-    pub(crate) fn candidates(&self) -> &[Candidate] {
+    fn candidates(&self) -> &[Candidate] {
         self.checks
             .as_ref()
             .map_or(&[], |checks| &checks.candidates)
     }
 
-    pub(crate) fn find_candidate_mut(&mut self, route: FourTuple) -> Option<&mut Candidate> {
+    fn find_candidate_mut(&mut self, route: FourTuple) -> Option<&mut Candidate> {
         self.checks
             .as_mut()?
             .candidates
@@ -209,7 +187,7 @@ impl Path {
     }
 
     /// Whether `candidate` has the credit and the connection ID for a packet.
-    pub(crate) fn can_send_to(&self, candidate: &Candidate) -> bool {
+    fn can_send_to(&self, candidate: &Candidate) -> bool {
         let has_id =
             candidate.own_id.is_some() || (!candidate.needs_own_id && self.remote_id.is_some());
         has_id && candidate.amplification_budget >= MIN_AMPLIFICATION_BUDGET
@@ -233,7 +211,7 @@ impl Path {
     }
 
     /// The addresses to which the next packets carry responses.
-    pub(crate) fn iter_due_responses(&self) -> impl Iterator<Item = FourTuple> {
+    fn iter_due_responses(&self) -> impl Iterator<Item = FourTuple> {
         let is_own_due = self.sending_link_id().is_some()
             && self
                 .checks
@@ -245,14 +223,14 @@ impl Path {
             .chain(is_own_due.then_some(self.route))
     }
 
-    pub(crate) fn can_add_candidate(&self) -> bool {
+    fn can_add_candidate(&self) -> bool {
         self.candidates().len() < MAX_CANDIDATES || self.select_eviction(false).is_some()
     }
 
     /// The candidate to give up before another is added. Forged sources that change with each
     /// packet displace one another, not the address that keeps sending. So do replays. Those that
     /// change more slowly are the least recently heard.
-    pub(crate) fn select_eviction(&self, is_for_duplicate: bool) -> Option<usize> {
+    fn select_eviction(&self, is_for_duplicate: bool) -> Option<usize> {
         let candidates = self.candidates().iter().enumerate();
         let removable = candidates.filter(|(_, candidate)| !self.is_response_due(candidate));
         let weakest = removable.min_by_key(|(_, candidate)| {
@@ -280,34 +258,68 @@ impl Path {
     }
 
     /// The link's probe timeout, or a default while the path has no link.
-    pub(crate) fn get_probe_timeout(&self, links: &Links) -> Duration {
+    fn get_probe_timeout(&self, links: &Links) -> Duration {
         self.get_link(links)
             .map_or(3 * INITIAL_RTT, Link::probe_timeout)
     }
 
-    /// Whether the peer ignores this path although it answers other connections on the link.
-    pub(crate) fn is_unresponsive(&self) -> bool {
-        self.timeout_count > TOLERATED_TIMEOUTS
-    }
-
-    /// Added to the time after which a packet is overdue (RFC 9002 section 6.2.1), with a cap.
-    pub(crate) fn get_backoff(&self, probe_timeout: Duration) -> Duration {
-        let exponent = self
-            .timeout_count
-            .saturating_sub(TOLERATED_TIMEOUTS)
-            .min(16);
-        (probe_timeout * ((1 << exponent) - 1)).min(MAX_BACKOFF)
-    }
-
-    pub(crate) fn get_checks_mut(&mut self) -> &mut AddressChecks {
+    fn get_checks_mut(&mut self) -> &mut AddressChecks {
         self.checks.get_or_insert_default()
     }
 
-    /// Starts telling the server about the path with `count` packets.
-    pub(crate) fn announce(&mut self, count: u8) {
-        self.announcement.is_unacknowledged = true;
-        self.announcement.unsent_count = count;
-        self.announcement.indirect_ack_count = 0;
+    /// Whether any address is being validated, or a response is due.
+    pub(crate) fn is_validating(&self) -> bool {
+        self.checks.is_some()
+    }
+
+    /// Whether the path is about to move to another address.
+    pub(crate) fn has_target(&self) -> bool {
+        self.candidates()
+            .iter()
+            .any(|candidate| candidate.is_target)
+    }
+
+    /// Client: whether `route` leads to the path's server, or is being probed.
+    pub(crate) fn is_known_source(&self, route: FourTuple) -> bool {
+        self.route.remote == route.remote
+            || self
+                .candidates()
+                .iter()
+                .any(|candidate| candidate.route == route)
+    }
+
+    /// The path's own route, and those of its candidates.
+    pub(crate) fn list_routes(&self) -> impl Iterator<Item = FourTuple> {
+        self.candidates()
+            .iter()
+            .map(|candidate| candidate.route)
+            .chain([self.route])
+    }
+
+    /// Whether the latest packet came from another address while the path's own was in use. It may be a copy
+    /// that took a faster network, so its acknowledgment has no RECEIVE_TIME and gives no RTT sample.
+    pub(crate) fn is_latest_raced(&self) -> bool {
+        self.is_latest_raced
+    }
+
+    /// Whether packets from `source` may be forwarded copies that have overtaken their originals.
+    pub(crate) fn is_raced_from(&self, source: FourTuple) -> bool {
+        self.checks
+            .as_ref()
+            .is_some_and(|checks| checks.is_raced && checks.find_candidate(source).is_some())
+    }
+
+    /// Records the non-probing packet `number`. Returns whether it is the newest (RFC 9000 section 9.3).
+    pub(crate) fn record_non_probing(&mut self, number: u64) -> bool {
+        let is_newest = number >= self.next_non_probing;
+        if is_newest {
+            self.next_non_probing = number + 1;
+        }
+        is_newest
+    }
+
+    pub(crate) fn is_latest_non_probing(&self) -> bool {
+        self.received.next_expected() == self.next_non_probing
     }
 }
 
@@ -315,7 +327,6 @@ impl Path {
 mod tests {
     use super::*;
     use crate::InterfaceId;
-    use crate::wire::ConnectionId;
 
     #[test]
     fn peer_with_a_zero_length_id_migrates_without_another() {

@@ -21,17 +21,17 @@ pub(super) const MAX_CANDIDATES: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SentChallenge {
-    pub(crate) data: u64,
-    pub(crate) time: Instant,
+    pub(super) data: u64,
+    pub(super) time: Instant,
     /// Only a challenge of 1,200 bytes validates the MTU too.
-    pub(crate) is_padded: bool,
+    pub(super) is_padded: bool,
 }
 
 /// The challenge that was answered.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ValidationResult {
-    pub(crate) rtt: Duration,
-    pub(crate) is_padded: bool,
+    pub(super) rtt: Duration,
+    pub(super) is_padded: bool,
 }
 
 /// One attempt to validate an address. Each PATH_CHALLENGE carries new data.
@@ -42,14 +42,14 @@ pub(crate) struct Validation {
     burst_count: u8,
     /// The probe timeout, doubled by each expiry (RFC 9000 section 9.4).
     interval: Duration,
-    pub(crate) next_send_time: Instant,
+    pub(super) next_send_time: Instant,
     timeout: Duration,
     /// Runs from the first challenge, which may have to wait for a connection ID or for credit.
     deadline: Instant,
 }
 
 impl Validation {
-    pub(crate) fn new(burst_count: u8, probe_timeout: Duration, timeout: Duration) -> Self {
+    pub(super) fn new(burst_count: u8, probe_timeout: Duration, timeout: Duration) -> Self {
         Self {
             outstanding: SmallVec::new(),
             burst_count,
@@ -60,22 +60,22 @@ impl Validation {
         }
     }
 
-    pub(crate) fn with_start_time(self, time: Instant) -> Self {
+    pub(super) fn with_start_time(self, time: Instant) -> Self {
         Self {
             next_send_time: time,
             ..self
         }
     }
 
-    pub(crate) fn deadline(&self) -> Instant {
+    pub(super) fn deadline(&self) -> Instant {
         self.deadline
     }
 
-    pub(crate) fn extend_deadline(&mut self, now: Instant) {
+    pub(super) fn extend_deadline(&mut self, now: Instant) {
         self.deadline = now + self.timeout;
     }
 
-    pub(crate) fn on_challenge_sent(&mut self, challenge: SentChallenge) {
+    pub(super) fn on_challenge_sent(&mut self, challenge: SentChallenge) {
         if self.outstanding.len() == MAX_OUTSTANDING_CHALLENGES {
             // The first ones stay, because only they are answered in time if the RTT is several seconds.
             self.outstanding.remove(MAX_OUTSTANDING_CHALLENGES / 3);
@@ -92,14 +92,14 @@ impl Validation {
     }
 
     /// The time since the first challenge that is still accepted.
-    pub(crate) fn get_age(&self, now: Instant) -> Option<Duration> {
+    pub(super) fn get_age(&self, now: Instant) -> Option<Duration> {
         self.outstanding.first().map(|first| now - first.time)
     }
 
     /// A packet from the address at `time` shows that a challenge could succeed. It causes one if the
     /// last was `min_age` old, and leaves the backoff as it is. The spacing grows, or on a path whose
     /// RTT has risen each challenge would be forgotten before its response.
-    pub(crate) fn on_packet_received(&mut self, time: Instant, min_age: Duration) {
+    pub(super) fn on_packet_received(&mut self, time: Instant, min_age: Duration) {
         let elapsed = self.get_age(time).unwrap_or_default();
         let min_age = min_age.max((elapsed / 3).min(MAX_GROWN_SPACING));
         if self
@@ -113,7 +113,7 @@ impl Validation {
 
     /// Makes `count` challenges due at `time`, unless one has been sent since. Returns when the first
     /// challenge from `time` on was or will be sent.
-    pub(crate) fn schedule_burst(&mut self, now: Instant, time: Instant, count: u8) -> Instant {
+    pub(super) fn schedule_burst(&mut self, now: Instant, time: Instant, count: u8) -> Instant {
         if let Some(sent) = self.outstanding.iter().find(|sent| sent.time >= time) {
             return sent.time;
         }
@@ -124,12 +124,12 @@ impl Validation {
     }
 
     /// Makes a challenge due, without an expiry of the timer.
-    pub(crate) fn request_challenge(&mut self) {
+    pub(super) fn request_challenge(&mut self) {
         self.burst_count = self.burst_count.max(1);
         self.next_send_time = Instant::ZERO;
     }
 
-    pub(crate) fn find_challenge(&self, response: u64) -> Option<SentChallenge> {
+    pub(super) fn find_challenge(&self, response: u64) -> Option<SentChallenge> {
         self.outstanding
             .iter()
             .find(|challenge| challenge.data == response)
@@ -142,21 +142,21 @@ impl Validation {
 pub(crate) struct Responses(SmallVec<[u64; 2]>);
 
 impl Responses {
-    pub(crate) fn push(&mut self, data: u64) {
+    pub(super) fn push(&mut self, data: u64) {
         self.0.push(data);
     }
 
     /// Removes the responses that fill a quarter of a packet of `packet_length` bytes, or all.
-    pub(crate) fn take(&mut self, packet_length: usize) -> SmallVec<[u64; 2]> {
+    pub(super) fn take(&mut self, packet_length: usize) -> SmallVec<[u64; 2]> {
         let count = self.0.len().min(packet_length / (4 * RESPONSE_LENGTH));
         self.0.drain(..count).collect()
     }
 
-    pub(crate) fn is_full(&self) -> bool {
+    pub(super) fn is_full(&self) -> bool {
         self.0.len() >= MAX_QUEUED_RESPONSES
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 }
@@ -164,37 +164,37 @@ impl Responses {
 /// An address other than the path's own. It gets challenges, responses, acknowledgments and copies of stalled bytes.
 #[derive(Debug)]
 pub(crate) struct Candidate {
-    pub(crate) route: FourTuple,
+    pub(super) route: FourTuple,
     /// `None` once it has succeeded or timed out.
-    pub(crate) validation: Option<Validation>,
-    pub(crate) result: Option<ValidationResult>,
-    pub(crate) responses: Responses,
+    pub(super) validation: Option<Validation>,
+    pub(super) result: Option<ValidationResult>,
+    pub(super) responses: Responses,
     /// Bytes that the amplification limit still allows.
-    pub(crate) amplification_budget: u64,
+    pub(super) amplification_budget: u64,
     /// The path moves here once the address is validated.
-    pub(crate) is_target: bool,
+    pub(super) is_target: bool,
     /// An endpoint that changes its address on purpose changes connection IDs, and so must the other
     /// (RFC 9000 section 9.5). After a NAT rebinding the path's own ID stays in use.
-    pub(crate) needs_own_id: bool,
-    pub(crate) own_id: Option<RemoteId>,
+    pub(super) needs_own_id: bool,
+    pub(super) own_id: Option<RemoteId>,
     /// Sequence number of our connection ID in the latest packet from the address.
-    pub(crate) local_sequence: Option<u32>,
-    pub(crate) is_ack_due: bool,
-    pub(crate) last_received: Instant,
-    pub(crate) packet_count: u32,
+    pub(super) local_sequence: Option<u32>,
+    pub(super) is_ack_due: bool,
+    pub(super) last_received: Instant,
+    pub(super) packet_count: u32,
     /// Whether this is the last candidate from which anything but a duplicate came.
-    pub(crate) has_newest_packet: bool,
+    pub(super) has_newest_packet: bool,
     /// A packet has arrived again from another address, to which the next challenge is left.
-    pub(crate) is_suspected_copier: bool,
+    pub(super) is_suspected_copier: bool,
 }
 
 impl Candidate {
     /// Whether the path has left this address, and nothing has come from it since.
-    pub(crate) fn is_previous_address(&self) -> bool {
+    pub(super) fn is_previous_address(&self) -> bool {
         self.packet_count == 0 && self.local_sequence.is_some()
     }
 
-    pub(crate) fn new(now: Instant, route: FourTuple, needs_own_id: bool) -> Self {
+    pub(super) fn new(now: Instant, route: FourTuple, needs_own_id: bool) -> Self {
         Self {
             route,
             validation: None,
@@ -218,27 +218,27 @@ impl Candidate {
 #[derive(Debug, Default)]
 pub(crate) struct AddressChecks {
     /// Of the path's own address.
-    pub(crate) validation: Option<Validation>,
+    pub(super) validation: Option<Validation>,
     /// To challenges that came from the path's own address.
-    pub(crate) responses: Responses,
-    pub(crate) candidates: Vec<Candidate>,
+    pub(super) responses: Responses,
+    pub(super) candidates: Vec<Candidate>,
     /// Whether anything, a duplicate included, came from the path's own address after the last
     /// packet that made a candidate the target.
-    pub(crate) is_own_address_alive: bool,
+    pub(super) is_own_address_alive: bool,
     /// Whether a packet from a candidate arrived again from the path's own address.
-    pub(crate) is_raced: bool,
-    pub(crate) next_update_time: Instant,
+    pub(super) is_raced: bool,
+    pub(super) next_update_time: Instant,
     /// When a broken path is abandoned if its own address has not answered.
-    pub(crate) abandon_time: Instant,
+    pub(super) abandon_time: Instant,
 }
 
 impl AddressChecks {
-    pub(crate) fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.validation.is_none() && self.responses.is_empty() && self.candidates.is_empty()
     }
 
     /// A future time if everything waits for its first challenge until then.
-    pub(crate) fn find_first_activity(&self) -> Instant {
+    pub(super) fn find_first_activity(&self) -> Instant {
         let own = self.validation.as_ref().map(|validation| {
             validation
                 .outstanding
@@ -252,7 +252,7 @@ impl AddressChecks {
         candidates.chain(own).min().unwrap_or_default()
     }
 
-    pub(crate) fn find_candidate(&self, route: FourTuple) -> Option<usize> {
+    pub(super) fn find_candidate(&self, route: FourTuple) -> Option<usize> {
         self.candidates
             .iter()
             .position(|candidate| candidate.route == route)

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::{AckDelay, SentPacket};
 use crate::Instant;
-use crate::link::{Link, LinkHealth};
-use crate::path::Path;
+use crate::link::{Link, LinkHealth, Links};
+use crate::path::{Path, PathTable};
 
 /// RFC 9002 section 6.1.1.
 const PACKET_THRESHOLD: u64 = 3;
@@ -24,6 +24,22 @@ impl LossDetector {
             peer_ack_delay,
             has_single_link,
         }
+    }
+
+    /// When the next packet of any path becomes overdue or lost.
+    pub(crate) fn get_deadline(&self, paths: &PathTable, links: &Links) -> Instant {
+        let get_path_deadline = |path: &Path| {
+            let link = path.get_link(links)?;
+            Some(
+                self.get_overdue_time(path, link)
+                    .min(self.get_loss_time(path, link)),
+            )
+        };
+        paths
+            .iter()
+            .filter(|path| !path.sent.is_empty())
+            .filter_map(get_path_deadline)
+            .fold(Instant::NEVER, Instant::min)
     }
 
     /// Time after sending at which `packet` should have been acknowledged.

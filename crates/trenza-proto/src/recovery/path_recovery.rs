@@ -1,23 +1,34 @@
 //! What a path's acknowledged, overdue and lost packets mean for its link (RFC 9002 sections 5 and 6).
-//!
-//! It returns the frames to send again, and leaves queueing them to the connection.
 
 use std::time::Duration;
 
 use tracing::trace;
 
-use super::{LossDetector, SentFrames};
+use super::{LossDetector, ReceivedAck, SendQueues, SentFrames, SentPacket};
 use crate::context::EndpointContext;
-use crate::link::{LinkHealth, LinkId};
+use crate::link::{Link, LinkHealth, LinkId};
 use crate::path::{Path, PathOwner};
 use crate::qlog::Trace;
-use crate::wire::Ack;
-use crate::{FourTuple, Instant, Side};
+use crate::{Instant, Side};
 
 /// A packet that is acknowledged later than this, plus the unloaded RTT, may have arrived long before.
 const MAX_ACK_LAG: Duration = Duration::from_millis(150);
 /// Without a round trip on the link itself for this long, acknowledgments on other links measure its RTT.
 const OWN_SAMPLE_LIFETIME: Duration = Duration::from_secs(3);
+
+impl SentPacket {
+    /// Reports the packet's acknowledgment to the `link` that carried it.
+    pub(crate) fn record_delivery(&self, now: Instant, link: &mut Link) {
+        if self.is_mtu_probe {
+            link.mtu.on_probe_acknowledged(self.info.size);
+        }
+        link.mtu.on_acknowledged(self.info.time, self.info.size);
+        link.on_packet_acknowledged(now, self.info);
+        if self.is_in_flight {
+            link.congestion.on_acknowledged(now, self.info);
+        }
+    }
+}
 
 /// Borrows a path that is on the link `link_id`.
 pub(crate) struct PathRecovery<'a> {
@@ -39,62 +50,56 @@ impl<'a> PathRecovery<'a> {
     }
 
     /// Updates the link's health and RTT from the newest acknowledged packet. Returns whether that gave a sample.
-    pub(crate) fn measure_link(
+    pub(super) fn measure_link(
         &mut self,
         context: &mut EndpointContext,
-
-        source: FourTuple,
-        ack: &Ack<'_>,
-        ack_delay_exponent: u8,
-        newest: Option<(u64, Instant)>,
-        is_timed: bool,
+        ack: &ReceivedAck<'_>,
+        newest: Option<&SentPacket>,
     ) -> bool {
         let (now, path) = (context.now, &mut *self.path);
+        let (delay, largest) = (ack.delay, ack.frame.largest);
 
         // If forwarded copies overtake every packet, their acknowledgments are the link's only RTT
         // samples.
-        let is_raced_copy = path
-            .checks
-            .as_ref()
-            .is_some_and(|checks| checks.is_raced && checks.find_candidate(source).is_some());
-        let is_own_link = source == path.route() || is_raced_copy;
-        let delay = Duration::from_micros(ack.delay.saturating_mul(1 << ack_delay_exponent));
+        let is_own_link = ack.source == path.route() || path.is_raced_from(ack.source);
         // A frame that is repeated after an outage shows neither the RTT nor that the link still delivers.
         let is_current = delay <= self.owner.max_ack_delay + MAX_ACK_LAG;
         // A faster link may deliver every acknowledgment first. The late one still proves this link.
-        let overtaken = path
-            .first_overtaken
-            .take_if(|(number, _)| is_own_link && ack.largest >= *number)
+        let overtaken = is_own_link
+            .then(|| path.take_indirect_ack(largest))
+            .flatten()
             .filter(|_| is_current);
+        let newest = newest.map(|packet| (packet.number, packet.info.time));
         let Some((number, sent_time)) = newest.or(overtaken) else {
             return false;
         };
         if !is_own_link {
-            path.first_overtaken.get_or_insert((number, sent_time));
+            path.record_indirect_ack(number, sent_time);
         }
-        let link = &mut context.links[self.link_id];
-        let may_be_raced = !is_timed
+        let Some(link) = context.links.get_mut(self.link_id) else {
+            return false;
+        };
+        let may_be_raced = ack.receive_time.is_none()
             && self.owner.has_fleet_extension
             && context.side == Side::Client
             && link.rtt.has_sample();
         let has_sample = is_current
             && !may_be_raced
-            && number == ack.largest
+            && number == largest
             && (is_own_link
                 || (!self.owner.has_fleet_extension
                     && now - link.health.latest_round_trip() > OWN_SAMPLE_LIFETIME))
             && sent_time >= context.last_pause_end
             && link.health.accept_rtt_sample(now, sent_time);
+        // A Trenza peer acknowledges a probe on the link that carried it. Other peers may
+        // never acknowledge there.
+        let proves_link = is_own_link
+            || (!self.owner.has_fleet_extension && link.health.state() != LinkHealth::Healthy);
         if has_sample {
             link.rtt
                 .update(now, now - sent_time, delay.min(self.owner.max_ack_delay));
             context.record_overload_sample(self.link_id);
         }
-        let link = &context.links[self.link_id];
-        // A Trenza peer acknowledges a probe on the link that carried it. Other peers may
-        // never acknowledge there.
-        let proves_link = is_own_link
-            || (!self.owner.has_fleet_extension && link.health.state() != LinkHealth::Healthy);
         context.links.update_health(now, self.link_id, |health| {
             if proves_link {
                 health.on_round_trip(now, sent_time)
@@ -105,24 +110,45 @@ impl<'a> PathRecovery<'a> {
         has_sample
     }
 
+    /// Queues the frames of the lost packets again. Returns whether any packet was lost.
+    pub(super) fn declare_losses(
+        &mut self,
+        context: &mut EndpointContext,
+        detector: &LossDetector,
+        queues: &mut SendQueues<'_>,
+    ) -> bool {
+        let mut has_losses = false;
+        while let Some(frames) = self.pop_lost_packet(context, detector) {
+            queues.requeue_frames(self.path, &frames);
+            has_losses = true;
+        }
+        has_losses
+    }
+
+    /// Takes all packets out of flight, and queues their frames again. That is no sign of congestion.
+    pub(crate) fn discard_flight(
+        &mut self,
+        context: &mut EndpointContext,
+        queues: &mut SendQueues<'_>,
+    ) {
+        while let Some(frames) = self.remove_oldest_packet(context, false) {
+            queues.requeue_frames(self.path, &frames);
+        }
+    }
+
     /// Takes the oldest packet out of flight if `detector` considers it lost.
-    pub(crate) fn pop_lost_packet(
+    fn pop_lost_packet(
         &mut self,
         context: &mut EndpointContext,
         detector: &LossDetector,
     ) -> Option<SentFrames> {
-        let (path, link) = (&*self.path, &context.links[self.link_id]);
+        let (path, link) = (&*self.path, context.links.get(self.link_id)?);
         if detector.get_loss_time(path, link) > context.now {
             return None;
         }
         let oldest = path.sent.oldest()?;
         // RFC 9000 section 9.4: packets sent to a dead address are no sign of congestion.
-        let is_moving = path.checks.as_ref().is_some_and(|checks| {
-            checks
-                .candidates
-                .iter()
-                .any(|candidate| candidate.is_target)
-        });
+        let is_moving = path.has_target();
         let is_signal =
             link.is_working() && oldest.info.time >= link.health.outage_end() && !is_moving;
         // The packets that overtook it may have gone to another address. After a very long queue,
@@ -137,15 +163,14 @@ impl<'a> PathRecovery<'a> {
     }
 
     /// Takes the oldest packet out of flight. `is_signal` says whether its loss tells anything about the link.
-    pub(crate) fn remove_oldest_packet(
+    fn remove_oldest_packet(
         &mut self,
         context: &mut EndpointContext,
-
         is_signal: bool,
     ) -> Option<SentFrames> {
         let (now, link, sent) = (
             context.now,
-            &mut context.links[self.link_id],
+            context.links.get_mut(self.link_id)?,
             &mut self.path.sent,
         );
         let packet = sent.pop_oldest()?;
@@ -192,11 +217,13 @@ impl<'a> PathRecovery<'a> {
         })
     }
 
-    /// Marks the oldest pending packet as overdue. Returns its send time and frames, unless it is an MTU probe.
-    pub(crate) fn mark_overdue_packet(
+    /// Marks the oldest pending packet as overdue, and queues its frames again. Returns its send time,
+    /// unless it is an MTU probe.
+    pub(super) fn mark_overdue_packet(
         &mut self,
         context: &mut EndpointContext,
-    ) -> Option<(Instant, SentFrames)> {
+        queues: &mut SendQueues<'_>,
+    ) -> Option<Instant> {
         let (now, path) = (context.now, &mut *self.path);
         let (id, packet) = (path.id(), path.sent.mark_overdue()?);
         let (sent_time, size, frames) = (packet.info.time, packet.info.size, packet.frames.clone());
@@ -209,100 +236,15 @@ impl<'a> PathRecovery<'a> {
         if packet.is_mtu_probe {
             return None;
         }
-        let link = &mut context.links[self.link_id];
+        queues.requeue_frames(path, &frames);
+        let link = context.links.get_mut(self.link_id)?;
         link.mtu.on_missing(now, sent_time, size);
-        if link.health.has_delivered_since(sent_time) && sent_time >= path.last_timeout {
-            path.timeout_count = path.timeout_count.saturating_add(1);
-            path.last_timeout = now;
+        if link.health.has_delivered_since(sent_time) {
+            path.record_timeout(now, sent_time);
         }
         context.links.update_health(now, self.link_id, |health| {
             health.on_overdue(now, sent_time)
         });
-        Some((sent_time, frames))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::congestion::SentInfo;
-    use crate::connection_id::IdCodec;
-    use crate::control::Control;
-    use crate::recovery::{SentFrame, SentPacket};
-    use crate::{ConnectionHandle, InterfaceId, PathId};
-
-    /// Runs `test` on a path that has two packets of 100 bytes in flight, each with one frame.
-    fn run_with_recovery(test: impl FnOnce(PathRecovery<'_>, &mut EndpointContext)) {
-        let mut context = EndpointContext::new(
-            Side::Server,
-            Default::default(),
-            IdCodec::for_client(&[0; 32]),
-            [0; 32],
-        );
-        let owner = PathOwner {
-            handle: ConnectionHandle { slot: 0, serial: 0 },
-            peer: None,
-            has_fleet_extension: true,
-            max_ack_delay: Duration::ZERO,
-        };
-        let route = FourTuple {
-            interface: InterfaceId(0),
-            local_ip: None,
-            remote: ([127, 0, 0, 1], 4433).into(),
-        };
-        let link = context
-            .links
-            .insert(owner.create_server_link(&context, 0, route));
-        let mut path = Path::new(PathId(0), route);
-        path.membership = context.links.join(link, owner.handle);
-        for number in 0..2 {
-            let state = context.links[link].congestion.on_sent(context.now, 100);
-            path.sent.push(SentPacket {
-                number,
-                info: SentInfo {
-                    time: context.now,
-                    size: 100,
-                    state,
-                },
-                is_in_flight: true,
-                frames: [SentFrame::Control(Control::Ping)].into(),
-                key_generation: 0,
-                requests_immediate_ack: false,
-                is_mtu_probe: false,
-            });
-        }
-        test(
-            PathRecovery::new(owner, &mut path, &mut Trace::default()).unwrap(),
-            &mut context,
-        );
-    }
-
-    #[test]
-    fn overdue_packet_stays_in_the_window_until_it_is_removed() {
-        run_with_recovery(|mut recovery, context| {
-            recovery.mark_overdue_packet(context);
-            assert_eq!(
-                context.links[recovery.link_id].congestion.bytes_in_flight(),
-                200
-            );
-            recovery.remove_oldest_packet(context, false);
-            assert_eq!(
-                context.links[recovery.link_id].congestion.bytes_in_flight(),
-                100
-            );
-        });
-    }
-
-    #[test]
-    fn each_frame_is_returned_once() {
-        run_with_recovery(|mut recovery, context| {
-            assert_eq!(recovery.mark_overdue_packet(context).unwrap().1.len(), 1);
-            let frame_counts = [(); 3].map(|()| {
-                recovery
-                    .remove_oldest_packet(context, true)
-                    .map(|frames| frames.len())
-            });
-            assert_eq!(frame_counts, [Some(0), Some(1), None]);
-        });
+        Some(sent_time)
     }
 }

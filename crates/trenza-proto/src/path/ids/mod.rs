@@ -3,6 +3,7 @@
 //! This is state to be synchronized: the control queue only names what the peer has yet to learn,
 //! and each frame is built from the state at the time of sending.
 
+mod frames;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -12,7 +13,7 @@ pub(crate) use slot::{IdState, RemoteId};
 
 use crate::connection_id::{MAX_LOCAL_PATH_ID, MAX_LOCAL_SEQUENCE};
 use crate::control::{Control, ControlQueue};
-use crate::{ErrorCode, Instant, PathId, Side, TransportError};
+use crate::{ClassSet, ErrorCode, Instant, PathId, Side, TransportError};
 
 /// Path IDs that exist at once: four links, and a spare for each.
 pub(crate) const PATH_ID_COUNT: u32 = 8;
@@ -30,6 +31,7 @@ pub(crate) struct IdTable {
     peer_limit: u64,
     /// Path 0's Retire Prior To: 1 if the handshake's connection ID names another worker.
     first_path_retire_prior_to: u32,
+    next_release_time: Instant,
 }
 
 impl IdTable {
@@ -48,6 +50,7 @@ impl IdTable {
             initial_peer_max: 0,
             peer_limit: 2,
             first_path_retire_prior_to: 0,
+            next_release_time: Instant::NEVER,
         }
     }
 
@@ -61,6 +64,20 @@ impl IdTable {
             .extend((1..PATH_ID_COUNT).map(|path| IdSlot::new(PathId(path))));
     }
 
+    pub(crate) fn is_multipath(&self) -> bool {
+        self.local_max > 0
+    }
+
+    /// Stores a connection ID that the peer has issued in its handshake.
+    pub(crate) fn add_handshake_id(
+        &mut self,
+        id: RemoteId,
+        control: &mut ControlQueue,
+    ) -> Result<(), TransportError> {
+        self.get_mut(PathId(0))
+            .map_or(Ok(()), |slot| slot.add_remote(id, 0, control))
+    }
+
     pub(crate) fn set_peer_limit(&mut self, active_connection_id_limit: u64) {
         self.peer_limit = active_connection_id_limit;
     }
@@ -71,7 +88,7 @@ impl IdTable {
     }
 
     /// The Retire Prior To field of the connection IDs that we issue for `path`.
-    pub(crate) fn get_retire_prior_to(&self, path: PathId) -> u32 {
+    fn get_retire_prior_to(&self, path: PathId) -> u32 {
         if path.0 == 0 {
             self.first_path_retire_prior_to
         } else {
@@ -94,16 +111,30 @@ impl IdTable {
         Ok(is_raised)
     }
 
-    pub(crate) fn peer_max(&self) -> u32 {
-        self.peer_max
+    /// Server: whether the client may open a path with the ID `path`.
+    pub(crate) fn is_unused(&self, path: PathId) -> bool {
+        self.get(path)
+            .is_some_and(|slot| matches!(slot.state, IdState::Unused))
     }
 
-    pub(crate) fn local_max(&self) -> u32 {
-        self.local_max
+    /// The classes that the client allows on `path`.
+    pub(crate) fn get_peer_classes(&self, path: PathId) -> Option<ClassSet> {
+        Some(self.get(path)?.peer_classes)
+    }
+
+    /// Checks an ACK frame for a path that does not exist. It is valid only if it is late (RFC 9000 section 13.1).
+    pub(crate) fn check_ack_without_path(&mut self, path: PathId) -> Result<(), TransportError> {
+        match self.find_for_frame(path)? {
+            Some(slot) if !slot.is_abandoned() => {
+                let reason = format!("ACK for path {path}, on which no packet was sent");
+                Err(ErrorCode::PROTOCOL_VIOLATION.with_reason(reason))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The slot that a frame names; `None` if it was released (multipath section 4).
-    pub(crate) fn find_for_frame(
+    pub(super) fn find_for_frame(
         &mut self,
         path: PathId,
     ) -> Result<Option<&mut IdSlot>, TransportError> {
@@ -114,16 +145,16 @@ impl IdTable {
         Ok(self.get_mut(path))
     }
 
-    pub(crate) fn get(&self, path: PathId) -> Option<&IdSlot> {
+    pub(super) fn get(&self, path: PathId) -> Option<&IdSlot> {
         self.slots.iter().find(|slot| slot.path == path)
     }
 
-    pub(crate) fn get_mut(&mut self, path: PathId) -> Option<&mut IdSlot> {
+    pub(super) fn get_mut(&mut self, path: PathId) -> Option<&mut IdSlot> {
         self.slots.iter_mut().find(|slot| slot.path == path)
     }
 
     /// The unused path IDs that both maximums allow, lowest first.
-    pub(crate) fn iter_unused(&self) -> impl Iterator<Item = &IdSlot> {
+    pub(super) fn iter_unused(&self) -> impl Iterator<Item = &IdSlot> {
         self.slots
             .iter()
             .filter(|slot| matches!(slot.state, IdState::Unused) && slot.path.0 <= self.peer_max)
@@ -154,15 +185,30 @@ impl IdTable {
 
     /// When the next abandoned path ID can be released.
     pub(crate) fn next_release_time(&self) -> Instant {
-        self.slots
+        self.next_release_time
+    }
+
+    fn refresh_release_time(&mut self) {
+        self.next_release_time = self
+            .slots
             .iter()
             .map(get_release_time)
             .min()
-            .unwrap_or(Instant::NEVER)
+            .unwrap_or(Instant::NEVER);
+    }
+
+    /// Releases the abandoned path ID `path` by `time`, if our PATH_ABANDON is acknowledged by then.
+    pub(super) fn schedule_release(&mut self, path: PathId, time: Instant) {
+        if let Some(slot) = self.get_mut(path)
+            && let IdState::Abandoned { release_time, .. } = &mut slot.state
+        {
+            *release_time = time.min(*release_time);
+            self.refresh_release_time();
+        }
     }
 
     /// Releases one abandoned path ID whose time has come, and offers the peer a new one.
-    pub(crate) fn release_next(
+    pub(super) fn release_next(
         &mut self,
         now: Instant,
         control: &mut ControlQueue,
@@ -172,6 +218,7 @@ impl IdTable {
             .iter()
             .position(|slot| get_release_time(slot) <= now)?;
         let path = self.slots.remove(index).path;
+        self.refresh_release_time();
         if self.local_max < MAX_LOCAL_PATH_ID {
             self.local_max += 1;
             self.slots.push(IdSlot::new(PathId(self.local_max)));

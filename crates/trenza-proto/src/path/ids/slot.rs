@@ -79,19 +79,19 @@ impl std::ops::Deref for RareSequences {
 
 /// Everything about one path ID that can exist before and after its path.
 pub(crate) struct IdSlot {
-    pub(crate) path: PathId,
-    pub(crate) state: IdState,
+    pub(in crate::path) path: PathId,
+    pub(in crate::path) state: IdState,
     /// Sequence numbers of our active connection IDs. The IDs themselves are computed.
     pub(super) issued: SmallVec<[u32; 4]>,
     pub(super) next_issued: u32,
     /// Whether the peer is known to have a connection ID for this path.
-    pub(crate) is_issue_acknowledged: bool,
+    pub(in crate::path) is_issue_acknowledged: bool,
     /// The path changes links by migration, since there are no other path IDs.
-    pub(crate) is_migratory: bool,
+    pub(in crate::path) is_migratory: bool,
     /// The peer's active IDs.
     remote: Vec<(RemoteId, Usage)>,
     /// The most IDs that `remote` has held.
-    pub(crate) max_remote_count: u8,
+    pub(in crate::path) max_remote_count: u8,
     /// Lower sequence numbers are retired, unless they are in `remote`.
     retired_below: u64,
     /// Sequence numbers from `retired_below` on that we retired ourselves.
@@ -99,9 +99,9 @@ pub(crate) struct IdSlot {
     unacknowledged_retirements: RareSequences,
     next_remote: u64,
     /// One more than the sequence number of the latest PATH_STATUS frame; 0 before the first.
-    pub(crate) next_status_sequence: u64,
-    pub(crate) is_peer_backup: bool,
-    pub(crate) peer_classes: ClassSet,
+    pub(in crate::path) next_status_sequence: u64,
+    pub(in crate::path) is_peer_backup: bool,
+    pub(in crate::path) peer_classes: ClassSet,
 }
 
 impl IdSlot {

@@ -33,7 +33,7 @@ fn peer_maximum_never_falls() {
     assert_eq!(table.raise_peer_max(4), Ok(false));
     assert!(table.raise_peer_max(2).is_err());
     assert!(table.raise_peer_max(1 << 32).is_err());
-    assert_eq!(table.peer_max(), 5);
+    assert_eq!(table.peer_max, 5);
 }
 
 #[test]
@@ -69,5 +69,5 @@ fn released_path_id_is_replaced_by_a_higher_one() {
         Some(PathId(1))
     );
     assert!(matches!(table.find_for_frame(PathId(1)), Ok(None)));
-    assert_eq!(table.local_max(), PATH_ID_COUNT);
+    assert_eq!(table.local_max, PATH_ID_COUNT);
 }

@@ -27,7 +27,7 @@ const ANSWER_LIFETIME: Duration = Duration::from_millis(700);
 
 impl PathManager<'_> {
     /// Probes the links of `targets` and no others. The first that answers gets a path.
-    pub(crate) fn set_migration_targets(
+    pub(super) fn set_migration_targets(
         &mut self,
         context: &mut EndpointContext,
         targets: &[LinkId],
@@ -49,10 +49,9 @@ impl PathManager<'_> {
         context: &mut EndpointContext,
         is_obsolete: impl Fn(FourTuple) -> bool,
     ) {
-        for index in 0..self.paths.len() {
-            self.borrow_validator(index)
-                .remove_candidates(context, |candidate| is_obsolete(candidate.route));
-        }
+        self.visit_validators(|validator| {
+            validator.remove_candidates(context, |candidate| is_obsolete(candidate.route))
+        });
     }
 
     fn advance_migration(&mut self, context: &mut EndpointContext, link: LinkId) {
@@ -64,7 +63,11 @@ impl PathManager<'_> {
             .last_answer_time()
             .filter(|time| now - *time < ANSWER_LIFETIME);
         for index in 0..self.paths.len() {
-            let Some(candidate) = self.paths[index].find_candidate_mut(route) else {
+            let Some(candidate) = self
+                .paths
+                .get_mut(index)
+                .and_then(|path| path.find_candidate_mut(route))
+            else {
                 continue;
             };
             let Some(validation) = &mut candidate.validation else {
@@ -106,14 +109,15 @@ impl PathManager<'_> {
             && now < stable_time
         {
             self.probe_reachability(context, index, link);
-            let checks = self.paths[index].get_checks_mut();
-            checks.next_update_time = checks.next_update_time.min(stable_time);
+            if let Some(checks) = self.paths.get_mut(index).map(Path::get_checks_mut) {
+                checks.next_update_time = checks.next_update_time.min(stable_time);
+            }
             return;
         }
         if let Some(slot) = self.ids.get_mut(path.id) {
             slot.is_migratory = true;
         }
-        self.ids.issue_ids(self.control);
+        self.ids.issue_ids(self.queues.control);
         let candidate = Candidate {
             validation: Some(Validation::new(
                 1,
@@ -124,7 +128,9 @@ impl PathManager<'_> {
             is_target: true,
             ..Candidate::new(now, route, true)
         };
-        self.borrow_validator(index).add_candidate(candidate);
+        if let Some(mut validator) = self.borrow_validator(index) {
+            validator.add_candidate(candidate);
+        }
     }
 
     /// The entry of `LAST_ID_DELAYS`, if failed attempts have left so few spares.
@@ -161,11 +167,10 @@ impl PathManager<'_> {
                 .endpoint_events
                 .push_back((self.owner.handle, EndpointEvent::Probe(link.route(), nonce)));
         }
-        let (checks, time) = (
-            self.paths[index].get_checks_mut(),
-            link.reachability.next_probe_time(),
-        );
-        if checks.next_update_time <= context.now || checks.next_update_time > time {
+        let time = link.reachability.next_probe_time();
+        if let Some(checks) = self.paths.get_mut(index).map(Path::get_checks_mut)
+            && (checks.next_update_time <= context.now || checks.next_update_time > time)
+        {
             checks.next_update_time = time;
         }
     }

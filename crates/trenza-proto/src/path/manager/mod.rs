@@ -1,12 +1,19 @@
-//! Address validation, migration, and the assignment of the peer's connection IDs to addresses.
+//! The life of a connection's paths: opening, address validation, migration and abandonment, and the
+//! assignment of the peer's connection IDs to addresses.
 //!
 //! Both types here borrow a connection's paths and connection IDs for one operation. They have no
-//! access to streams, keys or packets: they queue control frames, and return what the connection
-//! has to do.
+//! access to its keys, and write no packets: they queue frames and events.
 
 mod addresses;
+mod broken_paths;
+mod challenges;
+mod duplicates;
+mod frames;
+mod lifecycle;
 mod migration;
+mod opening;
 mod remote_ids;
+mod responses;
 mod revalidation;
 #[cfg(test)]
 mod tests;
@@ -14,18 +21,23 @@ mod validated_links;
 
 use std::time::Duration;
 
-pub(crate) use addresses::{PacketSource, UPDATE_INTERVAL, VALIDATION_TIMEOUT, ValidatedAddress};
+pub(crate) use addresses::PacketSource;
+use addresses::{UPDATE_INTERVAL, VALIDATION_TIMEOUT, ValidatedAddress};
+pub(crate) use challenges::ValidationPacket;
 
-use super::{IdTable, Path};
+use super::{IdTable, Path, PathTable};
 use crate::congestion::RttEstimator;
 use crate::context::EndpointContext;
 use crate::control::ControlQueue;
+use crate::event_sink::EventSink;
 use crate::link::{INITIAL_RTT, Link, LinkId, PeerId, ProbeRole, compute_standard_timeout};
+use crate::recovery::SendQueues;
+use crate::stall::StallDetector;
 use crate::{ConnectionHandle, FourTuple};
 
 /// Least time between the challenges that arriving packets cause. Repeating within a round trip
 /// keeps one lost packet from costing a satellite link most of a second.
-pub(crate) fn get_challenge_spacing(probe_timeout: Duration) -> Duration {
+fn get_challenge_spacing(probe_timeout: Duration) -> Duration {
     (probe_timeout / 3).clamp(Duration::from_millis(20), Duration::from_millis(300))
 }
 
@@ -40,7 +52,13 @@ pub(crate) struct PathOwner {
 }
 
 impl PathOwner {
-    pub(crate) fn create_server_link(
+    /// Whether acknowledgments and reader events are batched. That requires a Trenza client, because
+    /// other implementations may not tolerate the delay (`journal/worker-batching.md`).
+    pub(crate) fn is_batching(&self, context: &EndpointContext) -> bool {
+        context.load.is_busy() && self.has_fleet_extension
+    }
+
+    fn create_server_link(
         &self,
         context: &EndpointContext,
         peer: PeerId,
@@ -69,10 +87,11 @@ impl PathOwner {
 /// Operations on all paths of a connection.
 pub(crate) struct PathManager<'a> {
     owner: PathOwner,
-    paths: &'a mut [Path],
+    paths: &'a mut PathTable,
     ids: &'a mut IdTable,
-    control: &'a mut ControlQueue,
-    needs_path_update: &'a mut bool,
+    queues: SendQueues<'a>,
+    events: EventSink<'a>,
+    stall_detector: &'a mut StallDetector,
 }
 
 /// Operations on the addresses of one path. It holds the path itself, so no lookup can fail.
@@ -87,38 +106,52 @@ pub(crate) struct PathValidator<'a> {
 impl<'a> PathManager<'a> {
     pub(crate) fn new(
         owner: PathOwner,
-        paths: &'a mut [Path],
+        paths: &'a mut PathTable,
         ids: &'a mut IdTable,
-        control: &'a mut ControlQueue,
-        needs_path_update: &'a mut bool,
+        queues: SendQueues<'a>,
+        events: EventSink<'a>,
+        stall_detector: &'a mut StallDetector,
     ) -> Self {
         Self {
             owner,
             paths,
             ids,
+            queues,
+            events,
+            stall_detector,
+        }
+    }
+
+    /// Applies `visit` to each path.
+    pub(crate) fn visit_validators(&mut self, mut visit: impl FnMut(&mut PathValidator<'_>)) {
+        for index in 0..self.paths.len() {
+            if let Some(mut validator) = self.borrow_validator(index) {
+                visit(&mut validator);
+            }
+        }
+    }
+
+    fn borrow_validator(&mut self, index: usize) -> Option<PathValidator<'_>> {
+        PathValidator::new(self.owner, self.paths, index, self.ids, self.queues.control)
+    }
+}
+
+impl<'a> PathValidator<'a> {
+    /// Borrows the path at `index`.
+    #[inline]
+    pub(crate) fn new(
+        owner: PathOwner,
+        paths: &'a mut PathTable,
+        index: usize,
+        ids: &'a mut IdTable,
+        control: &'a mut ControlQueue,
+    ) -> Option<Self> {
+        Some(Self {
+            owner,
+            path: paths.entries.get_mut(index)?,
+            ids,
             control,
-            needs_path_update,
-        }
-    }
-
-    pub(crate) fn into_validator(self, index: usize) -> PathValidator<'a> {
-        PathValidator {
-            owner: self.owner,
-            path: &mut self.paths[index],
-            ids: self.ids,
-            control: self.control,
-            needs_path_update: self.needs_path_update,
-        }
-    }
-
-    fn borrow_validator(&mut self, index: usize) -> PathValidator<'_> {
-        PathManager::new(
-            self.owner,
-            self.paths,
-            self.ids,
-            self.control,
-            self.needs_path_update,
-        )
-        .into_validator(index)
+            needs_path_update: &mut paths.needs_update,
+        })
     }
 }

@@ -12,7 +12,7 @@ use super::detector::PendingProbe;
 use super::policy::{MAX_FLOW_COUNT, PROBE_PACKET_SIZE, compute_late_stall};
 use super::{Attempt, ProbeTarget, StallDetector};
 use crate::link::{Link, Links, PeerId};
-use crate::path::Path;
+use crate::path::{Path, PathTable};
 use crate::stream::Streams;
 use crate::{Class, ConnectionHandle, Instant};
 
@@ -24,7 +24,7 @@ pub(crate) struct StallRecovery<'a> {
     pub(crate) now: Instant,
     pub(crate) detector: &'a mut StallDetector,
     pub(crate) streams: &'a mut Streams,
-    pub(crate) paths: &'a mut [Path],
+    pub(crate) paths: &'a mut PathTable,
     pub(crate) links: &'a mut Links,
     pub(crate) connection: ConnectionHandle,
     pub(crate) peer: Option<PeerId>,
@@ -93,9 +93,7 @@ impl StallRecovery<'_> {
     }
 
     fn list_working_links(&self) -> impl Iterator<Item = &Link> {
-        self.paths
-            .iter()
-            .filter_map(|path| path.get_working_link(self.links))
+        self.paths.list_working_links(self.links)
     }
 
     fn has_control_frames(&self) -> bool {

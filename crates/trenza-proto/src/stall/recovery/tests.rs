@@ -5,10 +5,9 @@ use std::time::Duration;
 use super::*;
 use crate::keyed_map::HashKey;
 use crate::link::{Peer, ProbeRole};
-use crate::path::{PathState, RemoteId};
 use crate::recovery::AckPolicy;
 use crate::stall::policy::{FEW_STALLED_COUNT, HEADER_LENGTH, MIN_LENGTH, STALL_TIMEOUT};
-use crate::wire::{ConnectionId, TransportParameters, Writer};
+use crate::wire::{TransportParameters, Writer};
 use crate::{Direction, FourTuple, InterfaceId, PathId, Side, StreamId, TransportConfig};
 
 const RTT: Duration = Duration::from_millis(50);
@@ -18,7 +17,7 @@ struct Fixture {
     now: Instant,
     detector: StallDetector,
     streams: Streams,
-    paths: Vec<Path>,
+    paths: PathTable,
     links: Links,
 }
 
@@ -41,11 +40,7 @@ impl Fixture {
             link.rtt.update(now, RTT, Duration::ZERO);
             link.health.on_round_trip(now, now - RTT);
             let link = links.insert(link);
-            let mut path = Path::new(PathId(index.into()), route);
-            path.membership = links.join(link, HANDLE);
-            path.remote_id = Some(RemoteId::new(0, ConnectionId::default(), None));
-            path.state = PathState::Open;
-            path
+            Path::create_open(PathId(index.into()), &mut links, link, HANDLE)
         };
         let paths = (0..link_count).map(create_path).collect();
         let mut streams = Streams::new(Side::Client, &config, class);
@@ -77,7 +72,11 @@ impl Fixture {
     }
 
     fn get_link(&mut self, index: usize) -> &mut Link {
-        self.paths[index].get_link_mut(&mut self.links).unwrap()
+        self.paths
+            .get(index)
+            .unwrap()
+            .get_link_mut(&mut self.links)
+            .unwrap()
     }
 
     fn write_streams(&mut self, count: usize, length: usize) -> Vec<StreamId> {
@@ -101,7 +100,10 @@ impl Fixture {
 
     /// The length of each stream's first frame in the next probe on the first link.
     fn write_probe(&mut self) -> Vec<u64> {
-        let (link, mut recovery) = (self.paths[0].link_id().unwrap(), self.borrow_recovery());
+        let (link, mut recovery) = (
+            self.paths.get_mut(0).unwrap().link_id().unwrap(),
+            self.borrow_recovery(),
+        );
         let mut turn = recovery.take_turn(link, false).unwrap();
         assert!(recovery.start_packet(&turn));
         let (mut buffer, mut lengths) = ([0; 4000], Vec::new());
@@ -126,7 +128,7 @@ fn only_a_late_probe_takes_a_second_link() {
     for expected in [[true, false], [true, true]] {
         fixture.advance_time(STALL_TIMEOUT);
         assert_eq!(
-            [0, 1].map(|index| fixture.paths[index].is_probe_queued()),
+            [0, 1].map(|index| fixture.paths.get(index).unwrap().is_probe_queued()),
             expected
         );
     }
@@ -188,7 +190,10 @@ fn most_acknowledgments_wait_behind_a_backlog_of_probes_unless_realtime() {
     ] {
         let mut fixture = Fixture::new(class, 1);
         let now = fixture.now;
-        fixture.paths[0]
+        fixture
+            .paths
+            .get_mut(0)
+            .unwrap()
             .received
             .insert(now, 0, true, AckPolicy::IMMEDIATE);
         for slot in 1..10 {
@@ -221,10 +226,13 @@ fn copies_for_an_unvalidated_address_stay_pending_and_respect_the_classes() {
 fn announcement_is_repeated_only_without_another_usable_path() {
     for (link_count, expected_count) in [(1, 1), (2, 0)] {
         let mut fixture = Fixture::new(Class::Standard, link_count);
-        fixture.paths[0].announce(0);
+        fixture.paths.get_mut(0).unwrap().announcement.start(0);
         fixture.advance_time(Duration::ZERO);
         fixture.advance_time(STALL_TIMEOUT);
-        assert_eq!(fixture.paths[0].announcement.unsent_count, expected_count);
+        assert_eq!(
+            u8::from(fixture.paths.get(0).unwrap().announcement.is_due()),
+            expected_count
+        );
     }
 }
 

@@ -142,7 +142,7 @@ impl StallRecovery<'_> {
             probes.has_backlog()
                 && latest_time > now
                 && self.streams.default_class() != Class::Realtime
-                && path.checks.is_none()
+                && !path.is_validating()
                 && path.received.is_sparse()
                 && !probes.permit_prompt_ack(now)
         });

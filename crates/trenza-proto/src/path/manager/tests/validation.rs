@@ -1,7 +1,7 @@
-use super::*;
 use crate::connection_id::IdCodec;
 use crate::link::Peer;
 use crate::path::SentChallenge;
+use crate::path::manager::*;
 use crate::{FourTuple, InterfaceId, PathId, Side};
 
 const CHALLENGE_DATA: u64 = 7;

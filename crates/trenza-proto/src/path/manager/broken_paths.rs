@@ -1,0 +1,104 @@
+//! Telling a multipath peer of another implementation that a path is broken (multipath section 3.3).
+//!
+//! Such a peer may send every acknowledgment on the broken path, so that all links seem to fail at
+//! once, and it may ignore PATH_STATUS. A PATH_RESPONSE must return on the path that was challenged,
+//! which separates the links that work; PATH_ABANDON then takes the peer off the others.
+
+use std::time::Duration;
+
+use super::lifecycle::PATH_UNSTABLE_OR_POOR;
+use super::{PathManager, VALIDATION_TIMEOUT};
+use crate::Side;
+use crate::context::EndpointContext;
+use crate::link::LinkHealth;
+use crate::path::{Path, PathState, Validation};
+
+/// Added to two probe timeouts, so that several challenges are lost before a path is given up.
+const EXTRA_TIMEOUT: Duration = Duration::from_millis(200);
+/// A server cannot replace a path, so it keeps one through an outage of this length. With the challenges
+/// that follow, a longer one would pass the recovery bound (journal/foreign-multipath-peers.md).
+const MAX_TOLERATED_OUTAGE: Duration = Duration::from_millis(800);
+/// A round trip on another path counts as recent for the timeout plus this margin.
+const ANSWER_MARGIN: Duration = Duration::from_millis(500);
+
+impl PathManager<'_> {
+    /// Challenges the path at `index` if its link has failed, and abandons it if only others answer.
+    pub(super) fn check_broken_path(&mut self, context: &mut EndpointContext, index: usize) {
+        if self.owner.has_fleet_extension || !self.ids.is_multipath() {
+            return;
+        }
+        let others = self
+            .paths
+            .iter()
+            .enumerate()
+            .filter(|(other, _)| *other != index);
+        let other_round_trip = others
+            .filter_map(|(_, other)| {
+                Some(other.get_link(&context.links)?.health.latest_round_trip())
+            })
+            .max();
+        let (now, Some(path)) = (context.now, self.paths.get_mut(index)) else {
+            return;
+        };
+        // The peer does not use a path on which it has sent nothing.
+        let is_used = path.state == PathState::Open && path.received.next_expected() > 0;
+        let Some(link) = path
+            .get_link(&context.links)
+            .filter(|link| is_used && link.health.state() == LinkHealth::Failed)
+        else {
+            return;
+        };
+        let (id, probe_timeout) = (path.id, link.probe_timeout());
+        let timeout = 2 * probe_timeout + EXTRA_TIMEOUT;
+        let has_other_answered = other_round_trip.is_some_and(|time| {
+            time > link.health.unhealthy_since() && now - time < timeout + ANSWER_MARGIN
+        });
+
+        // A validation that fails is followed by another, while the link's probes go unanswered.
+        let interval = self.owner.get_standard_timeout(context, path.link_id());
+        let checks = path.get_checks_mut();
+        let validation = checks.validation.get_or_insert_with(|| {
+            Validation::new(3, interval, VALIDATION_TIMEOUT.max(3 * timeout))
+        });
+        let mut deadline =
+            now + timeout.saturating_sub(validation.get_age(now).unwrap_or_default());
+        if context.side == Side::Server {
+            let outage_end = link.health.unhealthy_since() + MAX_TOLERATED_OUTAGE;
+            deadline = deadline.max(validation.schedule_burst(now, outage_end, 3) + probe_timeout);
+        }
+        if now < deadline {
+            checks.abandon_time = deadline;
+        } else if has_other_answered {
+            self.abandon_path(context, id, PATH_UNSTABLE_OR_POOR);
+            self.challenge_remaining_paths(context);
+        }
+    }
+
+    /// Server: probes the regular links for a while after stream data. More of it may be lost on a broken
+    /// path, and the peer may send that again only once the path is abandoned.
+    pub(crate) fn verify_foreign_paths(&self, context: &mut EndpointContext) {
+        if context.side == Side::Client || self.paths.len() < 2 {
+            return;
+        }
+        let regular = self.paths.iter().filter(|path| !path.policy.backup);
+        for link in regular.filter_map(Path::link_id) {
+            context
+                .links
+                .modify(link, |link| link.health.on_peer_data(context.now));
+        }
+    }
+
+    /// Causes validation packets, which carry copies of PATH_ABANDON, without waiting for these links
+    /// to fail again.
+    fn challenge_remaining_paths(&mut self, context: &EndpointContext) {
+        for path in self.paths.iter_mut() {
+            if path.state == PathState::Open && path.membership.is_some() {
+                let interval = self.owner.get_standard_timeout(context, path.link_id());
+                path.get_checks_mut()
+                    .validation
+                    .get_or_insert_with(|| Validation::new(2, interval, VALIDATION_TIMEOUT))
+                    .request_challenge();
+            }
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! When an address gets a packet with PATH_CHALLENGE or PATH_RESPONSE, and how long that may be.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use smallvec::SmallVec;
+
+use super::{PathValidator, get_challenge_spacing};
+use crate::context::EndpointContext;
+use crate::link::{BASE_MTU, REACHABILITY_PROBE_INTERVAL};
+use crate::path::{
+    Candidate, MIN_AMPLIFICATION_BUDGET, Path, PathState, SentChallenge, Validation,
+};
+use crate::wire::{Frame, Writer};
+use crate::{FourTuple, Instant, Side};
+
+const PADDED_LENGTH: usize = BASE_MTU as usize;
+/// With many connections, their stall probes need the capacity that each padded response takes.
+const CROWDED_SPACING: Duration = Duration::from_millis(150);
+
+/// The validation frames and the limits of a packet that is due. The connection adds other frames.
+pub(crate) struct ValidationPacket {
+    pub(crate) route: FourTuple,
+    /// `None` for the path's own address.
+    pub(crate) candidate_index: Option<usize>,
+    pub(crate) max_length: usize,
+    /// Server: the peer may be at this candidate only, so it gets acknowledgments.
+    pub(crate) is_for_target: bool,
+    /// Whether stream data may replace the padding.
+    pub(crate) may_carry_data: bool,
+    responses: SmallVec<[u64; 2]>,
+    challenge: Option<u64>,
+}
+
+impl ValidationPacket {
+    pub(crate) fn has_challenge(&self) -> bool {
+        self.challenge.is_some()
+    }
+
+    pub(crate) fn has_response(&self) -> bool {
+        !self.responses.is_empty()
+    }
+
+    /// RFC 9000 sections 8.2.1 and 8.2.2: padded unless the amplification limit forbids it.
+    pub(crate) fn needs_padding(&self) -> bool {
+        self.max_length == PADDED_LENGTH && (self.has_response() || self.has_challenge())
+    }
+
+    pub(crate) fn write_frames(&self, writer: &mut Writer<'_>) {
+        let responses = self.responses.iter().copied().map(Frame::PathResponse);
+        for frame in responses.chain(self.challenge.map(Frame::PathChallenge)) {
+            writer.put_frame(&frame);
+        }
+    }
+}
+
+fn get_send_time(validation: Option<&Validation>, has_other_frames: bool) -> Instant {
+    if has_other_frames {
+        Instant::ZERO
+    } else {
+        validation.map_or(Instant::NEVER, |validation| validation.next_send_time)
+    }
+}
+
+/// Returns the data of a new challenge, if one is due.
+fn start_challenge(
+    context: &mut EndpointContext,
+    validation: Option<&mut Validation>,
+    is_padded: bool,
+) -> Option<u64> {
+    let validation = validation.filter(|validation| validation.next_send_time <= context.now)?;
+    let data = context.rng.random();
+    validation.on_challenge_sent(SentChallenge {
+        data,
+        time: context.now,
+        is_padded,
+    });
+    Some(data)
+}
+
+impl Path {
+    /// When the path next sends a validation packet.
+    #[inline]
+    pub(crate) fn next_validation_time(&self) -> Instant {
+        let Some(checks) = &self.checks else {
+            return Instant::NEVER;
+        };
+        let times = checks
+            .candidates
+            .iter()
+            .map(|candidate| self.get_candidate_send_time(candidate));
+        times.fold(self.get_own_send_time(), Instant::min)
+    }
+
+    /// Server: sends the due acknowledgment to the targets too. The peer may be at a new address only,
+    /// and would stall without it.
+    pub(crate) fn request_target_acks(&mut self) {
+        for candidate in self
+            .checks
+            .iter_mut()
+            .flat_map(|checks| &mut checks.candidates)
+        {
+            candidate.is_ack_due = candidate.is_target && candidate.validation.is_some();
+        }
+    }
+
+    fn get_candidate_send_time(&self, candidate: &Candidate) -> Instant {
+        if !self.can_send_to(candidate) {
+            return Instant::NEVER;
+        }
+        // An acknowledgment is sent only if `amplification_budget` also covers the next challenge.
+        let has_ack =
+            candidate.is_ack_due && candidate.amplification_budget >= 3 * MIN_AMPLIFICATION_BUDGET;
+        get_send_time(
+            candidate.validation.as_ref(),
+            has_ack || !candidate.responses.is_empty(),
+        )
+    }
+
+    fn get_own_send_time(&self) -> Instant {
+        match (&self.checks, self.sending_link_id()) {
+            (Some(checks), Some(_)) => {
+                get_send_time(checks.validation.as_ref(), !checks.responses.is_empty())
+            }
+            _ => Instant::NEVER,
+        }
+    }
+}
+
+impl PathValidator<'_> {
+    /// The next packet that is due. Candidates precede the path's own address.
+    pub(crate) fn poll_packet(
+        &mut self,
+        context: &mut EndpointContext,
+    ) -> Option<ValidationPacket> {
+        let candidate_count = self.path.checks.as_ref()?.candidates.len();
+        // A migration is deferred while PATH_RESPONSE frames are due, so it is retried after this packet.
+        *self.needs_path_update |=
+            candidate_count > 0 && self.path.iter_due_responses().next().is_some();
+        (0..candidate_count)
+            .find_map(|index| self.poll_candidate_packet(context, index))
+            .or_else(|| self.poll_own_packet(context))
+    }
+
+    /// Charges the `length` of the packet that `poll_packet` has returned.
+    pub(crate) fn on_packet_sent(
+        &mut self,
+        context: &mut EndpointContext,
+        packet: &ValidationPacket,
+        length: usize,
+    ) {
+        let now = context.now;
+        if let Some(index) = packet.candidate_index {
+            if let Some(candidate) = self.path.get_checks_mut().candidates.get_mut(index) {
+                candidate.amplification_budget -= length as u64;
+            }
+        } else if let Some((id, link)) = self
+            .path
+            .link_id()
+            .zip(self.path.get_link_mut(&mut context.links))
+        {
+            link.on_packet_sent(now, length, false);
+            if packet.has_response() {
+                link.health.start_verification(now);
+                context.links.mark_ready(id);
+            }
+        }
+    }
+
+    fn poll_own_packet(&mut self, context: &mut EndpointContext) -> Option<ValidationPacket> {
+        let (now, path) = (context.now, &mut *self.path);
+        let (route, link) = (path.route, path.sending_link_id()?);
+        if path.get_own_send_time() > now {
+            return None;
+        }
+        let checks = path.checks.as_mut()?;
+        let challenge = start_challenge(context, checks.validation.as_mut(), true);
+        if let Some(age) = challenge.and_then(|_| checks.validation.as_ref()?.get_age(now)) {
+            context
+                .links
+                .get_mut(link)?
+                .challenges
+                .record_recheck(now - age);
+        }
+        Some(ValidationPacket {
+            route,
+            candidate_index: None,
+            max_length: PADDED_LENGTH,
+            is_for_target: false,
+            may_carry_data: false,
+            responses: checks.responses.take(PADDED_LENGTH),
+            challenge,
+        })
+    }
+
+    fn poll_candidate_packet(
+        &mut self,
+        context: &mut EndpointContext,
+        index: usize,
+    ) -> Option<ValidationPacket> {
+        let retry_time = self.check_shared_challenge(context, self.path.candidates().get(index)?);
+        let path = &mut *self.path;
+        if let Some(time) = retry_time
+            && let Some(validation) =
+                &mut path.checks.as_mut()?.candidates.get_mut(index)?.validation
+        {
+            validation.next_send_time = time;
+        }
+        if path.get_candidate_send_time(path.candidates().get(index)?) > context.now {
+            return None;
+        }
+        let candidate = path.checks.as_mut()?.candidates.get_mut(index)?;
+        let max_length = candidate.amplification_budget.min(PADDED_LENGTH as u64) as usize;
+        let is_padded = max_length == PADDED_LENGTH;
+        let challenge = start_challenge(context, candidate.validation.as_mut(), is_padded);
+        candidate.is_ack_due = false;
+        Some(ValidationPacket {
+            route: candidate.route,
+            candidate_index: Some(index),
+            max_length,
+            is_for_target: context.side == Side::Server && candidate.is_target,
+            // Multipath section 3.1: a new path gets no data before its validation.
+            may_carry_data: is_padded && challenge.is_some() && path.state == PathState::Open,
+            responses: candidate.responses.take(max_length),
+            challenge,
+        })
+    }
+
+    /// Takes a permit for the due challenge of `candidate`. Returns when to try again if other
+    /// connections have just challenged the same address.
+    fn check_shared_challenge(
+        &self,
+        context: &mut EndpointContext,
+        candidate: &Candidate,
+    ) -> Option<Instant> {
+        let is_due = candidate.validation.as_ref()?.next_send_time <= context.now;
+        // The challenge of a previous address is mandatory and already paced, so it is not deferred.
+        if !is_due || !self.path.can_send_to(candidate) || candidate.is_previous_address() {
+            return None;
+        }
+        let mut spacing = get_challenge_spacing(self.path.get_probe_timeout(&context.links));
+        let peer = context.links.peers.get_mut(self.owner.peer?)?;
+        if peer.has_many_connections() {
+            spacing = spacing.max(match context.side {
+                Side::Server => CROWDED_SPACING,
+                Side::Client => REACHABILITY_PROBE_INTERVAL,
+            });
+        }
+        peer.permit_challenge(context.now, candidate.route, spacing)
+            .err()
+    }
+}
