@@ -322,3 +322,6 @@ mod tests {
         assert_uniform_rejection(&mut keys);
     }
 }
+
+#[cfg(test)]
+mod forgery_tests;

@@ -68,3 +68,20 @@ impl fmt::Debug for Ticketer {
 fn compute_period(time: UnixTime) -> u32 {
     (time.as_secs() / u64::from(KEY_PERIOD_SECONDS)) as u32
 }
+
+#[cfg(test)]
+mod tests {
+    use rustls::time_provider::DefaultTimeProvider;
+
+    use super::*;
+
+    /// A session's encoding is private to rustls, and may change in any of its releases.
+    #[test]
+    fn ticket_holds_a_session_in_any_encoding() {
+        let ticketer = Ticketer::new([1; 32], Arc::new(DefaultTimeProvider));
+        for session in [vec![], vec![0xff; 700], b"another encoding".to_vec()] {
+            let ticket = ticketer.encrypt(&session).unwrap();
+            assert_eq!(ticketer.decrypt(&ticket), Some(session));
+        }
+    }
+}
