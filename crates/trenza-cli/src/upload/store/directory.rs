@@ -3,6 +3,7 @@
 
 mod checkpoint;
 pub mod cleanup;
+mod mounts;
 mod partial_file;
 mod root;
 mod space;

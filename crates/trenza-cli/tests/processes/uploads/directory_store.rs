@@ -7,7 +7,7 @@ use std::process::Command;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Testbed, Upload};
+use trenza_cli::testbed::{Service, Testbed, Upload};
 
 use super::{find_upload_gateway, list_files, wait_for_parts};
 use crate::operations::*;
@@ -24,14 +24,19 @@ fn start_wrapped_gateway(testbed: &mut Testbed, wrapper: &mut Command) {
     wait_for_status(&testbed.agents[0], "/upload_connection/state", "connected");
 }
 
+/// Starts the gateway as the arguments of `script`.
+fn start_in_mount_namespace(testbed: &mut Testbed, script: &str) {
+    let mut unshare = Command::new("unshare");
+    unshare.current_dir(testbed.directory());
+    start_wrapped_gateway(testbed, unshare.args(["-Urm", "sh", "-c", script, "sh"]));
+}
+
 /// Starts the gateway with its store on a new tmpfs, after `script`, and returns the store's path.
 fn start_with_small_store(testbed: &mut Testbed, size_mib: usize, script: &str) -> PathBuf {
     let script = format!(
         "mkdir uploads && mount -t tmpfs -o size={size_mib}m tmpfs uploads && {script} && exec \"$@\""
     );
-    let mut unshare = Command::new("unshare");
-    unshare.current_dir(testbed.directory());
-    start_wrapped_gateway(testbed, unshare.args(["-Urm", "sh", "-c", &script, "sh"]));
+    start_in_mount_namespace(testbed, &script);
     let process_id = testbed.gateways[0].process.as_ref().unwrap().0.id();
     format!("/proc/{process_id}/cwd/uploads").into()
 }
@@ -133,6 +138,54 @@ fn another_directory_at_the_path_of_the_store_gives_no_receipt() {
     exchange_directories();
     run_successfully(&mut command);
     assert!(testbed.get_upload_path(0, "report").exists());
+}
+
+/// Runs `script` in the gateway's mount namespace.
+fn run_beside_gateway(testbed: &Testbed, script: &str) {
+    let process_id = testbed.gateways[0].process.as_ref().unwrap().0.id();
+    let mut nsenter = Command::new("nsenter");
+    nsenter.args([
+        "-t",
+        &process_id.to_string(),
+        "-U",
+        "-m",
+        "-w",
+        "--preserve-credentials",
+    ]);
+    run_successfully(nsenter.args(["sh", "-c", script]));
+}
+
+#[test]
+fn a_bare_mount_point_gives_no_receipt_after_a_restart_without_state() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    start_with_small_store(&mut testbed, 8, "true");
+    run_beside_gateway(&testbed, "umount -l uploads");
+    let mut command = create_send_command(&testbed, "report", b"content");
+    assert_failure(&mut command, "is not the store");
+
+    testbed.gateways[0].kill();
+    fs::remove_dir_all(testbed.gateways[0].state_directory()).unwrap();
+    testbed.start().unwrap();
+    assert_failure(&mut command, "is not mounted");
+    assert!(list_files(&testbed.directory().join("uploads")).is_empty());
+}
+
+#[test]
+fn a_new_gateway_waits_for_a_mount_that_fstab_lists() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let config = toml! { upload_store = "data disk/uploads" };
+    testbed.gateways[0].merge_config(config).unwrap();
+    let script = r#"mkdir 'data disk' && mount -t tmpfs tmpfs /etc &&
+        printf '%s\n' "tmpfs $PWD/data\\040disk/ tmpfs nofail" > /etc/fstab && exec "$@""#;
+    start_in_mount_namespace(&mut testbed, script);
+    testbed.connect(0, Service::Monitor).unwrap();
+    let mut command = create_send_command(&testbed, "report", b"content");
+    assert_failure(&mut command, "is not mounted");
+
+    run_beside_gateway(&testbed, "mount -t tmpfs tmpfs 'data disk'");
+    run_successfully(&mut command);
+    run_beside_gateway(&testbed, "test -f 'data disk/uploads/ambulance-001/report'");
+    assert!(!testbed.directory().join("data disk/uploads").exists());
 }
 
 #[test]

@@ -13,6 +13,8 @@ use anyhow::{Context, Result, anyhow, bail};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+use super::mounts::{check_mounts, find_mount_point, mark_if_unmounted};
+
 /// The file in the state directory that holds the [`StoreRecord`].
 const RECORD_NAME: &str = "upload-store";
 /// Holds an empty directory for each gateway that has used the store.
@@ -32,36 +34,29 @@ struct StoreRecord {
     /// Identifies the store after it has been copied to another disk.
     marker: String,
     directory_id: DirectoryId,
+    mount_point: Option<String>,
 }
 
 /// The configured path of the store, and the record of which directory is expected there.
 pub struct StoreRoot {
     path: PathBuf,
     state_directory: PathBuf,
-    record: Mutex<StoreRecord>,
+    /// `None` while a missing mount postpones the first use.
+    record: Mutex<Option<StoreRecord>>,
 }
 
 /// An open directory. Paths from [`Self::join`] stay in it even if it is unmounted or renamed.
 pub struct RootDirectory(File);
 
 impl StoreRoot {
-    /// At the first start with this `path`, the directory there becomes the store.
+    /// At the first start with this `path`, the directory there becomes the store, as soon as no
+    /// mount is known to be missing.
     pub fn load(path: &Path, state_directory: &Path) -> Result<Self> {
         let normalized_path = normalize_path(path)?;
         let record = match read_record(&state_directory.join(RECORD_NAME))? {
-            Some(record) if record.path == normalized_path => record,
-            _ => {
-                let directory = RootDirectory::create(path)?;
-                let record = StoreRecord {
-                    path: normalized_path,
-                    marker: format!("{:032x}", rand::random::<u128>()),
-                    directory_id: directory.read_id()?,
-                };
-                (directory.create_marker(&record.marker))
-                    .with_context(|| format!("cannot write to {}", path.display()))?;
-                write_record(state_directory, &record)?;
-                record
-            }
+            Some(record) if record.path == normalized_path => Some(record),
+            _ if check_mounts(path).is_err() => None,
+            _ => Some(adopt_directory(path, state_directory)?),
         };
         let root = Self {
             path: path.to_owned(),
@@ -92,9 +87,24 @@ impl StoreRoot {
     }
 
     fn open_and_verify(&self) -> Result<RootDirectory> {
+        let record = match &mut *self.record.lock().unwrap() {
+            Some(record) => record.clone(),
+            record => {
+                check_mounts(&self.path)?;
+                record
+                    .insert(adopt_directory(&self.path, &self.state_directory)?)
+                    .clone()
+            }
+        };
+        let mount_point = record.mount_point.clone();
+        self.verify_directory(record).inspect_err(|_| {
+            mount_point.inspect(|path| mark_if_unmounted(Path::new(path)));
+        })
+    }
+
+    fn verify_directory(&self, mut record: StoreRecord) -> Result<RootDirectory> {
         let directory = RootDirectory(File::open(&self.path)?);
         let directory_id = directory.read_id()?;
-        let mut record = self.record.lock().unwrap().clone();
         let marker_path = directory.join(MARKER_DIRECTORY).join(&record.marker);
         match (
             marker_path.try_exists()?,
@@ -104,8 +114,9 @@ impl StoreRoot {
             (false, true) => directory.create_marker(&record.marker)?,
             (true, false) => {
                 record.directory_id = directory_id;
+                record.mount_point = find_mount_point(&self.path);
                 write_record(&self.state_directory, &record)?;
-                *self.record.lock().unwrap() = record;
+                *self.record.lock().unwrap() = Some(record);
             }
             (false, false) => bail!("the directory is not the store that this gateway has used"),
         }
@@ -148,6 +159,20 @@ impl RootDirectory {
         std::fs::create_dir_all(self.join(MARKER_DIRECTORY).join(marker))?;
         self.sync_directories(MARKER_DIRECTORY)
     }
+}
+
+fn adopt_directory(path: &Path, state_directory: &Path) -> Result<StoreRecord> {
+    let directory = RootDirectory::create(path)?;
+    let record = StoreRecord {
+        path: normalize_path(path)?,
+        marker: format!("{:032x}", rand::random::<u128>()),
+        directory_id: directory.read_id()?,
+        mount_point: find_mount_point(path),
+    };
+    (directory.create_marker(&record.marker))
+        .with_context(|| format!("cannot write to {}", path.display()))?;
+    write_record(state_directory, &record)?;
+    Ok(record)
 }
 
 /// Makes `path` independent of the working directory. Symbolic links stay unresolved, because
