@@ -5,4 +5,5 @@ mod aioquic_tests;
 mod echo;
 mod noq_peer;
 mod noq_tests;
+mod quinn_tests;
 mod testbed;
