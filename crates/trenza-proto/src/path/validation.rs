@@ -230,6 +230,8 @@ pub(crate) struct AddressChecks {
     pub(super) next_update_time: Instant,
     /// When a broken path is abandoned if its own address has not answered.
     pub(super) abandon_time: Instant,
+    /// Until when the peer's last connection ID is kept from every address.
+    pub(crate) id_reservation_end: Option<Instant>,
 }
 
 impl AddressChecks {

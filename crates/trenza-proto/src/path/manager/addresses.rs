@@ -119,19 +119,21 @@ impl PathValidator<'_> {
         {
             validation.on_packet_received(now, super::get_challenge_spacing(spacing));
         }
-        if context.side == Side::Server && (is_newest || is_opening) {
+        if context.side == Side::Client {
+            return false;
+        }
+        let (is_newest, mut is_new_target) = (is_newest || is_opening, false);
+        if is_newest {
             checks.is_own_address_alive = is_own_address;
-            let mut is_new_target = false;
             for candidate in &mut checks.candidates {
                 let is_source = candidate.route == source.route;
                 is_new_target |= is_source && !candidate.is_target;
                 // Until its own address is heard, an earlier target may be the genuine one.
                 candidate.is_target = is_source || (candidate.is_target && !is_own_address);
             }
-            self.reassign_last_id(context, source.route);
-            return is_new_target;
         }
-        false
+        self.reassign_last_id(context, source.route, is_newest);
+        is_new_target
     }
 
     /// Handles a PATH_RESPONSE frame. Returns `None` if `data` answers no challenge of this path.
@@ -234,6 +236,7 @@ impl PathValidator<'_> {
     pub(crate) fn expire_validations(&mut self, context: &mut EndpointContext) {
         let now = context.now;
         self.retire_paired_ids(context, true);
+        self.expire_id_reservation(context);
         self.validate_mtu(context);
         let is_open = self.path.state == PathState::Open;
         let Some(checks) = &mut self.path.checks else {

@@ -84,9 +84,17 @@ impl PathValidator<'_> {
         }
     }
 
-    /// Server: gives the peer's last ID to the address of its newest non-probing packet, which came on
-    /// `route`. The path's own address gives up only an ID that it has not used.
-    pub(super) fn reassign_last_id(&mut self, context: &mut EndpointContext, route: FourTuple) {
+    /// Server: decides which address gets the peer's last ID, after a packet on `route`. The path's own
+    /// address gives up only an ID that it has not used.
+    ///
+    /// Only the newest non-probing packet (`is_newest`) shows where the peer is. After another from a
+    /// new address, the ID is reserved for a probe timeout, in which either address can claim it.
+    pub(super) fn reassign_last_id(
+        &mut self,
+        context: &mut EndpointContext,
+        route: FourTuple,
+        is_newest: bool,
+    ) {
         let path = &mut *self.path;
         let (path_id, local_sequence) = (path.id, path.local_sequence);
         if path.is_at(route) {
@@ -107,13 +115,45 @@ impl PathValidator<'_> {
         let lacks_id = |candidate: &Candidate| {
             candidate.route == route && candidate.needs_own_id && candidate.own_id.is_none()
         };
-        if let Some(position) = path.candidates().iter().position(lacks_id)
-            && let Some(slot) = self.ids.get_mut(path_id)
-            && let Some(id) = path.remote_id.take_if(|id| !id.is_used)
-        {
+        let Some(position) = path.candidates().iter().position(lacks_id) else {
+            return;
+        };
+        let Some(slot) = self.ids.get_mut(path_id) else {
+            return;
+        };
+        if let Some(id) = path.remote_id.take_if(|id| !id.is_used) {
             slot.release_remote(id.sequence);
+        }
+        if !slot.has_spare_remote() {
+            return;
+        }
+        if is_newest {
+            self.take_candidate_id(position);
+        } else {
+            let end = context.now + path.get_probe_timeout(&context.links);
+            path.get_checks_mut().id_reservation_end.get_or_insert(end);
+        }
+    }
+
+    /// Gives a reserved ID that no address has claimed to the one that was heard last.
+    pub(super) fn expire_id_reservation(&mut self, context: &mut EndpointContext) {
+        let Some(checks) = &mut self.path.checks else {
+            return;
+        };
+        if checks
+            .id_reservation_end
+            .take_if(|end| *end <= context.now)
+            .is_none()
+        {
+            return;
+        }
+        let lacks_id = |candidate: &Candidate| {
+            candidate.has_newest_packet && candidate.needs_own_id && candidate.own_id.is_none()
+        };
+        if let Some(position) = self.path.candidates().iter().position(lacks_id) {
             self.take_candidate_id(position);
         }
+        self.refresh_remote_ids(context);
     }
 
     fn is_id_active(&self, path: PathId, id: Option<RemoteId>) -> bool {

@@ -267,3 +267,28 @@ fn forged_copy_does_not_keep_the_last_id() {
     session.run_for(Duration::from_secs(10));
     assert_download_reaches(&mut session, route);
 }
+
+#[test]
+fn last_id_in_a_probing_packet_goes_to_the_address_that_the_peer_uses() {
+    // The second packet's source, and its delay in round trips.
+    for (route_index, delay) in [(1, 0), (1, 1), (1, 30), (0, 0), (0, 1), (0, 30)] {
+        let (mut session, [probing, second]) = start_id_replacement(1..2);
+        let route = session.get_route(route_index);
+        session.reachable = [route].into();
+        session.deliver(session.get_route(1), &probing);
+        session.run_for(delay * RTT);
+        session.deliver(route, &second);
+        assert_download_reaches(&mut session, route);
+    }
+}
+
+#[test]
+fn last_id_follows_a_single_probing_packet_from_a_rebound_address() {
+    let (mut session, [probing, _]) = start_id_replacement(1..2);
+    let route = session.get_route(1);
+    session.reachable = [route].into();
+    session.deliver(route, &probing);
+    session.run_for(Duration::from_millis(500));
+    assert_download_reaches(&mut session, route);
+    assert_eq!(list_used_ids(&session, session.get_route(0)), [0; 0]);
+}
