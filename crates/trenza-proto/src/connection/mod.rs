@@ -11,6 +11,7 @@ mod delivery;
 mod establish;
 mod frames;
 mod handshake_pacing;
+mod handshake_packets;
 mod hop_status;
 mod isolation;
 mod key_update;
@@ -18,21 +19,24 @@ mod memory;
 mod mirror;
 mod overload;
 mod packet;
+mod parameters;
 mod prefetch;
 mod receive;
 mod redundancy;
+mod registration;
 mod schedule;
 mod stall_probes;
 mod timers;
 mod transmit;
 mod update;
+mod urgent;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 pub use api::ConnectionRef;
 pub(crate) use prefetch::{Access, PREFETCH_DEPTH};
 pub(crate) use receive::Reception;
+pub(crate) use registration::Registration;
 pub(crate) use update::UpdateScope;
 
 use crate::context::EndpointContext;
@@ -40,20 +44,18 @@ use crate::control::ControlQueue;
 use crate::crypto::{ApplicationKeys, TlsSession};
 use crate::datagram::Datagrams;
 use crate::handshake::Handshake;
-use crate::link::PeerId;
 use crate::path::{AddressReporter, IdTable, PathTable};
 use crate::qlog::Trace;
 use crate::recovery::AckFrequency;
 use crate::stall::StallDetector;
 use crate::stream::{ReceiveBuffer, SendBuffer, Streams};
-use crate::timer::TimerState;
-use crate::wire::ConnectionId;
 use crate::{
     Class, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionStats, Instant,
     PeerIdentity,
 };
 
 use close::Closing;
+use parameters::PeerSettings;
 use redundancy::Redundancy;
 
 /// The lowest bit of INSTANCE marks a connection that the client's transport opened for itself.
@@ -74,79 +76,6 @@ struct Tls {
     send: SendBuffer,
     receive: ReceiveBuffer,
     expiry: Instant,
-}
-
-/// What the peer's transport parameters and frames said.
-#[derive(Debug)]
-struct PeerSettings {
-    fleet_extension: bool,
-    overload_frame: bool,
-    is_draining: bool,
-    /// Client: HANDSHAKE_DONE has arrived.
-    has_confirmed: bool,
-    ack_delay_exponent: u8,
-    max_udp_payload: u16,
-    max_datagram_frame: Option<u16>,
-    idle_timeout: Duration,
-}
-
-impl Default for PeerSettings {
-    fn default() -> Self {
-        Self {
-            fleet_extension: false,
-            overload_frame: false,
-            is_draining: false,
-            has_confirmed: false,
-            ack_delay_exponent: 3,
-            max_udp_payload: u16::MAX,
-            max_datagram_frame: None,
-            idle_timeout: Duration::MAX,
-        }
-    }
-}
-
-/// What the endpoint records about a connection.
-#[derive(Default)]
-pub(crate) struct Registration {
-    pub(crate) timer: TimerState,
-    pub(crate) is_dirty: bool,
-    pub(crate) is_urgent: bool,
-    /// An operation on the connection has panicked, so its buffers may be inconsistent.
-    pub(crate) is_aborted: bool,
-    /// The application knows the handle, so the slot is kept until it is released.
-    pub(crate) is_held: bool,
-    /// Client: the application replaces the connection when it is asked to.
-    pub(crate) is_movable: bool,
-    /// The client keeps the connection as its standby, or has opened it for itself.
-    pub(crate) is_standby: bool,
-    /// Client: a new connection would have a better gateway or certificate.
-    pub(crate) should_move: bool,
-    /// Client: a certificate has been renewed since the handshake.
-    pub(crate) is_outdated: bool,
-    /// Client: the application has ruled out other gateways for it.
-    pub(crate) avoids_gateways: bool,
-    /// Client: the node at the other end.
-    pub(crate) gateway: Option<crate::GatewayId>,
-    /// Server: established, but the client may still close it as the loser of a handshake race.
-    pub(crate) is_tentative: bool,
-    /// The peer, and the key in its member list.
-    pub(crate) peer: Option<(PeerId, usize)>,
-    /// What the connection has been charged in the memory budget.
-    pub(crate) buffered_bytes: u64,
-    /// Server: the client's process.
-    pub(crate) instance: Option<u64>,
-    /// Until the peer names it, `instance` is presumed from the peer's other connections.
-    pub(crate) is_instance_named: bool,
-    /// Server: the handshake's connection ID if it names another worker, which forwards packets
-    /// while this reference lives.
-    pub(crate) foreign_id: Option<Arc<ConnectionId>>,
-}
-
-impl Registration {
-    /// Whether the application holds the connection, other than as a standby.
-    pub(crate) fn is_in_service(&self) -> bool {
-        self.is_held && !self.is_standby
-    }
 }
 
 pub(crate) struct Connection {

@@ -1,4 +1,4 @@
-//! What a connection sends: urgent packets by itself, and data and probes when a link asks for them.
+//! Fills the packets of a connection's turn in a link's send queue.
 
 use tracing::trace;
 
@@ -11,7 +11,7 @@ use crate::link::{BASE_MTU, LinkHealth, LinkId};
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
 use crate::stream::{ChunkRequest, SentStreamFrame};
-use crate::{Class, ConnectionStats, Side, Transmit};
+use crate::{Class, ConnectionStats, Transmit};
 
 /// An IPv6 header is this much longer than an IPv4 header.
 const IPV6_EXTRA_HEADER: u16 = 20;
@@ -19,10 +19,6 @@ const IPV6_EXTRA_HEADER: u16 = 20;
 const STREAM_PACKET_OVERHEAD: u64 = 64;
 /// A packet with less room left is padded, so that the next can share its segmentation batch.
 const MAX_BATCH_PADDING: usize = 32;
-
-/// A probe with this payload from a new address gives the server the amplification budget for two
-/// challenges.
-const RECOVERY_PROBE_PAYLOAD: usize = 12;
 
 /// A connection's opportunity to send on one link.
 struct SendOpportunity {
@@ -33,95 +29,6 @@ struct SendOpportunity {
 }
 
 impl Connection {
-    /// Writes the next packet that waits for no link: handshake, close, validation or acknowledgment.
-    pub(crate) fn write_urgent(
-        &mut self,
-        context: &mut EndpointContext,
-        buffer: &mut [u8],
-    ) -> Option<Transmit> {
-        if !self.maintain_keys(context) || self.close_reason().is_some() {
-            return self.write_close(context, buffer);
-        }
-        if let Some(transmit) = self.write_handshake(context, buffer) {
-            return Some(transmit);
-        }
-        (0..self.paths.len()).find_map(|index| {
-            self.write_validation_packet(context, index, buffer)
-                .or_else(|| {
-                    let is_ack_due = self.paths.get(index)?.received.deadline() <= context.now;
-                    is_ack_due.then(|| self.write_ack_packet(context, index, buffer))?
-                })
-        })
-    }
-
-    /// Writes the link's liveness probe, which tests the base MTU if it `is_padded`.
-    pub(crate) fn write_probe(
-        &mut self,
-        context: &mut EndpointContext,
-        link: LinkId,
-        is_padded: bool,
-        buffer: &mut [u8],
-    ) -> Option<Transmit> {
-        let index = self
-            .paths
-            .iter()
-            .position(|path| path.sending_link_id() == Some(link))?;
-        let length = self.write_tracked_packet(
-            context,
-            index,
-            &mut buffer[..BASE_MTU.into()],
-            |connection, context, packet| {
-                connection.write_ack_request(packet);
-                if is_padded {
-                    return packet.pad();
-                }
-                connection.write_announcement(context, index, packet);
-                connection
-                    .borrow_acknowledger()
-                    .write_own_ack(context, index, &mut packet.writer);
-                if context.side == Side::Client
-                    && context
-                        .links
-                        .get(link)
-                        .is_some_and(|link| link.health.state() != LinkHealth::Healthy)
-                {
-                    if let Some(path) = connection.paths.get(index)
-                        && !path.announcement.is_unacknowledged()
-                    {
-                        // If the connection ID and the address changed together, the peer needs a spare
-                        // connection ID to answer.
-                        connection.write_missing_id(context, path.id(), packet);
-                    }
-                    packet
-                        .writer
-                        .pad(RECOVERY_PROBE_PAYLOAD.saturating_sub(packet.writer.position()));
-                }
-            },
-        )?;
-        Some(Transmit::from_datagram(
-            self.paths.get(index)?.route(),
-            length,
-        ))
-    }
-
-    /// Takes the connection's turn in the stall probe queue of `link`.
-    pub(crate) fn write_stall_probe(
-        &mut self,
-        context: &mut EndpointContext,
-        link: LinkId,
-        is_late: bool,
-        buffer: &mut [u8],
-    ) -> Option<Transmit> {
-        let turn = self
-            .borrow_stall_recovery(context)
-            .take_turn(link, is_late)?;
-        let index = turn.path_index;
-        self.write_probe_turn(context, turn, buffer).or_else(|| {
-            let is_ack_pending = self.paths.get(index)?.received.is_pending();
-            is_ack_pending.then(|| self.write_due_ack(context, index, buffer))?
-        })
-    }
-
     /// Takes the connection's turn for `class` on `link`: up to `max_segments` packets of equal size.
     pub(crate) fn write_data(
         &mut self,

@@ -24,13 +24,13 @@ mod server;
 mod standby;
 mod table;
 mod temporary;
+mod timers;
 mod traffic;
 mod transmit;
+mod update;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-
-use smallvec::SmallVec;
 
 pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
 pub use node_usage::NodeUsage;
@@ -38,17 +38,15 @@ pub(crate) use node_usage::SharedCounter;
 pub use server::WorkerMessage;
 pub use traffic::InterfaceTraffic;
 
-use crate::connection::{Connection, ConnectionRef};
+use crate::connection::ConnectionRef;
 use crate::connection_id::{IdCodec, LOCAL_ID_LENGTH, LocalId};
-use crate::context::{EndpointContext, EndpointEvent};
+use crate::context::EndpointContext;
 use crate::crypto::{TokenKey, derive_key};
-use crate::link::LinkId;
 use crate::memory_budget::MemoryBudget;
-use crate::timer::{TimerOwner, TimerQueue, TimerState};
+use crate::timer::TimerQueue;
 use crate::{ConnectionHandle, EndpointStats, Event, Instant, LinkStats, Side};
 
 use client::Client;
-use prefetch::PREFETCH_BATCH;
 use server::Server;
 use table::ConnectionTable;
 
@@ -62,58 +60,6 @@ struct Core {
     arrivals: VecDeque<Option<prefetch::Arrival>>,
     /// The latest packet's connection ID, which the next one often repeats.
     latest_id: Option<([u8; LOCAL_ID_LENGTH], LocalId)>,
-}
-
-impl Core {
-    fn next_deadline(&self) -> Instant {
-        self.timers
-            .next_deadline()
-            .min(self.context.ack_groups.next_deadline())
-    }
-
-    /// The next connection whose timer has expired. Links whose timer has are made ready.
-    fn pop_expired_connection(&mut self) -> Option<ConnectionHandle> {
-        loop {
-            let entry = self.timers.pop_entry(self.context.now)?;
-            match (self.check_timer_expiry(entry), entry.1) {
-                (true, TimerOwner::Connection(slot)) => return self.connections.find_handle(slot),
-                (true, TimerOwner::Link(id)) => self.context.links.mark_ready(id),
-                (false, _) => {}
-            }
-        }
-    }
-
-    /// Replaces the next timer entries whose deadlines have moved, which saves their wake-ups.
-    fn skip_obsolete_timers(&mut self) {
-        while let Some((time, owner)) = self.timers.peek_upcoming(self.context.now)
-            && find_timer(&mut self.connections, &mut self.context, owner)
-                .is_none_or(|armed| armed.deadline() > time)
-            && let Some(entry) = self.timers.pop_entry(time)
-        {
-            self.check_timer_expiry(entry);
-        }
-    }
-
-    /// Returns whether the owner of a popped `entry` has reached its deadline.
-    fn check_timer_expiry(&mut self, entry: (Instant, TimerOwner)) -> bool {
-        let now = self.context.now;
-        find_timer(&mut self.connections, &mut self.context, entry.1)
-            .is_some_and(|armed| self.timers.check_entry_expiry(now, entry, armed))
-    }
-}
-
-fn find_timer<'a>(
-    connections: &'a mut ConnectionTable,
-    context: &'a mut EndpointContext,
-    owner: TimerOwner,
-) -> Option<&'a mut TimerState> {
-    match owner {
-        TimerOwner::Connection(slot) => {
-            let handle = connections.find_handle(slot)?;
-            Some(&mut connections.get_mut(handle)?.registration.timer)
-        }
-        TimerOwner::Link(id) => Some(&mut context.links.get_mut(id)?.timer),
-    }
 }
 
 enum Role {
@@ -201,47 +147,6 @@ impl Endpoint {
     /// Server: whether the worker has so many connections that it trades some delay for CPU time.
     pub fn is_busy(&self) -> bool {
         self.core.context.load.is_busy()
-    }
-
-    /// When to call [`handle_timeout`](Self::handle_timeout). The time may already have passed.
-    pub fn next_timeout(&self) -> Option<Instant> {
-        let role_deadline = match &self.role {
-            Role::Client(client) => client.next_deadline(),
-            Role::Server(server) => server
-                .drain
-                .as_ref()
-                .map_or(Instant::NEVER, drain::Drain::next_deadline)
-                .min(server.resets.deadline())
-                .min(server.next_handshake_time(&self.core.context)),
-        };
-        Some(self.core.next_deadline().min(role_deadline))
-            .filter(|deadline| *deadline != Instant::NEVER)
-    }
-
-    /// Handles the timers that have expired.
-    pub fn handle_timeout(&mut self, now: Instant) {
-        self.core.context.advance_time(now);
-        if let Role::Server(server) = &mut self.role
-            && let Some(drain) = &mut server.drain
-        {
-            drain.notify_clients(&mut self.core);
-        }
-        loop {
-            let handles: SmallVec<[_; PREFETCH_BATCH]> =
-                std::iter::from_fn(|| self.core.pop_expired_connection())
-                    .take(PREFETCH_BATCH)
-                    .collect();
-            if handles.is_empty() {
-                return;
-            }
-            let core = &mut self.core;
-            core.prefetch_connections(handles.iter().map(|handle| handle.slot));
-            for handle in handles {
-                if let Some(connection) = core.connections.modify(handle) {
-                    connection.run_isolated(&mut core.context, Connection::handle_timeout);
-                }
-            }
-        }
     }
 
     /// Borrows a connection. `None` after it was released.
@@ -332,115 +237,6 @@ impl Endpoint {
         EndpointStats {
             connection_count: self.core.connections.len(),
             ..self.core.context.stats
-        }
-    }
-
-    /// Carries out everything that follows from earlier input, short of sending.
-    fn process_pending_events(&mut self) {
-        loop {
-            if let Some((handle, peer)) = self.core.context.aborted.pop() {
-                self.core.connections.modify(handle);
-                if let Some(peer) = peer {
-                    self.core.repair_links(peer);
-                }
-            } else if let Some((handle, event)) = self.core.context.endpoint_events.pop_front() {
-                self.handle_endpoint_event(handle, event);
-            } else if let Some((link, needs_path_update)) = self.core.context.links.pop_changed() {
-                self.handle_link_change(link, needs_path_update);
-            } else if let Some(handle) = self.core.connections.dirty.pop_front() {
-                self.update_connection(handle, true);
-            } else if let Role::Client(client) = &mut self.role
-                && client.next_deadline() <= self.core.context.now
-            {
-                client.advance(&mut self.core);
-            } else {
-                return;
-            }
-        }
-    }
-
-    fn handle_endpoint_event(&mut self, handle: ConnectionHandle, event: EndpointEvent) {
-        match &mut self.role {
-            Role::Client(client) => client.handle_endpoint_event(&mut self.core, handle, event),
-            Role::Server(server) => server.handle_endpoint_event(&mut self.core, handle, event),
-        }
-    }
-
-    fn handle_link_change(&mut self, link: LinkId, needs_path_update: bool) {
-        let Some(changed) = self.core.context.links.get(link) else {
-            return;
-        };
-        let (peer, is_down) = (changed.peer(), changed.is_down());
-        if let (Role::Client(client), false) = (&mut self.role, is_down) {
-            client.assign_probe_roles(&mut self.core, peer);
-        }
-        let Core {
-            context,
-            connections,
-            ..
-        } = &mut self.core;
-        let Some(link) = context.links.get(link) else {
-            return;
-        };
-        let members = match &mut self.role {
-            // Connections without a path on the link may be waiting to open one.
-            Role::Client(_) if !is_down => &context.links.peers[peer].members,
-            _ => link.members.handles(),
-        };
-        let members = members
-            .iter()
-            .map(|(_, handle)| *handle)
-            .take_while(|_| needs_path_update);
-        for handle in members.chain(link.queue.list_waiters()) {
-            if let Some(connection) = connections.modify(handle) {
-                connection.request_path_update();
-            }
-        }
-    }
-
-    /// Updates a connection, queues its urgent packet if `may_send`, and arms its timer.
-    fn update_connection(&mut self, handle: ConnectionHandle, may_send: bool) {
-        let Core {
-            context,
-            connections,
-            timers,
-            ..
-        } = &mut self.core;
-        let Some(connection) = connections.get_mut(handle) else {
-            return;
-        };
-        if connection.is_drained() && !connection.registration.is_held {
-            if let (Some(connection), Role::Server(server)) =
-                (connections.remove(handle), &mut self.role)
-            {
-                server.forget_connection(&connection);
-            }
-            return;
-        }
-        let schedule = connection.run_isolated(context, |connection, context| {
-            connection.update(context);
-            let urgent_time = connection.get_urgent_time(context.now);
-            let is_urgent = urgent_time <= context.now && may_send;
-            let deadline = connection.get_deadline(context).min(if is_urgent {
-                Instant::NEVER
-            } else {
-                urgent_time
-            });
-            (is_urgent, deadline)
-        });
-        let registration = &mut connection.registration;
-        registration.is_dirty = false;
-        let Some((is_urgent, deadline)) = schedule else {
-            return;
-        };
-        timers.arm(
-            context.now,
-            TimerOwner::Connection(handle.slot),
-            &mut registration.timer,
-            deadline,
-        );
-        if is_urgent && !std::mem::replace(&mut registration.is_urgent, true) {
-            connections.urgent.push_back(handle);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod address_discovery;
 mod announcement;
+mod candidates;
 mod ids;
 mod manager;
 mod queueing;
@@ -160,92 +161,6 @@ impl Path {
         self.membership.is_some() && self.route == route
     }
 
-    /// Server: whether a packet on `route` with our connection ID `sequence` has to be answered with
-    /// another of the peer's IDs. Only a NAT rebinding keeps the ID (RFC 9000 section 9.5).
-    fn needs_other_id(&self, route: FourTuple, sequence: u32) -> bool {
-        let is_rebinding = sequence == self.local_sequence && self.has_local_address_of(route);
-        let has_empty_id = self.remote_id.is_some_and(|remote| remote.id.is_empty());
-        route != self.route && !is_rebinding && !has_empty_id
-    }
-
-    fn has_local_address_of(&self, route: FourTuple) -> bool {
-        (route.interface, route.local_ip) == (self.route.interface, self.route.local_ip)
-    }
-
-    fn candidates(&self) -> &[Candidate] {
-        self.checks
-            .as_ref()
-            .map_or(&[], |checks| &checks.candidates)
-    }
-
-    fn find_candidate_mut(&mut self, route: FourTuple) -> Option<&mut Candidate> {
-        self.checks
-            .as_mut()?
-            .candidates
-            .iter_mut()
-            .find(|candidate| candidate.route == route)
-    }
-
-    /// Whether `candidate` has the credit and the connection ID for a packet.
-    fn can_send_to(&self, candidate: &Candidate) -> bool {
-        let has_id =
-            candidate.own_id.is_some() || (!candidate.needs_own_id && self.remote_id.is_some());
-        has_id && candidate.amplification_budget >= MIN_AMPLIFICATION_BUDGET
-    }
-
-    /// The connection ID for packets to the candidate at `candidate_index`, or else to the path's own address.
-    pub(crate) fn select_id_mut(
-        &mut self,
-        candidate_index: Option<usize>,
-    ) -> Option<&mut RemoteId> {
-        let candidate =
-            candidate_index.and_then(|index| self.checks.as_mut()?.candidates.get_mut(index));
-        match candidate {
-            Some(candidate) if candidate.needs_own_id => candidate.own_id.as_mut(),
-            _ => self.remote_id.as_mut(),
-        }
-    }
-
-    fn is_response_due(&self, candidate: &Candidate) -> bool {
-        !candidate.responses.is_empty() && self.can_send_to(candidate)
-    }
-
-    /// The addresses to which the next packets carry responses.
-    fn iter_due_responses(&self) -> impl Iterator<Item = FourTuple> {
-        let is_own_due = self.sending_link_id().is_some()
-            && self
-                .checks
-                .as_ref()
-                .is_some_and(|checks| !checks.responses.is_empty());
-        let candidates = self.candidates().iter();
-        candidates
-            .filter_map(|candidate| self.is_response_due(candidate).then_some(candidate.route))
-            .chain(is_own_due.then_some(self.route))
-    }
-
-    fn can_add_candidate(&self) -> bool {
-        self.candidates().len() < MAX_CANDIDATES || self.select_eviction(false).is_some()
-    }
-
-    /// The candidate to give up before another is added. Forged sources that change with each
-    /// packet displace one another, not the address that keeps sending. So do replays. Those that
-    /// change more slowly are the least recently heard.
-    fn select_eviction(&self, is_for_duplicate: bool) -> Option<usize> {
-        let candidates = self.candidates().iter().enumerate();
-        let removable = candidates.filter(|(_, candidate)| !self.is_response_due(candidate));
-        let weakest = removable.min_by_key(|(_, candidate)| {
-            (
-                candidate.is_target && candidate.result.is_some(),
-                is_for_duplicate && candidate.has_newest_packet,
-                candidate.packet_count > 1,
-                candidate.last_received,
-            )
-        });
-        weakest
-            .map(|(index, _)| index)
-            .filter(|_| self.candidates().len() >= MAX_CANDIDATES)
-    }
-
     /// The link, if packets can be addressed on it.
     pub(crate) fn sending_link_id(&self) -> Option<LinkId> {
         self.link_id().filter(|_| self.remote_id.is_some())
@@ -272,41 +187,10 @@ impl Path {
         self.checks.is_some()
     }
 
-    /// Whether the path is about to move to another address.
-    pub(crate) fn has_target(&self) -> bool {
-        self.candidates()
-            .iter()
-            .any(|candidate| candidate.is_target)
-    }
-
-    /// Client: whether `route` leads to the path's server, or is being probed.
-    pub(crate) fn is_known_source(&self, route: FourTuple) -> bool {
-        self.route.remote == route.remote
-            || self
-                .candidates()
-                .iter()
-                .any(|candidate| candidate.route == route)
-    }
-
-    /// The path's own route, and those of its candidates.
-    pub(crate) fn list_routes(&self) -> impl Iterator<Item = FourTuple> {
-        self.candidates()
-            .iter()
-            .map(|candidate| candidate.route)
-            .chain([self.route])
-    }
-
     /// Whether the latest packet came from another address while the path's own was in use. It may be a copy
     /// that took a faster network, so its acknowledgment has no RECEIVE_TIME and gives no RTT sample.
     pub(crate) fn is_latest_raced(&self) -> bool {
         self.is_latest_raced
-    }
-
-    /// Whether packets from `source` may be forwarded copies that have overtaken their originals.
-    pub(crate) fn is_raced_from(&self, source: FourTuple) -> bool {
-        self.checks
-            .as_ref()
-            .is_some_and(|checks| checks.is_raced && checks.find_candidate(source).is_some())
     }
 
     /// Records the non-probing packet `number`. Returns whether it is the newest (RFC 9000 section 9.3).
@@ -320,29 +204,5 @@ impl Path {
 
     pub(crate) fn is_latest_non_probing(&self) -> bool {
         self.received.next_expected() == self.next_non_probing
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::InterfaceId;
-
-    #[test]
-    fn peer_with_a_zero_length_id_migrates_without_another() {
-        let [old, new] = [1, 2].map(|port| FourTuple {
-            interface: InterfaceId(0),
-            local_ip: None,
-            remote: ([127, 0, 0, 1], port).into(),
-        });
-        for length in [0, 8] {
-            let mut path = Path::new(PathId(0), old);
-            path.remote_id = Some(RemoteId::new(
-                0,
-                ConnectionId::new(&vec![0; length]).unwrap(),
-                None,
-            ));
-            assert_eq!(path.needs_other_id(new, 1), length > 0);
-        }
     }
 }

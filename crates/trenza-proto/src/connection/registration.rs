@@ -1,0 +1,115 @@
+//! The endpoint's record of a connection, and the changes of its role: standby, in service or draining.
+
+use std::sync::Arc;
+
+use crate::PeerIdentity;
+use crate::context::EndpointContext;
+use crate::link::PeerId;
+use crate::timer::TimerState;
+use crate::wire::ConnectionId;
+
+use super::Connection;
+use crate::Event;
+use crate::control::Control;
+
+/// What the endpoint records about a connection.
+#[derive(Default)]
+pub(crate) struct Registration {
+    pub(crate) timer: TimerState,
+    pub(crate) is_dirty: bool,
+    pub(crate) is_urgent: bool,
+    /// An operation on the connection has panicked, so its buffers may be inconsistent.
+    pub(crate) is_aborted: bool,
+    /// The application knows the handle, so the slot is kept until it is released.
+    pub(crate) is_held: bool,
+    /// Client: the application replaces the connection when it is asked to.
+    pub(crate) is_movable: bool,
+    /// The client keeps the connection as its standby, or has opened it for itself.
+    pub(crate) is_standby: bool,
+    /// Client: a new connection would have a better gateway or certificate.
+    pub(crate) should_move: bool,
+    /// Client: a certificate has been renewed since the handshake.
+    pub(crate) is_outdated: bool,
+    /// Client: the application has ruled out other gateways for it.
+    pub(crate) avoids_gateways: bool,
+    /// Client: the node at the other end.
+    pub(crate) gateway: Option<crate::GatewayId>,
+    /// Server: established, but the client may still close it as the loser of a handshake race.
+    pub(crate) is_tentative: bool,
+    /// The peer, and the key in its member list.
+    pub(crate) peer: Option<(PeerId, usize)>,
+    /// What the connection has been charged in the memory budget.
+    pub(crate) buffered_bytes: u64,
+    /// Server: the client's process.
+    pub(crate) instance: Option<u64>,
+    /// Until the peer names it, `instance` is presumed from the peer's other connections.
+    pub(crate) is_instance_named: bool,
+    /// Server: the handshake's connection ID if it names another worker, which forwards packets
+    /// while this reference lives.
+    pub(crate) foreign_id: Option<Arc<ConnectionId>>,
+}
+
+impl Registration {
+    /// Whether the application holds the connection, other than as a standby.
+    pub(crate) fn is_in_service(&self) -> bool {
+        self.is_held && !self.is_standby
+    }
+}
+
+impl Connection {
+    /// Client: the connection's gateway has become the primary.
+    pub(crate) fn leave_standby(&mut self) {
+        self.registration.is_standby = false;
+        self.queue_control(Control::Instance);
+    }
+
+    /// Whether both ends know each other's instance, if the peer has any.
+    pub(crate) fn has_exchanged_instances(&self) -> bool {
+        !self.peer.fleet_extension
+            || (self.registration.is_instance_named && !self.is_instance_unacknowledged)
+    }
+
+    /// Client: asks the application to replace a connection that should move, once it may.
+    pub(crate) fn report_pending_move(&mut self, context: &mut EndpointContext) {
+        if self.registration.should_move && self.registration.is_movable && self.is_established() {
+            self.report_draining(context);
+        }
+    }
+
+    /// The peer's identity, until the connection closes.
+    pub(crate) fn get_open_identity(&self) -> Option<&Arc<PeerIdentity>> {
+        self.identity.as_ref().filter(|_| self.is_established())
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.peer.is_draining
+    }
+
+    pub(crate) fn default_class(&self) -> crate::Class {
+        self.streams.default_class()
+    }
+
+    /// Client: makes a connection that the endpoint has opened for itself the result of `dial`.
+    pub(crate) fn pass_to_application(
+        &mut self,
+        context: &mut EndpointContext,
+        dial: crate::DialId,
+    ) {
+        self.registration.is_held = true;
+        // The server accepts the connection once INSTANCE no longer calls it auxiliary.
+        self.queue_control(Control::Instance);
+        let connection = self.handle;
+        context
+            .events
+            .push_back(Event::Connected { dial, connection });
+        self.emit_established_events(context);
+    }
+
+    /// Client: asks the application to replace the connection.
+    pub(crate) fn report_draining(&mut self, context: &mut EndpointContext) {
+        if !std::mem::replace(&mut self.peer.is_draining, true) {
+            self.borrow_events()
+                .emit(context, crate::ConnectionEvent::Draining);
+        }
+    }
+}
