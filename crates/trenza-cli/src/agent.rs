@@ -44,7 +44,7 @@ pub struct Agent {
 pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let config = AgentConfig::load(&arguments.file.config)?;
     arguments.prepare_process()?;
-    // The allocator's huge pages pay off on a gateway, but only cost an agent memory.
+    // The allocator's huge pages save CPU time on a gateway, but only cost an agent memory.
     rustix::thread::disable_transparent_huge_pages(true)?;
     let mut signals = Signals::register()?;
     let agent = Agent::start(config, |client| client.key_log = arguments.key_log)?;

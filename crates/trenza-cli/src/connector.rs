@@ -26,7 +26,7 @@ use crate::status::{ConnectorStatus, Status, StatusSource, http};
 use crate::upload::Manifest;
 
 /// What all connections of a connector share.
-struct Shared {
+struct ConnectorContext {
     instance: InstanceId,
     services: Arc<Services>,
     acceptor: Acceptor,
@@ -39,7 +39,7 @@ struct Connector {
     listen: SocketAddr,
     metrics_listen: Option<SocketAddr>,
     endpoint: Endpoint,
-    shared: Arc<Shared>,
+    context: Arc<ConnectorContext>,
 }
 
 /// Runs the connector until SIGTERM or SIGINT.
@@ -51,26 +51,26 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let control = ControlListener::bind(&config.state_directory)?;
     let http_listener = http::bind_listener(&mut config.metrics_listen)?;
     let verifier = PeerVerifier::new(&config.tls.to_credential_files().load()?);
-    let shared = Arc::new(Shared {
+    let context = Arc::new(ConnectorContext {
         instance: InstanceId(rand::random()),
         services: Arc::default(),
         acceptor: Acceptor::new(AcceptorConfig::default()),
         authorizer: Authorizer::new(verifier.map_err(EndpointError::Credentials)?),
         gateways: TaskTracker::new(),
     });
-    shared.services.replace(&config.services);
-    let handler_shared = Arc::clone(&shared);
+    context.services.replace(&config.services);
+    let handler_shared = Arc::clone(&context);
     let endpoint = Endpoint::server_with_handler(
         build_server_config(&config, arguments.key_log)?,
         move |connection| connection::serve(Arc::clone(&handler_shared), connection),
     )?;
     warn_about_credentials(&config.tls, Role::Connector);
-    tokio::spawn(Arc::clone(&shared.authorizer).run(endpoint.watch_verifier()));
+    tokio::spawn(Arc::clone(&context.authorizer).run(endpoint.watch_verifier()));
     let connector = Arc::new(Connector {
         listen: endpoint.local_address().unwrap_or(config.listen),
         metrics_listen: config.metrics_listen,
         endpoint: endpoint.clone(),
-        shared: Arc::clone(&shared),
+        context: Arc::clone(&context),
     });
     info!(listen = %connector.listen, "connector started");
     http::spawn_server(http_listener, connector.clone());
@@ -78,10 +78,10 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     notify_readiness()?;
 
     let reload = {
-        let (endpoint, shared, path) = (endpoint.clone(), Arc::clone(&shared), path.to_owned());
+        let (endpoint, context, path) = (endpoint.clone(), Arc::clone(&context), path.to_owned());
         move || {
             endpoint.reload_credentials()?;
-            shared
+            context
                 .services
                 .replace(&ConnectorConfig::load(&path)?.services);
             Ok(())
@@ -116,10 +116,10 @@ impl StatusSource for Connector {
         Status::Connector(ConnectorStatus {
             listen: self.listen,
             metrics_listen: self.metrics_listen,
-            gateway_count: self.shared.gateways.len(),
-            vehicle_count: self.shared.authorizer.count_vehicles(),
-            services: self.shared.services.get_status(),
-            resumable: self.shared.acceptor.stats().into(),
+            gateway_count: self.context.gateways.len(),
+            vehicle_count: self.context.authorizer.count_vehicles(),
+            services: self.context.services.get_status(),
+            resumable: self.context.acceptor.stats().into(),
             credentials: self.endpoint.credential_status().into(),
             transport: self.endpoint.stats().into(),
         })

@@ -119,7 +119,7 @@ impl<P: Payload> Channel<P> {
             } else if is_lost || self.is_in_burst(time) {
                 self.stats.loss_drops += 1;
             } else {
-                self.propagate(time, config, packet);
+                self.propagate_packet(time, config, packet);
             }
         }
     }
@@ -159,7 +159,12 @@ impl<P: Payload> Channel<P> {
         self.bursts.peek().is_some_and(|burst| burst.start <= time)
     }
 
-    fn propagate(&mut self, departure: Duration, config: &ChannelConfig, mut packet: Packet<P>) {
+    fn propagate_packet(
+        &mut self,
+        departure: Duration,
+        config: &ChannelConfig,
+        mut packet: Packet<P>,
+    ) {
         let arrival = self.draw_arrival(departure, config);
         self.spoof_copy(departure, arrival, &packet);
         let bit_count = packet.payload.length() * 8;

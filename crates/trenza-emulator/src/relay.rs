@@ -90,13 +90,13 @@ pub enum RelayError {
 /// see the host's address, so a rebind changes only the port. External ports are the kernel's choice.
 #[derive(Debug)]
 pub struct Relay {
-    shared: Arc<Shared>,
+    shared: Arc<RelayState>,
     routes: Vec<RelayRoute>,
     thread: Option<JoinHandle<()>>,
 }
 
 #[derive(Debug)]
-struct Shared {
+struct RelayState {
     start: Instant,
     poller: Arc<Poller>,
     forwarder: Mutex<Forwarder>,
@@ -112,7 +112,7 @@ impl Relay {
         let poller = Arc::new(Poller::new()?);
         let forwarder = Forwarder::new(poller.clone(), routes, links)?;
         let routes = forwarder.routes.clone();
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(RelayState {
             start: Instant::now(),
             poller,
             forwarder: Mutex::new(forwarder),
@@ -170,7 +170,7 @@ impl Drop for Relay {
     }
 }
 
-impl Shared {
+impl RelayState {
     fn lock(&self) -> MutexGuard<'_, Forwarder> {
         self.forwarder
             .lock()

@@ -132,8 +132,8 @@ fn operate_nodes(uses_programs: bool) -> String {
     );
     // On a busy machine the load generator may lag. The run is then invalid, and no evidence of timing.
     for check in report["checks"].as_array().unwrap() {
-        let is_excused = report["valid"] == false && check["metric"] == "recovery_violation_count";
-        assert!(check["passed"] == true || is_excused, "{text}");
+        let is_exempt = report["valid"] == false && check["metric"] == "recovery_violation_count";
+        assert!(check["passed"] == true || is_exempt, "{text}");
     }
     assert_eq!(report["valid"], output.status.success());
     assert!(report["redundant_payload_percent"].as_f64() > Some(0.0));

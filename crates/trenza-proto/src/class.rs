@@ -8,7 +8,7 @@ pub enum Class {
     /// Sent on the path with the earliest predicted arrival, and on another once it is overdue.
     #[default]
     Standard,
-    /// Frames, which may have a deadline after which the sender gives them up.
+    /// Frames, which may have a deadline after which the sender discards them.
     Video,
     /// Uploads: fills the capacity that is left on every path.
     Bulk,

@@ -90,7 +90,7 @@ impl RangeSet {
     }
 
     /// Whether inserting `range` would extend or join ranges instead of adding one.
-    pub fn touches(&self, range: &Range<u64>) -> bool {
+    pub fn overlaps_or_adjoins(&self, range: &Range<u64>) -> bool {
         !self.find_touching(range).is_empty()
     }
 

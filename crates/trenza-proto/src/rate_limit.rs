@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use crate::Instant;
 
-/// Work is paid for in time at the permitted rate. `BURST_MS` milliseconds can be saved up.
+/// A token bucket that stores the time at which its balance is zero. It holds up to `BURST_MS` milliseconds
+/// of credit.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RateLimit<const BURST_MS: u64> {
     spent_until: Instant,

@@ -152,7 +152,7 @@ impl Ranking {
         }
     }
 
-    /// The best working backup path that is no choice, because a regular path works.
+    /// The best working backup path that is not in `choices`, because a regular path works.
     pub(crate) fn spare_backup(&self) -> Option<Choice> {
         self.spare_backup
     }
@@ -192,7 +192,7 @@ impl Ranking {
                 if let Some(link) = links.get_mut(choice.link)
                     && link.has_spare_capacity(now)
                 {
-                    link.congestion.forget_unused_window();
+                    link.congestion.discard_unused_window();
                 }
             }
         }
@@ -238,9 +238,9 @@ impl Ranking {
             };
             let mut lead = (own.arrival - faster.arrival).as_secs_f32();
             if self.class == Class::Bulk {
-                // A faster link that runs dry is limited by the window or the application, and its rate
-                // estimate is too low. A slower path would only keep the window occupied for longer,
-                // unless it has twice the rate.
+                // A faster link that becomes idle is limited by the window or the application, and its rate
+                // estimate is too low. A slower path would only keep the window occupied for longer, unless
+                // it has twice the rate.
                 if link.has_spare_capacity(now)
                     && slower.congestion.rate() < 2 * link.congestion.rate()
                 {
@@ -272,7 +272,7 @@ fn is_clearly_sooner(now: Instant, links: &Links, backup: Choice, regular: Choic
         return false;
     };
     let limit = backup.arrival + AGE_MARGIN;
-    // The latest sample must agree, because the average of an idle link remembers a spike for long.
+    // The latest sample must agree, because the average of an idle link stays high long after a spike.
     regular.arrival > limit && {
         let shared_delay = BackupEstimate::new(now, link, backup_link, 0).compute_shared_delay();
         link.get_latest_delay() > limit + link.rtt.min() / 2 + shared_delay
@@ -296,7 +296,7 @@ fn predict_arrival(path: &Path, link: &Link, class: Class) -> Duration {
     let mut arrival =
         link.one_way_delay() + Duration::from_nanos((rtt.as_nanos() as f32 * repair_share) as u64);
     if class == Class::Video {
-        // The smoothed RTT remembers a stall for many samples, while frames expire.
+        // The smoothed RTT stays high for many samples after a stall, while frames expire.
         arrival = arrival.saturating_sub(rtt.saturating_sub(link.rtt.latest()));
     }
     if class != Class::Realtime {

@@ -62,9 +62,9 @@ impl Agent {
         let agent = Arc::clone(self);
         tokio::spawn(async move {
             tokio::join!(
-                agent.sample_forever(),
-                agent.save_usage_forever(),
-                agent.report_forever()
+                agent.run_sampling_loop(),
+                agent.save_usage_periodically(),
+                agent.run_report_loop()
             )
         });
     }
@@ -96,14 +96,14 @@ impl Agent {
         });
     }
 
-    async fn sample_forever(&self) {
+    async fn run_sampling_loop(&self) {
         loop {
             self.update_sample();
             sleep(SAMPLE_INTERVAL).await;
         }
     }
 
-    async fn save_usage_forever(&self) {
+    async fn save_usage_periodically(&self) {
         let mut samples = self.reporter.sample.subscribe();
         while samples.changed().await.is_ok() {
             let now = Instant::now().into_std();
@@ -127,7 +127,7 @@ impl Agent {
         dialers.min_by_key(|dialer| dialer.class)
     }
 
-    async fn report_forever(&self) {
+    async fn run_report_loop(&self) {
         let Some(dialer) = self.find_report_dialer() else {
             return;
         };

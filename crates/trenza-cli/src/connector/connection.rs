@@ -11,7 +11,7 @@ use tracing::{debug, warn};
 use trenza::Connection;
 use trenza::resumable::{Accepted, Receiver, Sender, StreamKind};
 
-use super::Shared;
+use super::ConnectorContext;
 use super::authorization::{Credential, Grant};
 use super::protocol::{Announcement, GatewayRequest, MAX_MESSAGE_LENGTH, RelayHeader};
 use crate::config::{ClassName, Name, Protocol};
@@ -23,12 +23,13 @@ use crate::service::{Origin, PlainStreams, Service};
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Serves `connection` until it closes.
-pub async fn serve(shared: Arc<Shared>, connection: Connection) {
-    let plain_streams = Arc::new(PlainStreams::new(&connection, &shared.services));
+pub async fn serve(context: Arc<ConnectorContext>, connection: Connection) {
+    let plain_streams = Arc::new(PlainStreams::new(&connection, &context.services));
     while let Ok((send, receive)) = connection.accept_bi().await {
-        let (shared, plain_streams) = (Arc::clone(&shared), Arc::clone(&plain_streams));
+        let (context, plain_streams) = (Arc::clone(&context), Arc::clone(&plain_streams));
         tokio::spawn(async move {
-            if let Err(error) = serve_stream(shared, &plain_streams, Stream { send, receive }).await
+            if let Err(error) =
+                serve_stream(context, &plain_streams, Stream { send, receive }).await
             {
                 log_error(&error);
             }
@@ -38,7 +39,7 @@ pub async fn serve(shared: Arc<Shared>, connection: Connection) {
 }
 
 async fn serve_stream(
-    shared: Arc<Shared>,
+    context: Arc<ConnectorContext>,
     plain_streams: &PlainStreams,
     mut stream: Stream,
 ) -> Result<()> {
@@ -48,13 +49,13 @@ async fn serve_stream(
         id,
         request,
     } = match read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await? {
-        GatewayRequest::Watch => return announce_services(&shared, &mut stream).await,
+        GatewayRequest::Watch => return announce_services(&context, &mut stream).await,
         GatewayRequest::Relay(header) => header,
     };
     let chain = certificates
         .into_iter()
         .map(|certificate| certificate.0.into());
-    let credential = shared.authorizer.verify_chain(chain.collect());
+    let credential = context.authorizer.verify_chain(chain.collect());
     let credential = credential.inspect_err(|_| stream.refuse(Refusal::Unauthorized))?;
     let (service, class) = request
         .get_target()
@@ -67,7 +68,7 @@ async fn serve_stream(
     stream.send.set_class(class.into());
     if request.is_resumable() {
         let request = ResumableRequest {
-            shared,
+            context,
             service: service.clone(),
             class,
             origin,
@@ -96,13 +97,13 @@ async fn serve_stream(
     result.with_context(|| format!("vehicle {}", origin.vehicle.name))
 }
 
-async fn announce_services(shared: &Shared, stream: &mut Stream) -> Result<()> {
-    let _token = shared.gateways.token();
+async fn announce_services(context: &ConnectorContext, stream: &mut Stream) -> Result<()> {
+    let _token = context.gateways.token();
     let mut previous = None;
     loop {
         let announcement = Announcement {
-            instance: shared.instance,
-            available_services: shared.services.list_available(),
+            instance: context.instance,
+            available_services: context.services.list_available(),
         };
         if previous.as_ref() != Some(&announcement) {
             write_message(&mut stream.send, previous.insert(announcement)).await?;
@@ -116,7 +117,7 @@ async fn announce_services(shared: &Shared, stream: &mut Stream) -> Result<()> {
 
 /// A session request or an attachment.
 struct ResumableRequest {
-    shared: Arc<Shared>,
+    context: Arc<ConnectorContext>,
     service: Name,
     class: ClassName,
     origin: Origin,
@@ -124,9 +125,9 @@ struct ResumableRequest {
 
 impl ResumableRequest {
     async fn accept_pipe(self, credential: &Arc<Credential>, stream: Stream) -> Result<()> {
-        let (owner, label) = (&self.origin.vehicle.name, &self.shared.instance.0);
+        let (owner, label) = (&self.origin.vehicle.name, &self.context.instance.0);
         match self
-            .shared
+            .context
             .acceptor
             .accept_quic(owner, label, stream.send, stream.receive)
             .await?
@@ -174,7 +175,7 @@ impl ResumableRequest {
         sender: &mut Sender,
         receiver: &mut Receiver,
     ) -> Result<()> {
-        let find_service = |protocol| self.shared.services.find(&self.service, protocol);
+        let find_service = |protocol| self.context.services.find(&self.service, protocol);
         match kind {
             StreamKind::Bytes => {
                 find_service(Protocol::Tcp)?

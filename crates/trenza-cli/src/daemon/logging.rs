@@ -99,7 +99,7 @@ fn log_panic(panic: &PanicHookInfo<'_>) {
     }
 }
 
-/// `EnvFilter` takes a misspelled level, such as "warning", for a module name, and logs nothing.
+/// `EnvFilter` parses a misspelled level, such as "warning", as a module name, and logs nothing.
 fn parse_log_filter(text: &str) -> Result<EnvFilter> {
     if !text.contains(['=', ',']) {
         text.parse::<LevelFilter>()?;

@@ -97,7 +97,7 @@ struct State {
 }
 
 #[derive(Debug)]
-struct Shared {
+struct FeedContext {
     rate: FeedRate,
     seed: u64,
     start: Instant,
@@ -106,7 +106,7 @@ struct Shared {
 
 /// A sender thread and a receiver thread. Dropping the feed stops the sender.
 #[derive(Debug)]
-pub struct Feed(Arc<Shared>);
+pub struct Feed(Arc<FeedContext>);
 
 impl Feed {
     /// Starts writing to `sender` and verifying what `receiver` reads. The receiver has no timeout.
@@ -130,13 +130,13 @@ impl Feed {
             is_stopping: false,
             final_size: None,
         });
-        let shared = Arc::new(Shared {
+        let context = Arc::new(FeedContext {
             rate,
             seed: rand::random(),
             start,
             state,
         });
-        let (sending, receiving) = (shared.clone(), shared.clone());
+        let (sending, receiving) = (context.clone(), context.clone());
         thread::spawn(move || {
             let error = sending.send_messages(sender).err();
             sending.lock().report.send_error = error.map(|error| error.kind());
@@ -145,7 +145,7 @@ impl Feed {
             let end = receiving.receive_messages(receiver);
             receiving.lock().report.end = Some(end);
         });
-        Ok(Self(shared))
+        Ok(Self(context))
     }
 
     /// The observations so far, including the gap since the last read of a feed that has not ended.
@@ -174,7 +174,7 @@ impl Drop for Feed {
     }
 }
 
-impl Shared {
+impl FeedContext {
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }

@@ -91,7 +91,7 @@ impl Spool {
         {
             warn!(%error, "cannot watch spool_directory with inotify, so only scans sync its files");
         }
-        tokio::spawn(Arc::clone(&spool).scan_forever());
+        tokio::spawn(Arc::clone(&spool).run_scan_loop());
         Ok(spool)
     }
 
@@ -105,7 +105,7 @@ impl Spool {
         }
     }
 
-    async fn scan_forever(self: Arc<Self>) {
+    async fn run_scan_loop(self: Arc<Self>) {
         let slots = UploadSlots::default();
         loop {
             let spool = Arc::clone(&self);

@@ -35,7 +35,7 @@ fn assert_refusals(testbed: &Testbed, connection_count: usize) {
 }
 
 #[test]
-fn a_log_that_nobody_reads_blocks_neither_feeds_nor_the_exit() {
+fn an_unread_log_blocks_neither_feeds_nor_the_exit() {
     let mut testbed = create_clean_testbed(1, 1, 200);
     add_refused_forward(&mut testbed);
     let (_reader, mut log) = UnixStream::pair().unwrap();

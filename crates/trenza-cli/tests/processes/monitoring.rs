@@ -100,7 +100,7 @@ fn a_misspelled_log_level_and_a_full_output_device_are_errors() {
 }
 
 #[test]
-fn both_processes_tell_the_service_manager_when_they_answer() {
+fn both_processes_notify_the_service_manager_when_they_answer() {
     let testbed = create_clean_testbed(1, 1, 200);
     let path = testbed.directory().join("notify.sock");
     let socket = UnixDatagram::bind(&path).unwrap();

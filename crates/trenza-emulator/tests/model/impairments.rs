@@ -17,20 +17,20 @@ fn list_numbers(deliveries: &[Delivery<Vec<u8>>]) -> Vec<u64> {
 
 #[test]
 fn losses_depend_on_the_seed_and_not_on_other_impairments() {
-    let list_survivors = |seed, jitter| {
+    let list_delivered_packets = |seed, jitter| {
         list_numbers(&run_impaired(seed, |channel| {
             channel.loss_probability = 0.05;
             channel.jitter = jitter;
         }))
     };
-    let survivors = list_survivors(SEED, Duration::ZERO);
+    let delivered = list_delivered_packets(SEED, Duration::ZERO);
     assert_near(
-        (PACKET_COUNT as usize - survivors.len()) as f64,
+        (PACKET_COUNT as usize - delivered.len()) as f64,
         2500.0,
         0.1,
     );
-    assert_eq!(list_survivors(SEED, from_ms(30)), survivors);
-    assert_ne!(list_survivors(SEED + 1, Duration::ZERO), survivors);
+    assert_eq!(list_delivered_packets(SEED, from_ms(30)), delivered);
+    assert_ne!(list_delivered_packets(SEED + 1, Duration::ZERO), delivered);
 }
 
 #[test]

@@ -189,19 +189,19 @@ pub fn explore(
     std::fs::create_dir_all(output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
     let findings = Mutex::new(Findings::default());
-    let lock_findings = || {
+    let lock_results = || {
         let findings = findings.lock();
         findings.expect("no thread panics while it holds the findings")
     };
     let try_seed = |seed: u64| {
         let mut scenario = generate_scenario(seed);
         let (score, failure) = score_scenario(&scenario);
-        lock_findings().scores.push(score);
+        lock_results().scores.push(score);
         let Some(mut failure) = failure else {
             return Ok(None);
         };
         let is_minimized = {
-            let mut findings = lock_findings();
+            let mut findings = lock_results();
             let seeds = findings.seeds.entry(failure.kind.clone()).or_default();
             seeds.push(seed);
             seeds.len() <= minimized_count

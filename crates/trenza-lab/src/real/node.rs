@@ -117,7 +117,7 @@ impl Node {
         result
     }
 
-    /// Only a run with spoofed copies pays for a subscription on every connection.
+    /// Only a run with spoofed copies needs a subscription on every connection.
     async fn watch_paths(&self, mut events: trenza::Events) {
         while let Some(event) = events.next().await {
             if let ConnectionEvent::Path(

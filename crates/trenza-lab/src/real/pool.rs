@@ -13,8 +13,8 @@ use super::generator::{Generator, Sockets};
 use super::{abort_on_failure, join_threads};
 use crate::time::{MILLISECOND, NEVER, Time};
 
-/// The interval at which a thread serves its sockets. It never waits on them, because the backend
-/// would pay for waking it.
+/// The interval at which a thread serves its sockets. It never blocks on them, because waking it would take
+/// the backend's CPU time.
 const TICK: Time = MILLISECOND;
 const SHARDS_PER_THREAD: usize = 3;
 /// Each shard takes 128 of the host's ports, or a /15 subnet for its TUN device.

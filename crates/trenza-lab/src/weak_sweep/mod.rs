@@ -154,7 +154,9 @@ impl SweepArguments {
                 .map(|scenario| self.measure_run(scenario));
             let figures: Vec<_> = runs.collect::<Result<_>>()?;
             let cases = scenarios.into_iter().zip(&figures).skip(1);
-            rows.extend(cases.map(|(scenario, weak)| judge_case(scenario.name, *weak, figures[0])));
+            rows.extend(
+                cases.map(|(scenario, weak)| evaluate_case(scenario.name, *weak, figures[0])),
+            );
         }
         ensure!(!rows.is_empty(), "no case matches {:?}", self.filters);
         let is_success = rows.iter().all(|(_, is_within_limits)| *is_within_limits);
@@ -220,7 +222,7 @@ impl SweepArguments {
 }
 
 /// The case's table row, and whether it is within the limits.
-fn judge_case(name: String, weak: Figures, dead: Figures) -> (Vec<String>, bool) {
+fn evaluate_case(name: String, weak: Figures, dead: Figures) -> (Vec<String>, bool) {
     let metered_limit =
         (MAX_METERED_RATIO * dead.metered_bytes).max(dead.metered_bytes + METERED_TOLERANCE_BYTES);
     let misses = [

@@ -22,7 +22,7 @@ pub(super) struct Cubic {
     plateau_window: f32,
     /// `W_est`.
     reno_window: f32,
-    /// `t - K` in seconds. It stands still while the sender is application-limited (section 5.8).
+    /// `t - K` in seconds. It does not advance while the sender is application-limited (section 5.8).
     curve_position: f32,
     update_time: Instant,
     recovery_start: Option<Instant>,

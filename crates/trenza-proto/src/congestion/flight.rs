@@ -1,4 +1,4 @@
-//! The packets in flight, and what became of them.
+//! Counts the packets that are in flight, acknowledged and lost.
 
 use super::max_filter::DeliveryState;
 use super::model::ModelState;

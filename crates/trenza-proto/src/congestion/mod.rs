@@ -98,8 +98,9 @@ trait Controller {
 
     fn on_feedback(&mut self, feedback: &Feedback);
 
-    /// Whether an urgent packet may pass a full window, because the link still delivers. The window may
-    /// be full of packets that a longer route delays, or that the peer has refused.
+    /// Whether an urgent packet may exceed a full window, because the link still delivers. The window may
+    /// be full of packets that a longer route delays, or that the peer has left unacknowledged for lack of
+    /// memory.
     fn has_urgent_credit(&self) -> bool {
         false
     }
@@ -123,7 +124,7 @@ trait Controller {
         ControllerState::None
     }
 
-    fn forget_unused_window(&mut self, _bytes_in_flight: f32) {}
+    fn discard_unused_window(&mut self, _bytes_in_flight: f32) {}
 
     fn on_untimed_ack(&mut self, _now: Instant, _received_bytes: u64) {}
 
@@ -247,7 +248,7 @@ impl Congestion {
         self.pacer.on_sent(now, size);
         let ack_timeout = self.controller.get().compute_ack_timeout();
         if self.silence.is_probing() && self.flight.bytes < self.window() / 4 {
-            // The link has run empty during the pause, which says nothing about its rate.
+            // The link was idle during the pause, so the pause does not measure its rate.
             self.controller.get_mut().on_app_limited();
         }
         if self.flight.bytes == 0 {
@@ -282,10 +283,10 @@ impl Congestion {
     }
 
     /// Lets the window grow anew from the part that is in use (RFC 9002 section 7.8).
-    pub fn forget_unused_window(&mut self) {
+    pub fn discard_unused_window(&mut self) {
         self.controller
             .get_mut()
-            .forget_unused_window(self.flight.bytes as f32);
+            .discard_unused_window(self.flight.bytes as f32);
     }
 
     /// Records that the link could send and has no data.
@@ -306,7 +307,7 @@ impl Congestion {
         self.flight.on_lost(packet);
     }
 
-    /// Removes a packet from flight whose fate says nothing about congestion.
+    /// Removes a packet from flight without a congestion signal.
     pub fn on_discarded(&mut self, packet: SentInfo) {
         self.flight.remove_packet(packet);
     }

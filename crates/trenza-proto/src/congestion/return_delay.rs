@@ -1,8 +1,8 @@
 //! Separates the delay of an ACK from that of the packet that it acknowledges.
 //!
-//! Jitter and queues on the way back look like a queue ahead, although the sender neither causes nor
-//! cures them. The peer's receive time splits an RTT sample into its two directions, up to the unknown
-//! offset between the clocks. The offset cancels when the recent minimum is subtracted.
+//! Jitter and queues in the return direction look like a queue in the sending direction, although the
+//! sending rate does not affect them. The peer's receive time splits an RTT sample into its two directions,
+//! up to the unknown offset between the clocks. The offset cancels when the recent minimum is subtracted.
 
 use std::time::Duration;
 

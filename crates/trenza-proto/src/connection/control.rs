@@ -186,7 +186,7 @@ impl Connection {
         control: Control,
     ) {
         match control {
-            Control::LivenessCheck => self.timers.restart_verdict = Instant::NEVER,
+            Control::LivenessCheck => self.timers.liveness_deadline = Instant::NEVER,
             Control::ApplicationPing(token) => self
                 .borrow_events()
                 .emit(context, ConnectionEvent::PingAcknowledged(token)),

@@ -26,7 +26,7 @@ pub(super) struct Timers {
     is_keep_alive_queued: bool,
     /// The connection fails then, unless its liveness check is acknowledged first. Any other
     /// packet may have been sent before the crash.
-    pub(super) restart_verdict: Instant,
+    pub(super) liveness_deadline: Instant,
 }
 
 impl Timers {
@@ -35,7 +35,7 @@ impl Timers {
             last_received: now,
             idle_start: now,
             is_keep_alive_queued: false,
-            restart_verdict: Instant::NEVER,
+            liveness_deadline: Instant::NEVER,
         }
     }
 
@@ -99,7 +99,7 @@ impl Connection {
             detector.get_deadline(&self.paths, &context.links),
             self.paths.next_update_time(),
             self.ids.next_release_time(),
-            self.timers.restart_verdict,
+            self.timers.liveness_deadline,
             tls_expiry,
             self.get_orphan_time(),
             self.stall_detector.next_scan(),
@@ -126,11 +126,11 @@ impl Connection {
     /// Server: when to stop sending to a client that has not been heard since the handshake. If it has
     /// given up, it cannot say so: a stateless reset needs a token that it never sent.
     fn get_orphan_time(&self) -> Instant {
-        let is_unheard =
+        let has_received_nothing =
             |path: &Path| path.link_id().is_some() && path.received.next_expected() == 0;
         if self.registration.is_tentative
             && self.paths.len() == 1
-            && self.paths.iter().all(is_unheard)
+            && self.paths.iter().all(has_received_nothing)
         {
             self.timers.last_received + ORPHAN_TIMEOUT
         } else {
@@ -192,7 +192,7 @@ impl Connection {
             Some(handshake) => {
                 (handshake.get_deadline() <= now).then_some(ConnectionError::ConnectTimeout)
             }
-            None if self.timers.restart_verdict <= now => Some(match context.side {
+            None if self.timers.liveness_deadline <= now => Some(match context.side {
                 Side::Client => ConnectionError::GatewayFailed,
                 Side::Server => ConnectionError::ClientRestarted,
             }),
@@ -204,14 +204,14 @@ impl Connection {
 
     /// Whether a packet has arrived since `time`, and no other instance has put the connection in doubt.
     pub(crate) fn is_peer_alive_since(&self, time: Instant) -> bool {
-        self.timers.last_received >= time && self.timers.restart_verdict == Instant::NEVER
+        self.timers.last_received >= time && self.timers.liveness_deadline == Instant::NEVER
     }
 
     /// Shortens the liveness check if `instance` is a later one of the connection's own process.
     pub(crate) fn check_abandonment(&mut self, context: &EndpointContext, instance: u64) {
         let own = self.registration.instance;
         if own.is_some_and(|own| instance.wrapping_sub(own) < MAX_ABANDONMENT_DISTANCE) {
-            let verdict = &mut self.timers.restart_verdict;
+            let verdict = &mut self.timers.liveness_deadline;
             *verdict = (context.now + ABANDONMENT_TIMEOUT).min(*verdict);
         }
     }
@@ -225,7 +225,7 @@ impl Connection {
             .filter(|_| context.side == Side::Client)
             .unwrap_or_else(|| self.get_largest_probe_timeout(context));
         let verdict = context.now + RESTART_TIMEOUT + 3 * probe_timeout.min(RESTART_TIMEOUT / 2);
-        self.timers.restart_verdict = self.timers.restart_verdict.min(verdict);
+        self.timers.liveness_deadline = self.timers.liveness_deadline.min(verdict);
         self.control.push(Control::LivenessCheck);
     }
 }

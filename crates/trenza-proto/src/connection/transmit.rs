@@ -123,11 +123,11 @@ impl Connection {
             .saturating_sub(header_extra)
             .min(self.peer.max_udp_payload);
         let size = usize::from(link.mtu.next_probe_size(context.now, limit)?);
-        let is_worthwhile = self.get_backlog(turn.class) + STREAM_PACKET_OVERHEAD
+        let has_full_packet = self.get_backlog(turn.class) + STREAM_PACKET_OVERHEAD
             > link.mtu.current().into()
             && turn.ranking.find_rank(turn.index).is_some()
             && !self.is_mirror_path(turn.index, turn.class);
-        if !is_worthwhile
+        if !has_full_packet
             || link.restart_limiter.is_active()
             || size > buffer.len()
             || link.health.state() != LinkHealth::Healthy

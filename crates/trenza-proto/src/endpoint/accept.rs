@@ -26,7 +26,7 @@ impl Server {
     pub(super) fn next_handshake_time(&self, context: &EndpointContext) -> Instant {
         match self.waiting.datagram_count() {
             0 => Instant::NEVER,
-            // A vehicle has few of them, and its monitor feed waits.
+            // A vehicle has few `realtime` handshakes, and its monitor feed waits for them.
             _ if self.waiting.has_realtime() => context.now,
             _ => context.overload.next_handshake_time().max(context.now),
         }

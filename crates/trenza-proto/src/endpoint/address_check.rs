@@ -1,4 +1,4 @@
-//! Finding another address of the primary gateway for an interface that cannot reach it.
+//! BaselineChange another address of the primary gateway for an interface that cannot reach it.
 //!
 //! The interface may lack the address's family, or its carrier a route to it. A handshake on that
 //! interface shows whether another candidate is the same node, and that the interface reaches it.

@@ -151,9 +151,14 @@ impl Client {
         }
     }
 
-    /// A gateway that resets one connection has probably forgotten all. An idle one would find out
-    /// only with its next packet.
-    fn spread_reset(&mut self, core: &mut Core, handle: ConnectionHandle, gateway: PeerId) {
+    /// A gateway that resets one connection has probably lost the state of all. An idle connection would
+    /// detect that only with its next packet.
+    fn ping_sibling_connections(
+        &mut self,
+        core: &mut Core,
+        handle: ConnectionHandle,
+        gateway: PeerId,
+    ) {
         let error = core
             .connections
             .get(handle)
@@ -206,7 +211,7 @@ impl Client {
             EndpointEvent::Confirmed => self.complete_dial(core, handle, gateway),
             EndpointEvent::Closed => {
                 self.on_attempt_closed(core, handle, gateway);
-                self.spread_reset(core, handle, gateway);
+                self.ping_sibling_connections(core, handle, gateway);
                 core.connections.leave_peer(&mut core.context, handle);
                 if core.context.links.peers[gateway].members.is_empty() {
                     self.synchronize_links(core, gateway, None);

@@ -67,8 +67,9 @@ impl Drain {
                 let Some(connection) = core.connections.modify(handle) else {
                     continue;
                 };
-                // No application has it. Its client has had time to replace a standby connection, and the
-                // loser of a handshake race may have been closed at an address that no longer exists.
+                // No application holds the connection. Its client has had time to replace a standby
+                // connection, and the loser of a handshake race may have been closed at an address that no
+                // longer exists.
                 if self.control == Control::Ping && connection.registration.is_tentative {
                     connection.close(&mut core.context, ConnectionError::ConnectTimeout);
                 } else {

@@ -216,7 +216,7 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) {
             context
                 .links
                 .modify(id, |link| link.health.start_verification(context.now));
-            // Its paths may have announcements to catch up on.
+            // The link's paths may have postponed their announcements.
             context.links.mark_changed(id);
         }
     }

@@ -18,8 +18,8 @@ const REALTIME_ID_LENGTH: usize = 17;
 const MAX_REALTIME_RUN: u32 = 7;
 /// Enough for a usual ClientHello. The client sends the rest of a longer one again.
 const MAX_DATAGRAMS: usize = 4;
-/// After this wait the newest handshake starts first. In order of arrival, each would start just as
-/// its client gives it up.
+/// After this wait the newest handshake starts first. In order of arrival, each would start just as its
+/// client times out.
 const MAX_FIFO_WAIT: Duration = Duration::from_millis(1500);
 const MAX_WAIT: Duration = Duration::from_secs(3);
 

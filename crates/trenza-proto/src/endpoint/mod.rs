@@ -197,7 +197,7 @@ impl Endpoint {
         !self.core.connections.dirty.is_empty() || !self.core.context.events.is_empty()
     }
 
-    /// Gives up a handle, which frees the connection once it has closed. An open one is closed with code 0.
+    /// Releases a handle, which frees the connection once it has closed. An open one is closed with code 0.
     pub fn release_connection(&mut self, now: Instant, handle: ConnectionHandle) {
         self.core.context.advance_time(now);
         if let Some(connection) = self.core.connections.modify(handle) {

@@ -8,7 +8,7 @@ use crate::connection::{Access, PREFETCH_DEPTH};
 use crate::connection_id::{LOCAL_ID_LENGTH, LocalId};
 use crate::wire::find_short_destination;
 
-/// Connections whose state fits the second-level cache with room to spare.
+/// The number of connections whose state fits well within the second-level cache.
 pub(super) const PREFETCH_BATCH: usize = 64;
 /// Fewer connections stay in the cache anyway.
 const MIN_CONNECTION_COUNT: usize = 128;

@@ -15,12 +15,12 @@ use super::standby::STANDBY_DIAL_DURATION;
 use crate::link::PeerId;
 use crate::{ConnectionHandle, Instant};
 
-/// Between two attempts. The spread keeps the returning clients from forming a storm.
+/// The interval between two attempts. It is randomized, so that the clients do not all return at once.
 const ATTEMPT_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(40);
 /// Before the first attempt after the list of gateways has changed.
 const RECONFIGURATION_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(10);
-/// A gateway has headroom if it has reported no overload for this long, which covers two probes.
-const HEADROOM_PERIOD: Duration = Duration::from_secs(3);
+/// A gateway has spare capacity if it has reported no overload for this long, which covers two probes.
+const OVERLOAD_FREE_PERIOD: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Default)]
 pub(super) enum Rebalancing {
@@ -45,7 +45,7 @@ impl Rebalancing {
 
 fn has_headroom(core: &Core, gateway: PeerId) -> bool {
     let mut links = core.context.links.list_peer_links(gateway);
-    links.all(|link| !(link.overload).lasts_beyond(core.context.now - HEADROOM_PERIOD))
+    links.all(|link| !(link.overload).lasts_beyond(core.context.now - OVERLOAD_FREE_PERIOD))
 }
 
 impl Client {

@@ -1,4 +1,4 @@
-//! Finding the connection of each packet, and answering those that have none (RFC 9000 section 5.2).
+//! BaselineChange the connection of each packet, and answering those that have none (RFC 9000 section 5.2).
 
 use std::collections::VecDeque;
 
@@ -266,8 +266,8 @@ impl Core {
         Outcome::Dropped
     }
 
-    /// Answers a packet for a connection that this endpoint has forgotten (RFC 9000 section 10.3).
-    /// The reset is smaller than the packet, so it neither amplifies nor loops.
+    /// Answers a packet for a connection that this endpoint has no state for (RFC 9000 section 10.3). The
+    /// reset is smaller than the packet, so it neither amplifies nor loops.
     fn send_reset(&mut self, input: &Input<'_>, destination: ConnectionId) -> Outcome {
         let length = (input.rest.len() - 1).min(MAX_RESET_LENGTH);
         if !matches!(input.parsed.header, Header::Short { .. }) || length < MIN_RESET_LENGTH {

@@ -104,7 +104,7 @@ impl Server {
             .get(&destination)
             .filter(|(_, owner)| owner.strong_count() > 0)
             .map(|(worker, _)| *worker);
-        // A stateless reset is not ours to decode, and is shared with all workers instead.
+        // The connection ID of a stateless reset is random, so the packet is passed to all workers instead.
         let is_routable = input.origin == Origin::Network
             && (is_initial || core.context.codec.decode(&destination).is_some());
         let steered = self
@@ -150,7 +150,7 @@ impl Server {
         if certificate.is_none() && handshake.last_progress().is_some() {
             return;
         }
-        self.forget_handshake(connection);
+        self.remove_handshake(connection);
         let (worker, id) = (
             certificate.map(|certificate| match self.tls.has_unique_clients() {
                 true => self.steering.select_identity_worker(certificate),
@@ -283,7 +283,7 @@ impl Server {
         }
     }
 
-    fn forget_handshake(&mut self, connection: &Connection) {
+    fn remove_handshake(&mut self, connection: &Connection) {
         if let Some(handshake) = connection.handshake() {
             let key = (
                 handshake.ids().get_initial_destination(),
@@ -296,9 +296,10 @@ impl Server {
         }
     }
 
-    pub(super) fn forget_connection(&mut self, connection: &Connection) {
-        // A failed handshake counts against the limits until now, or forging them would have none.
-        self.forget_handshake(connection);
+    pub(super) fn unregister_connection(&mut self, connection: &Connection) {
+        // A failed handshake counts against the limits until now. Forged handshakes would otherwise be
+        // unlimited.
+        self.remove_handshake(connection);
         if let Some(id) = connection.registration.foreign_id.as_deref() {
             self.adopted.remove(id);
         }

@@ -85,7 +85,7 @@ impl Endpoint {
             if let (Some(connection), Role::Server(server)) =
                 (connections.remove(handle), &mut self.role)
             {
-                server.forget_connection(&connection);
+                server.unregister_connection(&connection);
             }
             return;
         }

@@ -1,4 +1,4 @@
-//! The rate to which a gateway without headroom limits a link's `bulk` data.
+//! The rate to which an overloaded gateway limits a link's `bulk` data.
 
 use super::{Link, REPORT_LIFETIME};
 use crate::rate_limit::RateLimit;
@@ -65,7 +65,7 @@ impl Link {
         }
     }
 
-    /// A turn that the class's minimum share has forced ahead of the limit is free.
+    /// Data that the class's minimum share sends ahead of the limit is not charged.
     pub(crate) fn charge_bulk_limit(&mut self, now: Instant, class: Class, length: usize) {
         let limit = &mut self.bulk_limit;
         if limit.applies_to(now, class) && limit.pacer.is_available(now) {

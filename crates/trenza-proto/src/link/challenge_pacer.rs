@@ -8,7 +8,8 @@ use crate::rate_limit::RateLimit;
 
 /// The rate on a slow link. A faster link may spend a sixth of its rate.
 const VALIDATION_PACKETS_PER_SECOND: u64 = 7;
-/// Between the challenges that forged copies cause on one link. Each costs 1,200 bytes in both directions.
+/// The interval between the challenges that forged copies cause on one link. Each costs 1,200 bytes in both
+/// directions.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]

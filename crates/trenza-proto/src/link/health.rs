@@ -135,7 +135,7 @@ impl Health {
         self.outage_end
     }
 
-    /// Whether the latest outage may have taken a packet that was sent at `time`.
+    /// Whether a packet that was sent at `time` may have been lost in the latest outage.
     pub(crate) fn is_in_outage(&self, time: Instant) -> bool {
         (self.outage_start..self.outage_end).contains(&time)
     }

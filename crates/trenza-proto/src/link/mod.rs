@@ -53,10 +53,10 @@ pub(crate) const INITIAL_RTT: Duration = Duration::from_millis(150);
 const MIN_RTT_MARGIN: Duration = Duration::from_millis(6);
 
 const MAX_RTT_MARGIN: Duration = Duration::from_millis(150);
-/// On a slower link the failure verdict takes too long to wait for it before turning to a backup.
+/// With a longer RTT, a backup is used before the link is declared failed, because that takes too long.
 pub(crate) const SLOW_VERDICT_RTT: Duration = Duration::from_millis(120);
 const SLOW_VERDICT_PERIOD: Duration = Duration::from_secs(2);
-/// With a longer RTT, the stall timeouts would pass the recovery bound of a short one.
+/// With a longer RTT, the stall timeouts would exceed the recovery bound of a link with a short RTT.
 const MAX_UNCONFIRMED_RTT: Duration = Duration::from_millis(300);
 /// A link that carries padded packets is validated within this time of its first answer.
 const MAX_VALIDATION_TIME: Duration = Duration::from_secs(5);

@@ -1,6 +1,6 @@
 //! Packetization layer path MTU discovery (RFC 8899, RFC 9000 section 14.3).
 //!
-//! The search runs only while full packets are sent, so idle and metered links pay nothing for it.
+//! The search runs only while full packets are sent, so idle links send no probes for it.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! What one link knows of an overload of its gateway.
+//! One link's record of an overload of its gateway.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,12 +11,12 @@ pub(crate) const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// Covers a growing queue, and leaves the recovery bound time for four retransmissions.
 const MAX_GROWTH_ALLOWANCE: Duration = Duration::from_millis(100);
-/// The gateway's limits have not held a queue of this length.
+/// A queue of this length shows that the gateway's limits are insufficient.
 const SEVERE_QUEUE_DELAY: Duration = Duration::from_millis(60);
 const MIN_PROBED_STALL: Duration = Duration::from_millis(250);
 /// The usual interval of a link with many connections.
 const MAX_PROBE_SPACING: Duration = Duration::from_millis(400);
-/// Each new connection takes this much off the duration of an overload.
+/// Each admitted connection subtracts this from the measured duration of an overload.
 const ADMISSION_CREDIT: Duration = Duration::from_millis(200);
 /// A growing queue raises the RTT's variation too, so `jitter` follows it by only 1 ms a second.
 const JITTER_GROWTH_DIVISOR: u32 = 1000;
@@ -62,7 +62,7 @@ impl LinkOverload {
         now - self.full_period.start
     }
 
-    /// Client: a gateway that admits connections quickly is busy with a storm, and not full.
+    /// Client: a gateway that admits connections quickly is handling a reconnect storm, and is not full.
     pub(crate) fn on_connection_admitted(&mut self) {
         let period = &mut self.full_period;
         period.start = period.end.min(period.start + ADMISSION_CREDIT);

@@ -91,7 +91,7 @@ impl Peer {
         });
     }
 
-    /// Takes a permit to challenge `address`, or returns when to ask again.
+    /// Takes a permit to challenge `route`, or returns when to ask again.
     ///
     /// One validation serves all of the peer's connections, and each challenge costs the link a
     /// response of 1,200 bytes: 75 of them would fill a satellite link for three seconds. The interval

@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use crate::{Class, ConnectionHandle, Instant};
 
-/// What a waiting class earns for each byte of a higher one: over 5% of the link even while three wait.
+/// A waiting class's credit for each byte of a higher class: over 5% of the link even while three classes
+/// wait.
 const MIN_SHARE: f32 = 1.0 / 16.0;
-/// A class in which many connections wait earns enough to send each a small packet, such as the
-/// announcement of a path, twice a second. This is that rate for one connection, and the limit.
+/// A class in which many connections wait gets enough credit to send each a small packet, such as the
+/// announcement of a path, twice a second. This is that rate for one connection; `MAX_SHARE` limits the
+/// total.
 const WAITER_RATE: f32 = 200.0;
 const MAX_SHARE: f32 = 0.5;
-/// Up to this many bytes per second, `realtime` data earns the lower classes nothing. More is no feed.
+/// Up to this many bytes per second, `realtime` data gives the lower classes no credit. No feed has a
+/// higher rate.
 const MAX_RESERVED_RATE: f32 = 65_536.0;
 /// Credit with which a class is served out of turn.
 const CREDIT_THRESHOLD: u32 = 1200;

@@ -30,7 +30,7 @@ impl Reordering {
         } else {
             Duration::ZERO
         };
-        // The cap keeps a late copy of a packet that was really lost from delaying all verdicts.
+        // The cap keeps a late copy of a lost packet from delaying all later loss detection.
         self.delay = ((now - sent_time) * 9 / 8).max(previous).min(rtt * 9 / 4);
         self.expiry = now + RETENTION;
         self.is_beyond_threshold = now - sent_time > self.delay;

@@ -27,7 +27,8 @@ const EMPTY_PERIOD: Duration = Duration::from_millis(200);
 /// The bytes per second that probes get even on a link that the feed fills.
 const GUARANTEED_PROBE_RATE: u64 = 1000;
 const MAX_FEED_CREDIT: i32 = 1500;
-/// The feed's credit is void this long after the last probe, and while the queue is longer than the second.
+/// The feed's credit expires this long after the last probe. It is unusable while the queue exceeds
+/// `MAX_CREDIT_QUEUE`.
 const CREDIT_LIFETIME: Duration = Duration::from_millis(100);
 const MAX_CREDIT_QUEUE: Duration = Duration::from_millis(80);
 

@@ -1,4 +1,4 @@
-//! How much a server worker has to do, which decides what it trades for CPU time.
+//! A server worker's load, which decides whether it accepts more delay to save CPU time.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ const BACKLOG_RESPONSE_RATE: u64 = 5000;
 /// A socket that is never drained for this long holds more than a burst. A worker at 70% load needs
 /// 60 ms to catch up after being descheduled for 25 ms (`journal/reconnect-storms.md`).
 const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(100);
-/// A shorter one suffices to confirm that a queue, which the links have measured, is the worker's own.
+/// A backlog of this duration confirms that a queue which the links have measured is the worker's own.
 const MIN_SATURATED_DURATION: Duration = Duration::from_millis(20);
 /// Withheld credit takes effect only once the senders have used what they had.
 const HOLD_TIME: Duration = Duration::from_secs(1);

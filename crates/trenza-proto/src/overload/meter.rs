@@ -19,7 +19,8 @@ const MIN_LINK_COUNT: usize = 16;
 const MIN_RUN_LENGTH: i32 = 5;
 const MAX_RUN_PROBABILITY: f32 = 1e-6;
 const PROBABILITY_SAMPLE_COUNT: f32 = 500.0;
-/// Three quarters of the slowest supported link, in bytes per second. Less fills no queue of its own.
+/// Three quarters of the slowest supported link, in bytes per second. A link below this rate causes no
+/// queue itself.
 const MAX_QUIET_RATE: u64 = 24_000;
 /// During a storm, a delay on this share of the links more than usual counts too, if they are quiet.
 const UNUSUAL_SHARE: f32 = 0.1;
@@ -33,7 +34,7 @@ pub(super) struct Measurement {
     pub(super) duration: Duration,
     /// The delay that two thirds of the links have.
     pub(super) queue_delay: Duration,
-    /// Most links are delayed whose own traffic cannot be the cause.
+    /// Whether most of the quiet links, whose own traffic cannot cause a queue, are delayed.
     pub(super) are_quiet_links_delayed: bool,
     /// The median delay of the delayed quiet links, if there are more of them than usual. The network
     /// may queue only some sources.

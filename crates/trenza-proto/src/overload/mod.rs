@@ -19,7 +19,7 @@ use crate::Instant;
 use crate::link::Link;
 use crate::rate_limit::RateLimit;
 
-/// Fewer clients cause no storm, and their queues cannot be told from the worker's.
+/// Fewer clients cause no reconnect storm, and their queues cannot be distinguished from the worker's.
 pub(crate) const MIN_CLIENT_COUNT: usize = 12;
 
 /// Saturated links in a crowded cell have this much queue of their own, all at once.

@@ -17,12 +17,12 @@ pub(super) struct Report {
     pub(super) queue_delay: Duration,
     /// Until when packets carry the report.
     pub(super) end_time: Instant,
-    /// After a pause: until when `queue_delay` stands without a sample.
+    /// After a pause: until when `queue_delay` is valid without a sample.
     presumption_end: Instant,
 }
 
 impl Report {
-    /// Input has piled up during the pause, and the first sample comes only through that queue.
+    /// Input has accumulated during the pause, and the first sample has to pass through that queue.
     pub(super) fn presume_queue(&mut self, now: Instant, pause: Duration) {
         self.queue_delay = pause.min(MAX_PRESUMED_DELAY).max(self.queue_delay);
         self.presumption_end = now + 2 * MAX_PRESUMED_DELAY;

@@ -9,7 +9,7 @@ use crate::path::{Path, PathTable};
 
 /// RFC 9002 section 6.1.1.
 const PACKET_THRESHOLD: u64 = 3;
-/// A packet on a silent link is forgotten after this long, which is more than any modem queue.
+/// A packet on a silent link is declared lost after this long, which is more than any modem queue.
 const MAX_FLIGHT_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct LossDetector {

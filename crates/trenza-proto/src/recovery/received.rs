@@ -25,7 +25,7 @@ const MAX_RANGES: usize = 512;
 const REORDERING_PERIOD: Duration = Duration::from_secs(1);
 /// A path with at most this many packets for each acknowledgment carries no flow whose rate is measured.
 const SPARSE_PACKET_COUNT: u32 = 4;
-/// That also takes payloads of at most this size: a flow at 2 Mbit/s has few packets too.
+/// Such a path also has payloads of at most this size, because a flow at 2 Mbit/s has few packets too.
 const SPARSE_PAYLOAD_LENGTH: usize = 1000;
 
 /// When the peer wants acknowledgments.
@@ -128,7 +128,7 @@ impl ReceivedPackets {
     ) {
         self.ranges.insert(number..number + 1);
         if self.ranges.len() > MAX_RANGES {
-            self.forget_first_range();
+            self.discard_first_range();
         }
         let reordering = u64::from(policy.reordering);
         let is_late = number + reordering < self.reported[REPORT_COUNT - 2];
@@ -238,7 +238,7 @@ impl ReceivedPackets {
     ) -> bool {
         let is_written = self.write_copy(now, path, is_complete, writer);
         if is_written {
-            self.forget_old_ranges(now);
+            self.discard_old_ranges(now);
             self.reported.rotate_left(1);
             self.reported[REPORT_COUNT - 2] = self.next_expected;
             self.cancel_ack();
@@ -273,7 +273,7 @@ impl ReceivedPackets {
         self.deadline = Instant::NEVER;
     }
 
-    fn forget_old_ranges(&mut self, now: Instant) {
+    fn discard_old_ranges(&mut self, now: Instant) {
         let (number, time) = self.next_floor;
         if time > now {
             return;
@@ -282,12 +282,12 @@ impl ReceivedPackets {
             .min(self.reported[0])
             .min(self.next_expected.saturating_sub(RETAINED_PACKET_COUNT));
         while self.ranges.len() > 1 && self.ranges.first().is_some_and(|range| range.end <= limit) {
-            self.forget_first_range();
+            self.discard_first_range();
         }
         self.next_floor = (self.next_expected, now + REORDERING_PERIOD);
     }
 
-    fn forget_first_range(&mut self) {
+    fn discard_first_range(&mut self) {
         if let Some(range) = self.ranges.pop_first() {
             self.floor = range.end;
         }

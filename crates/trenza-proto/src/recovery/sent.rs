@@ -73,15 +73,16 @@ pub(crate) struct SentPackets {
     next_number: u64,
     /// One more than the largest acknowledged number.
     acknowledged_end: u64,
-    /// The frames of packets with lower numbers have been queued again, without a loss verdict.
+    /// The frames of packets with lower numbers have been queued again, although the packets are not
+    /// declared lost.
     overdue_below: u64,
     /// A peer that acknowledges a skipped number is guessing (RFC 9000 section 21.4). 0 is never skipped.
     last_skipped: u64,
     next_skipped: u64,
     /// Number and send time of a recent packet that was declared lost after a later one arrived.
     loss_sample: Option<(u64, Instant)>,
-    /// Chunks that left the flight without a verdict from the peer, with their packet numbers. Their
-    /// acknowledgment may still come on another path, and saves sending them again.
+    /// Chunks that left the flight before an ACK frame reached their packet numbers, with those numbers.
+    /// Their acknowledgment may still come on another path, and saves sending them again.
     retained: Vec<(u64, Chunk)>,
 }
 
@@ -169,8 +170,8 @@ impl SentPackets {
         self.release_memory();
     }
 
-    /// Remembers one lost packet for as long again as its verdict took, and at least for `min_duration`,
-    /// to see whether it was only late. Returns whether it replaces one that was not.
+    /// Keeps one lost packet for as long again as its loss detection took, and at least for `min_duration`,
+    /// to detect a spurious loss. Returns whether it replaces a packet that was really lost.
     pub(crate) fn record_loss(
         &mut self,
         now: Instant,

@@ -7,7 +7,8 @@ use super::{Attempt, ProbeTarget};
 use crate::{Instant, PathId};
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
-/// Frames that concern no stream, such as connection IDs, leave the link to the streams' probes first.
+/// The probes of frames that concern no stream, such as connection IDs, wait this long for the streams'
+/// probes.
 const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
 /// A repetition follows the first attempts after an outage, and precedes streams that have just turned late.
 const REPEAT_PRECEDENCE: Duration = Duration::from_millis(250);
@@ -55,7 +56,7 @@ impl StallDetector {
         self.next_scan
     }
 
-    /// The probes so far could not have helped, so the next one need not wait.
+    /// The earlier probes could not have ended the stall, so the next one is sent without delay.
     pub(crate) fn restart_attempts(&mut self, now: Instant) {
         self.repeat_time = Instant::ZERO;
         self.schedule_scan(now);

@@ -126,7 +126,7 @@ impl ProbeQueue {
             .spend(now, length as u64, self.budget() / LONG_BUDGET_DIVISOR);
     }
 
-    /// Acknowledgments and validation packets bypass the congestion window too, and cannot wait.
+    /// Acknowledgments and validation packets bypass the congestion window too, and cannot be delayed.
     pub(crate) fn on_uncontrolled_packet_sent(&mut self, now: Instant, length: usize) {
         if now < self.last_probe_time + MAX_DEBT {
             self.charge_budget(now, length as u64 + IP_OVERHEAD);

@@ -13,7 +13,8 @@ use crate::{Class, Instant};
 /// A link that is this fast takes any vehicle's backlog of messages within the bound. The limiter is
 /// still kept, or the next probe would start it again from the minimum.
 const RELEASE_RATE: u64 = 90_000;
-/// After the latest cause. The congestion controller has measured the link by then.
+/// How long the limiter stays active after its latest cause. The congestion controller has measured the
+/// link by then.
 const RESTART_DURATION: Duration = Duration::from_millis(3000);
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_STEP_INTERVAL: Duration = Duration::from_millis(30);

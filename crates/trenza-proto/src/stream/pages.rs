@@ -22,7 +22,7 @@ pub(super) struct Pages {
 impl Pages {
     /// Stores `data` at `offset`, which must not have been released.
     pub fn write(&mut self, offset: u64, mut data: &[u8]) {
-        let (mut index, mut position) = self.locate(offset);
+        let (mut index, mut position) = self.locate_offset(offset);
         while !data.is_empty() {
             let (head, tail) = data.split_at(data.len().min(PAGE_SIZE - position));
             let page = self.reserve_page(index, position + head.len());
@@ -40,7 +40,7 @@ impl Pages {
 
     /// Fills `destination` with the bytes stored from `offset`.
     pub fn read(&self, offset: u64, mut destination: &mut [u8]) {
-        let (mut index, mut position) = self.locate(offset);
+        let (mut index, mut position) = self.locate_offset(offset);
         while !destination.is_empty() {
             let length = destination.len().min(PAGE_SIZE - position);
             let (head, tail) = destination.split_at_mut(length);
@@ -75,7 +75,7 @@ impl Pages {
         self.rest.back().map(prefetch_value);
     }
 
-    fn locate(&self, offset: u64) -> (usize, usize) {
+    fn locate_offset(&self, offset: u64) -> (usize, usize) {
         let distance = (offset - self.base) as usize;
         (distance / PAGE_SIZE, distance % PAGE_SIZE)
     }

@@ -110,7 +110,7 @@ impl SendQueue {
 
     /// Follows a change of the stream's pending data, class or deadline.
     pub fn update(&mut self, id: StreamId, half: &mut SendHalf) {
-        self.reposition(id, half, false);
+        self.reposition_stream(id, half, false);
     }
 
     /// Like [`SendQueue::update`] after the stream has sent a frame, which may end its turn.
@@ -127,10 +127,10 @@ impl SendQueue {
             entry.turn_length = 0;
         }
         let has_turn_ended = entry.turn_length == 0 && stream_count > 1;
-        self.reposition(id, half, has_turn_ended);
+        self.reposition_stream(id, half, has_turn_ended);
     }
 
-    fn reposition(&mut self, id: StreamId, half: &mut SendHalf, has_turn_ended: bool) {
+    fn reposition_stream(&mut self, id: StreamId, half: &mut SendHalf, has_turn_ended: bool) {
         let previous = half.queue_entry.position;
         if let Some(position) = previous {
             self.backlogs[position.class.index()] -= half.queue_entry.pending_count;

@@ -43,7 +43,7 @@ impl ReceiveBuffer {
         } else {
             let span = self.data_end().max(range.end) - self.read_offset;
             let limit = BASE_FRAGMENT_LIMIT + span / SPAN_PER_FRAGMENT;
-            if self.fragments.len() as u64 >= limit && !self.fragments.touches(&range) {
+            if self.fragments.len() as u64 >= limit && !self.fragments.overlaps_or_adjoins(&range) {
                 return Err(TooFragmented);
             }
             self.fragments.insert(range.clone());

@@ -11,7 +11,7 @@ use crate::{ErrorCode, Instant, StreamId, TransportConfig, TransportError};
 const GROWTH_ROUND_TRIPS: u32 = 2;
 /// A window halves if reading half of it takes longer than this many round trips.
 const SHRINK_ROUND_TRIPS: u32 = 32;
-/// Lower bound of the round trip in both rules, since readers and timers are not that punctual.
+/// Lower bound of the round trip in both rules, since readers and timers may be this late.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// The window of a `bulk` stream at an overloaded endpoint: about 2 Mbit/s on a cellular link.
 const THROTTLED_WINDOW: u64 = 16 << 10;

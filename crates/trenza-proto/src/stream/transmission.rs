@@ -59,8 +59,8 @@ impl Streams {
         self.budget.buffered_bytes
     }
 
-    /// The streams with unacknowledged bytes, and since when their acknowledged offset has stood still.
-    /// Those with a deadline are frames of one flow. The oldest stands for them, and moves when any does.
+    /// The streams with unacknowledged bytes, and when their acknowledged offset last advanced. Those with
+    /// a deadline are frames of one flow: the oldest represents them, and makes progress when any does.
     pub fn list_waiting(&self) -> impl Iterator<Item = (Instant, StreamId, Class)> {
         let waiting = || {
             self.table
@@ -82,7 +82,7 @@ impl Streams {
             )
     }
 
-    /// Since when the stream's acknowledged offset has stood still, if it has unacknowledged bytes.
+    /// When the stream's acknowledged offset last advanced, if it has unacknowledged bytes.
     pub fn get_progress_time(&self, id: StreamId) -> Option<Instant> {
         let half = &self.table.streams.get(&id)?.send;
         half.is_waiting().then_some(half.progress_time)

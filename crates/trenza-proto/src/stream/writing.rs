@@ -162,8 +162,8 @@ impl Streams {
             if let Some(half) = self.table.get_open_sender(id) {
                 half.waiting = None;
                 self.events.push_back(StreamEvent::Writable(id));
-                // Each acknowledged frame of the class's backlog resumes one more. Thousands at
-                // once would find the room taken.
+                // Each acknowledged frame of the class's backlog resumes one more writer. If thousands
+                // resumed at once, most would find the buffer full again.
                 self.budget
                     .record_backlog(half.class, self.queue.backlog(half.class));
                 if self.budget.is_class_full(half.class) {

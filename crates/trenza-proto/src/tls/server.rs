@@ -19,8 +19,8 @@ pub struct ServerTls {
     verified: Mutex<VerifiedChains>,
 }
 
-/// The chains found valid in one second. A vehicle resumes all its connections at once, and
-/// within a second the result cannot change, so it pays for one signature check.
+/// The chains found valid in one second. A vehicle resumes all its connections at once, and within a second
+/// the result cannot change, so one signature check suffices.
 #[derive(Debug, Default)]
 struct VerifiedChains {
     second: u64,

@@ -170,7 +170,7 @@ fn a_draining_gateway_keeps_its_connections_and_passes_on_new_ones() {
 }
 
 #[test]
-fn a_draining_gateway_tells_one_client_after_another() {
+fn a_draining_gateway_notifies_one_client_after_another() {
     let mut network = Setup::new([build_link(10_000, 2, 0.0)], 1, 1).start();
     network.connect(Class::Standard);
     let credentials = AUTHORITY.issue_credentials(Role::Vehicle, "ambulance-002");
@@ -190,9 +190,9 @@ fn a_draining_gateway_tells_one_client_after_another() {
     for (duration_ms, expected) in [(9, false), (5, true)] {
         network.run_for(milliseconds(duration_ms));
         let mut events = network.client_events.iter();
-        let is_told =
+        let is_notified =
             events.any(|event| matches!(event, Event::Connection(_, ConnectionEvent::Draining)));
-        assert_eq!(is_told, expected);
+        assert_eq!(is_notified, expected);
     }
 }
 
@@ -239,7 +239,7 @@ fn closed_and_released_connections_leave_nothing() {
 fn server_stops_sending_to_a_client_that_is_silent_after_its_handshake() {
     let mut network = Setup::new([build_link(10_000, 100, 0.0)], 1, 1).start();
     network.client.connect(network.instant(), Class::Standard);
-    // The client's Finished message is on its way, and nothing after it gets through.
+    // The client's Finished message is in flight, and all later packets are dropped.
     network.run_for(milliseconds(140));
     network.links[0].set_black_hole(network.now, Direction::Uplink, true);
     network.run_for(Duration::from_secs(6));

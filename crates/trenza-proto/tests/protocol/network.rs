@@ -198,7 +198,7 @@ impl Network {
         seed
     }
 
-    /// Starts the node afresh, with its configuration but no connections.
+    /// Restarts the node, with its configuration but no connections.
     pub fn restart_node(&mut self, node: usize) {
         Arc::make_mut(&mut self.nodes[node].config).unix_time_at_epoch += Duration::from_nanos(1);
         let config = self.nodes[node].config.clone();
@@ -453,10 +453,10 @@ impl Network {
             .enumerate()
             .filter(|(_, node)| !node.is_paused)
         {
-            while let Some((target, handover)) =
+            while let Some((target, message)) =
                 node.workers.iter_mut().find_map(Endpoint::poll_handover)
             {
-                node.workers[usize::from(target)].accept_handover(now, handover);
+                node.workers[usize::from(target)].accept_handover(now, message);
             }
             for (worker_index, worker) in node.workers.iter_mut().enumerate() {
                 while let Some(transmit) = worker.poll_transmit(now, &mut buffer, 4) {

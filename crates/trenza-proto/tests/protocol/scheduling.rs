@@ -51,7 +51,7 @@ fn measure_upload(links: &[LinkParameters], window: u64, seed: u8) -> u64 {
 
 /// Ratio, window and links of the `pairs` that give a stream under 97% of what their better link
 /// gives, with each of `windows`, in the sum of `seed_count` runs. The lowest ratio is first.
-fn list_harmful_pairs(
+fn list_slower_pairs(
     pairs: &[[LinkParameters; 2]],
     windows: &[u64],
     seed_count: u8,
@@ -102,7 +102,7 @@ fn adding_a_path_never_lowers_a_streams_rate() {
     ];
     let pairs = firsts.map(|first| seconds.map(|second| [first, second]));
     let windows = [32 << 10, 64 << 10, 128 << 10, 256 << 10, 1 << 20, 0];
-    assert_eq!(list_harmful_pairs(pairs.as_flattened(), &windows, 1), []);
+    assert_eq!(list_slower_pairs(pairs.as_flattened(), &windows, 1), []);
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn a_slow_path_does_not_hold_up_a_window_limited_stream_on_a_lossy_one() {
         [(6000, 150, 2.0), (1000, 150, 0.0)],
         [(6000, 300, 5.0), (1000, 30, 2.0)],
     ];
-    assert_eq!(list_harmful_pairs(&pairs, &[64 << 10, 128 << 10], 1), []);
+    assert_eq!(list_slower_pairs(&pairs, &[64 << 10, 128 << 10], 1), []);
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_fast_lossy_path_does_not_hold_up_a_window_limited_stream_on_a_lossless_one(
         [(6000, 150, 0.0), (1000, 60, 5.0)],
         [(6000, 650, 0.0), (1000, 300, 5.0)],
     ];
-    assert_eq!(list_harmful_pairs(&pairs, &[128 << 10, 256 << 10], 1), []);
+    assert_eq!(list_slower_pairs(&pairs, &[128 << 10, 256 << 10], 1), []);
 }
 
 #[test]
@@ -155,13 +155,13 @@ fn adding_a_path_never_lowers_a_streams_rate_at_any_rtt_or_loss() {
         .into_iter()
         .flat_map(|first| seconds.iter().map(move |second| [first, *second]));
     let windows = [64 << 10, 128 << 10, 256 << 10, 1 << 20, 0];
-    let doubtful = list_harmful_pairs(&Vec::from_iter(pairs), &windows, 1);
-    println!("under 97% with one seed: {doubtful:.3?}");
+    let slower_with_one_seed = list_slower_pairs(&Vec::from_iter(pairs), &windows, 1);
+    println!("under 97% with one seed: {slower_with_one_seed:.3?}");
     // Random loss moves the rate of a single window-limited run by up to 5%.
-    let harmful = doubtful
+    let slower = slower_with_one_seed
         .into_iter()
-        .flat_map(|(_, window, pair)| list_harmful_pairs(&[pair], &[window], 16));
-    assert_eq!(Vec::from_iter(harmful), []);
+        .flat_map(|(_, window, pair)| list_slower_pairs(&[pair], &[window], 16));
+    assert_eq!(Vec::from_iter(slower), []);
 }
 
 #[test]

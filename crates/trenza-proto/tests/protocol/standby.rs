@@ -304,7 +304,7 @@ fn idle_standby_sends_few_packets_and_follows_a_rebinding() {
 }
 
 #[test]
-fn gateway_that_is_partitioned_while_a_vehicle_restarts_is_told_afterwards() {
+fn gateway_that_is_partitioned_while_a_vehicle_restarts_is_notified_afterwards() {
     let (mut network, old, _) = connect_with_standby(2);
     block_node(&mut network, 0, &[0, 1, SATELLITE], &Direction::BOTH);
     network.restart_client();

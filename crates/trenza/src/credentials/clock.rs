@@ -15,7 +15,7 @@ use crate::PeerIdentity;
 const STEP_DELAY: Duration = Duration::from_secs(30);
 /// A smaller difference between two clocks is drift, rounding or delay.
 const TOLERANCE: Duration = Duration::from_secs(2);
-/// The system clock is taken for unset if it is this far behind a gateway's.
+/// The system clock counts as unset if it is this far behind a gateway's.
 const MAX_LAG: Duration = Duration::from_secs(600);
 /// A clock that is further past the own certificate's expiry is wrong, or else no gateway accepts
 /// that certificate anyway.

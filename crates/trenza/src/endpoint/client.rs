@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use trenza_proto::{self as proto, InterfaceConfig};
 
-use super::{Endpoint, Role, Shared};
+use super::{Endpoint, EndpointState, Role};
 use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
 use crate::network::{Monitor, Resolver, parse_gateways};
 use crate::secret::load_secret;
@@ -87,7 +87,7 @@ impl Endpoint {
             driver.run().await;
             drop((tasks, running_sender));
         });
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Arc::new(EndpointState {
             workers,
             reloader,
             running,

@@ -24,9 +24,9 @@ use crate::{
 /// Clones share it. It stops once the last clone and all its connections are dropped; use
 /// [`shutdown`](Self::shutdown) before the process exits, so that the peers learn of it at once.
 #[derive(Clone)]
-pub struct Endpoint(Arc<Shared>);
+pub struct Endpoint(Arc<EndpointState>);
 
-struct Shared {
+struct EndpointState {
     workers: Vec<Arc<Worker>>,
     reloader: Arc<CredentialReloader>,
     /// Each worker holds a sender until it has stopped and closed its sockets.
@@ -46,7 +46,7 @@ enum Role {
     },
 }
 
-impl Drop for Shared {
+impl Drop for EndpointState {
     fn drop(&mut self) {
         self.workers.iter().for_each(|worker| worker.detach());
     }

@@ -8,7 +8,7 @@ use std::time::{Instant, SystemTime};
 use tokio::sync::{Mutex, mpsc, watch};
 use trenza_proto as proto;
 
-use super::{Endpoint, Role, Shared};
+use super::{Endpoint, EndpointState, Role};
 use crate::config::MAX_WORKER_COUNT;
 use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
 use crate::io::{Backend, UdpIo, register_reader};
@@ -115,7 +115,7 @@ fn start_server(
         accepted: Mutex::new(accepted),
     };
     // After an error below, dropping the endpoint stops the workers that have started.
-    let endpoint = Endpoint(Arc::new(Shared {
+    let endpoint = Endpoint(Arc::new(EndpointState {
         workers,
         reloader,
         running,

@@ -30,7 +30,7 @@ pub(crate) use resolver::{GatewayEntry, Resolver, parse_gateways};
 use source_port::PORT_SEARCH_INTERVAL;
 
 /// One change of an interface causes a burst of notifications, which are handled together.
-const SETTLE_DELAY: Duration = Duration::from_millis(20);
+const DEBOUNCE_DELAY: Duration = Duration::from_millis(20);
 /// How long a link must have failed before it tries another source port.
 const PORT_SEARCH_DELAY: Duration = Duration::from_secs(4);
 /// The same for a backup link that is not needed. It is probed rarely, and may be metered.
@@ -99,7 +99,7 @@ impl Monitor {
                 .any(|interface| interface.status.error.is_some());
             needs_refresh = tokio::select! {
                 Ok(mut guard) = self.netlink.readable() => {
-                    tokio::time::sleep(SETTLE_DELAY).await;
+                    tokio::time::sleep(DEBOUNCE_DELAY).await;
                     guard.clear_ready();
                     self.discard_notifications();
                     true

@@ -1,4 +1,4 @@
-//! Finding a source port that works, for a link that stays failed because a carrier drops its 5-tuple.
+//! BaselineChange a source port that works, for a link that stays failed because a carrier drops its 5-tuple.
 //!
 //! A new socket costs the link its validated paths, and would delay the recovery from an ordinary
 //! outage. The port therefore changes only after a gateway has answered a probe from the new one.

@@ -24,7 +24,7 @@ pub struct SendStream {
     connection: Connection,
     id: StreamId,
     written_offset: u64,
-    /// The last value seen; the protocol forgets it when the half ends.
+    /// The last value seen; the protocol discards it when the half ends.
     acknowledged_offset: AtomicU64,
     state: SendState,
 }
@@ -159,7 +159,7 @@ impl SendStream {
         result
     }
 
-    /// Prefers the stream's own failure, which the protocol forgets once both halves have ended.
+    /// Prefers the stream's own failure, which the protocol discards once both halves have ended.
     fn explain_error(&self, entry: &mut Entry, error: WriteError) -> WriteError {
         let end = entry.get_held_stream(self.id).send_end;
         end.and_then(|end| end.into_result().err()).unwrap_or(error)

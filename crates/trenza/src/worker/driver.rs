@@ -20,7 +20,7 @@ use crate::io::{Backend, ReceiveBatch};
 
 /// Messages read from one socket before timers, sends and other tasks get their turn.
 const RECEIVE_BATCH_SIZE: usize = 64;
-/// Commands that may wait for a worker. A handover beyond it is dropped, like a datagram.
+/// Commands that may wait for a worker. A message beyond it is dropped, like a datagram.
 const INBOX_CAPACITY: usize = 16_384;
 
 /// Takes each accepted connection, on its worker's thread.
@@ -136,7 +136,7 @@ impl Driver {
         }
         is_busy |= self.sockets.fill_batches(now, &mut state.endpoint);
         state.dispatch_events(&worker, &mut self.deliveries);
-        self.forward_handovers(&mut state);
+        self.forward_worker_messages(&mut state);
         let timeout = state.endpoint.next_timeout().unwrap_or(Instant::NEVER);
         let mut deadline = timeout.min(state.pauses.next_deadline());
         let mut has_stopped = false;
@@ -200,7 +200,7 @@ impl Driver {
             .poll_recv_many(context, &mut self.commands, INBOX_CAPACITY);
         for command in self.commands.drain(..) {
             match command {
-                Command::WorkerMessage(handover) => state.endpoint.accept_handover(now, handover),
+                Command::WorkerMessage(message) => state.endpoint.accept_handover(now, message),
                 Command::SetInterface(id, update) => {
                     let (socket, families) = update.map(|update| *update).unzip();
                     self.sockets.replace_socket(id, socket);
@@ -211,13 +211,13 @@ impl Driver {
         matches!(count, Poll::Ready(1..))
     }
 
-    fn forward_handovers(&self, state: &mut State) {
+    fn forward_worker_messages(&self, state: &mut State) {
         let Some(server) = &self.server else { return };
-        while let Some((index, handover)) = state.endpoint.poll_handover() {
+        while let Some((index, message)) = state.endpoint.poll_handover() {
             if let Err(error) =
-                server.inboxes[usize::from(index)].try_send(Command::WorkerMessage(handover))
+                server.inboxes[usize::from(index)].try_send(Command::WorkerMessage(message))
             {
-                tracing::debug!(worker_index = index, %error, "dropped a handover");
+                tracing::debug!(worker_index = index, %error, "dropped a message");
             }
         }
     }

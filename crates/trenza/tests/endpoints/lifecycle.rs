@@ -23,7 +23,7 @@ fn last_handle_closes_the_connection() {
 }
 
 #[test]
-fn shutdown_tells_peers_and_frees_the_port() {
+fn shutdown_notifies_peers_and_frees_the_port() {
     run_test(async {
         let authority = Authority::generate().unwrap();
         let server = Endpoint::server(build_server_config(&authority)).unwrap();

@@ -144,7 +144,7 @@ fn link_waits_for_its_source_address() {
 
 #[test]
 #[ignore = "needs root"]
-fn idle_client_is_reachable_after_the_nat_forgets_it() {
+fn idle_client_is_reachable_after_its_nat_mapping_expires() {
     let network = Network::new();
     network.add_modem(1);
     network.run_endpoints(&[name_interface(1)], async |client, server| {
@@ -175,7 +175,7 @@ fn send_errors_on_one_link_leave_the_other_working() {
         let pair = Pair::connect(&client, &server).await;
         let ((_send, mut receive), (mut send, _receive)) = pair.open_stream().await;
         wait_until(|| count_validated_paths(&pair.client) == 2).await;
-        // Every send on wwan1 now fails with EPERM, and netlink says nothing.
+        // Every send on wwan1 now fails with EPERM, and netlink reports no change.
         network.vehicle.run_script("nft 'table ip filter { chain out { type filter hook output priority 0; oif wwan1 drop; }; }'");
         expect_downlink_recovery(&mut send, &mut receive).await;
         tokio::spawn(serve_echo(pair.server));

@@ -119,7 +119,7 @@ fn acknowledged_data_stays_readable_after_the_close() {
 }
 
 #[test]
-fn deadline_resets_a_stream_that_nobody_reads() {
+fn deadline_resets_an_unread_stream() {
     run_test(async {
         let pair = Pair::new().await;
         let ((mut send, _receive), (_send, receive)) = pair.open_stream().await;

@@ -11,7 +11,7 @@ const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time until the forward returns to the primary gateway doubles with each refused return.
 const MIN_RETURN_DELAY: Duration = Duration::from_secs(10);
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(600);
-/// Both delays start anew if no refusal follows this soon after the time to return.
+/// Both delays are reset if no refusal follows this soon after the time to return.
 const RESET_DELAY: Duration = Duration::from_secs(60);
 
 pub(super) struct Refusals<Gateway> {

@@ -29,7 +29,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node whose latest answer is older is shown as not answering.
 const MAX_DATA_AGE: Duration = Duration::from_secs(3);
-/// Either end gives up the connection after this time without a message.
+/// Either end closes the connection after this time without a message.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(8);
 /// The least time between dials of all the addresses that vehicles list and that never answered.

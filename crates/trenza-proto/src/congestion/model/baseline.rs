@@ -9,13 +9,13 @@ use crate::congestion::filter::WindowedMinimum;
 use crate::congestion::{INITIAL_RTT, count_seconds};
 
 const MINIMUM_PERIOD: f32 = 10.0;
-/// On an erratic link, a delay that no sample undercuts for one to two periods belongs to the route.
-/// A period lasts at least this many seconds and this many of the RTTs in question.
+/// On an erratic link, the minimum RTT of one to two periods is attributed to the route. A period lasts at
+/// least this many seconds, and this many of those RTTs.
 const RECENT_PERIOD: f32 = 1.5;
 const RECENT_PERIOD_RTTS: f32 = 2.0;
-/// The noise averages between this few and this many samples.
+/// The least and the most samples in the moving average of the noise.
 const NOISE_SAMPLE_COUNTS: (u8, u8) = (4, 32);
-/// How far one sample can raise the noise: a stall or a step must not pass for noise.
+/// How far one sample can raise the noise, so that a stall or a step of the delay is not counted as noise.
 const NOISE_GROWTH: Margin = Margin(0.002, 3.0);
 /// How far jitter can raise the baseline above the minimum, and at most.
 const JITTER: Margin = Margin(0.002, 7.0);
@@ -75,13 +75,13 @@ impl Delay {
 
 /// How a measurement compares with the baseline.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Finding {
+pub enum BaselineChange {
     Unchanged,
     /// The baseline included a queue, and may still do so.
     Lowered,
     /// Another measurement has to confirm it.
     Higher,
-    /// Far higher, on a link whose delay is too noisy to tell why.
+    /// The baseline has risen sharply, and the link's delay is too noisy to identify the cause.
     Erratic,
     /// What looked like this sender's queue was not.
     Raised,
@@ -228,7 +228,7 @@ impl Baseline {
         sample: Delay,
         rate: f32,
         follows_slope: bool,
-    ) -> Option<Finding> {
+    ) -> Option<BaselineChange> {
         self.pending_count += 1;
         self.pending
             .move_toward(sample, f32::from(self.pending_count).recip());
@@ -278,17 +278,17 @@ impl Baseline {
         previous: Delay,
         max_change: f32,
         rate: f32,
-    ) -> Finding {
+    ) -> BaselineChange {
         let tolerance = TOLERANCE.compute(self.noise);
         let change = self.compute_queue(measured, rate);
         let decrease = std::mem::take(&mut self.recent_decrease) - change;
         if change <= tolerance && decrease > tolerance {
             self.delay = measured;
-            return Finding::Lowered;
+            return BaselineChange::Lowered;
         }
         if change <= tolerance {
             self.delay.move_toward(measured, MEASUREMENT_GAIN);
-            return Finding::Unchanged;
+            return BaselineChange::Unchanged;
         }
         let is_elevated = self.compute_elevation(measured, rate) > 0.0;
         // `rate` may be wrong, so the smaller difference counts.
@@ -304,10 +304,10 @@ impl Baseline {
             {
                 self.delay = Delay { rtt, size: 0.0 };
             }
-            return Finding::Erratic;
+            return BaselineChange::Erratic;
         }
         if (is_elevated && !is_constant) || self.compute_queue(previous, rate) <= tolerance {
-            return Finding::Higher;
+            return BaselineChange::Higher;
         }
         let is_previous_lower = previous.subtract(measured, rate) < 0.0;
         self.delay = if is_previous_lower {
@@ -315,6 +315,6 @@ impl Baseline {
         } else {
             measured
         };
-        Finding::Raised
+        BaselineChange::Raised
     }
 }

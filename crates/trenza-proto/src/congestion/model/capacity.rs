@@ -12,7 +12,7 @@ use crate::congestion::{BYPASS_SHARE, MAX_RANDOM_LOSS, MIN_RTT, PACKET_SIZE, cou
 
 /// 400 Gbit/s. It keeps the estimate finite whatever the peer reports.
 const MAX_RATE: f32 = 5e10;
-/// A shorter burst is lost in the noise of its RTT.
+/// The transmission time of a shorter burst is below the noise of its RTT.
 const MIN_BURST_BYTES: f32 = 2.5 * PACKET_SIZE;
 /// A queue of this share of the target, and of this many packets, proves that the link was busy.
 const BUSY_SHARE: f32 = 0.55;
@@ -37,7 +37,7 @@ const MAX_WEIGHT: f32 = 5.0;
 /// An interval that is this much longer or shorter than predicted shows a change of the rate. The
 /// estimate then jumps, and forgets older intervals.
 const JUMP_ERROR: Margin = Margin(0.0028, 6.0);
-/// A jump stops short by this margin, since noise helped the interval over the threshold.
+/// A jump of the estimate is reduced by this margin, since noise contributed to exceeding the threshold.
 const JUMP_CAUTION: Margin = Margin(0.0, 1.2);
 const MAX_JUMP_FACTOR: f32 = 4.0;
 /// A radio link that stalls often resumes at its old rate.
@@ -48,7 +48,7 @@ const CEILING_FACTOR: f32 = 1.1;
 /// A link keeps up while the delay changes by less than this many seconds per second.
 const MAX_STEADY_SLOPE: f32 = 0.3;
 
-/// The time that the link took for some bytes, without the time in which it had nothing to do.
+/// The time in which the link transmitted some bytes, excluding its idle time.
 #[derive(Clone, Copy, Debug, Default)]
 struct Interval {
     bytes: f32,
@@ -166,7 +166,8 @@ impl Capacity {
         } else {
             return;
         };
-        // So do the packets on both sides of that change, while the old route's delay passes for a queue.
+        // The packets before and after that change arrive together too, while the old route's delay is
+        // counted as a queue.
         if previous.queue > MAX_JITTER && arrival_interval * MAX_COMPRESSION < bytes / self.rate {
             return;
         }

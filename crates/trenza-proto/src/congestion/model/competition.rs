@@ -2,7 +2,7 @@
 //!
 //! The sign of such flows is a baseline that rises again and again. A new route raises it once.
 
-use super::baseline::{Baseline, Delay, Finding, Margin};
+use super::baseline::{Baseline, BaselineChange, Delay, Margin};
 use crate::Instant;
 use crate::congestion::cubic::Cubic;
 use crate::congestion::{Controller, Feedback, PACKET_SIZE, offset_instant};
@@ -17,7 +17,7 @@ const YIELD_SCORE: f32 = 2.0;
 const LEVEL_SHARE: f32 = 0.02;
 /// What an inconclusive measurement adds, or a steady one takes away.
 const WEAK_EVIDENCE: f32 = 0.22;
-/// The first turn also needs a rate below this share of its peak.
+/// The first period under CUBIC also needs a rate below this share of its peak.
 const MAX_YIELDED_SHARE: f32 = 0.8;
 /// CUBIC's turn lasts at least this many seconds and this many RTTs. A drain then shows whether the
 /// other flow is still there.
@@ -69,7 +69,7 @@ impl Competition {
         self.turn_end.and(self.cubic.as_deref())
     }
 
-    /// Whether CUBIC has had a turn since the suspicion arose.
+    /// Whether CUBIC has had control since the other flow was first detected.
     pub fn is_established(&self) -> bool {
         self.cubic.is_some()
     }
@@ -78,10 +78,10 @@ impl Competition {
         self.score > 0.0
     }
 
-    pub fn on_finding(
+    pub fn on_baseline_change(
         &mut self,
         feedback: &Feedback,
-        finding: Finding,
+        finding: BaselineChange,
         baseline: &Baseline,
         current_rate: f32,
         settled_rate: f32,
@@ -93,19 +93,27 @@ impl Competition {
         // does the return to a longer route's delay.
         let is_level = measured.subtract(self.level, rate).abs()
             < PACKET_SIZE / rate + LEVEL_SHARE * elevation;
-        if finding != Finding::Higher {
+        if finding != BaselineChange::Higher {
             self.level = baseline.delay();
         }
         let finding = match finding {
-            Finding::Higher | Finding::Raised if is_level => Finding::Unchanged,
+            BaselineChange::Higher | BaselineChange::Raised if is_level => {
+                BaselineChange::Unchanged
+            }
             _ => finding,
         };
         self.score += match (finding, elevation > MIN_ELEVATION.compute(noise)) {
-            (Finding::Raised, true) => 1.0,
-            (Finding::Higher, true) => WEAK_EVIDENCE,
-            (Finding::Raised | Finding::Higher, false) => 0.0,
-            (Finding::Unchanged | Finding::Lowered | Finding::Erratic, true) => -WEAK_EVIDENCE,
-            (Finding::Unchanged | Finding::Lowered | Finding::Erratic, false) => -1.0,
+            (BaselineChange::Raised, true) => 1.0,
+            (BaselineChange::Higher, true) => WEAK_EVIDENCE,
+            (BaselineChange::Raised | BaselineChange::Higher, false) => 0.0,
+            (
+                BaselineChange::Unchanged | BaselineChange::Lowered | BaselineChange::Erratic,
+                true,
+            ) => -WEAK_EVIDENCE,
+            (
+                BaselineChange::Unchanged | BaselineChange::Lowered | BaselineChange::Erratic,
+                false,
+            ) => -1.0,
         };
         self.peak_rate = self.peak_rate.max(rate);
         self.score = self.score.min(SCORE_LIMIT);
@@ -115,7 +123,7 @@ impl Competition {
             self.reset();
         } else if self.may_compete
             && self.score == SCORE_LIMIT
-            && finding == Finding::Raised
+            && finding == BaselineChange::Raised
             && is_needed
         {
             let (now, rtt) = (feedback.now, feedback.smoothed_rtt);

@@ -1,9 +1,9 @@
-//! Empties the queue now and then, so that the baseline can be measured under load.
+//! Empties the queue periodically, so that the baseline can be measured under load.
 //!
 //! The sender pauses for the length of the queue plus a margin of about a millisecond, and then goes
 //! on at the full rate. The link idles only for the margin.
 
-use super::baseline::{Baseline, Finding, Margin};
+use super::baseline::{Baseline, BaselineChange, Margin};
 use crate::Instant;
 use crate::congestion::{PACKET_SIZE, count_seconds, offset_instant};
 
@@ -87,17 +87,18 @@ impl Drain {
         }
     }
 
-    /// Repeats a drain that gave too few samples for a finding. While it leaves a long queue, its timeout goes on.
+    /// Repeats a drain that gave too few samples for a measurement. Its timeout is not restarted while a
+    /// long queue remains.
     pub fn on_acknowledged(&mut self, now: Instant, send_time: Instant, has_long_queue: bool) {
         if send_time >= self.end {
             self.restart(if has_long_queue { self.start } else { now });
         }
     }
 
-    pub fn on_finding(
+    pub fn on_baseline_change(
         &mut self,
         now: Instant,
-        finding: Finding,
+        finding: BaselineChange,
         baseline: &Baseline,
         rate: f32,
         is_yielding: bool,
@@ -105,9 +106,11 @@ impl Drain {
         let elevation = baseline.compute_elevation(baseline.delay(), rate);
         let mut margin = MARGIN.compute(baseline.noise()) + ELEVATION_SHARE * elevation;
         match finding {
-            Finding::Unchanged | Finding::Raised | Finding::Erratic => self.postpone(now, baseline),
-            Finding::Higher => self.restart(self.start.min(now)),
-            Finding::Lowered => {
+            BaselineChange::Unchanged | BaselineChange::Raised | BaselineChange::Erratic => {
+                self.postpone(now, baseline)
+            }
+            BaselineChange::Higher => self.restart(self.start.min(now)),
+            BaselineChange::Lowered => {
                 margin = margin.max(2.0 * self.margin);
                 self.postpone(now, baseline);
             }

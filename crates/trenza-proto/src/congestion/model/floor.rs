@@ -1,4 +1,4 @@
-//! The rate that a feed keeps while the queue and the capacity are in doubt.
+//! The minimum rate of a feed while the estimates of the queue and the capacity are unreliable.
 //!
 //! Another flow's growing queue looks like a link that is slower than whatever is sent, so without a
 //! floor the estimate would follow the sending rate down to zero. A fixed floor would keep a standing

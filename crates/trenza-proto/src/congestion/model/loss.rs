@@ -36,15 +36,16 @@ const MAX_STEPS: f32 = 8.0;
 const GROWTH_FACTOR: f32 = 1.1;
 const ACCELERATION: f32 = 0.001;
 const MAX_GROWTH: f32 = 0.2;
-/// A rate limit delivers the same however much is offered. If delivery falls below this share after
-/// a cut, the loss has another cause, and the ceiling is void after this many packets without loss.
+/// A rate limit delivers the same however much is offered. If delivery falls below this share after a cut,
+/// the loss has another cause, and the ceiling is removed after this many packets without loss.
 const STEADY_DELIVERY_SHARE: f32 = 0.75;
 const RECOVERY_PACKETS: u32 = 12;
 /// Those packets may be a pause in the loss, so this share of the peak delivery rate outlasts them.
 const PEAK_DECAY: f32 = 0.9;
 /// No supported link delivers less because of a rate limit.
 const MIN_LIMITED_RATE: f32 = 0.85 * MIN_CEILING;
-/// The sender may probe if the ceiling is the first multiple of its rate. At the second it is void.
+/// The sender may probe once the ceiling is the first multiple of its rate. At the second, the ceiling is
+/// removed.
 const HEADROOM_FACTOR: f32 = 1.2;
 const VOID_FACTOR: f32 = 2.0;
 
@@ -65,7 +66,7 @@ pub struct LossLimit {
     is_cutting: bool,
     /// The highest delivery rate at a recent cut.
     peak_cut_rate: f32,
-    /// The packets since the last loss, if the cuts have not cured the loss.
+    /// The packets since the last loss, if the cuts have not reduced the loss.
     recovery_count: Option<u32>,
 }
 

@@ -23,7 +23,7 @@ use super::{
     PACKET_SIZE, SentInfo, count_seconds, offset_instant,
 };
 use crate::{Class, Instant};
-use baseline::{Baseline, Delay, Finding};
+use baseline::{Baseline, BaselineChange, Delay};
 use capacity::Capacity;
 use competition::Competition;
 use drain::Drain;
@@ -42,7 +42,7 @@ const RESUME_PACING_GAIN: f32 = 0.7;
 const ALLOWANCE_TIMEOUTS: f32 = 2.0;
 /// A raised baseline starts a probe if it has risen, or the rate has fallen, by more than this factor.
 const MIN_PROBE_FACTOR: f32 = 1.3;
-/// With a shorter RTT, the initial window says nothing about the rate.
+/// With a shorter RTT, the rate cannot be estimated from the initial window.
 const MIN_INITIAL_RTT: f32 = 0.001;
 /// An RTT within this many seconds, plus half the old RTT, confirms that a path is the same.
 const RESUME_RTT_TOLERANCE: f32 = 0.005;
@@ -129,8 +129,8 @@ impl Model {
         }
     }
 
-    /// A model with initial values (RFC 9000 section 9.4). If its first acknowledgment has this one's
-    /// RTT, it jumps to this one's rate, much as in Careful Resume. Delay and loss make it retreat.
+    /// A model with initial values (RFC 9000 section 9.4). If its first acknowledgment has this one's RTT,
+    /// it jumps to this one's rate, much as in Careful Resume. Delay and loss lower that rate again.
     pub fn create_successor(&self, now: Instant) -> Self {
         // A normal start reaches a small window as soon, and measures the link meanwhile.
         let is_useful =
@@ -289,18 +289,25 @@ impl Model {
             return;
         };
         trace!(?finding, "baseline measured");
-        self.competition
-            .on_finding(feedback, finding, &self.baseline, rate, self.settled_rate);
+        self.competition.on_baseline_change(
+            feedback,
+            finding,
+            &self.baseline,
+            rate,
+            self.settled_rate,
+        );
         let is_yielding = self.competition.is_yielding();
         self.drain
-            .on_finding(feedback.now, finding, &self.baseline, rate, is_yielding);
+            .on_baseline_change(feedback.now, finding, &self.baseline, rate, is_yielding);
         let min_factor = if self.competition.may_compete() {
             1.0
         } else {
             MIN_PROBE_FACTOR
         };
         let is_new_route = self.baseline.rtt() > MIN_PROBE_FACTOR * previous_rtt;
-        if finding == Finding::Raised && (is_new_route || self.settled_rate > min_factor * rate) {
+        if finding == BaselineChange::Raised
+            && (is_new_route || self.settled_rate > min_factor * rate)
+        {
             // The rate was lowered to drain a queue that did not exist.
             self.target = Target::new(feedback.now);
         }
@@ -436,7 +443,7 @@ impl Controller for Model {
         ControllerState::Model(state)
     }
 
-    fn forget_unused_window(&mut self, bytes_in_flight: f32) {
+    fn discard_unused_window(&mut self, bytes_in_flight: f32) {
         self.window.forget_unused_bytes(bytes_in_flight);
     }
 

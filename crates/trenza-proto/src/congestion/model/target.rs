@@ -6,7 +6,7 @@ use super::{ModelState, Observation};
 use crate::Instant;
 use crate::congestion::PACKET_SIZE;
 
-/// The target on a link without noise. It bridges a late timer.
+/// The target on a link without noise. It keeps the link busy when a timer is late.
 pub const MIN_QUEUE: f32 = 0.0025;
 /// The target grows by the noise, up to this. A radio link that transmits in bursts needs that queue
 /// to fill them.
@@ -116,7 +116,7 @@ impl Target {
                 .unwrap_or(0)
                 .saturating_add(is_round_end.into())
         });
-        // A packet that was not expected to wait says nothing about spare capacity.
+        // A packet without a predicted queue does not measure spare capacity.
         if state.predicted_queue > base / 3.0 {
             self.predicted_sum += state.predicted_queue;
             self.measured_sum += observation.queue;

@@ -109,7 +109,7 @@ impl Window {
             if self.overflow_count >= MIN_OVERFLOW_COUNT && !is_loss_based {
                 self.restart(feedback.now);
             }
-            // A window that the sender does not use proves nothing (RFC 9002 section 7.8).
+            // The window does not grow while the sender does not use it (RFC 9002 section 7.8).
             if newest.time >= self.restart_time
                 && VALIDATED_FACTOR * feedback.count_prior_flight() >= self.validated_bytes
             {

@@ -205,7 +205,7 @@ impl Client {
     /// Makes the gateway of `winner` the primary, unless the present one can still take connections.
     fn update_primary(&mut self, core: &mut Core, dial: &Dial, winner: Attempt) {
         let now = core.context.now;
-        // The next dials need not wait for the gateways that this one tried in vain.
+        // The next dials need not wait for the gateways that did not answer this one.
         let tried = dial.attempts.iter().map(|attempt| attempt.gateway);
         for gateway in tried.take_while(|gateway| *gateway != winner.gateway) {
             if !core.is_answering(gateway) && !self.directory.is_same_node(gateway, winner.gateway)

@@ -404,7 +404,7 @@ impl Endpoint {
         }
     }
 
-    /// Client: gives up a dial. Its result may already be waiting as an event.
+    /// Client: cancels a dial. Its result may already be queued as an event.
     pub fn cancel_connect(&mut self, now: Instant, dial: DialId) {
         self.core.context.advance_time(now);
         if let Role::Client(client) = &mut self.role {

@@ -50,8 +50,8 @@ impl Client {
         let gateways = self.list_targets(core, dial).into_iter();
         let mut candidates =
             gateways.map(|gateway| (gateway, self.list_routes(core, dial, gateway)));
-        // A gateway that answers is not left for a lost Initial packet: connections to one gateway
-        // share what is known of their links.
+        // One lost Initial packet does not move the dial to another gateway, because connections to one
+        // gateway share the state of their links.
         let is_answering =
             |gateway: PeerId| dial.purpose == Purpose::Application && core.is_answering(gateway);
         let next =

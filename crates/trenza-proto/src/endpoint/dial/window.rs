@@ -11,7 +11,7 @@ const INITIAL_SIZE: usize = 4;
 const MAX_SIZE: usize = 64;
 /// A handshake that takes this much longer than three RTTs has waited at the gateway, or lost packets.
 const SLOW_MARGIN: Duration = Duration::from_millis(600);
-/// A longer queue on the link is probably one of answers, since the pacer keeps the uplink's short.
+/// A longer queue on the link is probably in the downlink, since the pacer keeps the uplink's queue short.
 const MAX_QUEUE: Duration = Duration::from_millis(150);
 /// One handshake for each this much RTT is six a second, whose answers fit any usable downlink.
 const RTT_PER_HANDSHAKE: Duration = Duration::from_millis(80);

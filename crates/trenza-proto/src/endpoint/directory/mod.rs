@@ -16,8 +16,8 @@ use smallvec::SmallVec;
 use crate::link::PeerId;
 use crate::{Families, FourTuple, GatewayId, Instant, InterfaceId};
 
-/// How long a gateway that failed or is draining is dialled last. It returns empty, so the next
-/// failure should not pass it over.
+/// How long a gateway that failed or is draining is dialled last. It restarts without connections, so the
+/// next failover should be able to choose it.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(5);
 
 /// The index of a configured gateway, and of an address within it. A lower rank is better.

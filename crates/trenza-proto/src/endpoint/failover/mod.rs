@@ -1,4 +1,4 @@
-//! Telling a failed gateway from a loss of coverage.
+//! Distinguishes a failed gateway from a loss of coverage.
 //!
 //! Both look like silence on every link. A gateway has failed only if another one keeps answering on
 //! an interface on which it does not. The standby connection gives that evidence about the primary
@@ -160,9 +160,9 @@ impl Client {
                 comparison.has_answer |=
                     answer >= monitor.start_time && now - answer < MAX_ANSWER_AGE + 2 * rtt;
                 // A gateway whose packets arrive is alive, and may only be validating a new address.
-                let is_heard = last_activity > evidence.first_answer();
+                let has_recent_packet = last_activity > evidence.first_answer();
                 let timeout = FAILURE_TIMEOUT.max(FAILURE_TIMEOUT / 2 + 4 * rtt);
-                if evidence.is_conclusive(timeout * (1 + u32::from(is_heard))) {
+                if evidence.is_conclusive(timeout * (1 + u32::from(has_recent_packet))) {
                     comparison.successor = Some(other.peer());
                 }
             }

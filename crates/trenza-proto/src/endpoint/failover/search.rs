@@ -43,7 +43,7 @@ impl Client {
         search.dial.take_if(|dial| !self.dials.is_active(*dial));
         if !is_needed {
             if let Some(dial) = search.dial {
-                // What has answered may be the handshake of the gateway's replacement.
+                // The answer may have been a handshake with the gateway's replacement.
                 if search.includes_connected_gateways(now) && self.dials.is_answered(core, dial) {
                     return now + RESTART_DELAY;
                 }

@@ -160,8 +160,8 @@ impl IdTable {
             .filter(|slot| matches!(slot.state, IdState::Unused) && slot.path.0 <= self.peer_max)
     }
 
-    /// Tops up every path ID's connection IDs. The first of each comes before any second, so that
-    /// one packet lets the peer open all its paths.
+    /// Issues the missing connection IDs of every path ID. The first of each comes before any second, so
+    /// that one packet lets the peer open all its paths.
     pub(crate) fn issue_ids(&mut self, control: &mut ControlQueue) {
         for count in 0..self.peer_limit.min(REMOTE_ID_LIMIT) as usize {
             for slot in &mut self.slots {

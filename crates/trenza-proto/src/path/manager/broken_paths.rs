@@ -13,7 +13,7 @@ use crate::context::EndpointContext;
 use crate::link::LinkHealth;
 use crate::path::{Path, PathState, Validation};
 
-/// Added to two probe timeouts, so that several challenges are lost before a path is given up.
+/// Added to two probe timeouts, so that several challenges are lost before a path is abandoned.
 const EXTRA_TIMEOUT: Duration = Duration::from_millis(200);
 /// A server cannot replace a path, so it keeps one through an outage of this length. With the challenges
 /// that follow, a longer one would pass the recovery bound (journal/foreign-multipath-peers.md).

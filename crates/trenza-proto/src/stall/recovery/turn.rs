@@ -112,7 +112,7 @@ impl StallRecovery<'_> {
         }
         if path.state() == PathState::Open && self.detector.repeat_time() <= now {
             let late_stall = policy::compute_late_stall(link.get_stall_rtt());
-            // Any sooner, and two peers with a backlog would answer each other without a limit.
+            // Without this delay, two peers with a backlog would answer each other's probes indefinitely.
             let may_add_unsent = self.detector.repeat_time() + late_stall <= now;
             let targets = self.list_targets().filter(|(since, target, class)| {
                 let is_unsent = *since <= now && !self.is_in_flight(*target);

@@ -164,7 +164,7 @@ fn thousands_of_paths_leave_no_history() {
             code: 0,
         }]);
         session.run_for(10 * RTT);
-        session.peers[0].forget_path(path);
+        session.peers[0].remove_path(path);
     });
 }
 

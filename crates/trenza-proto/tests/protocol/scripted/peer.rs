@@ -245,7 +245,7 @@ impl Peer {
     }
 
     /// Drops the state of an abandoned path, so that this peer's memory stays constant.
-    pub fn forget_path(&mut self, path: u32) {
+    pub fn remove_path(&mut self, path: u32) {
         self.ids.retain(|(id_path, _), _| *id_path != path);
         self.next_numbers.remove(&path);
         self.expected_numbers.remove(&path);
