@@ -50,7 +50,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let agent = Agent::start(config, |client| client.key_log = arguments.key_log)?;
     let endpoint = &agent.endpoint;
     info!("agent started");
-    notify_readiness()?;
+    notify_readiness();
 
     // Other keys need a restart.
     let reload = {
@@ -81,6 +81,7 @@ impl Agent {
         let mut client_config = build_client_config(&config)?;
         configure_client(&mut client_config);
         let endpoint = Endpoint::client(client_config)?;
+        endpoint.expect_revocation_list(config.tls.get_default_revocation_list());
         warn_about_credentials(&config.tls, Role::Vehicle);
         let dial = |purpose, class| Dialer::spawn(&endpoint, purpose, class);
 

@@ -64,7 +64,7 @@ fn list_warnings(files: &TlsFiles) -> Vec<String> {
     if files.revocation_list.is_none() {
         warnings.push(format!(
             "key tls.revocation_list is not set and {} is absent, so revoked peers are accepted",
-            files.ca.with_extension("crl").display()
+            files.get_default_revocation_list().display()
         ));
     }
     warnings

@@ -128,6 +128,10 @@ impl TlsFiles {
         }
     }
 
+    pub fn get_default_revocation_list(&self) -> PathBuf {
+        self.ca.with_extension("crl")
+    }
+
     fn resolve(&mut self, directory: &Path) -> Result<()> {
         resolve_paths(
             directory,
@@ -139,7 +143,8 @@ impl TlsFiles {
             ],
         )?;
         if self.revocation_list.is_none() {
-            self.revocation_list = Some(self.ca.with_extension("crl")).filter(|path| path.exists());
+            self.revocation_list =
+                Some(self.get_default_revocation_list()).filter(|path| path.exists());
         }
         Ok(())
     }

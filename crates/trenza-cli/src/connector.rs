@@ -64,6 +64,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
         build_server_config(&config, arguments.key_log)?,
         move |connection| connection::serve(Arc::clone(&handler_shared), connection),
     )?;
+    endpoint.expect_revocation_list(config.tls.get_default_revocation_list());
     warn_about_credentials(&config.tls, Role::Connector);
     tokio::spawn(Arc::clone(&context.authorizer).run(endpoint.watch_verifier()));
     let connector = Arc::new(Connector {
@@ -75,7 +76,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     info!(listen = %connector.listen, "connector started");
     http::spawn_server(http_listener, connector.clone());
     tokio::spawn(control.serve(connector));
-    notify_readiness()?;
+    notify_readiness();
 
     let reload = {
         let (endpoint, context, path) = (endpoint.clone(), Arc::clone(&context), path.to_owned());

@@ -64,12 +64,13 @@ impl DaemonArguments {
 }
 
 /// Ends `systemctl start`, which therefore fails if the process cannot start.
-pub fn notify_readiness() -> Result<()> {
-    std::env::var_os("NOTIFY_SOCKET")
-        .filter(|name| !name.is_empty())
-        .map_or(Ok(()), |name| {
-            send_readiness(&name).with_context(|| format!("cannot write to NOTIFY_SOCKET {name:?}"))
-        })
+/// The variable may be inherited from an unrelated service, so a failure stops nothing.
+pub fn notify_readiness() {
+    if let Some(name) = std::env::var_os("NOTIFY_SOCKET").filter(|name| !name.is_empty())
+        && let Err(error) = send_readiness(&name)
+    {
+        warn!(?name, %error, "cannot write to NOTIFY_SOCKET");
+    }
 }
 
 /// A name that starts with '@' is in the abstract namespace (sd_notify(3)).

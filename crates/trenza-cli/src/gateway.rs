@@ -12,9 +12,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tokio::net::UnixStream;
+use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
 use tracing::info;
-use trenza::{Endpoint, PeerRoles, ServerConfig};
+use trenza::{CredentialSource, Credentials, Endpoint, PeerRoles, ServerConfig};
 
 use self::connectors::{ConnectorServices, DialSettings};
 use self::fleet::{Cluster, Fleet};
@@ -68,14 +69,17 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     let http_listener = http::bind_listener(&mut config.metrics_listen)?;
     let server_config = build_server_config(&config, key_log)?;
     let fleet = Arc::new(Fleet::open(config.node_id, &config.state_directory));
+    // Connectors and other nodes must stay reachable while the files are unusable.
+    let (publisher, receiver) = watch::channel(config.tls.to_credential_files().load()?);
+    let credentials = CredentialSource::Channel(receiver);
     let node = Arc::new(Node {
         services: Arc::default(),
         connector_services: ConnectorServices::new(DialSettings {
-            credentials: config.tls.to_credential_files(),
+            credentials: credentials.clone(),
             transport: server_config.transport.clone(),
             key_log,
         }),
-        cluster: Cluster::new(&config, &fleet),
+        cluster: Cluster::new(&config, credentials, &fleet),
         fleet: Arc::clone(&fleet),
         uploads: UploadReceiver::open(config.upload_store.as_ref(), &config.state_directory)?,
         connections: TaskTracker::new(),
@@ -85,7 +89,9 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     let endpoint = Endpoint::server_with_handler(server_config, {
         move |connection| connection::serve(Arc::clone(&handler_node), connection)
     })?;
+    tokio::spawn(publish_credentials(endpoint.watch_credentials(), publisher));
     node.cluster.start(&endpoint);
+    endpoint.expect_revocation_list(config.tls.get_default_revocation_list());
     warn_about_credentials(&config.tls, Role::Gateway);
     let gateway = Arc::new(Gateway {
         listen: endpoint.local_address().unwrap_or(config.listen),
@@ -99,7 +105,7 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     http::spawn_server(http_listener, gateway.clone());
     tokio::spawn(control.serve(Arc::clone(&gateway)));
     info!(listen = %gateway.listen, node_id = gateway.config.node_id, "gateway started");
-    notify_readiness()?;
+    notify_readiness();
 
     let reload = {
         let (gateway, path) = (Arc::clone(&gateway), path.to_owned());
@@ -120,6 +126,16 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
     endpoint.shutdown(0, "the gateway is stopping").await;
     fleet.save_table().await;
     Ok(())
+}
+
+async fn publish_credentials(
+    mut current: watch::Receiver<Credentials>,
+    publisher: watch::Sender<Credentials>,
+) {
+    current.mark_changed();
+    while current.changed().await.is_ok() {
+        publisher.send_replace(current.borrow_and_update().clone());
+    }
 }
 
 fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerConfig> {

@@ -2,9 +2,11 @@
 
 mod plain;
 mod proxy_header;
+mod reachability;
 mod udp_flow;
 
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, Instant};
 
@@ -15,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::plain::{PlainStreams, VehicleStreamId};
 use self::proxy_header::encode_proxy_header;
+use self::reachability::wait_until_unreachable;
 use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::daemon::descriptors::check_descriptor;
 use crate::protocol::Refusal;
@@ -80,7 +83,16 @@ impl Service {
         let record = self.counters.start_record();
         // Boxed so that the task of an idle connection keeps no room for it.
         let socket = Box::pin(self.connect_tcp(origin)).await?;
-        record.finish(tcp::relay(socket, send, receive, &self.counters).await)
+        // The relay closes the socket only as it completes.
+        let descriptor = socket.as_raw_fd();
+        let result = tokio::select! {
+            biased;
+            result = tcp::relay(socket, send, receive, &self.counters) => result,
+            // Boxed so that the tasks of other classes keep no room for a timer.
+            error = async { Box::pin(wait_until_unreachable(descriptor)).await },
+                if origin.class == ClassName::Realtime => self.record_attempt(Err(error)),
+        };
+        record.finish(result)
     }
 
     pub async fn connect_udp(&self, origin: &Origin) -> Result<DatagramSocket> {

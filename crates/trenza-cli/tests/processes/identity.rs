@@ -134,6 +134,25 @@ fn appended_revocation_lists_apply_and_survive_the_next_revocation() {
     let der = create_openssl_command(&testbed, "crl -in ca.crl -outform DER").output();
     std::fs::write(&path, [older.as_bytes(), &der.unwrap().stdout].concat()).unwrap();
     assert_failure(&mut check, "binary data");
+    let utf16 = Vec::from_iter(newer.encode_utf16().flat_map(u16::to_le_bytes));
+    std::fs::write(&path, [older.as_bytes(), &utf16].concat()).unwrap();
+    assert_failure(&mut check, "UTF-16");
+    for (from, to) in [
+        ("X509 CRL", "CRL"),
+        ("-----BEGIN X509 CRL-----", ""),
+        ("-----", "----"),
+    ] {
+        std::fs::write(&path, older.clone() + &newer.replace(from, to)).unwrap();
+        assert_failure(&mut check, "base64 data");
+    }
+    std::fs::write(&path, &newer).unwrap();
+    let explained = run_successfully(&mut create_openssl_command(
+        &testbed,
+        "crl -in ca.crl -text",
+    ));
+    let authority = std::fs::read_to_string(path.with_extension("pem")).unwrap();
+    std::fs::write(&path, authority + &older + &explained).unwrap();
+    assert_failure(&mut check, "Revoked");
     for separator in ["", "\r\n\u{feff}", "\n \t", "\nnewer: ", "\n"] {
         std::fs::write(&path, [older.trim_end(), separator, &newer].concat()).unwrap();
         assert_failure(&mut check, "Revoked");
@@ -143,6 +162,43 @@ fn appended_revocation_lists_apply_and_survive_the_next_revocation() {
         "revoke --name ambulance-002",
     ));
     assert_failure(&mut check, "Revoked");
+}
+
+#[test]
+fn a_revocation_list_applies_if_it_appears_after_the_start_or_beside_an_unusable_key() {
+    for is_list_late in [true, false] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let pki = testbed.directory().join("pki");
+        let [list, newer] = ["ca.crl", "newer.crl"].map(|name| pki.join(name));
+        let older = std::fs::read(&list).unwrap();
+        run_successfully(&mut create_cert_command(
+            &testbed,
+            "revoke --name ambulance-001",
+        ));
+        std::fs::rename(&list, &newer).unwrap();
+        if !is_list_late {
+            std::fs::write(&list, older).unwrap();
+        }
+        testbed.start().unwrap();
+        let connection = testbed.connect(0, Service::Monitor).unwrap();
+        if !is_list_late {
+            std::fs::copy(pki.join("ambulance-001.key"), pki.join("gateway.test.key")).unwrap();
+        }
+        std::fs::rename(newer, list).unwrap();
+        assert_read_reset(&connection.server);
+    }
+}
+
+#[test]
+fn a_gateway_with_unusable_credential_files_reaches_a_restarted_connector() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    testbed.add_connectors(1).unwrap();
+    testbed.start().unwrap();
+    std::fs::remove_file(testbed.directory().join("pki/gateway.test.key")).unwrap();
+    testbed.connectors[0].start().unwrap();
+    wait_until("a connection", || {
+        testbed.connect(0, Service::Monitor).is_ok()
+    });
 }
 
 #[test]

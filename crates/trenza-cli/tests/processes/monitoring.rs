@@ -135,6 +135,19 @@ fn the_service_managers_socket_may_be_abstract() {
 }
 
 #[test]
+fn an_unusable_service_manager_socket_stops_nothing() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let mut command = testbed.gateways[0].create_command("gateway");
+    command.env("NOTIFY_SOCKET", testbed.directory().join("absent"));
+    let _process = testbed.gateways[0].spawn_logged(&mut command).unwrap();
+    wait_until("a warning", || {
+        testbed.gateways[0].read_log().contains("NOTIFY_SOCKET")
+    });
+    testbed.agents[0].start().unwrap();
+    testbed.connect(0, Service::Monitor).unwrap();
+}
+
+#[test]
 fn forwards_that_differ_only_in_protocol_have_different_series() {
     let testbed = start_direct_testbed(|testbed| {
         let config = toml! {

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use toml::toml;
-use trenza_cli::testbed::{Testbed, WAIT_TIMEOUT};
+use trenza_cli::testbed::{Service, Testbed, WAIT_TIMEOUT};
 
+use crate::gateway_choice::{spawn_with_hosts_file, write_hosts_file};
 use crate::namespace::Namespace;
 use crate::operations::*;
 use crate::tcp_forwarding::read_to_end;
@@ -185,6 +186,50 @@ fn every_address_of_a_services_name_is_tried() {
             client.send_to(b"sample", (testbed.ip(), 30000)).unwrap();
             service.recv(&mut [0; 8]).is_ok()
         });
+    });
+}
+
+#[test]
+fn a_services_address_stays_until_the_next_one_of_its_name_accepts() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    // The other testbed reserves a second address.
+    let other = create_clean_testbed(1, 1, 200);
+    add_service(&mut testbed, "tcp", 30000, "cluster.test:30001");
+    write_hosts_file(&testbed, &[testbed.ip()]);
+    spawn_with_hosts_file(&mut testbed.gateways[0], "gateway");
+    testbed.agents[0].start().unwrap();
+    let assert_connection = |listener: &TcpListener| {
+        let client = TcpStream::connect((testbed.ip(), 30000)).unwrap();
+        assert_delivery(&client, &listener.accept().unwrap().0);
+    };
+    let old = bind_listener(&format!("{}:30001", testbed.ip()));
+    assert_connection(&old);
+    write_hosts_file(&testbed, &[other.ip()]);
+    for _ in 0..2 {
+        // A lookup's result is used for 1 s.
+        std::thread::sleep(Duration::from_millis(1100));
+        assert_connection(&old);
+    }
+    assert_connection(&bind_listener(&format!("{}:30001", other.ip())));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_feed_leaves_a_gateway_that_has_lost_its_route_to_the_service() {
+    run_in_namespace("true", || {
+        let testbed = start_clean_testbed(2, 1);
+        let old = testbed.connect(0, Service::Monitor).unwrap();
+        let port = old.server.local_addr().unwrap().port();
+        run_successfully(Command::new("nft").arg(format!(
+            "add table inet test; add chain inet test input {{ type filter hook input priority 0; }}; \
+             add rule inet test input tcp dport {port} drop"
+        )));
+        std::io::Write::write_all(&mut &old.client, b"sample").unwrap();
+        assert_read_reset(&old.client);
+        wait_until("a move", || {
+            testbed.find_gateway(0, Service::Monitor).unwrap() != old.gateway_index
+        });
+        testbed.connect(0, Service::Monitor).unwrap();
     });
 }
 

@@ -3,24 +3,22 @@
 mod clock;
 mod key_log;
 mod monitor;
+mod pem;
 mod reloader;
 mod renewals;
 
-use std::io;
 use std::path::{Path, PathBuf};
 
 use rustls::pki_types::CertificateRevocationListDer;
-use rustls::pki_types::pem::PemObject;
+use tokio::sync::watch;
 
+use self::pem::read_sections;
 use crate::{Credentials, EndpointError};
 
 pub(crate) use monitor::CredentialMonitor;
 pub use monitor::{CredentialStatus, expires_soon};
 pub use reloader::CLOSE_CODE_UNAUTHORIZED;
 pub(crate) use reloader::{CredentialReloader, TlsSettings};
-
-/// Every certificate, key and revocation list in DER format has this byte, and text does not.
-const DER_OBJECT_IDENTIFIER_TAG: u8 = 0x06;
 
 /// PEM files with an endpoint's credentials.
 #[derive(Clone, Debug)]
@@ -38,10 +36,14 @@ pub struct CredentialFiles {
 /// Where an endpoint gets its credentials.
 #[derive(Clone, Debug)]
 pub enum CredentialSource {
-    /// Files, which are read again every second. While they are unusable, the last credentials stay.
+    /// Files, which are read again every second. While they are unusable, the last credentials stay,
+    /// but a usable revocation list still applies.
     Files(CredentialFiles),
     /// Fixed values, until [`Endpoint::set_credentials`](crate::Endpoint::set_credentials).
     Memory(Credentials),
+    /// The channel's latest value, such as that of another endpoint's
+    /// [`watch_credentials`](crate::Endpoint::watch_credentials).
+    Channel(watch::Receiver<Credentials>),
 }
 
 impl From<CredentialFiles> for CredentialSource {
@@ -61,6 +63,7 @@ impl CredentialSource {
         match self {
             Self::Files(files) => files.load(),
             Self::Memory(credentials) => Ok(credentials.clone()),
+            Self::Channel(receiver) => Ok(receiver.borrow().clone()),
         }
     }
 }
@@ -85,34 +88,6 @@ impl CredentialFiles {
     pub fn read_revocation_lists(
         path: &Path,
     ) -> Result<Vec<CertificateRevocationListDer<'static>>, EndpointError> {
-        read_sections(path, "X509 CRL")
+        read_sections(path, pem::REVOCATION_LIST_LABEL)
     }
-}
-
-fn read_sections<T: PemObject>(path: &Path, label: &str) -> Result<Vec<T>, EndpointError> {
-    let parse = |contents: Vec<u8>| {
-        // The parser ignores a section that does not start a line, as when it is indented, or follows
-        // a byte order mark or a file without a final newline. It would ignore DER data too.
-        if contents.contains(&DER_OBJECT_IDENTIFIER_TAG) {
-            return Err(io::Error::other(format!(
-                "binary data where a {label} in PEM format is expected"
-            )));
-        }
-        let text = String::from_utf8_lossy(&contents)
-            .replace('\u{feff}', "\n")
-            .replace("-----BEGIN", "\n-----BEGIN");
-        match T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>() {
-            Ok(sections) if !sections.is_empty() => Ok(sections),
-            Ok(_) => Err(io::Error::other(format!(
-                "no {label} section in PEM format"
-            ))),
-            // The parser's message may quote a line of the file, which may be key material.
-            Err(_) => Err(io::Error::other(format!(
-                "malformed PEM where a {label} is expected"
-            ))),
-        }
-    };
-    std::fs::read(path)
-        .and_then(parse)
-        .map_err(|error| EndpointError::from_file(path, error))
 }

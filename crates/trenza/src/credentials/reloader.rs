@@ -1,6 +1,7 @@
 //! Applies changed credentials to running workers, and disconnects peers that no longer qualify.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -88,18 +89,21 @@ pub(crate) struct CredentialReloader {
     settings: TlsSettings,
     workers: Vec<Weak<Worker>>,
     verifier: watch::Sender<PeerVerifier>,
+    /// Those in use, which need not come from the source.
+    credentials: watch::Sender<Credentials>,
     /// Held during a whole reload, so that an older read cannot overwrite a newer one.
     state: Mutex<GuardState>,
 }
 
 struct GuardState {
-    /// The files, and what they held when they were last applied.
-    files: Option<(CredentialFiles, Credentials)>,
+    source: CredentialSource,
+    /// What was last applied of `source`.
+    loaded: Credentials,
+    /// Becomes the revocation list of `source` once it exists.
+    expected_revocation_list: Option<PathBuf>,
     /// The chains of current peers that the current verifier has accepted.
     verified: HashSet<Vec<CertificateDer<'static>>>,
-    /// Those in use, which need not come from the files.
-    credentials: Credentials,
-    /// The owner of `credentials`.
+    /// The owner of the credentials in use.
     identity: PeerIdentity,
     renewals: Renewals,
 }
@@ -123,19 +127,17 @@ impl CredentialReloader {
         for worker in workers {
             worker.lock().0.endpoint.take_presented_identities();
         }
-        let files = match source {
-            CredentialSource::Files(files) => Some((files, credentials.clone())),
-            CredentialSource::Memory(_) => None,
-        };
         let state = Mutex::new(GuardState {
-            files,
+            source,
+            loaded: credentials.clone(),
+            expected_revocation_list: None,
             verified: HashSet::new(),
             identity: PeerIdentity::new(credentials.certificates.clone()),
-            credentials,
             renewals: Renewals::default(),
         });
         Ok(Arc::new(Self {
             verifier: watch::Sender::new(verifier),
+            credentials: watch::Sender::new(credentials),
             settings,
             workers: workers.iter().map(Arc::downgrade).collect(),
             state,
@@ -182,6 +184,14 @@ impl CredentialReloader {
         self.verifier.subscribe()
     }
 
+    pub fn watch_credentials(&self) -> watch::Receiver<Credentials> {
+        self.credentials.subscribe()
+    }
+
+    pub fn expect_revocation_list(&self, path: PathBuf) {
+        self.state.lock().expected_revocation_list = Some(path);
+    }
+
     pub fn get_status(&self) -> CredentialStatus {
         self.settings.monitor.get_status()
     }
@@ -204,13 +214,32 @@ impl CredentialReloader {
     }
 
     fn apply_changed_files(&self, state: &mut GuardState) -> Result<(), EndpointError> {
-        let Some((files, previous)) = &state.files else {
-            return Ok(());
-        };
-        let (files, credentials) = (files.clone(), files.load()?);
-        if !are_equal(&credentials, previous) {
-            self.apply_credentials(state, &credentials)?;
-            state.files = Some((files, credentials));
+        let mut list_path = None;
+        if let CredentialSource::Files(files) = &mut state.source {
+            let appeared = state.expected_revocation_list.take_if(|path| path.exists());
+            files.revocation_list = files.revocation_list.take().or(appeared);
+            list_path.clone_from(&files.revocation_list);
+        }
+        let result = (state.source.load()).and_then(|loaded| self.apply_if_changed(state, loaded));
+        // A certificate or key that stays unusable must not postpone a revocation.
+        if let (Err(_), Some(path)) = (&result, list_path) {
+            let loaded = Credentials {
+                revocation_lists: CredentialFiles::read_revocation_lists(&path)?,
+                ..state.loaded.clone()
+            };
+            self.apply_if_changed(state, loaded)?;
+        }
+        result
+    }
+
+    fn apply_if_changed(
+        &self,
+        state: &mut GuardState,
+        loaded: Credentials,
+    ) -> Result<(), EndpointError> {
+        if !are_equal(&loaded, &state.loaded) {
+            self.apply_credentials(state, &loaded)?;
+            state.loaded = loaded;
             tracing::info!("reloaded the credentials");
         }
         Ok(())
@@ -224,7 +253,7 @@ impl CredentialReloader {
         let verifier = self.settings.build_verifier(credentials)?;
         if self.settings.server_name.is_some() {
             let tls = self.settings.build_client(credentials)?;
-            let is_renewed = credentials.certificates != state.credentials.certificates;
+            let is_renewed = credentials.certificates != state.identity.certificates;
             self.update_endpoints(|endpoint, now| {
                 endpoint.set_client_tls(tls.clone());
                 if is_renewed {
@@ -238,7 +267,7 @@ impl CredentialReloader {
         }
         self.verifier.send_replace(verifier);
         state.verified.clear();
-        state.credentials = credentials.clone();
+        self.credentials.send_replace(credentials.clone());
         state.identity = PeerIdentity::new(credentials.certificates.clone());
         self.settings.monitor.clock.set_identity(&state.identity);
         Ok(())
@@ -310,7 +339,7 @@ impl CredentialReloader {
     ) {
         // A new configuration has no session tickets, which would repeat the old certificate.
         if (has_renewal || state.renewals.start_query(now, gateways))
-            && let Ok(tls) = self.settings.build_client(&state.credentials)
+            && let Ok(tls) = self.settings.build_client(&self.credentials.borrow())
         {
             self.update_endpoints(|endpoint, now| {
                 endpoint.set_client_tls(tls.clone());

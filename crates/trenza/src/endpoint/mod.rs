@@ -206,6 +206,17 @@ impl Endpoint {
         self.0.reloader.get_status()
     }
 
+    /// The credentials in use. With [`CredentialSource::Channel`](crate::CredentialSource::Channel),
+    /// a further endpoint starts even while their files are unusable.
+    pub fn watch_credentials(&self) -> watch::Receiver<Credentials> {
+        self.0.reloader.watch_credentials()
+    }
+
+    /// If the credential files have no `revocation_list`, uses the one at `path` once it exists.
+    pub fn expect_revocation_list(&self, path: impl Into<std::path::PathBuf>) {
+        self.0.reloader.expect_revocation_list(path.into());
+    }
+
     /// The verifier of the current credentials, for chains that peers pass on from their own peers.
     /// It changes whenever the credentials do.
     pub fn watch_verifier(&self) -> watch::Receiver<PeerVerifier> {

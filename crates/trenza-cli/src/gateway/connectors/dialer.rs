@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use trenza::proto::tls::PeerRoles;
 use trenza::{
-    Class, ClientConfig, Connection, CredentialFiles, Endpoint, LinkConfig, LinkSource,
+    Class, ClientConfig, Connection, CredentialSource, Endpoint, LinkConfig, LinkSource,
     TransportConfig,
 };
 
@@ -22,7 +22,7 @@ const SERVER_NAME: &str = "connector";
 
 /// What a gateway's connections to all connectors share.
 pub struct DialSettings {
-    pub credentials: CredentialFiles,
+    pub credentials: CredentialSource,
     pub transport: TransportConfig,
     pub key_log: bool,
 }
@@ -67,7 +67,7 @@ impl ConnectorDialer {
             key_log: settings.key_log,
             ..ClientConfig::new([self.address], SERVER_NAME, settings.credentials.clone())
         };
-        // Starting an endpoint reads the credential files, for which a worker must not wait.
+        // Starting an endpoint parses keys and may open the key log, for which a worker must not wait.
         let endpoint = tokio::task::spawn_blocking(|| Endpoint::client(config)).await??;
         Ok(endpoint.connect(Class::Realtime).await?)
     }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, info, warn};
 use trenza::{
-    CLOSE_CODE_UNAUTHORIZED, Class, ClientConfig, Connection, CredentialFiles, Endpoint,
+    CLOSE_CODE_UNAUTHORIZED, Class, ClientConfig, Connection, CredentialSource, Endpoint,
     LinkConfig, LinkSource, PeerIdentity, PeerRoles, PeerVerifier,
 };
 
@@ -80,7 +80,7 @@ pub struct Cluster {
     fleet: Arc<Fleet>,
     /// A random value by which a node recognizes an address as its own.
     instance: u64,
-    credentials: CredentialFiles,
+    credentials: CredentialSource,
     verifier: OnceLock<watch::Receiver<PeerVerifier>>,
     /// The runtime of the background threads.
     runtime: Handle,
@@ -90,11 +90,15 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(config: &GatewayConfig, fleet: &Arc<Fleet>) -> Arc<Self> {
+    pub fn new(
+        config: &GatewayConfig,
+        credentials: CredentialSource,
+        fleet: &Arc<Fleet>,
+    ) -> Arc<Self> {
         let cluster = Arc::new(Self {
             fleet: Arc::clone(fleet),
             instance: rand::random(),
-            credentials: config.tls.to_credential_files(),
+            credentials,
             verifier: OnceLock::new(),
             runtime: Handle::current(),
             addresses: Mutex::default(),

@@ -24,6 +24,10 @@ pub struct AddressCache {
 #[derive(Default)]
 struct State {
     addresses: Vec<SocketAddr>,
+    /// The address that last accepted a connection.
+    verified: Option<SocketAddr>,
+    /// The same, while the name does not list it.
+    unlisted: Option<SocketAddr>,
     error: String,
     /// Present while a lookup runs.
     lookup_start: Option<Instant>,
@@ -65,7 +69,13 @@ impl AddressCache {
     }
 
     pub fn promote_address(&self, address: SocketAddr) {
-        (self.state).send_modify(|state| state.addresses.sort_by_key(|other| *other != address));
+        self.state.send_modify(|state| {
+            state.verified = Some(address);
+            // The listed addresses stay first, so that a service that has moved is followed.
+            if state.unlisted != Some(address) {
+                state.addresses.sort_by_key(|other| *other != address);
+            }
+        });
     }
 
     /// Returns whether there is another address.
@@ -93,10 +103,12 @@ impl AddressCache {
 }
 
 impl State {
-    /// Known addresses keep their order, and new ones follow them.
+    /// Known addresses keep their order, and new ones follow them. The verified one stays until
+    /// another has accepted a connection, because the answer may be wrong.
     fn replace_addresses(&mut self, addresses: Vec<SocketAddr>) {
+        self.unlisted = self.verified.filter(|address| !addresses.contains(address));
         self.addresses.retain(|address| addresses.contains(address));
-        for address in addresses {
+        for address in addresses.into_iter().chain(self.unlisted) {
             if !self.addresses.contains(&address) {
                 self.addresses.push(address);
             }
