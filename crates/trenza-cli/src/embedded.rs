@@ -43,6 +43,8 @@ pub async fn open_upload(
 
 /// What a gateway says about an upload.
 pub enum UploadReply {
+    /// This many leading bytes have reached the gateway, which may still lose them.
+    Acknowledged(u64),
     /// This many leading bytes are stored.
     Progress(u64),
     /// The whole file is stored.
@@ -54,7 +56,11 @@ pub enum UploadReply {
 /// Reads the next reply from the result of [`open_upload`].
 pub async fn read_upload_reply(reader: &mut (impl AsyncRead + Unpin)) -> Result<UploadReply> {
     Ok(match read_message(reader, MAX_MESSAGE_LENGTH).await? {
-        Reply::Progress { saved_bytes } => UploadReply::Progress(saved_bytes),
+        Reply::Progress {
+            acknowledged_bytes: Some(byte_count),
+            ..
+        } => UploadReply::Acknowledged(byte_count),
+        Reply::Progress { saved_bytes, .. } => UploadReply::Progress(saved_bytes),
         Reply::Saved { .. } => UploadReply::Saved,
         Reply::Failed { reason, .. } => UploadReply::Failed(reason),
     })

@@ -49,7 +49,7 @@ pub struct Manifest {
 
 impl Manifest {
     /// Whether the sender must wait for a [`Reply::Progress`] that says where to resume.
-    fn has_several_parts(&self) -> bool {
+    pub fn has_several_parts(&self) -> bool {
         self.size > PART_LENGTH
     }
 }
@@ -61,6 +61,9 @@ pub enum Reply {
     /// This many leading bytes are stored durably.
     Progress {
         saved_bytes: u64,
+        /// Added by the agent: the leading bytes that the gateway's transport has acknowledged.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        acknowledged_bytes: Option<u64>,
     },
     /// The receipt: the whole file is verified and stored durably under `name`.
     Saved {

@@ -55,8 +55,8 @@ pub enum EventKind {
     ConnectedThroughConnector,
     /// The upload store held a file with these bytes.
     Stored(Range<u64>),
-    /// The agent took new bytes of a stored upload, which it does only as its buffers drain.
-    UploadAdvanced,
+    /// The gateway's transport acknowledged more of a stored upload, and now has these bytes of its file.
+    UploadAcknowledged(Range<u64>),
 }
 
 /// Counters of one vehicle's links between two window boundaries.

@@ -1,10 +1,14 @@
 //! Relays uploads from the control socket to a gateway.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use tokio::io::{BufReader, copy_buf};
 use tokio::net::UnixStream;
-use tokio::sync::Semaphore;
+use tokio::net::unix::WriteHalf;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::timeout;
 use trenza::WriteError;
 
 use super::dialer::{Dialer, Lease};
@@ -13,6 +17,10 @@ use crate::status::UploadStatus;
 use crate::upload::{
     AGENT_BUFFER_BUDGET, FailureKind, Manifest, Reply, UploadCounters, compute_buffer_cost,
 };
+
+/// How often the sender hears of acknowledged bytes. The gateway reports only whole parts, each of
+/// which takes minutes when higher classes fill the link.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct UploadRelay {
     /// `None` if no link carries the bulk class.
@@ -82,30 +90,48 @@ impl UploadRelay {
 }
 
 async fn relay_on(lease: &Lease, manifest: Manifest, client: &mut UnixStream) -> Result<Reply> {
+    let start_offset = (!manifest.has_several_parts()).then_some(0);
     let request = Request::Upload(manifest);
     let Stream {
         mut send,
         mut receive,
     } = Stream::open(&lease.connection, &request).await?;
-    let (mut client_reader, mut client_writer) = client.split();
+    let header_length = send.written_offset();
+    let (client_reader, client_writer) = client.split();
+    let progress = Mutex::new(ProgressWriter {
+        writer: client_writer,
+        start_offset,
+        saved_bytes: 0,
+        acknowledged_length: 0,
+    });
     let relay_content = async {
-        match tokio::io::copy(&mut client_reader, &mut send).await {
-            // The gateway stopped reading, and its reply or the connection's error says why.
-            Err(error)
-                if error
-                    .get_ref()
-                    .is_some_and(|cause| cause.is::<WriteError>()) =>
-            {
-                std::future::pending().await
+        // `copy_buf` has no buffer of its own, so a timeout loses no bytes.
+        let mut reader = BufReader::new(client_reader);
+        loop {
+            match timeout(PROGRESS_INTERVAL, copy_buf(&mut reader, &mut send)).await {
+                Err(_) => {
+                    let length = send.acknowledged_offset().saturating_sub(header_length);
+                    progress.lock().await.write_acknowledged(length).await?;
+                }
+                // The gateway stopped reading, and its reply or the connection's error says why.
+                Ok(Err(error))
+                    if error
+                        .get_ref()
+                        .is_some_and(|cause| cause.is::<WriteError>()) =>
+                {
+                    std::future::pending().await
+                }
+                Ok(_) => bail!("the sender closed its connection"),
             }
-            _ => bail!("the sender closed its connection"),
         }
     };
     let relay_replies = async {
         loop {
             let reply = read_message(&mut receive, MAX_MESSAGE_LENGTH).await;
             match reply.context("the stream to the gateway failed")? {
-                reply @ Reply::Progress { .. } => write_message(&mut client_writer, &reply).await?,
+                Reply::Progress { saved_bytes, .. } => {
+                    progress.lock().await.write_saved(saved_bytes).await?
+                }
                 reply => return Ok(reply),
             }
         }
@@ -113,5 +139,39 @@ async fn relay_on(lease: &Lease, manifest: Manifest, client: &mut UnixStream) ->
     tokio::select! {
         result = relay_replies => result,
         result = relay_content => result,
+    }
+}
+
+/// Tells the sender of one attempt how far the gateway has received and stored the file.
+struct ProgressWriter<'a> {
+    writer: WriteHalf<'a>,
+    /// Where the attempt's content starts. For a file of several parts, the gateway's first report says that.
+    start_offset: Option<u64>,
+    saved_bytes: u64,
+    acknowledged_length: u64,
+}
+
+impl ProgressWriter<'_> {
+    async fn write_saved(&mut self, saved_bytes: u64) -> Result<()> {
+        self.start_offset.get_or_insert(saved_bytes);
+        self.saved_bytes = saved_bytes;
+        self.write_progress(None).await
+    }
+
+    /// Reports that `length` bytes of the attempt's content are acknowledged, if that is new.
+    async fn write_acknowledged(&mut self, length: u64) -> Result<()> {
+        if std::mem::replace(&mut self.acknowledged_length, length) == length {
+            return Ok(());
+        }
+        self.write_progress(Some(self.start_offset.unwrap_or(0).saturating_add(length)))
+            .await
+    }
+
+    async fn write_progress(&mut self, acknowledged_bytes: Option<u64>) -> Result<()> {
+        let reply = Reply::Progress {
+            saved_bytes: self.saved_bytes,
+            acknowledged_bytes,
+        };
+        write_message(&mut self.writer, &reply).await
     }
 }

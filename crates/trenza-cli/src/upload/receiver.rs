@@ -147,7 +147,11 @@ async fn report_progress(
     progress.changed().await?;
     loop {
         let saved_bytes = *progress.borrow_and_update();
-        write_message(writer, &Reply::Progress { saved_bytes }).await?;
+        let reply = Reply::Progress {
+            saved_bytes,
+            acknowledged_bytes: None,
+        };
+        write_message(writer, &reply).await?;
         tokio::select! {
             result = progress.changed() => result?,
             () = tokio::time::sleep(HEARTBEAT_INTERVAL), if saved_bytes == size => {}

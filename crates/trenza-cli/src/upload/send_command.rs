@@ -101,9 +101,16 @@ impl Progress {
 
     async fn upload(&self, sender: &Sender<'_>, path: &Path) -> Result<String> {
         let source = SourceFile::open(path).await?;
-        let shown_bytes = Cell::new(0);
+        let (shown_bytes, max_acknowledged_bytes) = (Cell::new(0), Cell::new(0));
         let on_event = |event: UploadEvent<'_>| match event {
             UploadEvent::Hashing => self.last_progress.set(Instant::now()),
+            // An attempt that only repeats the bytes of a failed one is no progress.
+            UploadEvent::Acknowledged(byte_count) => {
+                if byte_count > max_acknowledged_bytes.get() {
+                    max_acknowledged_bytes.set(byte_count);
+                    self.last_progress.set(Instant::now());
+                }
+            }
             UploadEvent::Saved(saved_bytes) => {
                 self.last_progress.set(Instant::now());
                 let previous_bytes = shown_bytes.replace(saved_bytes);

@@ -21,6 +21,8 @@ const MAX_STORE_RETRY_DELAY: Duration = Duration::from_secs(300);
 pub enum UploadEvent<'a> {
     /// Another step of the file is hashed.
     Hashing,
+    /// This many leading bytes have reached a gateway, which may still lose them.
+    Acknowledged(u64),
     /// This many leading bytes are stored.
     Saved(u64),
     /// An attempt failed for this reason, and another follows.
@@ -58,7 +60,7 @@ impl Sender<'_> {
             let (kind, reason) = match reply {
                 Reply::Saved { name } => return Ok(Receipt { name, sha256 }),
                 Reply::Failed { kind, reason } => (kind, reason.replace(char::is_control, " ")),
-                Reply::Progress { saved_bytes } => {
+                Reply::Progress { saved_bytes, .. } => {
                     bail!("the gateway reported saved_bytes = {saved_bytes}, past the file's end")
                 }
             };
@@ -95,7 +97,7 @@ impl Sender<'_> {
         let mut offset = 0;
         if manifest.has_several_parts() {
             match read_reply(&mut reader).await {
-                Reply::Progress { saved_bytes } if saved_bytes <= manifest.size => {
+                Reply::Progress { saved_bytes, .. } if saved_bytes <= manifest.size => {
                     offset = saved_bytes;
                     on_event(UploadEvent::Saved(offset));
                 }
@@ -105,7 +107,11 @@ impl Sender<'_> {
         let read_last_reply = async {
             loop {
                 match read_reply(&mut reader).await {
-                    Reply::Progress { saved_bytes } if saved_bytes <= manifest.size => {
+                    Reply::Progress {
+                        acknowledged_bytes: Some(byte_count),
+                        ..
+                    } => on_event(UploadEvent::Acknowledged(byte_count)),
+                    Reply::Progress { saved_bytes, .. } if saved_bytes <= manifest.size => {
                         on_event(UploadEvent::Saved(saved_bytes));
                     }
                     reply => return reply,

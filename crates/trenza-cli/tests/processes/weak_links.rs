@@ -115,3 +115,13 @@ fn agent_is_not_ready_while_its_feed_is_past_the_bound() {
     set_link_b(&testbed, build_link(10_000, 60, 0.0));
     wait_until("readiness", || get_http(agent_http, "/readyz").0 == 200);
 }
+
+#[test]
+fn upload_that_needs_longer_for_one_part_than_its_timeout_is_saved() {
+    let mut testbed = start_vehicle();
+    testbed.network.set_outage(0, LINK_A, &Direction::BOTH);
+    set_link_b(&testbed, build_link(256, 60, 0.0));
+    let content = generate_bytes(250_000);
+    run_successfully(create_send_command(&testbed, "scan", &content).arg("--timeout-s=5"));
+    assert!(std::fs::read(testbed.get_upload_path(0, "scan")).unwrap() == content);
+}

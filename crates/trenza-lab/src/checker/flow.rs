@@ -21,8 +21,8 @@ use crate::time::{
 const GOODPUT_MARGIN: Time = 2 * SECOND;
 /// A shorter stall takes less than half of any recovery bound.
 const MIN_STALL: Time = SECOND / 2;
-/// A store reports progress once a MiB, which takes this long on the slowest usable link.
-const MAX_UPLOAD_SILENCE: Time = 42 * SECOND;
+/// A stored upload's progress is seen at the sender, and pauses while the store completes a file.
+const MAX_UPLOAD_SILENCE: Time = 5 * SECOND;
 
 /// A flow with the connections that carried it.
 pub struct FlowChecker<'a, 'b, 'c> {
@@ -158,7 +158,8 @@ impl FlowChecker<'_, '_, '_> {
     /// The usable parts of `periods` in which a stored upload has shown no progress for [`MAX_UPLOAD_SILENCE`].
     fn list_silent_upload_periods(&self, periods: Vec<Period>) -> Vec<Period> {
         let events = self.history.events.iter();
-        let advances = events.filter(|event| event.kind == EventKind::UploadAdvanced);
+        let advances =
+            events.filter(|event| matches!(event.kind, EventKind::UploadAcknowledged(_)));
         let advances = Vec::from_iter(advances.map(|event| event.time..event.time));
         (periods.into_iter())
             .flat_map(|period| subtract_periods(period, &advances))
@@ -298,10 +299,10 @@ impl FlowChecker<'_, '_, '_> {
             .select(Metric::GoodputKbitS)
             .filter(|_| flow.is_uplink())
         {
-            selection.add_share(count_read_bytes(&selection.window, &(0..u64::MAX)), 0);
+            selection.add_share(history.count_arrived_bytes(&selection.window), 0);
         }
         for mut selection in self.select(Metric::WireOverheadRatio) {
-            selection.add_share(0, count_read_bytes(&selection.window, &(0..u64::MAX)));
+            selection.add_share(0, history.count_arrived_bytes(&selection.window));
         }
         for mut selection in self.select(Metric::GoodputPercent) {
             let Period { start, end } = selection.window;

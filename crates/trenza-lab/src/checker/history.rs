@@ -85,6 +85,21 @@ impl<'a> History<'a> {
         })
     }
 
+    /// The bytes that first arrived in `window`. A store reports only whole parts, so the bytes of a
+    /// stored upload count from their acknowledgment.
+    pub fn count_arrived_bytes(&self, window: &Period) -> u64 {
+        let (mut arrived, mut byte_count) = (RangeSet::new(), 0);
+        for event in self.events {
+            if let EventKind::Read(range) | EventKind::UploadAcknowledged(range) = &event.kind {
+                if window.contains(&event.time) {
+                    byte_count += arrived.gaps(range).map(|gap| measure(&gap)).sum::<u64>();
+                }
+                arrived.insert(range.clone());
+            }
+        }
+        byte_count
+    }
+
     /// The number of bytes generated before `time`.
     pub fn count_generated_bytes(&self, time: Time) -> u64 {
         if !self.flow.is_unlimited() {

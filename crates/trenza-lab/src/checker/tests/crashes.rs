@@ -168,11 +168,11 @@ fn partition_excuses_a_close_only_if_it_is_long_and_counts_as_time_without_a_gat
 }
 
 #[test]
-fn stored_upload_may_be_silent_for_one_part_at_the_slowest_usable_rate() {
+fn stored_upload_stalls_when_neither_the_store_nor_the_transport_advances() {
     let mut plan = create_long_plan(1, 0, "");
     plan.connector_classes = Some(Vec::new());
     plan.nodes[0].downtimes.clear();
-    for (stall_s, has_advance, expected) in [(43, false, 0.0), (44, false, 1.0), (44, true, 0.0)] {
+    for (stall_s, has_advance, expected) in [(6, false, 0.0), (7, false, 1.0), (7, true, 0.0)] {
         let mut recording = record_deliveries(&plan, |flow, generated| match flow {
             UPLOAD if generated >= CRASH => generated.max(CRASH + stall_s * SECOND),
             _ => generated,
@@ -181,9 +181,9 @@ fn stored_upload_may_be_silent_for_one_part_at_the_slowest_usable_rate() {
         if has_advance {
             add_event(
                 &mut recording,
-                CRASH + 20 * SECOND,
+                CRASH + 3 * SECOND,
                 UPLOAD,
-                EventKind::UploadAdvanced,
+                EventKind::UploadAcknowledged(0..1),
             );
         }
         assert_eq!(

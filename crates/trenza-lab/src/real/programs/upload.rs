@@ -119,6 +119,11 @@ impl File<'_> {
         let mut saved_end = self.bytes.start;
         let mut read_progress = async || {
             let (saved_bytes, is_saved) = match read_upload_reply(&mut reader).await? {
+                UploadReply::Acknowledged(byte_count) => {
+                    let bytes = self.bytes.start..self.bytes.start + byte_count.min(size);
+                    application.record_event(flow.id, 0, EventKind::UploadAcknowledged(bytes));
+                    (0, false)
+                }
                 UploadReply::Progress(saved_bytes) => (saved_bytes.min(size), false),
                 UploadReply::Saved => (size, true),
                 UploadReply::Failed(reason) => bail!(reason),
@@ -148,9 +153,6 @@ impl File<'_> {
                 fill_content(flow.seed, offset, &mut chunk);
                 writer.write_all(&chunk).await?;
                 offset = end;
-                if offset / CHUNK_BYTES > *written_bytes / CHUNK_BYTES {
-                    application.record_event(flow.id, 0, EventKind::UploadAdvanced);
-                }
                 application.record_write(flow, 0, offset, written_bytes);
                 *written_bytes = offset.max(*written_bytes);
             }
