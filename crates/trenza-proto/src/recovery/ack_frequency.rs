@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::{AckDelay, AckPolicy, MAX_ACK_DELAY};
 use crate::context::EndpointContext;
 use crate::control::{Control, ControlQueue};
-use crate::link::{Link, LinkHealth};
+use crate::link::{Link, LinkHealth, ProbeRole};
 use crate::wire::{Frame, TransportParameters};
 use crate::{ErrorCode, Side, TransportError};
 
@@ -26,6 +26,8 @@ const SATURATED_ACK_RATE: u64 = 100;
 const MIN_SATURATED_ACK_PACKETS: u64 = 5;
 /// The `max_ack_delay` that a busy server and its clients request from each other.
 const LONG_ACK_DELAY: Duration = Duration::from_millis(75);
+/// With samples 20 ms apart, a feed beside a standby gateway is acknowledged every 40 ms.
+const LIVENESS_ACK_INTERVAL: Duration = Duration::from_millis(35);
 
 /// What both ends of one connection have requested.
 pub(crate) struct AckFrequency {
@@ -161,6 +163,7 @@ impl AckFrequency {
                 context.side == Side::Server && link.congestion.bytes_in_flight() == 0;
             (has_single_link && !is_lone_message || fills_window || is_saturated)
                 && now - link.feedback.last_prompt_packet() >= MAX_ACK_DELAY
+                || needs_liveness_ack(context, link)
         } else {
             let interval_bytes =
                 (link.congestion.rate() / SATURATED_ACK_RATE).max(MIN_SATURATED_ACK_PACKETS * mtu);
@@ -171,6 +174,16 @@ impl AckFrequency {
         };
         is_starved || needs_feedback || link.health.state() == LinkHealth::Suspect
     }
+}
+
+/// Hedging suspects a silent gateway, so a client with a second gateway does not accept the long delay on
+/// its feed's fastest link. Large packets on that link make this unnecessary.
+fn needs_liveness_ack(context: &EndpointContext, link: &Link) -> bool {
+    link.probe_role() == ProbeRole::Client
+        && context.now - link.feedback.last_prompt_packet() >= LIVENESS_ACK_INTERVAL
+        && link.queue.carries_realtime(context.now)
+        && (context.links.peers.iter())
+            .any(|(id, peer)| id != link.peer() && !peer.members.is_empty())
 }
 
 #[cfg(test)]

@@ -12,6 +12,10 @@ use crate::Instant;
 
 /// The most payload in one frame, which is all that waits here for a blocked pipe.
 const MAX_FRAME_PAYLOAD: u64 = 16 << 10;
+/// Data with shorter gaps is a steady flow, during which a client may ask for a report this often.
+const FLOW_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Shorter activity may be the parts of one message.
+const MIN_FLOW_DURATION: Duration = Duration::from_millis(500);
 
 pub(super) struct Attachment<P> {
     pub pipe: P,
@@ -43,6 +47,8 @@ pub(super) struct Attachment<P> {
     /// A report is also due once this position is confirmed.
     pub report_position: Option<u64>,
     pub owes_answer: bool,
+    /// See [`Frame::PrimaryDelivering`].
+    pub is_answer_inconclusive: bool,
     /// Whether to ask for a report even if nothing is unconfirmed.
     pub needs_probe: bool,
     sent_position: u64,
@@ -52,6 +58,9 @@ pub(super) struct Attachment<P> {
     blocked_limit: u64,
     pub last_request: Instant,
     last_data: Instant,
+    pub last_received_data: Instant,
+    /// When data in either direction last followed a gap.
+    flow_start: Instant,
     pub last_sent_report: Instant,
     /// Frames that the pipe has not accepted yet.
     output: Vec<u8>,
@@ -95,6 +104,7 @@ impl<P> Attachment<P> {
             report_time: Instant::ZERO,
             report_position: None,
             owes_answer: false,
+            is_answer_inconclusive: false,
             needs_probe: true,
             sent_position: send_offset,
             requested_position: send_offset,
@@ -102,6 +112,8 @@ impl<P> Attachment<P> {
             payload_length: 0,
             last_request: Instant::ZERO,
             last_data: Instant::ZERO,
+            last_received_data: Instant::ZERO,
+            flow_start: Instant::ZERO,
             last_sent_report: Instant::ZERO,
             output: Vec::new(),
             written_length: 0,
@@ -129,6 +141,7 @@ impl<P> Attachment<P> {
                 self.sequence,
                 self.epoch,
                 self.sent_position,
+                is_client = self.route.is_some(),
                 is_overdue,
                 "attachment"
             );
@@ -153,6 +166,9 @@ impl<P> Attachment<P> {
         if is_reached || self.report_time <= now {
             let credit = buffer.grant_limit(now).saturating_sub(position);
             let is_answer = std::mem::take(&mut self.owes_answer);
+            if std::mem::take(&mut self.is_answer_inconclusive) {
+                self.queue_frame(&Frame::PrimaryDelivering);
+            }
             self.queue_frame(&Frame::Report {
                 position,
                 credit,
@@ -207,6 +223,7 @@ impl<P> Attachment<P> {
             self.queue_frame(&Frame::Blocked(self.send_limit));
         }
         if self.sent_position > previous_position {
+            self.update_flow_start(now);
             self.last_data = now;
             buffer.record_sent(self.sent_position);
         }
@@ -230,10 +247,38 @@ impl<P> Attachment<P> {
         if self.sent_position <= self.requested_position.max(buffer.confirmed_position()) {
             return Instant::NEVER;
         }
-        let due_time = self.last_request + interval;
+        self.align_with_write(self.last_request + interval, delay)
+    }
+
+    fn align_with_write(&self, due_time: Instant, delay: Duration) -> Instant {
         match self.last_data >= due_time {
             true => due_time,
             false => due_time.max(self.last_data + delay),
+        }
+    }
+
+    /// When to ask for a report because of a steady flow. One request follows the flow's end, which may
+    /// be a gateway's failure.
+    pub fn compute_flow_check_time(&self, delay: Duration) -> Instant {
+        let flow_end = self.last_data.max(self.last_received_data);
+        let is_due = flow_end - self.flow_start >= MIN_FLOW_DURATION
+            && flow_end >= self.last_request
+            && !self.detector.has_request();
+        match is_due {
+            true => self.align_with_write(self.last_request + FLOW_CHECK_INTERVAL, delay),
+            false => Instant::NEVER,
+        }
+    }
+
+    pub fn record_received_data(&mut self, now: Instant) {
+        self.update_flow_start(now);
+        self.last_received_data = now;
+        self.detector.record_input(now);
+    }
+
+    fn update_flow_start(&mut self, now: Instant) {
+        if now - self.last_data.max(self.last_received_data) > FLOW_CHECK_INTERVAL {
+            self.flow_start = now;
         }
     }
 

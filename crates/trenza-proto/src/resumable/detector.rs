@@ -9,14 +9,22 @@ use std::time::Duration;
 use super::HopStatus;
 use crate::Instant;
 
-/// A busy worker delays an acknowledgment by up to 75 ms. The rest covers jitter.
-const HOP_MARGIN: Duration = Duration::from_millis(100);
+/// A feed is acknowledged every 40 ms. The rest covers jitter. A needless suspicion costs one request.
+const MIN_HOP_MARGIN: Duration = Duration::from_millis(60);
+/// A slow link's packets are further apart, so its margin is this fraction of its RTT.
+const HOP_MARGIN_DIVISOR: u32 = 5;
 /// Covers jitter, and a request or report that only the second link delivers.
-const REPORT_MARGIN: Duration = Duration::from_millis(60);
+const REPORT_MARGIN: Duration = Duration::from_millis(40);
 /// The assumed round trip of a report before the first sample.
 const INITIAL_RTT: Duration = Duration::from_millis(100);
 /// The median of this many samples ignores the answers that a pause has delayed.
 const RTT_SAMPLE_COUNT: usize = 5;
+/// A late answer may follow an outage, after which the other attachments recover within this time too.
+const LATE_ANSWER_DELAY: Duration = Duration::from_millis(300);
+/// The longest gap for which a backlog that drains is not taken for a gateway's failure.
+const MAX_DELIVERY_GAP: Duration = Duration::from_secs(1);
+/// An answer that has taken more timeouts than the repair of a loss does says nothing about the present.
+const MAX_ANSWER_TIMEOUTS: u32 = 3;
 /// Further writes are merged with the latest one.
 const MAX_TRACKED_WRITES: usize = 32;
 
@@ -30,19 +38,27 @@ pub(super) struct Detector {
     writes: VecDeque<(Instant, u64)>,
     last_hop_progress: Instant,
     request: Option<Request>,
-    last_report: Instant,
+    /// When the peer last showed that an answer is on its way.
+    last_peer_progress: Instant,
+    /// The times of the latest conclusive request and of its answer.
+    last_answer: (Instant, Instant),
+    last_late_answer: Instant,
+    last_inconclusive_answer: Instant,
     rtt_samples: VecDeque<Duration>,
     median_rtt: Option<Duration>,
     is_overdue: bool,
 }
 
 /// The one report request that is unanswered.
+#[derive(Clone, Copy)]
 struct Request {
     time: Instant,
     end_offset: u64,
     /// The latest time at which the request was known not to have passed the first hop.
     wait_start: Instant,
     was_overdue: bool,
+    /// Whether the peer has said that the primary attachment still delivers.
+    is_inconclusive: bool,
 }
 
 impl Detector {
@@ -67,6 +83,35 @@ impl Detector {
 
     pub fn has_request(&self) -> bool {
         self.request.is_some()
+    }
+
+    /// When the latest answer shows that the links have worked while another attachment was overdue,
+    /// which it has been since `overdue_time`. `None` if there was no answer since then.
+    pub fn compute_evidence_time(&self, overdue_time: Instant) -> Option<Instant> {
+        let (request_time, answer_time) = self.last_answer;
+        // The longer an overdue attachment has still delivered, the longer its gaps may be.
+        let gap = (self.last_inconclusive_answer - overdue_time).min(MAX_DELIVERY_GAP);
+        let time = (overdue_time + (answer_time - request_time))
+            .max(self.last_late_answer + LATE_ANSWER_DELAY);
+        (answer_time > overdue_time.max(self.last_inconclusive_answer + gap)).then_some(time)
+    }
+
+    pub fn mark_request_inconclusive(&mut self, now: Instant) {
+        self.last_inconclusive_answer = now;
+        if let Some(request) = &mut self.request {
+            request.is_inconclusive = true;
+        }
+    }
+
+    /// Takes the round trips of `source` where they are longer.
+    pub fn inherit_rtt(&mut self, source: &Self) {
+        if source.compute_report_timeout() > self.compute_report_timeout() {
+            self.rtt_samples.clone_from(&source.rtt_samples);
+            self.median_rtt = source.median_rtt;
+        }
+        if let (Some(hop), Some(source)) = (&mut self.hop, source.hop) {
+            hop.rtt = hop.rtt.max(source.rtt);
+        }
     }
 
     /// The RTT of the first hop, or else that of a report.
@@ -99,15 +144,29 @@ impl Detector {
             end_offset,
             wait_start: now,
             was_overdue: self.is_overdue,
+            is_inconclusive: false,
         });
+    }
+
+    /// The peer's data has arrived, behind which an answer may wait.
+    pub fn record_input(&mut self, now: Instant) {
+        // Without a hop, only a missing answer shows that this end's direction alone has failed.
+        if self.hop.is_some() {
+            self.last_peer_progress = now;
+        }
+        // A peer sends data on a standby only after a round trip of its own.
+        if let Some(request) = self.request {
+            self.record_answer(now, request);
+        }
     }
 
     /// Returns whether the report answers a request, and the attachment was not overdue in between.
     pub fn record_report(&mut self, now: Instant, is_answer: bool) -> bool {
-        self.last_report = now;
+        self.last_peer_progress = now;
         let Some(request) = self.request.take_if(|_| is_answer) else {
             return false;
         };
+        self.record_answer(now, request);
         if self.rtt_samples.len() == RTT_SAMPLE_COUNT {
             self.rtt_samples.pop_front();
         }
@@ -142,8 +201,25 @@ impl Detector {
     }
 
     /// How long a report may take.
-    pub fn compute_report_timeout(&self) -> Duration {
+    fn compute_report_timeout(&self) -> Duration {
         self.median_rtt.unwrap_or(INITIAL_RTT) * 5 / 4 + REPORT_MARGIN
+    }
+
+    fn record_answer(&mut self, now: Instant, request: Request) {
+        if request.is_inconclusive || self.last_answer.0 == request.time {
+            return;
+        }
+        let (duration, timeout) = (now - request.time, self.compute_report_timeout());
+        if duration <= MAX_ANSWER_TIMEOUTS * timeout {
+            self.last_answer = (request.time, now);
+        }
+        if duration > timeout {
+            self.last_late_answer = now;
+        }
+    }
+
+    fn compute_hop_margin(&self) -> Duration {
+        MIN_HOP_MARGIN.max(self.get_rtt() / HOP_MARGIN_DIVISOR)
     }
 
     fn handle_status(&mut self, now: Instant, status: HopStatus) {
@@ -153,7 +229,7 @@ impl Detector {
         self.last_hop_progress = now - status.silence;
         // The regular links to a dead gateway fail first. The RTT of the backup link that is left
         // must not postpone the verdict.
-        if self.writes.len() < write_count || status.silence < HOP_MARGIN {
+        if self.writes.len() < write_count || status.silence < MIN_HOP_MARGIN {
             (self.hop, self.hop_time) = (Some(status), now);
         }
         if let Some(request) = &mut self.request
@@ -163,13 +239,16 @@ impl Detector {
         }
     }
 
-    fn compute_deadline(&self) -> Instant {
-        let hop_timeout = self.hop.map_or(Duration::ZERO, |hop| hop.rtt + HOP_MARGIN);
+    /// When the attachment becomes overdue, or became so.
+    pub fn compute_deadline(&self) -> Instant {
+        let margin = self.compute_hop_margin();
+        let hop_timeout = self.hop.map_or(Duration::ZERO, |hop| hop.rtt + margin);
         let hop_deadline = self.writes.front().map_or(Instant::NEVER, |(time, _)| {
-            (*time + hop_timeout).max(self.last_hop_progress + HOP_MARGIN.max(hop_timeout / 2))
+            (*time + hop_timeout).max(self.last_hop_progress + margin)
         });
         let report_deadline = self.request.as_ref().map_or(Instant::NEVER, |request| {
-            request.wait_start.max(self.last_report) + (hop_timeout + self.compute_report_timeout())
+            request.wait_start.max(self.last_peer_progress)
+                + (hop_timeout + self.compute_report_timeout())
         });
         hop_deadline.min(report_deadline)
     }

@@ -24,6 +24,7 @@ const CLOSE: u8 = 0x0b;
 const END_ACK: u8 = 0x0c;
 const REJECT: u8 = 0x0d;
 const REPEAT_LENGTH: u8 = 0x0e;
+const PRIMARY_DELIVERING: u8 = 0x0f;
 const ATTACH: u8 = 0x10;
 const SESSION_REQUEST: u8 = 0x11;
 const SESSION: u8 = 0x12;
@@ -52,6 +53,8 @@ pub enum Frame {
     Data(u64),
     /// As many bytes follow as in the previous `Data`, so a feed's samples cost one byte each.
     RepeatLength,
+    /// The next answer is no reason to hedge, because data still arrives on the primary attachment.
+    PrimaryDelivering,
     /// The attachment continues at this offset.
     Offset(u64),
     /// The direction ends at the attachment's offset.
@@ -116,6 +119,7 @@ impl Frame {
             Self::Data(length) => put_fields(output, DATA, &[length]),
             Self::Offset(offset) => put_fields(output, OFFSET, &[offset]),
             Self::RepeatLength => output.push(REPEAT_LENGTH),
+            Self::PrimaryDelivering => output.push(PRIMARY_DELIVERING),
             Self::Fin => output.push(FIN),
             Self::ReportRequest => output.push(REPORT_REQUEST),
             Self::Report {
@@ -156,6 +160,7 @@ impl Frame {
             DATA => Self::Data(fields.read_integer()?),
             OFFSET => Self::Offset(fields.read_integer()?),
             REPEAT_LENGTH => Self::RepeatLength,
+            PRIMARY_DELIVERING => Self::PrimaryDelivering,
             FIN => Self::Fin,
             REPORT_REQUEST => Self::ReportRequest,
             REPORT..BLOCKED => Self::Report {

@@ -15,6 +15,8 @@ use crate::{Class, StreamId};
 
 /// Only the end of a backlog is repeated. A retransmission repairs its earlier bytes as soon.
 const MAX_REPETITION_BACKLOG: u64 = 4 << 10;
+/// The start of a backlog ends the reader's stall, so its second packet repeats this much of the first.
+const BACKLOG_HEAD_LENGTH: u64 = 256;
 
 /// Ranges of several streams, which take turns.
 #[derive(Debug, Default)]
@@ -68,6 +70,8 @@ pub(super) struct Mirror {
     pending: RangeQueue,
     /// Bytes that were sent once. A later packet repeats them in the room that it has left.
     repetitions: RangeQueue,
+    /// Whether the latest packet left bytes pending.
+    has_backlog: bool,
 }
 
 impl Mirror {
@@ -138,6 +142,13 @@ impl Streams {
                 let start = chunk.range().end.saturating_sub(MAX_REPETITION_BACKLOG);
                 mirror.repetitions.remove(chunk.id, 0..start);
             }
+        }
+        let has_backlog = mirror.pending.peek(&self.table).is_some();
+        if !std::mem::replace(&mut mirror.has_backlog, has_backlog)
+            && let Some(head) = chunks.first().filter(|_| has_backlog && may_repeat)
+        {
+            let end = head.range().end.min(head.offset + BACKLOG_HEAD_LENGTH);
+            mirror.push(head.id, head.offset..end);
         }
         for chunk in chunks.into_iter().chain(repeated) {
             let new_bytes = self.mark_mirrored(chunk);

@@ -6,6 +6,7 @@ mod connecting;
 mod crashes;
 mod feed;
 mod gateway_addresses;
+mod gateway_faults;
 mod limits;
 mod misbehavior;
 mod mtu;

@@ -64,8 +64,8 @@ pub struct Network {
     pub write_counts: [u64; 2],
 }
 
-/// A busy worker acknowledges at multiples of this.
-const ACK_INTERVAL: Duration = Duration::from_millis(75);
+/// A worker acknowledges a feed at multiples of this.
+const ACK_INTERVAL: Duration = Duration::from_millis(40);
 
 impl Network {
     pub fn new(seed: u64) -> Self {

@@ -8,7 +8,7 @@ use crate::crypto::SHORT_PACKET_OVERHEAD;
 use crate::path::Path;
 use crate::recovery::MAX_ACK_DELAY;
 use crate::wire::Writer;
-use crate::{Instant, InterfaceConfig, PathId, Side};
+use crate::{Class, Instant, InterfaceConfig, PathId, Side};
 
 /// A busy server lets this many times the requested number of packets share an acknowledgment.
 const BATCH_THRESHOLD_FACTOR: u32 = 3;
@@ -16,6 +16,8 @@ const BATCH_THRESHOLD_FACTOR: u32 = 3;
 const BATCH_TIMER_DELAY: Duration = Duration::from_millis(4);
 /// A busy server pads shorter payloads to this length, since a segmented message needs equal datagrams.
 const BATCH_PAYLOAD_LENGTH: usize = 62;
+/// A longer `realtime` payload is part of a backlog, whose packets follow each other closely.
+const MAX_SAMPLE_LENGTH: usize = 1000;
 
 impl Path {
     /// Whether the link's group sends the pending acknowledgment, so that the connection needs no timer.
@@ -47,6 +49,10 @@ impl Acknowledger<'_> {
         }
         if is_batching && policy.max_delay > MAX_ACK_DELAY {
             policy.max_delay -= BATCH_TIMER_DELAY;
+        }
+        if payload_length <= MAX_SAMPLE_LENGTH && self.streams.default_class() == Class::Realtime {
+            // The next samples are too far apart to wait for three of them after a gap.
+            policy.reordering = policy.reordering.min(1);
         }
         let received = &mut path.received;
         let (previous_deadline, is_isolated) = (received.deadline(), received.is_isolated(now));

@@ -51,6 +51,7 @@ impl<P> Stream<P> {
             if !payload.is_empty() && self.phase == Phase::Open {
                 let result = self.receive.insert(attachment.receive_offset, payload);
                 attachment.receive_offset += payload.len() as u64;
+                attachment.record_received_data(now);
                 self.reset_on_violation(result);
             }
             match self.attachments[index].decoder.take_frame(&mut input) {
@@ -122,6 +123,7 @@ impl<P> Stream<P> {
                     attachment.detector.record_report(now, is_answer) && !attachment.needs_probe;
                 self.handle_report(now, index, position, has_fin, position + credit)?;
             }
+            Frame::PrimaryDelivering => attachment.detector.mark_request_inconclusive(now),
             Frame::Blocked(limit) => self.receive.record_blocked(limit),
             Frame::Role { epoch, is_metered } if !is_client => {
                 self.handle_role(index, epoch, is_metered)

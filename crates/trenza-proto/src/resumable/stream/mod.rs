@@ -2,6 +2,7 @@
 
 mod attaching;
 mod confirmation;
+mod failover;
 mod input;
 mod output;
 mod report_attachment;

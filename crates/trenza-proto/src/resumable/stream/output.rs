@@ -39,7 +39,11 @@ impl<P> Stream<P> {
         let output_timeout = loop {
             self.expire_datagrams(now, pipes);
             self.update_attachments(now, pipes);
-            match self.write_attachments(now, pipes) {
+            let selection = self.select_attachments(now, pipes);
+            if self.phase == Phase::Open && self.abandon_primary(now, pipes) {
+                continue;
+            }
+            match self.write_attachments(now, pipes, selection) {
                 Ok(timeout) => break timeout,
                 Err((index, error)) => self.handle_pipe_error(now, pipes, index, error),
             }
@@ -66,6 +70,7 @@ impl<P> Stream<P> {
         &mut self,
         now: Instant,
         pipes: &mut impl Pipes<P>,
+        selection: Selection,
     ) -> Result<Instant, (usize, PipeError)> {
         if self.phase != Phase::Open {
             for (index, attachment) in self.attachments.iter_mut().enumerate() {
@@ -79,7 +84,6 @@ impl<P> Stream<P> {
                 .iter_mut()
                 .for_each(|attachment| attachment.report_time = now);
         }
-        let selection = self.select_attachments(now, pipes);
         for index in 0..self.attachments.len() {
             self.write_attachment(now, pipes, index, selection)
                 .map_err(|error| (index, error))?;
@@ -88,21 +92,29 @@ impl<P> Stream<P> {
     }
 
     fn select_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> Selection {
-        if self.hedger.mode() != Hedging::Off {
-            for attachment in &mut self.attachments {
-                attachment.update_detector(now, pipes);
-            }
-            self.update_metered();
+        if self.phase != Phase::Open || self.hedger.mode() == Hedging::Off {
+            return Selection {
+                primary: find_primary(&self.attachments),
+                hedge: None,
+            };
         }
+        for attachment in &mut self.attachments {
+            attachment.update_detector(now, pipes);
+        }
+        self.update_metered();
+        let is_waiting = self.send.has_unconfirmed() || self.has_slow_link();
         match self.compute_standby_deadline() {
-            Some(deadline) => self
-                .hedger
-                .select_on_standby_node(now, deadline, self.is_metered),
+            Some(deadline) => self.hedger.select_on_standby_node(
+                now,
+                &mut self.attachments[0],
+                deadline,
+                self.is_metered,
+            ),
             None => self.hedger.select_attachments(
                 now,
                 &mut self.attachments,
                 self.is_metered,
-                self.send.has_unconfirmed(),
+                is_waiting,
             ),
         }
     }
@@ -132,7 +144,7 @@ impl<P> Stream<P> {
             .node_writes
             .front()
             .filter(|_| self.hedger.mode() == Hedging::Delayed);
-        let delay = STANDBY_REPORT_INTERVAL + attachment.detector.compute_report_timeout();
+        let delay = STANDBY_REPORT_INTERVAL + attachment.detector.get_rtt() * 3 / 2;
         Some(oldest_write.map_or(Instant::NEVER, |(_, time)| *time + delay))
     }
 
@@ -163,6 +175,9 @@ impl<P> Stream<P> {
     }
 
     fn queue_frames(&mut self, now: Instant, index: usize, selection: Selection) {
+        if self.attachments[index].owes_answer && self.is_primary_delivering(now, index) {
+            self.attachments[index].is_answer_inconclusive = true;
+        }
         let attachment = &mut self.attachments[index];
         let role @ (epoch, is_metered) = (attachment.epoch, self.is_metered);
         if self.router.is_some() && std::mem::replace(&mut attachment.announced_role, role) != role
@@ -183,12 +198,14 @@ impl<P> Stream<P> {
             }
         }
         let has_requested = self.compute_request_time(index) <= now;
-        let is_standby = find_primary(&self.attachments) != Some(index);
+        let needs_repetition = is_metered
+            && (has_requested || has_answered)
+            && find_primary(&self.attachments) != Some(index);
         let attachment = &mut self.attachments[index];
         if has_requested {
             attachment.queue_request(now);
         }
-        if is_metered && is_standby && (has_requested || has_answered) {
+        if needs_repetition {
             attachment.report_time = attachment.report_time.min(now + REPETITION_DELAY);
         }
     }
@@ -270,7 +287,11 @@ impl<P> Stream<P> {
         } else {
             interval
         };
-        attachment.compute_request_time(&self.send, interval, delay)
+        let time = attachment.compute_request_time(&self.send, interval, delay);
+        match self.has_slow_link() {
+            true => time.min(attachment.compute_flow_check_time(REQUEST_DELAY)),
+            false => time,
+        }
     }
 
     fn compute_output_timeout(&self, now: Instant, selection: Selection) -> Instant {
@@ -295,9 +316,12 @@ impl<P> Stream<P> {
             waiting_hedge.map(|_| self.budget.get_hedge_time()),
             self.compute_standby_deadline(),
         ];
+        let answer_times =
+            (self.attachments.iter()).filter_map(|each| self.hedger.compute_replacement_time(each));
         hedge_times
             .into_iter()
             .flatten()
+            .chain(answer_times)
             .filter(|time| *time > now)
             .fold(timeout, Instant::min)
     }
