@@ -6,6 +6,7 @@ use crate::congestion::SentInfo;
 use crate::connection_id::IdCodec;
 use crate::context::EndpointContext;
 use crate::control::{Control, ControlQueue};
+use crate::datagram::Datagrams;
 use crate::event_sink::EventSink;
 use crate::link::{Link, LinkId, Peer, ProbeRole};
 use crate::path::{IdTable, PATH_ID_COUNT, Path, PathManager, PathOwner, PathTable};
@@ -13,6 +14,7 @@ use crate::qlog::Trace;
 use crate::recovery::{
     AckFrequency, Acknowledger, LossRecovery, MAX_ACK_DELAY, SendQueues, SentFrame, SentPacket,
 };
+use crate::scheduler::{Mirror, Redundancy, Scheduler};
 use crate::stall::StallDetector;
 use crate::stream::Streams;
 use crate::wire::TransportParameters;
@@ -41,6 +43,9 @@ pub(crate) struct Fixture {
     frequency: AckFrequency,
     stall_detector: StallDetector,
     trace: Trace,
+    datagrams: Datagrams,
+    redundancy: Redundancy,
+    mirror: Mirror,
 }
 
 impl Fixture {
@@ -74,6 +79,9 @@ impl Fixture {
             frequency: AckFrequency::default(),
             stall_detector: StallDetector::default(),
             trace: Trace::default(),
+            datagrams: Datagrams::default(),
+            redundancy: Redundancy::default(),
+            mirror: Mirror::default(),
         }
     }
 
@@ -209,6 +217,21 @@ impl Fixture {
             &mut self.streams,
         );
         operation(&mut acknowledger, &mut self.context)
+    }
+
+    pub(crate) fn run_scheduler<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Scheduler<'_>, &mut EndpointContext) -> T,
+    ) -> T {
+        let mut scheduler = Scheduler {
+            handle: self.owner.handle,
+            paths: &mut self.paths,
+            streams: &mut self.streams,
+            datagrams: &mut self.datagrams,
+            redundancy: &mut self.redundancy,
+            mirror: &mut self.mirror,
+        };
+        operation(&mut scheduler, &mut self.context)
     }
 
     pub(crate) fn run_recovery<T>(

@@ -26,8 +26,10 @@ mod identity;
 mod ids;
 mod keyed_map;
 mod link;
+mod liveness;
 mod memory_budget;
 mod overload;
+mod packet;
 mod path;
 #[cfg(feature = "pki")]
 pub mod pki;

@@ -5,13 +5,21 @@
 //! no such bytes, or the peer's window does not reach them, the slower path stays idle, so it can
 //! neither delay delivery nor block the window.
 
+mod assignment;
 mod backup;
+mod mirror;
+mod redundancy;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
-pub(crate) use backup::{AGE_MARGIN, BackupDemand, BackupEstimate};
+pub(crate) use assignment::{Scheduler, SendOpportunity};
+use backup::{AGE_MARGIN, BackupDemand, BackupEstimate};
+pub(crate) use mirror::{Mirror, refresh_backup_mappings};
+pub(crate) use redundancy::Redundancy;
 
 use crate::link::{Link, LinkHealth, LinkId, Links, SLOW_VERDICT_RTT};
 use crate::path::{Path, PathTable};

@@ -1,10 +1,10 @@
 //! Assembles the packets that the [`Acknowledger`](crate::recovery::Acknowledger) asks for. They bypass
 //! congestion control.
 
-use super::packet::Packet;
 use super::{Connection, UpdateScope};
 use crate::context::EndpointContext;
 use crate::link::BASE_MTU;
+use crate::packet::Packet;
 use crate::{PathId, Side, Transmit};
 
 impl Connection {

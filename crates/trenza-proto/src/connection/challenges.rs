@@ -1,9 +1,9 @@
 //! Assembles the packets that the [`PathValidator`](crate::path::PathValidator) asks for.
 
 use super::Connection;
-use super::packet::Packet;
 use crate::context::EndpointContext;
 use crate::control::Control;
+use crate::packet::Packet;
 use crate::path::{PathState, ValidationPacket};
 use crate::wire::Frame;
 use crate::{Side, Transmit};

@@ -1,10 +1,13 @@
 //! Lends parts of a connection to the components that work on several of them at once.
 
+use std::time::Duration;
+
 use super::Connection;
 use crate::context::EndpointContext;
 use crate::event_sink::EventSink;
 use crate::path::{PathManager, PathOwner, PathValidator};
 use crate::recovery::{Acknowledger, LossRecovery, SendQueues};
+use crate::scheduler::Scheduler;
 
 /// A macro, because a method would borrow all fields of the connection.
 macro_rules! borrow_send_queues {
@@ -13,7 +16,7 @@ macro_rules! borrow_send_queues {
             streams: &mut $connection.streams,
             control: &mut $connection.control,
             crypto: $connection.tls.as_mut().map(|tls| &mut tls.send),
-            mirror_path: $connection.mirror.as_ref().and_then(|mirror| mirror.path()),
+            mirror_path: $connection.mirror.path(),
         }
     };
 }
@@ -78,10 +81,19 @@ impl Connection {
         )
     }
 
-    pub(super) fn get_largest_probe_timeout(
-        &self,
-        context: &EndpointContext,
-    ) -> std::time::Duration {
+    #[inline]
+    pub(super) fn borrow_scheduler(&mut self) -> Scheduler<'_> {
+        Scheduler {
+            handle: self.handle,
+            paths: &mut self.paths,
+            streams: &mut self.streams,
+            datagrams: &mut self.datagrams,
+            redundancy: &mut self.redundancy,
+            mirror: &mut self.mirror,
+        }
+    }
+
+    pub(super) fn get_largest_probe_timeout(&self, context: &EndpointContext) -> Duration {
         self.paths
             .get_largest_probe_timeout(&context.links, self.ack_frequency.peer_max_delay())
     }

@@ -2,14 +2,14 @@
 
 use std::net::SocketAddr;
 
-use super::packet::Packet;
 use super::{AUXILIARY_FLAG, Connection, ConnectionRef};
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::control::Control;
+use crate::packet::Packet;
 use crate::recovery::SentFrame;
 use crate::scheduler::Ranking;
 use crate::wire::Frame;
-use crate::{Class, ConnectionEvent, Instant, PathId, Side};
+use crate::{Class, ConnectionEvent, PathId, Side};
 
 impl ConnectionRef<'_> {
     /// Sends a PING until it is acknowledged, which [`ConnectionEvent::PingAcknowledged`] reports.
@@ -186,7 +186,7 @@ impl Connection {
         control: Control,
     ) {
         match control {
-            Control::LivenessCheck => self.timers.liveness_deadline = Instant::NEVER,
+            Control::LivenessCheck => self.liveness.on_check_acknowledged(),
             Control::ApplicationPing(token) => self
                 .borrow_events()
                 .emit(context, ConnectionEvent::PingAcknowledged(token)),

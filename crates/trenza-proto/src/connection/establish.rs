@@ -74,7 +74,7 @@ impl Connection {
         self.release_handshake_flight(context, true);
         self.handshake = None;
         self.phase = Phase::Established;
-        self.timers.on_packet_received(context.now);
+        self.liveness.on_packet_received(context.now);
         self.paths.request_update();
         self.drop_finished_tls(context);
         context.stats.handshakes += 1;

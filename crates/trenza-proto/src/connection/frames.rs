@@ -9,6 +9,7 @@ use super::{AUXILIARY_FLAG, Connection, UpdateScope};
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::error::reject_frame;
 use crate::path::Path;
+use crate::scheduler::refresh_backup_mappings;
 use crate::stream::Accepted;
 use crate::wire::{Frame, StreamFrame};
 use crate::{ConnectionError, ConnectionEvent, Side, StreamId, TransportError};
@@ -42,7 +43,7 @@ impl Connection {
                 if context.side == Side::Client
                     && let Some(link) = self.paths.get(arrival.path_index).and_then(Path::link_id)
                 {
-                    super::mirror::refresh_backup_mappings(context, link);
+                    refresh_backup_mappings(context, link);
                 }
             }
             Frame::ReceiveTime(time) => arrival.receive_time = Some(time),

@@ -16,13 +16,11 @@ mod hop_status;
 mod isolation;
 mod key_update;
 mod memory;
-mod mirror;
 mod overload;
 mod packet;
 mod parameters;
 mod prefetch;
 mod receive;
-mod redundancy;
 mod registration;
 mod schedule;
 mod stall_probes;
@@ -44,9 +42,11 @@ use crate::control::ControlQueue;
 use crate::crypto::{ApplicationKeys, TlsSession};
 use crate::datagram::Datagrams;
 use crate::handshake::Handshake;
+use crate::liveness::Liveness;
 use crate::path::{AddressReporter, IdTable, PathTable};
 use crate::qlog::Trace;
 use crate::recovery::AckFrequency;
+use crate::scheduler::{Mirror, Redundancy};
 use crate::stall::StallDetector;
 use crate::stream::{ReceiveBuffer, SendBuffer, Streams};
 use crate::{
@@ -56,7 +56,6 @@ use crate::{
 
 use close::Closing;
 use parameters::PeerSettings;
-use redundancy::Redundancy;
 
 /// The lowest bit of INSTANCE marks a connection that the client's transport opened for itself.
 /// The server's application is told of it only with its first stream or datagram.
@@ -95,10 +94,9 @@ pub(crate) struct Connection {
     streams: Streams,
     datagrams: Datagrams,
     redundancy: Redundancy,
-    /// Allocated by the first `realtime` write.
-    mirror: Option<Box<mirror::MirrorState>>,
+    mirror: Mirror,
     stall_detector: StallDetector,
-    timers: timers::Timers,
+    liveness: Liveness,
     /// While set, every packet with stream data carries INSTANCE.
     is_instance_unacknowledged: bool,
     stats: ConnectionStats,
@@ -137,9 +135,9 @@ impl Connection {
             streams: Streams::new(context.side, &context.config, class),
             datagrams: Datagrams::default(),
             redundancy: Redundancy::default(),
-            mirror: None,
+            mirror: Mirror::default(),
             stall_detector: StallDetector::default(),
-            timers: timers::Timers::new(context.now),
+            liveness: Liveness::new(context.now),
             is_instance_unacknowledged: false,
             stats: ConnectionStats::default(),
         }

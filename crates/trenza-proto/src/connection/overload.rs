@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use super::Connection;
-use super::packet::Packet;
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::link::LinkId;
 use crate::overload::{MIN_BULK_RATE, MIN_CLIENT_COUNT};
+use crate::packet::Packet;
 use crate::wire::Frame;
 
 /// A gateway that reports overload for longer than this is full. A reconnect storm ends sooner.
@@ -58,7 +58,7 @@ impl Connection {
             return;
         };
         let is_full = !queue_delay.is_zero() && bulk_rate <= MIN_BULK_RATE;
-        for link in context.links.peers[peer].links.clone() {
+        for link in context.links.list_peer_link_ids(peer) {
             let Some(link) = context.links.get_mut(link) else {
                 continue;
             };

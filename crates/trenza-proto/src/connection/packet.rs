@@ -4,28 +4,14 @@ use super::Connection;
 use crate::congestion::SentInfo;
 use crate::context::EndpointContext;
 use crate::crypto::{Level, TAG_LENGTH};
+use crate::packet::Packet;
 use crate::qlog::PacketId;
 use crate::recovery::{MAX_ACK_DELAY, SentFrames, SentPacket};
-use crate::wire::{Frame, Writer, write_short_header};
+use crate::wire::{Frame, write_short_header};
 
 /// Header protection needs 4 bytes (RFC 9001 section 5.4.2), and one more lets a stateless reset be
 /// smaller than any packet and still look like one (RFC 9000 section 10.3).
 const MIN_NUMBER_AND_PAYLOAD: usize = 5;
-
-/// A packet whose frames are being written.
-pub(super) struct Packet<'a> {
-    pub(super) writer: Writer<'a>,
-    pub(super) frames: SentFrames,
-    /// Set for ack-eliciting frames that leave no entry in `frames`.
-    pub(super) is_ack_eliciting: bool,
-    pub(super) requests_immediate_ack: bool,
-}
-
-impl Packet<'_> {
-    pub(super) fn pad(&mut self) {
-        self.writer.pad(self.writer.remaining());
-    }
-}
 
 /// A protected packet.
 pub(super) struct SealedPacket {
@@ -61,12 +47,7 @@ impl Connection {
             number_length,
         );
         let payload_end = buffer.len() - TAG_LENGTH;
-        let mut packet = Packet {
-            writer: Writer::new(&mut buffer[layout.length..payload_end]),
-            frames: SentFrames::new(),
-            is_ack_eliciting: false,
-            requests_immediate_ack: false,
-        };
+        let mut packet = Packet::new(&mut buffer[layout.length..payload_end]);
         fill(self, context, &mut packet);
         let Packet {
             mut writer,
@@ -156,7 +137,7 @@ impl Connection {
                 requests_immediate_ack: sealed.requests_immediate_ack,
                 is_mtu_probe: link.mtu.is_probe(size),
             });
-            self.timers.on_ack_eliciting_sent(now);
+            self.liveness.on_ack_eliciting_sent(now);
         }
         Some(sealed.length)
     }

@@ -120,7 +120,7 @@ impl Connection {
             return Ok(UpdateScope::Connection);
         };
         self.trace.record_received(now, id, packet.len(), payload);
-        self.timers.on_packet_received(now);
+        self.liveness.on_packet_received(now);
         let mut arrival = Arrival {
             path_index: index,
             route: source.route,

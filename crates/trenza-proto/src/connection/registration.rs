@@ -2,15 +2,13 @@
 
 use std::sync::Arc;
 
-use crate::PeerIdentity;
+use super::Connection;
 use crate::context::EndpointContext;
+use crate::control::Control;
 use crate::link::PeerId;
 use crate::timer::TimerState;
 use crate::wire::ConnectionId;
-
-use super::Connection;
-use crate::Event;
-use crate::control::Control;
+use crate::{Event, PeerIdentity};
 
 /// What the endpoint records about a connection.
 #[derive(Default)]

@@ -1,8 +1,8 @@
 //! Assembles the packets that [`crate::stall`] asks for.
 
 use super::Connection;
-use super::packet::Packet;
 use crate::context::EndpointContext;
+use crate::packet::Packet;
 use crate::recovery::SentFrame;
 use crate::stall::{
     HEADER_LENGTH, PROBE_PACKET_SIZE, ProbeTarget, ProbeTurn, StallRecovery, is_awaited_control,

@@ -9,48 +9,8 @@ use crate::path::Path;
 use crate::recovery::LossDetector;
 use crate::{ConnectionError, Instant, Side};
 
-/// How long a connection may stay silent after a new instance of its peer has connected.
-const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
-/// Replaces `RESTART_TIMEOUT` after the client has reported that it abandoned its connections.
-const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A client's instance grows by 2 with each abandonment, and that of another process is random.
-const MAX_ABANDONMENT_DISTANCE: u64 = 1 << 16;
-
-/// A client that has no confirmation of its handshake has given it up after this long.
+/// A client that has no confirmation of its handshake has abandoned it after this long.
 const ORPHAN_TIMEOUT: Duration = Duration::from_secs(4);
-
-pub(super) struct Timers {
-    last_received: Instant,
-    /// The last packet received, or the first ack-eliciting one sent after it (RFC 9000 section 10.1).
-    idle_start: Instant,
-    is_keep_alive_queued: bool,
-    /// The connection fails then, unless its liveness check is acknowledged first. Any other
-    /// packet may have been sent before the crash.
-    pub(super) liveness_deadline: Instant,
-}
-
-impl Timers {
-    pub(super) fn new(now: Instant) -> Self {
-        Self {
-            last_received: now,
-            idle_start: now,
-            is_keep_alive_queued: false,
-            liveness_deadline: Instant::NEVER,
-        }
-    }
-
-    pub(super) fn on_packet_received(&mut self, now: Instant) {
-        self.last_received = now;
-        self.idle_start = now;
-        self.is_keep_alive_queued = false;
-    }
-
-    pub(super) fn on_ack_eliciting_sent(&mut self, now: Instant) {
-        if self.idle_start == self.last_received {
-            self.idle_start = now;
-        }
-    }
-}
 
 impl Connection {
     /// When `write_urgent` next has a packet.
@@ -99,11 +59,11 @@ impl Connection {
             detector.get_deadline(&self.paths, &context.links),
             self.paths.next_update_time(),
             self.ids.next_release_time(),
-            self.timers.liveness_deadline,
+            self.liveness.check_deadline(),
             tls_expiry,
             self.get_orphan_time(),
             self.stall_detector.next_scan(),
-            self.get_mirror_deadline(),
+            self.mirror.deadline(),
             self.streams.next_deadline(),
         ]
         .into_iter()
@@ -111,7 +71,7 @@ impl Connection {
     }
 
     fn get_idle_deadline(&self, context: &EndpointContext) -> Instant {
-        let deadline = self.timers.idle_start + self.peer.idle_timeout;
+        let deadline = self.liveness.idle_start() + self.peer.idle_timeout;
         if deadline > context.now {
             return deadline;
         }
@@ -120,11 +80,11 @@ impl Connection {
             self.get_path_owner()
                 .get_standard_timeout(context, path.link_id())
         });
-        deadline.max(self.timers.idle_start + 3 * timeouts.max().unwrap_or_default())
+        deadline.max(self.liveness.idle_start() + 3 * timeouts.max().unwrap_or_default())
     }
 
-    /// Server: when to stop sending to a client that has not been heard since the handshake. If it has
-    /// given up, it cannot say so: a stateless reset needs a token that it never sent.
+    /// Server: when to stop sending to a client that has sent nothing since the handshake. If it has
+    /// abandoned the connection, it cannot report that: a stateless reset needs a token that it never sent.
     fn get_orphan_time(&self) -> Instant {
         let has_received_nothing =
             |path: &Path| path.link_id().is_some() && path.received.next_expected() == 0;
@@ -132,18 +92,16 @@ impl Connection {
             && self.paths.len() == 1
             && self.paths.iter().all(has_received_nothing)
         {
-            self.timers.last_received + ORPHAN_TIMEOUT
+            self.liveness.last_received() + ORPHAN_TIMEOUT
         } else {
             Instant::NEVER
         }
     }
 
-    /// A third of the idle timeout leaves the other two for a loss of coverage.
     fn get_keep_alive_time(&self, side: Side) -> Instant {
-        if side == Side::Server || self.timers.is_keep_alive_queued {
-            Instant::NEVER
-        } else {
-            self.timers.last_received + self.peer.idle_timeout / 3
+        match side {
+            Side::Client => self.liveness.get_keep_alive_time(self.peer.idle_timeout),
+            Side::Server => Instant::NEVER,
         }
     }
 
@@ -166,7 +124,7 @@ impl Connection {
             handshake.handle_probe_timeout(now);
         }
         if self.get_keep_alive_time(context.side) <= now {
-            self.timers.is_keep_alive_queued = true;
+            self.liveness.on_keep_alive_queued();
             self.control.push(Control::Ping);
         }
         for index in 0..self.paths.len() {
@@ -192,7 +150,7 @@ impl Connection {
             Some(handshake) => {
                 (handshake.get_deadline() <= now).then_some(ConnectionError::ConnectTimeout)
             }
-            None if self.timers.liveness_deadline <= now => Some(match context.side {
+            None if self.liveness.check_deadline() <= now => Some(match context.side {
                 Side::Client => ConnectionError::GatewayFailed,
                 Side::Server => ConnectionError::ClientRestarted,
             }),
@@ -202,17 +160,14 @@ impl Connection {
         }
     }
 
-    /// Whether a packet has arrived since `time`, and no other instance has put the connection in doubt.
     pub(crate) fn is_peer_alive_since(&self, time: Instant) -> bool {
-        self.timers.last_received >= time && self.timers.liveness_deadline == Instant::NEVER
+        self.liveness.is_alive_since(time)
     }
 
     /// Shortens the liveness check if `instance` is a later one of the connection's own process.
     pub(crate) fn check_abandonment(&mut self, context: &EndpointContext, instance: u64) {
-        let own = self.registration.instance;
-        if own.is_some_and(|own| instance.wrapping_sub(own) < MAX_ABANDONMENT_DISTANCE) {
-            let verdict = &mut self.timers.liveness_deadline;
-            *verdict = (context.now + ABANDONMENT_TIMEOUT).min(*verdict);
+        if let Some(own) = self.registration.instance {
+            self.liveness.check_abandonment(context.now, own, instance);
         }
     }
 
@@ -224,8 +179,7 @@ impl Connection {
         let probe_timeout = (working.map(|link| link.probe_timeout()).min())
             .filter(|_| context.side == Side::Client)
             .unwrap_or_else(|| self.get_largest_probe_timeout(context));
-        let verdict = context.now + RESTART_TIMEOUT + 3 * probe_timeout.min(RESTART_TIMEOUT / 2);
-        self.timers.liveness_deadline = self.timers.liveness_deadline.min(verdict);
+        self.liveness.start_check(context.now, probe_timeout);
         self.control.push(Control::LivenessCheck);
     }
 }

@@ -3,30 +3,17 @@
 use tracing::trace;
 
 use super::Connection;
-use super::packet::Packet;
-use super::schedule::can_announce;
 use crate::context::EndpointContext;
 use crate::crypto::SHORT_PACKET_OVERHEAD;
 use crate::link::{BASE_MTU, LinkHealth, LinkId};
-use crate::recovery::SentFrame;
-use crate::scheduler::Ranking;
-use crate::stream::{ChunkRequest, SentStreamFrame};
-use crate::{Class, ConnectionStats, Transmit};
+use crate::packet::Packet;
+use crate::scheduler::SendOpportunity;
+use crate::{Class, Transmit};
 
 /// An IPv6 header is this much longer than an IPv4 header.
 const IPV6_EXTRA_HEADER: u16 = 20;
-/// About the bytes of a packet that are not stream data: header, tag, STREAM frame header and an ACK.
-const STREAM_PACKET_OVERHEAD: u64 = 64;
 /// A packet with less room left is padded, so that the next can share its segmentation batch.
 const MAX_BATCH_PADDING: usize = 32;
-
-/// A connection's opportunity to send on one link.
-struct SendOpportunity {
-    index: usize,
-    link: LinkId,
-    class: Class,
-    ranking: Ranking,
-}
 
 impl Connection {
     /// Takes the connection's turn for `class` on `link`: up to `max_segments` packets of equal size.
@@ -41,35 +28,17 @@ impl Connection {
         if let Some(transmit) = self.write_queued_handshake(context, link, class, buffer) {
             return Some(transmit);
         }
-        let index = self
-            .paths
-            .iter_mut()
-            .position(|path| path.take_turn(link, class))?;
+        let turn = self.borrow_scheduler().take_turn(context, link, class)?;
         if !self.maintain_keys(context) {
             return None;
         }
-        let turn = SendOpportunity {
-            index,
-            link,
-            class,
-            ranking: Ranking::for_data(context.now, &self.paths, &context.links, class),
-        };
-        let (id, route) = self
-            .paths
-            .get(index)
-            .map(|path| (path.id(), path.route()))?;
+        let index = turn.path_index;
+        let route = self.paths.get(index)?.route();
         if let Some(length) = self.write_mtu_probe(context, &turn, buffer) {
             return Some(Transmit::from_datagram(route, length));
         }
-        let segment_size = usize::from(
-            context
-                .links
-                .get(link)?
-                .mtu
-                .current()
-                .min(self.peer.max_udp_payload),
-        )
-        .min(buffer.len());
+        let mtu = context.links.get(link)?.mtu.current();
+        let segment_size = usize::from(mtu.min(self.peer.max_udp_payload)).min(buffer.len());
 
         let mut length = 0;
         for segment in buffer.chunks_exact_mut(segment_size).take(max_segments) {
@@ -88,7 +57,7 @@ impl Connection {
         }
         trace!(
             connection = self.handle.slot,
-            path = id.0,
+            path = turn.path.0,
             ?class,
             length,
             "data sent"
@@ -123,11 +92,9 @@ impl Connection {
             .saturating_sub(header_extra)
             .min(self.peer.max_udp_payload);
         let size = usize::from(link.mtu.next_probe_size(context.now, limit)?);
-        let has_full_packet = self.get_backlog(turn.class) + STREAM_PACKET_OVERHEAD
-            > link.mtu.current().into()
-            && turn.ranking.find_rank(turn.index).is_some()
-            && !self.is_mirror_path(turn.index, turn.class);
-        if !has_full_packet
+        if !self
+            .borrow_scheduler()
+            .has_full_packet(turn, link.mtu.current())
             || link.restart_limiter.is_active()
             || size > buffer.len()
             || link.health.state() != LinkHealth::Healthy
@@ -137,7 +104,7 @@ impl Connection {
         link.mtu.on_probe_sent();
         self.write_tracked_packet(
             context,
-            turn.index,
+            turn.path_index,
             &mut buffer[..size],
             |connection, _, packet| {
                 connection.write_ack_request(packet);
@@ -152,29 +119,22 @@ impl Connection {
         turn: &SendOpportunity,
         packet: &mut Packet<'_>,
     ) {
-        let (index, class) = (turn.index, turn.class);
-        let rank = turn.ranking.find_rank(index);
-        let skip = rank.and_then(|rank| self.find_skip(context, &turn.ranking, rank, class));
+        let index = turn.path_index;
+        let plan = self
+            .borrow_scheduler()
+            .plan_packet(context, turn, packet.writer.remaining());
         let has_control = self.find_control_path(context) == Some(index);
-        let Some(path) = self.paths.get(index) else {
-            return;
-        };
-        let (id, must_announce) = (path.id(), can_announce(context, path));
-        let has_copies = self
-            .redundancy
-            .copies()
-            .iter()
-            .any(|(path, chunk)| *path == id && chunk.class == class);
-        let has_mirrored =
-            class == Class::Realtime && self.find_waiting_mirror(context.now) == Some(index);
-        if skip.is_none() && !has_mirrored && !has_control && !has_copies && !must_announce {
+        let path = self.paths.get(index);
+        if plan.is_empty()
+            && !has_control
+            && !path.is_some_and(|path| path.can_announce(&context.links))
+        {
             return;
         }
-        let empty_room = packet.writer.remaining();
         self.write_announcement(context, index, packet);
         self.borrow_acknowledger()
             .write_pending_acks(context, index, &mut packet.writer);
-        if skip.is_some()
+        if plan.takes_backlog()
             && let Some(link) = context.links.get(turn.link)
             && self
                 .ack_frequency
@@ -182,64 +142,20 @@ impl Connection {
         {
             self.write_ack_request(packet);
         }
-        if has_copies || has_mirrored || (skip.is_some() && self.streams.backlog(class) > 0) {
+        if self.borrow_scheduler().has_stream_data(turn, &plan) {
             self.write_pending_instance(context, packet);
         }
         if has_control {
             self.write_control_frames(context, packet);
         }
-        let mut stats = if has_copies {
-            self.write_copies(id, class, packet)
-        } else {
-            ConnectionStats::default()
-        };
-        if has_mirrored && let Some(link) = context.links.get(turn.link) {
-            stats.add(self.write_mirrored(context.now, link, packet));
-        }
-        if let (Some(rank), Some(skip)) = (rank, skip) {
-            while self
-                .datagrams
-                .write_next(context.now, class, &mut packet.writer, empty_room)
-                .is_some()
-            {
-                packet.is_ack_eliciting = true;
-            }
-            if !self.is_mirror_path(index, class) {
-                stats.add(self.write_chunks(context, turn, rank, skip, packet));
-            }
-        }
+        let stats = self
+            .borrow_scheduler()
+            .write_frames(context, turn, &plan, packet);
         if packet.writer.remaining() < MAX_BATCH_PADDING {
             packet.pad();
         }
         self.stats.add(stats);
         context.stats.payload.add(stats);
-    }
-
-    fn write_chunks(
-        &mut self,
-        context: &EndpointContext,
-        turn: &SendOpportunity,
-        rank: usize,
-        skip: u64,
-        packet: &mut Packet<'_>,
-    ) -> ConnectionStats {
-        let mut stats = ConnectionStats::default();
-        let repeat = self.select_repeat_count(context, &turn.ranking, turn.class);
-        while let Some(written) = self.streams.write_chunk(
-            ChunkRequest {
-                class: turn.class,
-                skip,
-                repeat,
-            },
-            &mut packet.writer,
-        ) {
-            stats.add(written.count_bytes());
-            packet
-                .frames
-                .push(SentFrame::Stream(SentStreamFrame::Data(written.chunk)));
-            self.plan_copies(context, &turn.ranking, rank, &written);
-        }
-        stats
     }
 
     /// The largest datagram that fits a packet on any path, so that it survives a failover.

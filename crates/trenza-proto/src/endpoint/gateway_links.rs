@@ -59,7 +59,7 @@ impl Client {
             .collect();
         let is_obsolete =
             |route: FourTuple| !routes.contains(&route) || Some(route.interface) == restarted;
-        for link in context.links.peers[gateway].links.clone() {
+        for link in context.links.list_peer_link_ids(gateway) {
             if context
                 .links
                 .get(link)
@@ -119,7 +119,7 @@ impl Client {
         let Some((primary, standby)) = self.directory.primary().zip(self.standby.gateway()) else {
             return;
         };
-        for id in links.peers[primary].links.clone() {
+        for id in links.list_peer_link_ids(primary) {
             let Some(link) = links.get(id) else {
                 continue;
             };
@@ -148,7 +148,7 @@ fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
     let fastest = healthy
         .min_by_key(|link| link.rtt.min())
         .map(|link| link.route());
-    for id in links.peers[gateway].links.clone() {
+    for id in links.list_peer_link_ids(gateway) {
         let Some(link) = links.get_mut(id) else {
             continue;
         };
@@ -168,7 +168,7 @@ fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
 
 fn assign_active_roles(core: &mut Core, gateway: PeerId) {
     let context = &mut core.context;
-    let ids = context.links.peers[gateway].links.clone();
+    let ids = context.links.list_peer_link_ids(gateway);
     let regular = context.links.list_peer_links(gateway).filter(|link| {
         !link.policy().backup && link.is_working() && !link.is_slow_and_silent(context.now)
     });

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use slab::Slab;
+use smallvec::SmallVec;
 use tracing::debug;
 
 use super::{Health, Link, LinkHealth, MAX_FIRST_RTT, Peer, PeerId, RebindingHistory};
@@ -60,7 +61,18 @@ impl Links {
     }
 
     pub(crate) fn list_peer_links(&self, peer: PeerId) -> impl Iterator<Item = &Link> + Clone {
-        self.peers[peer].links.iter().filter_map(|id| self.get(*id))
+        self.get_peer_link_ids(peer)
+            .iter()
+            .filter_map(|id| self.get(*id))
+    }
+
+    /// A copy, so that the caller may change the links meanwhile.
+    pub(crate) fn list_peer_link_ids(&self, peer: PeerId) -> SmallVec<[LinkId; 4]> {
+        SmallVec::from_slice(self.get_peer_link_ids(peer))
+    }
+
+    fn get_peer_link_ids(&self, peer: PeerId) -> &[LinkId] {
+        self.peers.get(peer).map_or(&[], |peer| &peer.links)
     }
 
     pub(crate) fn find(&self, peer: PeerId, route: FourTuple) -> Option<LinkId> {
@@ -69,7 +81,7 @@ impl Links {
 
     /// Client: the link between `interface` and the gateway `peer`.
     pub(crate) fn find_on_interface(&self, peer: PeerId, interface: InterfaceId) -> Option<LinkId> {
-        let mut ids = self.peers[peer].links.iter().copied();
+        let mut ids = self.get_peer_link_ids(peer).iter().copied();
         ids.find(|id| {
             self.get(*id)
                 .is_some_and(|link| link.route.interface == interface)
@@ -123,7 +135,9 @@ impl Links {
         link.is_down = true;
         let (peer, route) = (link.peer, link.route);
         self.by_route.remove(&(peer, route));
-        self.peers[peer].links.retain(|other| *other != id);
+        if let Some(peer) = self.peers.get_mut(peer) {
+            peer.links.retain(|other| *other != id);
+        }
         self.mark_changed(id);
         self.remove_if_unused(id);
     }

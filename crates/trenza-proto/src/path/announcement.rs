@@ -1,5 +1,7 @@
 //! A client tells the server about a path when it opens, and when a NAT has rebound it.
 
+use super::Path;
+use crate::link::{Link, Links};
 use crate::wire::{Frame, Writer};
 use crate::{InterfaceConfig, PathId};
 
@@ -83,6 +85,13 @@ impl Announcement {
 
     pub(crate) fn on_lost(&mut self) {
         self.unsent_count = self.unsent_count.max(self.is_unacknowledged.into());
+    }
+}
+
+impl Path {
+    /// Whether an announcement is due, and the link is known to deliver it.
+    pub(crate) fn can_announce(&self, links: &Links) -> bool {
+        self.announcement.is_due() && self.get_sending_link(links).is_some_and(Link::is_working)
     }
 }
 

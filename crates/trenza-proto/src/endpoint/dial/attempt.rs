@@ -135,7 +135,7 @@ impl Client {
             .clone();
         let dial = self.dials.active.remove(position);
         dial.close_attempts(core, Some(handle));
-        for link in core.context.links.peers[gateway].links.clone() {
+        for link in core.context.links.list_peer_link_ids(gateway) {
             if let Some(link) = core.context.links.get_mut(link) {
                 link.overload.on_connection_admitted();
             }

@@ -209,11 +209,11 @@ impl PathValidator<'_> {
                 && (candidate.result.is_some() || self.is_validated_by_another(context, candidate))
         };
         let position = checks.candidates.iter().rposition(is_ready)?;
-        let target = checks.candidates[position].route;
-        if path.iter_due_responses().any(|route| route != target) {
+        let target = checks.candidates.get(position)?;
+        if path.iter_due_responses().any(|route| route != target.route) {
             return None;
         }
-        let link = self.find_target_link(context, &checks.candidates[position])?;
+        let link = self.find_target_link(context, target)?;
         let candidate = self.path.get_checks_mut().candidates.remove(position);
         self.remove_candidates(context, |_| true);
         let previous = self.create_previous_candidate(context, candidate.own_id.is_some());

@@ -43,7 +43,7 @@ impl PathManager<'_> {
             .list_working_links(&context.links)
             .any(|link| !link.is_slow_and_silent(now));
         let mut migration_targets = SmallVec::<[LinkId; 4]>::new();
-        for link_id in context.links.peers[peer].links.clone() {
+        for link_id in context.links.list_peer_link_ids(peer) {
             let Some(link) = context.links.get(link_id) else {
                 continue;
             };

@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use tracing::debug;
 
-use super::Connection;
-use super::packet::Packet;
 use super::redundancy::has_room_for_repetition;
+use super::{AGE_MARGIN, BackupDemand, BackupEstimate, Ranking, Scheduler};
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkId, ProbeRole};
-use crate::path::Path;
+use crate::packet::Packet;
+use crate::path::{Path, PathTable};
 use crate::recovery::SentFrame;
-use crate::scheduler::{AGE_MARGIN, BackupDemand, BackupEstimate, Ranking};
 use crate::stream::SentStreamFrame;
 use crate::{Class, ConnectionStats, Instant, PathId, RealtimeStatus};
 
@@ -22,8 +21,12 @@ use crate::{Class, ConnectionStats, Instant, PathId, RealtimeStatus};
 /// it rarer that a packet and its repetition are both lost.
 const PACKETS_PER_RTT: u32 = 16;
 
+/// Its state is allocated by the first `realtime` write.
 #[derive(Default)]
-pub(super) struct MirrorState {
+pub(crate) struct Mirror(Option<Box<MirrorState>>);
+
+#[derive(Default)]
+struct MirrorState {
     /// The backup path that mirrors the data now.
     path: Option<PathId>,
     demand: BackupDemand,
@@ -32,15 +35,46 @@ pub(super) struct MirrorState {
     deadline: Instant,
 }
 
-impl MirrorState {
-    pub(super) fn path(&self) -> Option<PathId> {
-        self.path
+impl Mirror {
+    pub(crate) fn path(&self) -> Option<PathId> {
+        self.0.as_ref()?.path
+    }
+
+    pub(crate) fn deadline(&self) -> Instant {
+        self.0
+            .as_ref()
+            .map_or(Instant::NEVER, |state| state.deadline)
+    }
+
+    /// The status of a connection whose oldest unacknowledged `realtime` byte dates from `write_time`.
+    pub(crate) fn get_status(
+        &self,
+        context: &EndpointContext,
+        paths: &PathTable,
+        write_time: Option<Instant>,
+    ) -> RealtimeStatus {
+        let now = context.now;
+        let best = Ranking::for_data(now, paths, &context.links, Class::Realtime).best();
+        let best_rtt = paths
+            .iter()
+            .filter(|path| path.policy().classes.contains(Class::Realtime))
+            .filter_map(|path| Some(path.get_working_link(&context.links)?.rtt.min()))
+            .min();
+        RealtimeStatus {
+            age: now - write_time.unwrap_or(now),
+            bound: Duration::from_secs(1) + 3 * best_rtt.unwrap_or_default(),
+            uses_backup: self
+                .0
+                .as_ref()
+                .is_some_and(|state| state.demand.is_active(now))
+                || best.is_some_and(|best| best.is_backup),
+        }
     }
 }
 
 /// Client: follows an acknowledgment on the link `id`. When all regular links are late, the server is
 /// about to mirror on a backup, and only a packet from us reveals that its NAT mapping has changed.
-pub(super) fn refresh_backup_mappings(context: &mut EndpointContext, id: LinkId) {
+pub(crate) fn refresh_backup_mappings(context: &mut EndpointContext, id: LinkId) {
     let (now, links) = (context.now, &mut context.links);
     let is_prompt = |link: &Link| {
         let limit = link.rtt.min() + AGE_MARGIN + link.overload.get_queue_delay(now);
@@ -59,25 +93,20 @@ pub(super) fn refresh_backup_mappings(context: &mut EndpointContext, id: LinkId)
     {
         return;
     }
-    for id in links.peers[peer].links.clone() {
+    for id in links.list_peer_link_ids(peer) {
         if links.get(id).map(Link::probe_role) == Some(ProbeRole::Standby) {
             links.request_backup_probe(now, id);
         }
     }
 }
 
-impl Connection {
-    pub(super) fn get_mirror_deadline(&self) -> Instant {
-        self.mirror
-            .as_ref()
-            .map_or(Instant::NEVER, |state| state.deadline)
-    }
-
+impl Scheduler<'_> {
     /// Starts, moves or stops the mirror.
     pub(super) fn update_mirror(&mut self, context: &mut EndpointContext) {
         let write_time = self.streams.oldest_realtime_write();
         let Some(mut state) = self
             .mirror
+            .0
             .take()
             .or_else(|| write_time.map(|_| Box::default()))
         else {
@@ -93,7 +122,7 @@ impl Connection {
         if state.next_packet_time > context.now && path.is_some() {
             state.deadline = state.deadline.min(state.next_packet_time);
         }
-        if std::mem::replace(&mut self.mirror.insert(state).path, path) == path {
+        if std::mem::replace(&mut self.mirror.0.insert(state).path, path) == path {
             return;
         }
         debug!(connection = self.handle.slot, side = ?context.side, ?path, "mirror changed");
@@ -114,7 +143,7 @@ impl Connection {
         if !self.paths.iter().any(|path| path.policy().backup) {
             return None;
         }
-        let ranking = Ranking::for_data(now, &self.paths, &context.links, Class::Realtime);
+        let ranking = Ranking::for_data(now, self.paths, &context.links, Class::Realtime);
         if let Some(backup) = ranking.choices().iter().find(|choice| choice.is_backup) {
             if ranking.choices().len() > 1 {
                 state.demand.extend(now);
@@ -158,6 +187,7 @@ impl Connection {
         class == Class::Realtime
             && self
                 .mirror
+                .0
                 .as_ref()
                 .zip(self.paths.get(index))
                 .is_some_and(|(state, path)| state.path == Some(path.id()))
@@ -165,7 +195,7 @@ impl Connection {
 
     /// The index of the mirror's path, if it has a packet to send.
     pub(super) fn find_waiting_mirror(&mut self, now: Instant) -> Option<usize> {
-        let state = self.mirror.as_ref()?;
+        let state = self.mirror.0.as_ref()?;
         let index = self.paths.find_index(state.path?)?;
         (state.next_packet_time <= now && self.streams.has_mirror_backlog()).then_some(index)
     }
@@ -184,33 +214,11 @@ impl Connection {
                 let frame = SentStreamFrame::Data(written.chunk);
                 packet.frames.push(SentFrame::Stream(frame));
             });
-        if let Some(state) = &mut self.mirror
+        if let Some(state) = &mut self.mirror.0
             && !self.streams.has_mirror_backlog()
         {
             state.next_packet_time = now + link.rtt.min() / PACKETS_PER_RTT;
         }
         stats
-    }
-
-    pub(crate) fn has_realtime_backlog(&self) -> bool {
-        self.close_reason().is_none() && self.streams.oldest_realtime_write().is_some()
-    }
-
-    pub(crate) fn get_realtime_status(&self, context: &EndpointContext) -> RealtimeStatus {
-        let now = context.now;
-        let best = Ranking::for_data(now, &self.paths, &context.links, Class::Realtime).best();
-        let best_rtt = (self.paths.iter())
-            .filter(|path| path.policy().classes.contains(Class::Realtime))
-            .filter_map(|path| Some(path.get_working_link(&context.links)?.rtt.min()))
-            .min();
-        RealtimeStatus {
-            age: now - self.streams.oldest_realtime_write().unwrap_or(now),
-            bound: Duration::from_secs(1) + 3 * best_rtt.unwrap_or_default(),
-            uses_backup: self
-                .mirror
-                .as_ref()
-                .is_some_and(|state| state.demand.is_active(now))
-                || best.is_some_and(|best| best.is_backup),
-        }
     }
 }

@@ -5,13 +5,12 @@
 
 use std::time::Duration;
 
-use super::Connection;
-use super::packet::Packet;
+use super::{Choice, Ranking, Scheduler};
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkHealth, LinkId};
+use crate::packet::Packet;
 use crate::rate_limit::RateLimit;
 use crate::recovery::SentFrame;
-use crate::scheduler::Ranking;
 use crate::stream::{Chunk, SentStreamFrame, WrittenChunk};
 use crate::{Class, ConnectionStats, Instant, PathId};
 
@@ -32,7 +31,7 @@ const DOUBLE_REPEAT_RATE: u64 = 100_000;
 const CROWDED_WAITER_COUNT: usize = 2;
 
 #[derive(Default)]
-pub(super) struct Redundancy {
+pub(crate) struct Redundancy {
     copies: Vec<(PathId, Chunk)>,
     budget: RateLimit<250>,
     retransmission_budget: RateLimit<1000>,
@@ -59,7 +58,7 @@ impl Redundancy {
         self.copies.push((path, chunk));
     }
 
-    pub(super) fn remove_copies(&mut self, path: PathId) {
+    pub(crate) fn remove_copies(&mut self, path: PathId) {
         self.copies.retain(|(other, _)| *other != path);
     }
 
@@ -81,7 +80,7 @@ pub(super) fn has_room_for_repetition(link: &Link) -> bool {
     !displaces_video && !displaces_messages
 }
 
-impl Connection {
+impl Scheduler<'_> {
     /// How many earlier chunks the next realtime frame repeats.
     pub(super) fn select_repeat_count(
         &self,
@@ -121,18 +120,18 @@ impl Connection {
         }
     }
 
-    /// Queues the copies that a chunk just written on the path of `rank` calls for.
+    /// Queues the copies that a chunk just written on the path `own` needs.
     pub(super) fn plan_copies(
         &mut self,
         context: &EndpointContext,
         ranking: &Ranking,
-        rank: usize,
+        own: Choice,
         written: &WrittenChunk,
     ) {
         let (now, chunk) = (context.now, written.chunk);
         if chunk.class != Class::Realtime {
             if written.new_bytes == 0 {
-                self.plan_second_retransmission(context, ranking, rank, chunk);
+                self.plan_second_retransmission(context, ranking, own, chunk);
             }
             return;
         }
@@ -140,7 +139,7 @@ impl Connection {
             return;
         }
         let mut byte_count = u64::from(written.repeated_bytes);
-        let link = ranking.choices()[rank].link;
+        let link = own.link;
         let second = ranking
             .find_alternative(link)
             .filter(|second| !self.is_mirror_path(second.path_index, chunk.class))
@@ -176,10 +175,10 @@ impl Connection {
         &mut self,
         context: &EndpointContext,
         ranking: &Ranking,
-        rank: usize,
+        own: Choice,
         chunk: Chunk,
     ) {
-        let (now, own) = (context.now, ranking.choices()[rank]);
+        let now = context.now;
         let Some(link) = context.links.get(own.link) else {
             return;
         };
@@ -237,8 +236,7 @@ impl Connection {
         Some(path.id())
     }
 
-    /// Forgets the copies that are acknowledged.
-    pub(super) fn drop_useless_copies(&mut self) {
+    pub(super) fn drop_acknowledged_copies(&mut self) {
         self.redundancy
             .copies
             .retain(|(_, chunk)| self.streams.is_unacknowledged(*chunk));
