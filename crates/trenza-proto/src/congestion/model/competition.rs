@@ -135,14 +135,27 @@ impl Competition {
     }
 
     /// Starts or extends a short turn if the RTT shows a queue, which may be on the way back.
-    pub fn on_return_load(&mut self, feedback: &Feedback, baseline: &Baseline, rate: f32) {
+    /// A sender that `is_probing` does not wait for that queue, behind which slow start takes seconds.
+    pub fn on_return_load(
+        &mut self,
+        feedback: &Feedback,
+        baseline: &Baseline,
+        rate: f32,
+        is_probing: bool,
+    ) {
         let (now, rtt) = (feedback.now, feedback.smoothed_rtt);
-        if rtt < feedback.min_rtt + MIN_ELEVATION.compute(baseline.noise()) {
+        if !is_probing && rtt < feedback.min_rtt + MIN_ELEVATION.compute(baseline.noise()) {
             return;
         }
         if self.turn_end.is_none() {
             self.reset();
-            self.cubic = Some(Box::new(Cubic::new(now, rate * rtt)));
+            // The rate estimate lags a round trip, in which a probe doubles its flight.
+            let probed_window = if is_probing {
+                2.0 * feedback.count_prior_flight()
+            } else {
+                0.0
+            };
+            self.cubic = Some(Box::new(Cubic::new(now, probed_window.max(rate * rtt))));
         }
         self.turn_end = Some(offset_instant(now, RETURN_LOAD_TURN + rtt));
     }

@@ -352,8 +352,12 @@ impl Controller for Model {
             self.urgent_credit = PACKET_SIZE;
         }
         if self.return_load.take_detection() {
-            self.competition
-                .on_return_load(feedback, &self.baseline, self.rate());
+            self.competition.on_return_load(
+                feedback,
+                &self.baseline,
+                self.rate(),
+                self.target.is_probing(),
+            );
         }
         if self.competition.get_active_cubic().is_none() {
             self.loss.on_feedback(feedback, self.rate());
