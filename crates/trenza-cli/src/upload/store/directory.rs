@@ -4,24 +4,25 @@
 mod checkpoint;
 pub mod cleanup;
 mod mounts;
+mod direct_io;
 mod partial_file;
 mod root;
 mod space;
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use bytes::Bytes;
 use object_store::PutPayload;
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 use tracing::warn;
 
+use self::direct_io::{read_blocks, write_blocks_at};
 use self::partial_file::{PartialFile, classify_error};
 use self::root::{RootDirectory, StoreRoot};
 use self::space::SpaceManager;
@@ -30,7 +31,6 @@ use crate::upload::transfer::Transfer;
 
 const STAGED_NAME_PREFIX: &str = "staged-";
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
-const READ_BUFFER_LENGTH: usize = 64 << 10;
 
 pub struct DirectoryStore {
     root: StoreRoot,
@@ -63,8 +63,8 @@ impl DirectoryStore {
             let root = self.root.open()?;
             let directory = root.join(WORK_PREFIX).join(&upload.vehicle);
             fs::create_dir_all(&directory)?;
-            let mut staged = create_staged_file(&directory)?;
-            write_blocks(staged.as_file_mut(), content.as_ref())?;
+            let staged = create_staged_file(&directory)?;
+            write_blocks_at(staged.as_file(), content.as_ref(), 0)?;
             staged.as_file().sync_all()?;
             self.publish_file(&root, upload, staged.path()).await
         };
@@ -215,29 +215,6 @@ fn compare_file(path: &Path, upload: &Upload) -> Result<KeyContent> {
     let mut hash = Sha256::new();
     read_blocks(&file, |block| hash.update(block))?;
     Ok(upload.compare_hash(hash))
-}
-
-fn read_blocks(mut file: &File, mut consume: impl FnMut(&[u8])) -> io::Result<()> {
-    let mut buffer = vec![0; READ_BUFFER_LENGTH];
-    // A large file takes long enough to hold up the other uploads of this thread.
-    tokio::task::block_in_place(|| {
-        while let length @ 1.. = file.read(&mut buffer)? {
-            consume(&buffer[..length]);
-        }
-        Ok(())
-    })
-}
-
-fn write_blocks(file: &mut File, blocks: &[Bytes]) -> io::Result<()> {
-    let mut slices: Vec<_> = blocks.iter().map(|block| IoSlice::new(block)).collect();
-    let mut remaining_slices = &mut slices[..];
-    while !remaining_slices.is_empty() {
-        match file.write_vectored(remaining_slices)? {
-            0 => return Err(ErrorKind::WriteZero.into()),
-            length => IoSlice::advance_slices(&mut remaining_slices, length),
-        }
-    }
-    Ok(())
 }
 
 /// Other nodes and the store's consumer may remove a file at any time.

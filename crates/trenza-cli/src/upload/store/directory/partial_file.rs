@@ -5,19 +5,19 @@
 //! the name, so a gateway that was paused for any length of time changes nothing afterwards.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use rustix::fs::{Advice, fadvise};
 use tokio::task::block_in_place;
 
 use super::checkpoint::Checkpoint;
+use super::direct_io::{read_blocks, write_blocks_at};
 use super::root::StoreRoot;
 use super::space::{SpaceManager, get_allocated_bytes};
-use super::{STAGED_NAME_PREFIX, ignore_not_found, read_blocks, write_blocks};
+use super::{STAGED_NAME_PREFIX, ignore_not_found};
 use crate::upload::Cause;
 use crate::upload::store::{HashMismatch, Upload};
 
@@ -97,12 +97,11 @@ impl<'a> PartialFile<'a> {
 
     fn write_under_lock(&mut self, blocks: &[Bytes]) -> io::Result<()> {
         let path = self.build_path();
-        let mut file = open_for_writing(&path)?;
+        let file = open_for_writing(&path)?;
         file.try_lock()?;
         // This fails if the file was taken over between the open and the lock.
         path.metadata()?;
-        file.seek(SeekFrom::Start(self.checkpoint.offset))?;
-        write_blocks(&mut file, blocks)?;
+        write_blocks_at(&file, blocks, self.checkpoint.offset)?;
         file.unlock()
     }
 
@@ -125,8 +124,6 @@ impl<'a> PartialFile<'a> {
         let (path, new_name) = (self.build_path(), self.checkpoint.generate_name());
         let file = open_for_writing(&path)?;
         file.sync_all()?;
-        // Reusing these pages for the next writes costs far less than growing the page cache.
-        fadvise(&file, 0, None, Advice::DontNeed)?;
         fs::rename(path, self.directory.join(&new_name))?;
         (self.name, self.checkpoint_time) = (new_name, Instant::now());
         Ok(())
@@ -137,7 +134,6 @@ impl<'a> PartialFile<'a> {
         let file = File::open(self.build_path()).map_err(classify_error)?;
         let mut crc = crc32fast::Hasher::new();
         read_blocks(&file, |block| crc.update(block))?;
-        fadvise(&file, 0, None, Advice::DontNeed)?;
         ensure!(
             crc.finalize() == self.checkpoint.crc.clone().finalize(),
             HashMismatch
