@@ -367,7 +367,11 @@ impl Connection {
                 reader.get_or_insert_with(|| context.waker().clone());
                 Poll::Pending
             }
-            result => Poll::Ready(result),
+            result => {
+                // A sink must not overtake the bytes that the reader now holds.
+                entry.get_held_stream(id).reader = None;
+                Poll::Ready(result)
+            }
         })
     }
 

@@ -48,6 +48,7 @@ pub use qlog::{QlogDirectory, QlogLimits};
 pub use receipt::ReceiptError;
 pub use stream::{
     ReadExactError, ReadToEndError, ReceiptReader, ReceiptSender, RecvStream, SendStream,
+    StreamSink,
 };
 pub use trenza_proto as proto;
 #[cfg(feature = "pki")]

@@ -28,7 +28,7 @@ pub struct Forward {
     pub dialer: Arc<Dialer>,
     client: Client,
     shutdown: CancellationToken,
-    counters: TrafficCounters,
+    counters: Arc<TrafficCounters>,
     last_refusal: Mutex<Option<(Instant, Refusal)>>,
 }
 
@@ -45,7 +45,7 @@ impl Forward {
                 dialer,
                 client,
                 shutdown: CancellationToken::new(),
-                counters: TrafficCounters::default(),
+                counters: Arc::default(),
                 last_refusal: Mutex::default(),
             })
         };

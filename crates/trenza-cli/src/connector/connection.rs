@@ -205,7 +205,7 @@ impl ResumableRequest {
     ) -> Result<()> {
         let _permit = self.origin.vehicle.reserve_socket()?;
         let record = service.counters.start_record();
-        let socket = service.connect_udp(&self.origin).await?;
+        let socket = Arc::new(service.connect_udp(&self.origin).await?);
         let prefix = service.build_proxy_header(&self.origin, socket.peer_addr()?)?;
         let writer = DatagramWriter::new(&socket, None, &prefix, self.class, &service.counters);
         let flow = ResumableFlow {

@@ -1,7 +1,9 @@
 //! What a relay needs of a stream, whether it is a QUIC stream or a resumable one.
 
+use std::sync::Arc;
+
 use anyhow::Result;
-use trenza::{PauseGuard, RecvStream, SendStream, resumable};
+use trenza::{PauseGuard, RecvStream, SendStream, StreamSink, resumable};
 
 /// The methods of [`SendStream`] with the same names.
 pub trait ByteSender: Send + Sync {
@@ -20,6 +22,9 @@ pub trait ByteReceiver: Send + Sync {
     fn failed(&self) -> impl Future<Output = anyhow::Error> + Send;
 
     fn create_pause_guard(&self) -> PauseGuard;
+
+    /// By default every byte goes to the reader.
+    fn set_sink(&mut self, _sink: &Arc<impl StreamSink + 'static>) {}
 }
 
 /// Waits for `guard`, which belongs to `receive`. Fails if the stream was reset in the meantime.
@@ -66,6 +71,10 @@ impl ByteReceiver for RecvStream {
 
     fn create_pause_guard(&self) -> PauseGuard {
         self.connection().create_pause_guard()
+    }
+
+    fn set_sink(&mut self, sink: &Arc<impl StreamSink + 'static>) {
+        self.set_sink(sink);
     }
 }
 

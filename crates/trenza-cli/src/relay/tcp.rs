@@ -6,6 +6,7 @@ use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use futures_util::{FutureExt, TryFutureExt};
 use socket2::{SockRef, Socket};
 use tokio::io::{Interest, ReadBuf};
 use tokio::net::TcpStream;
-use trenza::PauseGuard;
+use trenza::{PauseGuard, StreamSink};
 
 use super::stream::{ByteReceiver, ByteSender, confirm_stream};
 use super::{TrafficCounters, add_to_counter};
@@ -39,22 +40,53 @@ pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
+/// The program's socket, to which the worker writes directly while the relay waits for its stream.
+struct SocketSink {
+    socket: TcpStream,
+    counters: Arc<TrafficCounters>,
+    /// Locked during each write of the worker. A write that fails takes the socket's error, after
+    /// which a read reports a clean end.
+    write_error: Mutex<Option<io::Error>>,
+}
+
+impl StreamSink for SocketSink {
+    fn try_write(&self, bytes: &[u8]) -> usize {
+        let mut write_error = self.write_error.lock().unwrap();
+        // The runtime's record of the socket's readiness would cost a cache miss.
+        match SockRef::from(&self.socket).send_with_flags(bytes, libc::MSG_NOSIGNAL) {
+            Ok(length) => {
+                self.counters.record_received_bytes(length);
+                return length;
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(error) => *write_error = Some(error),
+        }
+        0
+    }
+}
+
 /// Relays both directions to their ends. After an error the caller drops the stream, which aborts it.
 pub async fn relay(
     socket: TcpStream,
     send: &mut impl ByteSender,
     receive: &mut impl ByteReceiver,
-    counters: &TrafficCounters,
+    counters: &Arc<TrafficCounters>,
 ) -> Result<()> {
+    let sink = Arc::new(SocketSink {
+        socket,
+        counters: Arc::clone(counters),
+        write_error: Mutex::default(),
+    });
+    receive.set_sink(&sink);
+    let socket = &sink.socket;
     let guard = DeliveryGuard {
         pause_guard: receive.create_pause_guard(),
         has_sent_end: AtomicBool::new(false),
     };
     let both_directions = async {
         tokio::try_join!(
-            copy_to_stream(&socket, send, counters)
-                .inspect_ok(|()| guard.has_sent_end.store(true, Relaxed)),
-            copy_to_socket(receive, &socket, &guard, counters),
+            copy_to_stream(&sink, send).inspect_ok(|()| guard.has_sent_end.store(true, Relaxed)),
+            copy_to_socket(receive, socket, &guard, counters),
         )
     };
     tokio::select! {
@@ -67,8 +99,8 @@ pub async fn relay(
         }
         result = both_directions => result?,
     };
-    SockRef::from(&socket).set_linger(None)?;
-    Ok(wait_for_close(&socket).await?)
+    SockRef::from(socket).set_linger(None)?;
+    Ok(wait_for_close(socket).await?)
 }
 
 /// Waits until the program's kernel has acknowledged every byte. Linux discards the unsent bytes of
@@ -82,11 +114,8 @@ async fn wait_for_close(socket: &TcpStream) -> io::Result<()> {
     socket.take_error()?.map_or(Ok(()), Err)
 }
 
-async fn copy_to_stream(
-    socket: &TcpStream,
-    send: &mut impl ByteSender,
-    counters: &TrafficCounters,
-) -> Result<()> {
+async fn copy_to_stream(sink: &SocketSink, send: &mut impl ByteSender) -> Result<()> {
+    let socket = &sink.socket;
     let mut has_backlog = false;
     loop {
         tokio::select! {
@@ -101,11 +130,16 @@ async fn copy_to_stream(
         };
         match length {
             Some(0) => break,
-            Some(length) => add_to_counter(&counters.sent_bytes, length),
+            Some(length) => sink.counters.record_sent_bytes(length),
             None => continue,
         }
         has_backlog = length >= Some(MESSAGE_LENGTH);
     }
+    sink.write_error
+        .lock()
+        .unwrap()
+        .take()
+        .map_or(Ok(()), Err)?;
     send.finish()?;
     send.finished().await
 }

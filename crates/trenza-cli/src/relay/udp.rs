@@ -2,25 +2,27 @@
 //! retransmitted until a deadline (journal/udp-forwarding.md).
 
 mod backlog;
+mod decoder;
 mod resumable;
 mod socket;
 mod writer;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use bytes::{Buf, BufMut, BytesMut};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use trenza::{Connection, RecvStream, SendStream};
 
 use self::backlog::estimate_rtt;
 pub use self::backlog::{Backlog, QueueBudget, QueueReceiver, QueueSender};
+use self::decoder::StreamDelivery;
 pub use self::resumable::ResumableFlow;
 pub use self::socket::{DatagramSocket, Peer, create_socket};
 pub use self::writer::DatagramWriter;
-use super::stream::{ByteReceiver, confirm_stream};
 use super::{TrafficCounters, add_to_counter};
 use crate::protocol::{EXPIRY_CODE, UdpRequest};
 
@@ -48,14 +50,14 @@ pub async fn wait_for_end(receive: &mut RecvStream) -> Result<()> {
 /// One end of a flow.
 pub struct Flow<'a> {
     pub request: &'a UdpRequest,
-    pub socket: &'a DatagramSocket,
+    pub socket: &'a Arc<DatagramSocket>,
     /// `None` if `socket` is connected.
     pub peer: Option<Peer>,
     /// Bytes to put before each payload that is sent on `socket`.
     pub prefix: &'a [u8],
-    pub counters: &'a TrafficCounters,
+    pub counters: &'a Arc<TrafficCounters>,
     /// Set at each datagram; the owner clears it to detect an idle flow.
-    pub is_active: AtomicBool,
+    pub is_active: Arc<AtomicBool>,
 }
 
 impl Flow<'_> {
@@ -129,63 +131,11 @@ impl Flow<'_> {
         first_index: u64,
         next_index: &mut u64,
     ) -> Result<()> {
-        let mut duplicate_count = next_index.saturating_sub(first_index);
-        *next_index = first_index + duplicate_count;
         let class = self.request.class;
-        let mut writer =
-            DatagramWriter::new(self.socket, self.peer, self.prefix, class, self.counters);
-        let guard = receive.create_pause_guard();
-        let mut input = Vec::new();
-        loop {
-            let deadline = decode_header(&input)
-                .and_then(|(length, interval)| writer.find_flush_deadline(interval, length));
-            let read = receive.read_with(|bytes| input.extend_from_slice(bytes));
-            if flush_during(read, &mut writer, deadline).await??.is_none() {
-                ensure!(input.is_empty(), "the stream ended inside a datagram");
-                return Ok(());
-            }
-            self.is_active.store(true, Relaxed);
-            let mut frames = &input[..];
-            while let Some((length, interval)) = decode_header(frames)
-                && let Some(frame) = frames.split_off(..HEADER_LENGTH + length)
-            {
-                if duplicate_count > 0 {
-                    duplicate_count -= 1;
-                    continue;
-                }
-                confirm_stream(receive, &guard).await?;
-                writer.write(interval, &frame[HEADER_LENGTH..]).await?;
-                *next_index = next_index.saturating_add(1);
-            }
-            input = frames.to_vec();
-            tokio::task::consume_budget().await;
-        }
+        let writer = DatagramWriter::new(self.socket, self.peer, self.prefix, class, self.counters);
+        let delivery = StreamDelivery::new(writer, &self.is_active, first_index, next_index);
+        delivery.run(receive, self.socket).await
     }
-}
-
-/// Waits for `read`, and flushes `writer` meanwhile: at `deadline`, or without one at once.
-async fn flush_during<T>(
-    read: impl Future<Output = T>,
-    writer: &mut DatagramWriter<'_>,
-    deadline: Option<Instant>,
-) -> Result<T> {
-    let mut read = std::pin::pin!(read);
-    if let Some(deadline) = deadline
-        && let Ok(output) = timeout_at(deadline, &mut read).await
-    {
-        return Ok(output);
-    }
-    writer.flush().await?;
-    Ok(read.await)
-}
-
-/// The payload length and the interval of the frame that `frames` starts with.
-fn decode_header(frames: &[u8]) -> Option<(usize, Duration)> {
-    let mut header = frames.get(..HEADER_LENGTH)?;
-    Some((
-        header.get_u16().into(),
-        Duration::from_micros(header.get_u16().into()),
-    ))
 }
 
 fn encode_frame(payload: &[u8], interval: Duration) -> BytesMut {

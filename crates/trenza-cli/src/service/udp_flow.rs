@@ -1,7 +1,6 @@
 //! The service's end of a UDP flow, which outlives the plain streams that carry it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -90,7 +89,7 @@ impl UdpFlow {
             peer: None,
             prefix,
             counters: &self.counters,
-            is_active: AtomicBool::new(false),
+            is_active: Arc::default(),
         };
         let stop = CancellationToken::new();
         let receive = async {

@@ -108,6 +108,7 @@ impl UploadReceiver {
         .context("the vehicle has too many uploads in progress")
         .context(Cause::Interrupted)?;
         let (transfer, content_sender, progress) = Transfer::new();
+        stream.receive.set_sink(&content_sender);
         let mut attempt = store.spawn_attempt(vehicle, manifest, transfer);
         let mut first_progress = progress.clone();
         let send_content = async {

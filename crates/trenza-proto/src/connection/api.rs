@@ -104,12 +104,24 @@ impl ConnectionRef<'_> {
 
     /// Copies the next bytes to `buffer`, and returns their count; `None` at the end of the stream.
     pub fn read(&mut self, id: StreamId, buffer: &mut [u8]) -> Result<Option<usize>, ReadError> {
+        self.read_with(id, buffer, <[u8]>::len)
+    }
+
+    /// Like [`read`](Self::read), but passes the bytes to `consume`, and removes only as many of
+    /// them from the stream as it returns.
+    pub fn read_with(
+        &mut self,
+        id: StreamId,
+        buffer: &mut [u8],
+        consume: impl FnOnce(&[u8]) -> usize,
+    ) -> Result<Option<usize>, ReadError> {
         self.check_readable()?;
-        match self.connection.streams.read(
+        match self.connection.streams.read_with(
             self.context.now,
             self.connection.paths.window_rtt(),
             id,
             buffer,
+            consume,
         ) {
             Err(ReadError::Blocked) => Err(self
                 .check_open()

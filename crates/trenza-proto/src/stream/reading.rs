@@ -12,14 +12,26 @@ use crate::{ErrorCode, Instant, StreamId, TransportError};
 const STALE_DISTANCE: u64 = 2000;
 
 impl Streams {
-    /// Moves the next bytes to `buffer` and returns their number, or `None` at the stream's end.
-    /// `now` and `rtt` tune the receive window.
+    #[cfg(test)]
     pub fn read(
         &mut self,
         now: Instant,
         rtt: Duration,
         id: StreamId,
         buffer: &mut [u8],
+    ) -> Result<Option<usize>, ReadError> {
+        self.read_with(now, rtt, id, buffer, <[u8]>::len)
+    }
+
+    /// Copies the next bytes to `buffer`, and removes as many of them as `consume` returns. Returns
+    /// that number, or `None` at the stream's end. `now` and `rtt` tune the receive window.
+    pub fn read_with(
+        &mut self,
+        now: Instant,
+        rtt: Duration,
+        id: StreamId,
+        buffer: &mut [u8],
+        consume: impl FnOnce(&[u8]) -> usize,
     ) -> Result<Option<usize>, ReadError> {
         let is_throttled = self.is_throttled(id);
         let half = &mut self
@@ -45,7 +57,7 @@ impl Streams {
             half.is_reader_waiting = true;
             return Err(ReadError::Blocked);
         }
-        let length = half.buffer.read(buffer);
+        let length = half.buffer.read_with(buffer, consume);
         half.credit.released += length as u64;
         if half.needs_credit() {
             half.tune_window(now, rtt, &mut self.window_pool);

@@ -55,9 +55,19 @@ impl ReceiveBuffer {
 
     /// Moves the next bytes to `destination`, and returns their number.
     pub fn read(&mut self, destination: &mut [u8]) -> usize {
+        self.read_with(destination, <[u8]>::len)
+    }
+
+    /// Like [`read`](Self::read), but removes only as many of the bytes as `consume` returns.
+    pub fn read_with(
+        &mut self,
+        destination: &mut [u8],
+        consume: impl FnOnce(&[u8]) -> usize,
+    ) -> usize {
         let length = self.readable_bytes().min(destination.len() as u64) as usize;
         self.pages
             .read(self.read_offset, &mut destination[..length]);
+        let length = consume(&destination[..length]).min(length);
         self.read_offset += length as u64;
         self.pages.release(self.read_offset, self.data_end());
         length

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use thiserror::Error;
@@ -11,12 +12,21 @@ use tokio::io::ReadBuf;
 use trenza_proto::ConnectionRef;
 
 use crate::worker::{Entry, Topic};
-use crate::{Connection, ReadError, StreamId};
+use crate::{Connection, ReadError, StreamId, StreamSink};
 
 const SHARED_BUFFER_LENGTH: usize = 64 << 10;
 
 thread_local! {
     static SHARED_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// Lends `call` a buffer that belongs to the thread.
+pub(crate) fn with_shared_buffer<T>(call: impl FnOnce(&mut [u8]) -> T) -> T {
+    let mut buffer = SHARED_BUFFER.take();
+    buffer.resize(SHARED_BUFFER_LENGTH, 0);
+    let result = call(&mut buffer);
+    SHARED_BUFFER.set(buffer);
+    result
 }
 
 /// The receiving half of a stream.
@@ -83,16 +93,26 @@ impl RecvStream {
     ) -> Result<Option<R>, ReadError> {
         let mut consume = Some(consume);
         poll_fn(|context| {
-            let mut buffer = SHARED_BUFFER.take();
-            buffer.resize(SHARED_BUFFER_LENGTH, 0);
-            let result = self.poll_read_data(context, &mut buffer);
-            let result = result.map_ok(|length| {
-                length.and_then(|length| Some(consume.take()?(&buffer[..length])))
-            });
-            SHARED_BUFFER.set(buffer);
-            result
+            with_shared_buffer(|buffer| {
+                self.poll_read_data(context, buffer).map_ok(|length| {
+                    length.and_then(|length| Some(consume.take()?(&buffer[..length])))
+                })
+            })
         })
         .await
+    }
+
+    /// Lets the worker pass arriving bytes to `sink` while a read waits, which saves waking the task.
+    ///
+    /// Reads return the other bytes, in order: those that `sink` refuses, part of a large burst, and
+    /// all while the peer is [unconfirmed](Connection::confirm_peer). From a read that returns bytes
+    /// to the next one that waits, `sink` gets none. Cancelling a read does not stop `sink`;
+    /// dropping its last [`Arc`] does.
+    pub fn set_sink(&mut self, sink: &Arc<impl StreamSink + 'static>) {
+        let sink = Arc::downgrade(sink);
+        self.connection.inspect(|connection, entry| {
+            (entry.get_held_stream(self.id)).set_sink(sink, connection.default_class());
+        });
     }
 
     /// Fills `buffer`. Not cancel-safe.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trenza_proto::Instant;
 
-use super::{Topic, Worker};
+use super::{State, Topic, Worker};
 use crate::pause_guard::GuardedPeer;
 use crate::{Connection, ConnectionError, PauseGuard};
 
@@ -20,6 +20,13 @@ impl Worker {
     pub fn find_pause_end(&self) -> Option<std::time::Instant> {
         let pause_end = self.lock().0.pauses.last_pause_end()?;
         Some(self.epoch + (pause_end - Instant::ZERO))
+    }
+}
+
+impl State {
+    /// The PING token whose acknowledgment confirms a peer.
+    pub(super) fn get_required_ping_token(&self) -> u32 {
+        self.pauses.pause_count() * ROUND_TRIPS_PER_PAUSE
     }
 }
 
@@ -57,8 +64,7 @@ impl Connection {
 
     /// Tokens count the round trips of all pauses, so a PING from before the last one confirms nothing.
     fn find_next_ping_token(&self) -> Option<u32> {
-        let pause_count = self.0.worker.lock().0.pauses.pause_count();
-        let last_token = pause_count * ROUND_TRIPS_PER_PAUSE;
+        let last_token = self.0.worker.lock().0.get_required_ping_token();
         let obsolete_token = last_token.checked_sub(ROUND_TRIPS_PER_PAUSE)?;
         let acknowledged_token = self.inspect(|_, entry| entry.acknowledged_ping_token);
         (acknowledged_token < last_token).then(|| acknowledged_token.max(obsolete_token) + 1)

@@ -13,6 +13,7 @@ use tokio::time::Sleep;
 use trenza_proto::{Endpoint, Families, FourTuple, Instant, InterfaceId, WorkerMessage};
 
 use super::moderation::Moderator;
+use super::sinks::ReadySink;
 use super::sockets::Sockets;
 use super::{Delivery, Phase, State, Worker};
 use crate::Connection;
@@ -45,6 +46,7 @@ pub(crate) struct Driver {
     inbox: mpsc::Receiver<Command>,
     commands: Vec<Command>,
     deliveries: Vec<Delivery>,
+    ready_sinks: Vec<ReadySink>,
     timer: Pin<Box<Sleep>>,
     server: Option<Server>,
     /// Only a server pauses.
@@ -74,6 +76,7 @@ impl Driver {
             inbox,
             commands: Vec::new(),
             deliveries: Vec::new(),
+            ready_sinks: Vec::new(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             server: None,
             moderator: Moderator::default(),
@@ -135,7 +138,7 @@ impl Driver {
             state.endpoint.handle_timeout(now);
         }
         is_busy |= self.sockets.fill_batches(now, &mut state.endpoint);
-        state.dispatch_events(&worker, &mut self.deliveries);
+        state.dispatch_events(&worker, &mut self.deliveries, &mut self.ready_sinks);
         self.forward_worker_messages(&mut state);
         let timeout = state.endpoint.next_timeout().unwrap_or(Instant::NEVER);
         let mut deadline = timeout.min(state.pauses.next_deadline());
@@ -154,6 +157,7 @@ impl Driver {
         drop(state);
 
         self.sockets.send_batches();
+        worker.write_to_sinks(&mut self.ready_sinks);
         self.deliver_connections();
         if has_stopped {
             Poll::Ready(ControlFlow::Break(()))

@@ -4,6 +4,7 @@ mod confirmation;
 mod driver;
 mod moderation;
 mod pause;
+mod sinks;
 mod sockets;
 mod table;
 
@@ -15,8 +16,11 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use trenza_proto::prefetch::prefetch_value;
-use trenza_proto::{self as proto, ConnectionHandle, ConnectionRef, DialId, Event, Instant};
+use trenza_proto::{
+    self as proto, ConnectionHandle, ConnectionRef, DialId, Event, Instant, StreamEvent,
+};
 
+use self::sinks::ReadySink;
 use crate::network::GatewayEntry;
 use crate::{Connection, ConnectionError};
 
@@ -190,6 +194,17 @@ impl State {
         handle: ConnectionHandle,
         call: impl FnOnce(&mut ConnectionRef, &mut Entry) -> T,
     ) -> T {
+        self.try_access_receiver(now, handle, call)
+            .expect(RELEASED_ERROR)
+    }
+
+    /// Returns `None` if the application has released the connection.
+    fn try_access_receiver<T>(
+        &mut self,
+        now: Instant,
+        handle: ConnectionHandle,
+        call: impl FnOnce(&mut ConnectionRef, &mut Entry) -> T,
+    ) -> Option<T> {
         let entry = self.entries[handle.index()].as_mut();
         let result = self
             .endpoint
@@ -197,7 +212,7 @@ impl State {
         if self.endpoint.has_pending_work() {
             table::wake_task(&mut self.driver);
         }
-        result.flatten().expect(RELEASED_ERROR)
+        result.flatten()
     }
 
     pub fn get_entry(&mut self, handle: ConnectionHandle) -> &mut Entry {
@@ -245,13 +260,32 @@ impl State {
         connection
     }
 
-    /// Wakes the tasks that the endpoint's events concern.
-    fn dispatch_events(&mut self, worker: &Arc<Worker>, deliveries: &mut Vec<Delivery>) {
+    /// Wakes the tasks that the endpoint's events concern, or adds their streams to `sinks`.
+    fn dispatch_events(
+        &mut self,
+        worker: &Arc<Worker>,
+        deliveries: &mut Vec<Delivery>,
+        sinks: &mut Vec<ReadySink>,
+    ) {
         let mut events = std::mem::take(&mut self.events);
         events.extend(std::iter::from_fn(|| self.endpoint.poll_event()));
         self.prefetch_entries(&events);
         for event in events.drain(..) {
             match event {
+                Event::Connection(
+                    connection,
+                    proto::ConnectionEvent::Stream(StreamEvent::Readable(stream)),
+                ) => {
+                    if let Some(Some(entry)) = self.entries.get_mut(connection.index())
+                        && let Some(class) = entry.handle_readable(stream)
+                    {
+                        sinks.push(ReadySink {
+                            class,
+                            connection,
+                            stream,
+                        });
+                    }
+                }
                 Event::Connection(handle, event) => {
                     if let Some(Some(entry)) = self.entries.get_mut(handle.index()) {
                         entry.handle_event(event);

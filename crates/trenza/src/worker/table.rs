@@ -7,14 +7,15 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tokio::sync::broadcast;
 use trenza_proto::prefetch::{prefetch_bytes, prefetch_value};
-use trenza_proto::{self as proto, Direction, StreamEvent, StreamId};
+use trenza_proto::{self as proto, Class, Direction, StreamEvent, StreamId};
 
 use crate::connection::Owner;
 use crate::events::EVENT_CAPACITY;
-use crate::{Connection, ConnectionEvent, WriteError};
+use crate::{Connection, ConnectionEvent, StreamSink, WriteError};
 
 /// A tokio waker points to its task: a header, then the future.
 const TASK_PREFETCH_LENGTH: usize = 1024;
+const SINK_PREFETCH_LENGTH: usize = 192;
 
 /// What a future waits for, beside the end of the connection.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -69,6 +70,21 @@ pub(crate) struct StreamEntry {
     waiter_keys: SmallVec<[u32; 2]>,
     /// Whether anyone has waited for [`Topic::Reset`]; spares other streams a look at the waiters.
     pub is_watched: bool,
+    sink: Option<Weak<dyn StreamSink>>,
+    /// Orders the sinks of a round.
+    sink_class: Class,
+}
+
+impl StreamEntry {
+    /// The sink is inactive until the next read that waits.
+    pub fn set_sink(&mut self, sink: Weak<dyn StreamSink>, class: Class) {
+        (self.sink, self.sink_class, self.reader) = (Some(sink), class, None);
+    }
+
+    /// The sink, while the reader waits and so holds no earlier bytes.
+    pub fn get_active_sink(&self) -> Option<&Weak<dyn StreamSink>> {
+        self.sink.as_ref().filter(|_| self.reader.is_some())
+    }
 }
 
 pub(super) fn wake_task(waker: &mut Option<Waker>) {
@@ -124,6 +140,7 @@ impl Entry {
         if let Some(reader) = self
             .streams
             .last()
+            .filter(|stream| stream.sink.is_none())
             .and_then(|stream| stream.reader.as_ref())
         {
             prefetch_bytes(reader.data(), TASK_PREFETCH_LENGTH);
@@ -145,7 +162,7 @@ impl Entry {
             .expect("a stream's entry exists while one of its halves does")
     }
 
-    fn get_stream(&mut self, id: StreamId) -> Option<&mut StreamEntry> {
+    pub fn get_stream(&mut self, id: StreamId) -> Option<&mut StreamEntry> {
         self.find_stream(id)
             .ok()
             .map(|index| &mut self.streams[index])
@@ -164,6 +181,8 @@ impl Entry {
             writer: None,
             send_end: None,
             is_watched: false,
+            sink: None,
+            sink_class: Class::default(),
             waiter_keys: SmallVec::new(),
         };
         self.streams.insert(index, stream);
@@ -179,6 +198,23 @@ impl Entry {
         }
     }
 
+    /// Returns the class of the stream's sink, if that gets the bytes instead of the reader.
+    pub fn handle_readable(&mut self, id: StreamId) -> Option<Class> {
+        let stream = self.get_stream(id)?;
+        let class = stream.get_active_sink().map(|sink| {
+            prefetch_bytes(sink.as_ptr(), SINK_PREFETCH_LENGTH);
+            stream.sink_class
+        });
+        if class.is_none() {
+            wake_task(&mut stream.reader);
+        }
+        if stream.is_watched {
+            self.notify_topic(Topic::Reset(id));
+        }
+        class
+    }
+
+    /// Handles any event but [`StreamEvent::Readable`].
     pub fn handle_event(&mut self, event: proto::ConnectionEvent) {
         match event {
             proto::ConnectionEvent::Stream(event) => self.handle_stream_event(event),
@@ -210,15 +246,6 @@ impl Entry {
         match event {
             StreamEvent::Opened(direction) => self.notify_topic(Topic::Opened(direction)),
             StreamEvent::Available(direction) => self.notify_topic(Topic::Available(direction)),
-            StreamEvent::Readable(id) => {
-                let Some(stream) = self.get_stream(id) else {
-                    return;
-                };
-                wake_task(&mut stream.reader);
-                if stream.is_watched {
-                    self.notify_topic(Topic::Reset(id));
-                }
-            }
             StreamEvent::Writable(id) => {
                 if let Some(stream) = self.get_stream(id) {
                     wake_task(&mut stream.writer);

@@ -6,6 +6,7 @@ mod lifecycle;
 mod namespace;
 mod namespaces;
 mod resumable;
+mod sinks;
 mod streams;
 mod support;
 mod workers;

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -77,7 +77,7 @@ impl Forward {
             peer: Some(source),
             prefix: &[],
             counters: &self.counters,
-            is_active: AtomicBool::new(false),
+            is_active: Arc::default(),
         };
         let mut state = FlowState {
             backlog: Backlog::new(queue, flow.request),

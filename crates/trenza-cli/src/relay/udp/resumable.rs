@@ -30,7 +30,7 @@ impl ResumableFlow<'_> {
         &self,
         datagrams: impl Stream<Item = (Vec<u8>, Instant)>,
         receiver: &mut Receiver,
-        writer: DatagramWriter<'_>,
+        writer: DatagramWriter,
     ) -> Result<()> {
         tokio::select! {
             biased;
@@ -60,7 +60,7 @@ impl ResumableFlow<'_> {
     async fn deliver_datagrams(
         &self,
         receiver: &mut Receiver,
-        mut writer: DatagramWriter<'_>,
+        mut writer: DatagramWriter,
     ) -> Result<()> {
         let guard = receiver.create_pause_guard();
         loop {

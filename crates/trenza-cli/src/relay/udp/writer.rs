@@ -1,9 +1,11 @@
 //! Delivers one flow's datagrams to a program, a burst of them in one system call.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use bytes::{Buf, BufMut};
 use tokio::time::{Instant, sleep_until};
 use tracing::warn;
 
@@ -26,12 +28,12 @@ const MAX_BATCH_LENGTH: usize = 65_507;
 const MAX_FRAME_DELAY: Duration = Duration::from_millis(20);
 
 /// Dropping it sends what is queued, as far as that needs no waiting.
-pub struct DatagramWriter<'a> {
-    socket: &'a DatagramSocket,
+pub struct DatagramWriter {
+    socket: Arc<DatagramSocket>,
     peer: Option<Peer>,
-    prefix: &'a [u8],
+    prefix: Box<[u8]>,
     class: ClassName,
-    counters: &'a TrafficCounters,
+    counters: Arc<TrafficCounters>,
     due_time: Instant,
     batch: Option<Batch>,
     /// Datagrams of at least this length are sent singly, because the route cannot segment them.
@@ -45,21 +47,45 @@ struct Batch {
     start_time: Instant,
 }
 
-impl<'a> DatagramWriter<'a> {
+/// Why a write or a flush has to be repeated.
+pub enum WriteBlock {
+    /// The datagram is due at this time.
+    Paced(Instant),
+    SocketFull,
+    /// See [`DatagramSocket::is_obsolete`].
+    SocketObsolete,
+}
+
+impl WriteBlock {
+    /// Waits until the call can be repeated, or fails if the flow must leave `socket`.
+    pub async fn wait_for_end(self, socket: &DatagramSocket) -> Result<()> {
+        match self {
+            Self::Paced(due_time) => sleep_until(due_time).await,
+            Self::SocketFull => socket.writable().await?,
+            Self::SocketObsolete => {
+                ensure!(!socket.is_refused(), Refusal::ServiceUnreachable);
+                bail!("the flow continues at the service's next address");
+            }
+        }
+        Ok(())
+    }
+}
+
+impl DatagramWriter {
     /// Puts `prefix` before each payload. `peer` is `None` on a connected socket.
     pub fn new(
-        socket: &'a DatagramSocket,
+        socket: &Arc<DatagramSocket>,
         peer: Option<Peer>,
-        prefix: &'a [u8],
+        prefix: &[u8],
         class: ClassName,
-        counters: &'a TrafficCounters,
+        counters: &Arc<TrafficCounters>,
     ) -> Self {
         Self {
-            socket,
+            socket: Arc::clone(socket),
             peer,
-            prefix,
+            prefix: prefix.into(),
             class,
-            counters,
+            counters: Arc::clone(counters),
             due_time: Instant::now(),
             batch: None,
             segment_length_limit: usize::MAX,
@@ -68,40 +94,60 @@ impl<'a> DatagramWriter<'a> {
 
     /// Queues a datagram that its source sent `interval` after the previous one. Cancel-safe.
     pub async fn write(&mut self, interval: Duration, payload: &[u8]) -> Result<()> {
-        let now = Instant::now();
+        while let Err(block) = self.try_write(Instant::now(), interval, payload) {
+            block.wait_for_end(&self.socket).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`write`](Self::write), without waiting. After an error, the datagram is not queued.
+    pub fn try_write(
+        &mut self,
+        now: Instant,
+        interval: Duration,
+        payload: impl Buf,
+    ) -> Result<(), WriteBlock> {
         let spacing = match self.class {
             ClassName::Realtime => (interval / CATCH_UP_FACTOR).min(MAX_REALTIME_SPACING),
             _ => interval / CATCH_UP_FACTOR,
         };
-        self.due_time = (self.due_time + spacing).max(now - 2 * TIMER_RESOLUTION);
-        let length = self.prefix.len() + payload.len();
-        if self.due_time > now + TIMER_RESOLUTION {
-            self.flush().await?;
-            sleep_until(self.due_time).await;
+        let due_time = (self.due_time + spacing).max(now - 2 * TIMER_RESOLUTION);
+        let length = self.prefix.len() + payload.remaining();
+        if due_time > now + TIMER_RESOLUTION {
+            self.try_flush()?;
+            return Err(WriteBlock::Paced(due_time));
         } else if !self.can_append(length) {
-            self.flush().await?;
+            self.try_flush()?;
         }
+        self.due_time = due_time;
         let batch = self.batch.get_or_insert_with(|| Batch {
             // A typical video frame then needs no second allocation.
             bytes: Vec::with_capacity(MAX_BATCH_LENGTH.min(12 * length)),
             segment_length: length,
             start_time: now,
         });
-        batch.bytes.extend_from_slice(self.prefix);
-        batch.bytes.extend_from_slice(payload);
+        batch.bytes.extend_from_slice(&self.prefix);
+        batch.bytes.put(payload);
         Ok(())
     }
 
     /// Sends what is queued. Call it whenever no further datagram is ready. Cancel-safe.
     pub async fn flush(&mut self) -> Result<()> {
-        while !self.try_flush() {
-            self.socket.writable().await?;
-        }
-        if self.socket.is_obsolete() {
-            ensure!(!self.socket.is_refused(), Refusal::ServiceUnreachable);
-            bail!("the flow continues at the service's next address");
+        while let Err(block) = self.try_flush() {
+            block.wait_for_end(&self.socket).await?;
         }
         Ok(())
+    }
+
+    /// Like [`flush`](Self::flush), without waiting.
+    pub fn try_flush(&mut self) -> Result<(), WriteBlock> {
+        if !self.send_batch() {
+            Err(WriteBlock::SocketFull)
+        } else if self.socket.is_obsolete() {
+            Err(WriteBlock::SocketObsolete)
+        } else {
+            Ok(())
+        }
     }
 
     /// Until when [`flush`](Self::flush) may be delayed for a datagram that has begun to arrive.
@@ -128,7 +174,7 @@ impl<'a> DatagramWriter<'a> {
     }
 
     /// Returns false if the socket's buffer is full.
-    fn try_flush(&mut self) -> bool {
+    fn send_batch(&mut self) -> bool {
         while let Some(batch) = &mut self.batch {
             let length = match batch.segment_length < self.segment_length_limit {
                 true => batch.bytes.len(),
@@ -168,9 +214,9 @@ impl<'a> DatagramWriter<'a> {
     }
 }
 
-impl Drop for DatagramWriter<'_> {
+impl Drop for DatagramWriter {
     fn drop(&mut self) {
-        self.try_flush();
+        self.send_batch();
         if let Some(batch) = &self.batch {
             let count = batch.bytes.len().div_ceil(batch.segment_length.max(1));
             self.counters.record_dropped_datagrams(count.max(1));

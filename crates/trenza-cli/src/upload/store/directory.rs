@@ -3,8 +3,8 @@
 
 mod checkpoint;
 pub mod cleanup;
-mod mounts;
 mod direct_io;
+mod mounts;
 mod partial_file;
 mod root;
 mod space;

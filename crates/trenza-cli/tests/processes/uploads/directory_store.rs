@@ -90,7 +90,7 @@ fn content_and_directories_are_synced_before_the_receipt() {
         "-s300",
         "--seccomp-bpf",
         "-e",
-        "trace=fsync,linkat,write,writev",
+        "trace=fsync,linkat,write,pwrite64",
         "-o",
     ]);
     start_wrapped_gateway(&mut testbed, strace.arg(&trace_path));
@@ -102,7 +102,7 @@ fn content_and_directories_are_synced_before_the_receipt() {
             .unwrap();
         let trace = fs::read_to_string(&trace_path).unwrap();
         let lines: Vec<_> = trace[start..].lines().collect();
-        let is_content_write = |line: &&str| line.contains("writev(") && line.contains(work_name);
+        let is_content_write = |line: &&str| line.contains("pwrite64(") && line.contains(work_name);
         let mut calls = lines[lines.iter().rposition(is_content_write).unwrap()..].iter();
         for (call, argument) in [
             ("fsync(", work_name),

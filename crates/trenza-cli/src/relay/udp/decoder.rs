@@ -1,0 +1,181 @@
+//! Turns a plain stream's bytes back into datagrams, mostly on the worker's own task.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Buf;
+use tokio::time::{Instant, Sleep, sleep};
+use trenza::{RecvStream, StreamSink};
+
+use super::writer::WriteBlock;
+use super::{DatagramSocket, DatagramWriter, HEADER_LENGTH, IDLE_TIMEOUT};
+use crate::relay::stream::{ByteReceiver, confirm_stream};
+
+/// Delivers the datagrams of one stream. Dropping it updates `next_index`.
+pub struct StreamDelivery<'a> {
+    decoder: Arc<SharedDecoder>,
+    next_index: &'a mut u64,
+}
+
+/// Empty once its [`StreamDelivery`] is dropped.
+struct SharedDecoder(Mutex<Option<Decoder>>);
+
+struct Decoder {
+    writer: DatagramWriter,
+    /// The start of a frame whose rest has not arrived.
+    partial_frame: Vec<u8>,
+    /// The index of the next frame on the stream.
+    frame_index: u64,
+    /// Frames before this index were delivered from an earlier stream.
+    first_new_index: u64,
+    is_active: Arc<AtomicBool>,
+    /// Expires when the task has to flush `writer`, if `is_flush_scheduled`.
+    flush_timer: Pin<Box<Sleep>>,
+    is_flush_scheduled: bool,
+    task: Waker,
+}
+
+impl<'a> StreamDelivery<'a> {
+    /// For a stream whose first datagram has `first_index`. Those before `next_index` are skipped.
+    pub fn new(
+        writer: DatagramWriter,
+        is_active: &Arc<AtomicBool>,
+        first_index: u64,
+        next_index: &'a mut u64,
+    ) -> Self {
+        let decoder = Decoder {
+            writer,
+            partial_frame: Vec::new(),
+            frame_index: first_index,
+            first_new_index: *next_index,
+            is_active: Arc::clone(is_active),
+            flush_timer: Box::pin(sleep(IDLE_TIMEOUT)),
+            is_flush_scheduled: false,
+            task: Waker::noop().clone(),
+        };
+        Self {
+            decoder: Arc::new(SharedDecoder(Mutex::new(Some(decoder)))),
+            next_index,
+        }
+    }
+
+    /// Runs to the end of `receive`. `socket` is that of the writer.
+    pub async fn run(self, receive: &mut RecvStream, socket: &DatagramSocket) -> Result<()> {
+        let guard = receive.create_pause_guard();
+        receive.set_sink(&self.decoder);
+        loop {
+            let flush_time = poll_fn(|context| self.access(|decoder| decoder.poll_timer(context)));
+            // Without input, the decoder only flushes.
+            let (input, has_ended) = tokio::select! {
+                biased;
+                result = receive.read_with(<[u8]>::to_vec) => match result? {
+                    Some(input) => (input, false),
+                    None => (Vec::new(), true),
+                },
+                () = flush_time => (Vec::new(), false),
+            };
+            let mut input = &input[..];
+            loop {
+                if !input.is_empty() {
+                    confirm_stream(receive, &guard).await?;
+                }
+                match self.access(|decoder| decoder.decode_frames(&mut input)) {
+                    Ok(()) => break,
+                    Err(block) => block.wait_for_end(socket).await?,
+                }
+            }
+            if has_ended {
+                let is_complete = self.access(|decoder| decoder.partial_frame.is_empty());
+                ensure!(is_complete, "the stream ended inside a datagram");
+                return Ok(());
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    fn access<T>(&self, call: impl FnOnce(&mut Decoder) -> T) -> T {
+        let mut decoder = self.decoder.0.lock().unwrap();
+        call(decoder.as_mut().expect("only drop takes the decoder"))
+    }
+}
+
+impl Drop for StreamDelivery<'_> {
+    fn drop(&mut self) {
+        if let Ok(Some(decoder)) = self.decoder.0.lock().map(|mut decoder| decoder.take()) {
+            *self.next_index = decoder.frame_index.max(decoder.first_new_index);
+        }
+    }
+}
+
+impl StreamSink for SharedDecoder {
+    fn try_write(&self, bytes: &[u8]) -> usize {
+        let mut input = bytes;
+        if let Some(decoder) = &mut *self.0.lock().unwrap()
+            && decoder.decode_frames(&mut input).is_err()
+            && input.is_empty()
+        {
+            // No byte is left that would wake the task.
+            decoder.schedule_flush(Instant::now());
+        }
+        bytes.len() - input.len()
+    }
+}
+
+impl Decoder {
+    /// Writes the datagrams of `input`, and flushes unless the rest of a video frame is on its way.
+    /// After an error, `input` holds the bytes that remain.
+    fn decode_frames(&mut self, input: &mut &[u8]) -> Result<(), WriteBlock> {
+        let now = Instant::now();
+        self.is_active.store(true, Relaxed);
+        let flush_deadline = loop {
+            let mut frame = Buf::chain(&self.partial_frame[..], *input);
+            if frame.remaining() < HEADER_LENGTH {
+                break None;
+            }
+            let length = usize::from(frame.get_u16());
+            let interval = Duration::from_micros(frame.get_u16().into());
+            if frame.remaining() < length {
+                break self.writer.find_flush_deadline(interval, length);
+            }
+            if self.frame_index >= self.first_new_index {
+                self.writer.try_write(now, interval, frame.take(length))?;
+            }
+            self.frame_index = self.frame_index.saturating_add(1);
+            input.advance(HEADER_LENGTH + length - self.partial_frame.len());
+            self.partial_frame = Vec::new();
+        };
+        self.partial_frame.extend_from_slice(std::mem::take(input));
+        if let Some(deadline) = flush_deadline.filter(|deadline| *deadline > now) {
+            self.schedule_flush(deadline);
+            return Ok(());
+        }
+        if std::mem::take(&mut self.is_flush_scheduled) {
+            // Postponing a timer costs less than cancelling it.
+            self.flush_timer.as_mut().reset(now + IDLE_TIMEOUT);
+        }
+        self.writer.try_flush()
+    }
+
+    fn schedule_flush(&mut self, deadline: Instant) {
+        self.is_flush_scheduled = true;
+        let mut timer = self.flush_timer.as_mut();
+        timer.as_mut().reset(deadline);
+        if timer.poll(&mut Context::from_waker(&self.task)).is_ready() {
+            self.task.wake_by_ref();
+        }
+    }
+
+    fn poll_timer(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.task.clone_from(context.waker());
+        ready!(self.flush_timer.as_mut().poll(context));
+        match self.is_flush_scheduled {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Passes the bytes that a round has received to the sinks of their streams.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use trenza_proto::{Class, ConnectionHandle, ConnectionRef, ReadError, StreamId};
+
+use super::table::{StreamEntry, wake_task};
+use super::{Entry, Worker};
+use crate::stream::with_shared_buffer;
+
+/// Further streams of one connection are left to their tasks, so that a burst of thousands does not
+/// delay the worker's other connections.
+const MAX_STREAMS_PER_CONNECTION: usize = 32;
+/// A longer backlog is left to the stream's task, for the same reason.
+const MAX_READS_PER_STREAM: usize = 6;
+
+/// A readable stream whose reader waits and has a sink.
+pub(super) struct ReadySink {
+    pub class: Class,
+    pub connection: ConnectionHandle,
+    pub stream: StreamId,
+}
+
+impl Worker {
+    /// Serves and removes all of `sinks`, highest class first.
+    pub(super) fn write_to_sinks(&self, sinks: &mut Vec<ReadySink>) {
+        sinks.sort_unstable_by_key(|sink| (sink.class, sink.connection.index()));
+        for group in sinks.chunk_by(|first, second| first.connection == second.connection) {
+            for (index, sink) in group.iter().enumerate() {
+                self.serve_sink(sink, index < MAX_STREAMS_PER_CONNECTION);
+            }
+        }
+        sinks.clear();
+    }
+
+    fn serve_sink(&self, sink: &ReadySink, is_within_limit: bool) {
+        // Locking for each stream detects a pause that has happened since the previous one.
+        let (mut state, now) = self.lock();
+        let required_token = state.get_required_ping_token();
+        let serve = |connection: &mut ConnectionRef, entry: &mut Entry| {
+            let may_write = is_within_limit && entry.acknowledged_ping_token >= required_token;
+            if let Some(stream) = entry.get_stream(sink.stream)
+                && !(may_write && drain_stream(connection, sink.stream, stream))
+            {
+                wake_task(&mut stream.reader);
+            }
+        };
+        let call = AssertUnwindSafe(|| state.try_access_receiver(now, sink.connection, serve));
+        if catch_unwind(call).is_err() {
+            state.endpoint.abort_connection(now, sink.connection);
+            wake_task(&mut state.driver);
+        }
+    }
+}
+
+/// Returns whether the sink has taken every readable byte, and the stream has not ended.
+fn drain_stream(connection: &mut ConnectionRef, id: StreamId, stream: &StreamEntry) -> bool {
+    let Some(sink) = stream.get_active_sink().and_then(|sink| sink.upgrade()) else {
+        return false;
+    };
+    // The protocol reports an end only once, and that must be to the reader.
+    if connection.check_receive(id) != Ok(false) {
+        return false;
+    }
+    with_shared_buffer(|buffer| {
+        for _ in 0..MAX_READS_PER_STREAM {
+            let mut has_taken_all = false;
+            let result = connection.read_with(id, buffer, |bytes| {
+                let length = sink.try_write(bytes);
+                has_taken_all = length == bytes.len();
+                length
+            });
+            if !has_taken_all {
+                return result == Err(ReadError::Blocked);
+            }
+        }
+        false
+    })
+}

@@ -1,0 +1,110 @@
+use std::pin::pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Waker};
+
+use trenza::*;
+
+use crate::support::*;
+
+/// Takes as many bytes as `select_length` returns for the number offered.
+struct RecordingSink {
+    bytes: Mutex<Vec<u8>>,
+    select_length: fn(usize) -> usize,
+}
+
+impl StreamSink for RecordingSink {
+    fn try_write(&self, bytes: &[u8]) -> usize {
+        let length = (self.select_length)(bytes.len());
+        self.bytes.lock().unwrap().extend(&bytes[..length]);
+        length
+    }
+}
+
+/// Sets a sink, and activates it with a read that waits.
+fn activate_sink(
+    receive: &mut RecvStream,
+    select_length: fn(usize) -> usize,
+) -> Arc<RecordingSink> {
+    let sink = Arc::new(RecordingSink {
+        bytes: Mutex::default(),
+        select_length,
+    });
+    receive.set_sink(&sink);
+    let context = &mut Context::from_waker(Waker::noop());
+    assert!(pin!(receive.read_with(|_| ())).poll(context).is_pending());
+    sink
+}
+
+#[test]
+fn a_sink_gets_the_bytes_until_it_is_dropped() {
+    run_test(async {
+        let pair = Pair::new().await;
+        let ((mut send, _receive), (_send, mut receive)) = pair.open_stream().await;
+        let sink = activate_sink(&mut receive, |length| length);
+        send.write_all(b"first").await.unwrap();
+        wait_until(|| *sink.bytes.lock().unwrap() == b"first").await;
+        drop(sink);
+        send.write_all(b"second").await.unwrap();
+        send.finish().unwrap();
+        assert_eq!(receive.read_to_end(100).await.unwrap(), b"second");
+    });
+}
+
+#[test]
+fn the_end_of_a_stream_with_a_sink_reaches_its_reader() {
+    run_test(async {
+        let pair = Pair::new().await;
+        for expected in [Ok(None), Err(ReadError::Reset(7))] {
+            let ((mut send, _receive), (_send, mut receive)) = pair.open_stream().await;
+            let _sink = activate_sink(&mut receive, |length| length);
+            let end_stream = async {
+                match expected {
+                    Ok(_) => send.finish().unwrap(),
+                    Err(_) => send.reset(7),
+                }
+            };
+            let (result, ()) = tokio::join!(biased; receive.read_with(|_| ()), end_stream);
+            assert_eq!(result, expected);
+        }
+    });
+}
+
+#[test]
+fn a_sink_does_not_overtake_the_bytes_that_the_reader_holds() {
+    run_test(async {
+        let pair = Pair::new().await;
+        let ((mut send, _receive), (_send, mut receive)) = pair.open_stream().await;
+        let sink = activate_sink(&mut receive, |length| length - length % 2);
+        let expected: Vec<u8> = rand::random_iter().take(4 << 20).collect();
+        let write = async {
+            for chunk in expected.chunks(3001) {
+                send.write_all(chunk).await.unwrap();
+                tokio::task::yield_now().await;
+            }
+            send.finish().unwrap();
+        };
+        let read = async {
+            while let Some(bytes) = receive.read_with(<[u8]>::to_vec).await.unwrap() {
+                tokio::task::yield_now().await;
+                sink.bytes.lock().unwrap().extend(bytes);
+            }
+        };
+        tokio::join!(write, read);
+        assert!(*sink.bytes.lock().unwrap() == expected);
+    });
+}
+
+#[test]
+fn a_panic_in_a_sink_closes_its_connection() {
+    run_test(async {
+        let pair = Pair::new().await;
+        let ((mut send, _receive), (_send, mut receive)) = pair.open_stream().await;
+        let _sink = activate_sink(&mut receive, |_| panic!("a planted fault"));
+        send.write_all(b"first").await.unwrap();
+        let error = pair.server.closed().await;
+        assert!(
+            matches!(&error, ConnectionError::Transport(error) if error.code == ErrorCode::INTERNAL_ERROR),
+            "{error}"
+        );
+    });
+}
