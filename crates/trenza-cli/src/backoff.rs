@@ -4,7 +4,7 @@ use std::time::Duration;
 
 const INITIAL_DELAY: Duration = Duration::from_millis(100);
 
-/// Exponential backoff with jitter, so that a fleet does not retry in step.
+/// Exponential backoff with jitter, so that a fleet's retries are not synchronized.
 pub struct Backoff {
     delay: Duration,
     max_delay: Duration,

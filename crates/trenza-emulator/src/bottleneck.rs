@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::{Capacity, ChannelConfig, Packet, Payload, Trace, cell::Grant};
 
-/// How often a link without any share of its cell asks again.
+/// The retry interval of a link that has no share of its cell.
 const CELL_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]

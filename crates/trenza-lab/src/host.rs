@@ -22,7 +22,7 @@ const MAX_SEGMENTS: usize = 16;
 pub type Session = workload::Session<StreamId, StreamId>;
 
 /// What the owner of a [`Host`] must handle.
-pub enum Notice {
+pub enum HostEvent {
     /// A dial has ended, with a connection unless it failed.
     Dialed(DialId, Option<ConnectionHandle>),
     /// The connection with this tag has ended, with this progress of its flows.
@@ -114,7 +114,7 @@ impl Host {
     }
 
     /// Handles timeouts and events, and runs the sessions. Call it until it returns `None`.
-    pub fn poll(&mut self, context: &mut Context) -> Option<Notice> {
+    pub fn poll(&mut self, context: &mut Context) -> Option<HostEvent> {
         let now = Instant::from_nanos(context.now);
         if self
             .endpoint
@@ -129,7 +129,7 @@ impl Host {
         self.poll_events(context)
     }
 
-    fn poll_events(&mut self, context: &mut Context) -> Option<Notice> {
+    fn poll_events(&mut self, context: &mut Context) -> Option<HostEvent> {
         loop {
             let notice = match self
                 .pending_event
@@ -196,7 +196,7 @@ impl Host {
         }
     }
 
-    fn handle_event(&mut self, context: &mut Context, event: Event) -> Option<Notice> {
+    fn handle_event(&mut self, context: &mut Context, event: Event) -> Option<HostEvent> {
         if self
             .feeds
             .handle_event(Instant::from_nanos(context.now), &mut self.endpoint, &event)
@@ -206,18 +206,18 @@ impl Host {
         match event {
             Event::Accepted(handle) => self.add_session(handle, 0, Session::accept()),
             Event::Connected { dial, connection } => {
-                return Some(Notice::Dialed(dial, Some(connection)));
+                return Some(HostEvent::Dialed(dial, Some(connection)));
             }
             Event::ConnectFailed { dial, error } => {
                 tracing::debug!(%error, "connect failed");
-                return Some(Notice::Dialed(dial, None));
+                return Some(HostEvent::Dialed(dial, None));
             }
             Event::Connection(handle, ConnectionEvent::Path(event)) => {
                 self.handle_path_event(context, handle, event)
             }
             Event::Connection(handle, ConnectionEvent::Draining) => {
                 let slot = self.slots.get(handle.index())?.as_ref()?;
-                return (slot.handle == handle).then_some(Notice::Draining(slot.tag));
+                return (slot.handle == handle).then_some(HostEvent::Draining(slot.tag));
             }
             Event::Connection(handle, _) => self.mark_ready(handle.index()),
             _ => {}
@@ -253,7 +253,7 @@ impl Host {
         }
     }
 
-    fn run_session(&mut self, context: &mut Context, index: usize) -> Option<Notice> {
+    fn run_session(&mut self, context: &mut Context, index: usize) -> Option<HostEvent> {
         let now = Instant::from_nanos(context.now);
         let slot = self.slots[index].as_mut()?;
         slot.is_ready = false;
@@ -264,7 +264,7 @@ impl Host {
         let slot = self.slots[index].take_if(|_| timeout.is_none())?;
         self.feeds
             .retire_connection(now, &mut self.endpoint, slot.handle);
-        Some(Notice::Closed(slot.tag, slot.session.into_progress()))
+        Some(HostEvent::Closed(slot.tag, slot.session.into_progress()))
     }
 }
 
@@ -294,7 +294,7 @@ impl From<trenza_proto::ConnectionError> for StreamError {
     }
 }
 
-/// Tells a stream that is not available yet from one that never will be.
+/// Distinguishes a stream that is not available yet from one that never will be.
 fn require_stream(
     stream: Option<StreamId>,
     connection: &ConnectionRef,

@@ -16,8 +16,8 @@ pub enum ConnectionEvent {
     Stalled,
     /// A link works again.
     Resumed,
-    /// New connections go to another gateway: this one is about to stop, or all connections are
-    /// movable and a better-ranked one has returned.
+    /// New connections go to another gateway: this one is about to stop, or this connection is movable and
+    /// a better-ranked gateway has returned.
     Draining,
 }
 

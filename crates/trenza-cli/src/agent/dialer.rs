@@ -52,7 +52,7 @@ impl Dialer {
             connection: watch::Sender::new(None),
             last_error: Mutex::default(),
         });
-        tokio::spawn(Arc::clone(&dialer).redial_forever());
+        tokio::spawn(Arc::clone(&dialer).run_dial_loop());
         dialer
     }
 
@@ -134,7 +134,7 @@ impl Dialer {
         }
     }
 
-    async fn redial_forever(self: Arc<Self>) {
+    async fn run_dial_loop(self: Arc<Self>) {
         let mut backoff = Backoff::new(MAX_REDIAL_DELAY);
         let mut refusals = Refusals::new(Instant::now());
         loop {

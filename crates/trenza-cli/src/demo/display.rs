@@ -35,7 +35,7 @@ impl Display {
     }
 
     pub fn print_line(&self, text: &str) {
-        // The exit status still gives the verdict if the reader has closed the pipe.
+        // The exit status still gives the result if the reader has closed the pipe.
         let _ = self.table.suspend(|| writeln!(io::stdout(), "{text}"));
     }
 

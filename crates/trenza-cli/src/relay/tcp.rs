@@ -31,8 +31,8 @@ const MAX_CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Creates a socket whose peer gets a reset if the process dies or drops it, until [`relay`] has
 /// finished. Accepted sockets inherit these options from a listening one.
 ///
-/// Keepalive stays off: a probe to a program that has written and closed draws a reset, which
-/// would discard its data while that still waits for coverage.
+/// Keepalive stays off: a probe to a program that has written and closed causes a reset, which would
+/// discard its data while that still waits for coverage.
 pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = create_tcp_socket(address)?;
     socket.set_linger(Some(Duration::ZERO))?;
@@ -198,7 +198,7 @@ fn poll_transfer_backlog(
     })
 }
 
-/// Holds back, after a pause, what the other program may have repeated after a reset.
+/// After a pause, delays the bytes that the other program may have sent again after a reset.
 struct DeliveryGuard {
     pause_guard: PauseGuard,
     /// Whether the peer has acknowledged the end of the opposite direction.

@@ -10,7 +10,7 @@ pub struct CredentialStatus {
     /// Negative once the process's own certificate has expired.
     pub expires_in_s: i64,
     pub expires_soon: bool,
-    /// Whether the system clock is implausible, and certificates are judged by the last known time.
+    /// Whether the system clock is implausible, and certificates are verified against the last known time.
     pub ignores_system_clock: bool,
     pub expiring_peer_count: usize,
     /// The first of those peers, earliest expiry first.

@@ -1,4 +1,4 @@
-//! The vehicles' links, and the record of their outages that stalls are judged against.
+//! The vehicles' links, and the record of their outages that stalls are checked against.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;

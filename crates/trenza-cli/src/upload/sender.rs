@@ -132,7 +132,7 @@ async fn read_reply(reader: &mut ReadHalf<'_>) -> Reply {
     })
 }
 
-/// Stops quietly if the agent stops reading, because its reply says why.
+/// Returns no error if the agent stops reading, because its reply has the reason.
 async fn write_content(
     source: &SourceFile,
     manifest: &Manifest,

@@ -1,4 +1,4 @@
-//! A local file that is being uploaded, and ways to tell that its producer has not finished.
+//! A local file that is being uploaded, and the checks of whether its producer has finished.
 
 use std::fs::{File, Metadata};
 use std::io;

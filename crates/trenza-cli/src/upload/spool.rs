@@ -180,7 +180,8 @@ impl Spool {
         let names = names
             .into_iter()
             .filter(|name| !self.temporary_names.contains(name));
-        // Uploads must continue, since they free a full disk. A missing record errs towards a mark.
+        // Uploads must continue, since they free a full disk. A missing record can only mark a complete
+        // file as truncated.
         if let Err(error) = self.sync_log.lock().unwrap().sync_files(names) {
             warn!(%error, "cannot sync spool_directory");
         }

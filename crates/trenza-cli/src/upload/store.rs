@@ -60,7 +60,7 @@ impl Store {
         let expiring_backend = Arc::clone(&backend);
         runtime.spawn(async move {
             if let Backend::Directory(directory) = &*expiring_backend {
-                directory.expire_forever().await;
+                directory.run_expiry_loop().await;
             }
         });
         Ok(Self { backend, runtime })

@@ -36,7 +36,7 @@ pub struct Connection<'a> {
     closed_paths: Vec<(Time, usize)>,
     /// When its node crashed, if that was while the vehicle held it.
     pub node_crash: Option<Time>,
-    /// The vehicle gave it up, because its node was paused or partitioned for too long.
+    /// The vehicle closed it, because its node was paused or partitioned for too long.
     pub is_abandoned: bool,
     /// When its vehicle crashed, if that was while the vehicle held it.
     pub vehicle_crash: Option<Time>,

@@ -7,7 +7,8 @@ use crate::time::{
     NEVER, Period, SECOND, Time, intersect, measure, merge_periods, subtract_periods,
 };
 
-/// A crashed peer excuses a stall until the vehicle has had a usable link and a running node for this long.
+/// A stall after a peer's crash is exempt until the vehicle has had a usable link and a running node for
+/// this long.
 const REPLACEMENT_TIMEOUT: Time = 30 * SECOND;
 
 impl FlowChecker<'_, '_, '_> {

@@ -1,4 +1,4 @@
-//! The read times that an ideal sender achieves, which no transport can beat by much.
+//! The read times of an ideal sender, which are close to a lower bound for any transport.
 //!
 //! It knows the schedule in advance, so it never uses a link that is about to drop a packet and waits
 //! for no validation or handshake. It has the whole capacity of each link that works in both directions,

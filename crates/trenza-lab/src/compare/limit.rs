@@ -125,7 +125,7 @@ fn count_timely_frames(slots: &mut [Slot], frames: &[(Duration, u32)]) -> usize 
         positions.push(positions[positions.len() - 1] + slot.free_bytes);
     }
     let find_position = |time| positions[slots.partition_point(|slot| slot.departure < time)];
-    // For each number of frames, the least position in the capacity at which they are through.
+    // For each number of frames, the least position in the capacity at which all of them are transmitted.
     let mut ends = vec![0];
     for &(time, size) in frames {
         let start = find_position(time);

@@ -9,7 +9,7 @@ use super::trial::Outcome;
 use crate::stack::Stack;
 use crate::stack::table::{Summary, build_table, format_figure};
 
-/// A run in which the emulator was late with more packets than this is pointed out.
+/// A run in which the emulator was late with more packets than this is marked in the report.
 const LATE_PACKET_LIMIT_PERCENT: f64 = 0.1;
 
 #[derive(Serialize)]

@@ -1,4 +1,4 @@
-//! How well a schedule went beyond keeping the promises, and which kinds of fault cost the feed most.
+//! The figures of a schedule other than its violations, and the kinds of fault that delay the feed most.
 
 use comfy_table::Table;
 use itertools::Itertools;

@@ -1,4 +1,4 @@
-//! Whom a node's packet is meant for, when NATs hand addresses from one vehicle to another.
+//! Identifies the vehicle that a node's packet is for, when NATs reassign addresses between vehicles.
 
 use rustc_hash::FxHashMap;
 use trenza_proto::connection_id::{IdCodec, LOCAL_ID_LENGTH};

@@ -10,7 +10,7 @@ use trenza_proto::{
 };
 
 use super::{Backend, GATEWAY_NAME, get_vehicle_name};
-use crate::host::{Host, Notice, Session};
+use crate::host::{Host, HostEvent, Session};
 use crate::plan::{Concern, FlowId, LinkPlan, Plan};
 use crate::recording::EventKind;
 use crate::time::{MILLISECOND, NEVER, Time, Timers};
@@ -134,14 +134,14 @@ impl Client {
     pub fn poll(&mut self, context: &mut Context) {
         while let Some(notice) = self.host.poll(context) {
             match notice {
-                Notice::Dialed(dial, handle) => self.finish_dial(context, dial, handle),
-                Notice::Closed(index, progress) => {
+                HostEvent::Dialed(dial, handle) => self.finish_dial(context, dial, handle),
+                HostEvent::Closed(index, progress) => {
                     let connection = &mut self.connections[index];
                     connection.end_attempt(progress);
                     self.dial_timers
                         .set(index, connection.last_dial + REDIAL_DELAY);
                 }
-                Notice::Draining(index) => self.dial_timers.set(index, context.now),
+                HostEvent::Draining(index) => self.dial_timers.set(index, context.now),
             }
         }
         while let Some(index) = self.dial_timers.pop_expired(context.now) {

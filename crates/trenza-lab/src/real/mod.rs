@@ -49,7 +49,7 @@ use crate::report::GeneratorStats;
 use crate::scenario::FaultKind;
 use crate::time::SECOND;
 
-/// Lets every thread and process learn the start time before it comes.
+/// The start time is this far ahead, so that every thread and process receives it in time.
 const START_DELAY: Duration = Duration::from_millis(200);
 const CERTIFICATE_VALIDITY: Duration = Duration::from_secs(60 * 86_400);
 

@@ -32,7 +32,7 @@ pub fn get_file_limit() -> Result<usize> {
     Ok(file_limit.try_into().unwrap_or(usize::MAX))
 }
 
-/// Makes a panic on any thread end the process, which must not go on half working.
+/// Makes a panic on any thread end the process, which must not continue without that thread.
 pub fn abort_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {

@@ -1,7 +1,7 @@
 //! A TUN device through which one load generator shard exchanges IP packets with the backend.
 //!
-//! The generator then pays for the backend's receive path only, and not for a send path of its own.
-//! The backend's sockets are the same as on loopback, and every packet arrives by itself.
+//! The generator then spends CPU time on the backend's receive path only, and not on a send path of its
+//! own. The backend's sockets are the same as on loopback, and every packet arrives by itself.
 
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};

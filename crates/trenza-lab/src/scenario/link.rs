@@ -127,7 +127,7 @@ impl LinkProfile {
             check_range("the start of rate_factor_range", low, 0.0..=1000.0)?;
             check_range("the end of rate_factor_range", high, low..=1000.0)?;
         }
-        // The trace is not loaded yet, so any rate stands in for it.
+        // The trace is not loaded yet, so any rate serves as a placeholder.
         let uplink_kbit_s = self
             .uplink_kbit_s
             .or(self.uplink_trace.as_ref().map(|_| 0.0));

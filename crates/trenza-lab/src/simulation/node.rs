@@ -168,7 +168,7 @@ impl Node {
                     .plan
                     .create_generator(Concern::NodeEndpoint, labels)
                     .random();
-                // Virtual time does not restart with the node, so this has to tell its starts apart.
+                // Virtual time does not restart with the node, so this value has to distinguish its starts.
                 let config = Arc::make_mut(&mut self.config);
                 config.unix_time_at_epoch += Duration::from_nanos(1);
                 config.secret = draw_secret(context.plan, self.index, context.now);

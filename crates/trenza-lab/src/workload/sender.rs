@@ -13,7 +13,7 @@ pub const MAX_WRITE_BYTES: u64 = 16 << 10;
 /// The next file waits while more than this, and more than one file, has no receipt. Flow control
 /// alone would let hundreds of small files proceed side by side.
 const MAX_UNSAVED_BYTES: u64 = 1 << 20;
-/// With less left to deliver, it does not wait: the checker would take the idle connection for a stall.
+/// With less left to deliver, it does not wait: the checker would report the idle connection as a stall.
 const MIN_UNACKNOWLEDGED_BYTES: u64 = 64 << 10;
 
 pub struct Sender<S> {

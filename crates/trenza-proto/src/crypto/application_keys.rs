@@ -42,7 +42,7 @@ pub struct ApplicationKeys {
     is_update_requested: bool,
 }
 
-/// What is needed to read packets that an update has overtaken.
+/// The state for reading packets that were sent before a key update and arrive after it.
 struct PreviousKey {
     key: Box<dyn PacketKey>,
     /// When the first packet of the current generation arrived, or `NEVER`.

@@ -77,7 +77,8 @@ impl Validation {
 
     pub(super) fn on_challenge_sent(&mut self, challenge: SentChallenge) {
         if self.outstanding.len() == MAX_OUTSTANDING_CHALLENGES {
-            // The first ones stay, because only they are answered in time if the RTT is several seconds.
+            // The oldest challenges are kept, because only they are answered in time if the RTT is several
+            // seconds.
             self.outstanding.remove(MAX_OUTSTANDING_CHALLENGES / 3);
         }
         self.outstanding.push(challenge);
@@ -184,7 +185,8 @@ pub(crate) struct Candidate {
     pub(super) packet_count: u32,
     /// Whether this is the last candidate from which anything but a duplicate came.
     pub(super) has_newest_packet: bool,
-    /// A packet has arrived again from another address, to which the next challenge is left.
+    /// A packet from this candidate has arrived again from another address, so this candidate's next
+    /// challenge is discarded.
     pub(super) is_suspected_copier: bool,
 }
 
@@ -219,7 +221,7 @@ impl Candidate {
 pub(crate) struct AddressChecks {
     /// Of the path's own address.
     pub(super) validation: Option<Validation>,
-    /// To challenges that came from the path's own address.
+    /// The responses to challenges that came from the path's own address.
     pub(super) responses: Responses,
     pub(super) candidates: Vec<Candidate>,
     /// Whether anything, a duplicate included, came from the path's own address after the last
@@ -239,7 +241,8 @@ impl AddressChecks {
         self.validation.is_none() && self.responses.is_empty() && self.candidates.is_empty()
     }
 
-    /// A future time if everything waits for its first challenge until then.
+    /// The earliest challenge or packet of any validation. It is in the future if all wait for their first
+    /// challenge.
     pub(super) fn find_first_activity(&self) -> Instant {
         let own = self.validation.as_ref().map(|validation| {
             validation

@@ -64,7 +64,8 @@ impl<'a> PathRecovery<'a> {
         let is_own_link = ack.source == path.route() || path.is_raced_from(ack.source);
         // A frame that is repeated after an outage shows neither the RTT nor that the link still delivers.
         let is_current = delay <= self.owner.max_ack_delay + MAX_ACK_LAG;
-        // A faster link may deliver every acknowledgment first. The late one still proves this link.
+        // A faster link may deliver every acknowledgment first. The late one still shows that this link
+        // works.
         let overtaken = is_own_link
             .then(|| path.take_indirect_ack(largest))
             .flatten()

@@ -1,7 +1,7 @@
 //! A second send queue of all `realtime` bytes, for a backup link.
 //!
-//! Bytes that the mirror sends stay pending for the regular links, and bytes that those lose do not
-//! enter the mirror again. Neither side therefore waits for the other, or pays for its losses.
+//! Bytes that the mirror sends stay pending for the regular links, and bytes that those lose do not enter
+//! the mirror again. Neither queue therefore waits for the other, or retransmits its losses.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -46,7 +46,7 @@ pub enum PeerRoles {
     Cluster,
 }
 
-/// The clock of a [`PeerVerifier`]'s owner, and what else that owner knows or needs to know.
+/// The clock of a [`PeerVerifier`]'s owner, and the callback for the clients that the verifier refuses.
 pub trait VerifierContext: TimeProvider {
     /// Whether the true time may be far later than the current one. The start of a certificate's
     /// validity then counts as evidence of the time, because an authority has signed it.

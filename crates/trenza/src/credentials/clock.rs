@@ -1,4 +1,4 @@
-//! The time by which certificates are judged, on a host whose clock may be unset or wrong
+//! The time against which certificates are verified, on a host whose clock may be unset or wrong
 //! (journal/certificate-time.md).
 
 use std::io::{self, Write};

@@ -78,7 +78,7 @@ impl CredentialMonitor {
         self.state.lock().status.clone()
     }
 
-    /// Judges the endpoint's own `identity` and its `peers`, and logs what has changed.
+    /// Checks the expiry of the endpoint's own `identity` and of its `peers`, and logs what has changed.
     pub fn update_status(
         &self,
         identity: &PeerIdentity,

@@ -1,4 +1,4 @@
-//! Keeps a client's sockets and gateway addresses in step with the host's network.
+//! Updates a client's sockets and gateway addresses when the host's network changes.
 
 mod custom;
 mod interface;

@@ -16,7 +16,7 @@ use trenza_proto::resumable::{Budget, Counters, Stream};
 use super::driver::{Driver, read_clock};
 use super::halves::create_halves;
 use super::pipe::Connections;
-use super::session::{SessionKeeper, SessionState};
+use super::session::{SessionManager, SessionState};
 use super::{
     BudgetLimits, Hedging, Receiver, Rejection, ResumableId, Sender, Session, SessionError,
     SessionId, Stats, StreamKind,
@@ -61,9 +61,9 @@ impl ClientConfig {
 ///
 /// Clones share it. Its tasks run on the current runtime until the last clone and stream are gone.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<ClientState>);
 
-struct Shared {
+struct ClientState {
     hedging: Hedging,
     budget: Arc<Budget>,
     counters: Arc<Counters>,
@@ -83,7 +83,7 @@ impl Client {
     pub fn new(endpoint: &Endpoint, config: ClientConfig) -> Self {
         let (sender, primary) = watch::channel(None);
         let mut tasks = JoinSet::new();
-        tasks.spawn(redial_forever(endpoint.clone(), config.class, sender));
+        tasks.spawn(run_dial_loop(endpoint.clone(), config.class, sender));
         Self::start(endpoint, config, primary, tasks)
     }
 
@@ -151,7 +151,7 @@ impl Client {
         ages.max().unwrap_or_default()
     }
 
-    /// Waits until every stream has ended, and its peer knows that or is unreachable for good.
+    /// Waits until every stream has ended, and its peer has confirmed that or is permanently unreachable.
     pub async fn wait_until_idle(&self) {
         self.0.running_streams.closed().await;
     }
@@ -215,12 +215,12 @@ impl Client {
         });
         tasks.spawn(follow_primary(primary, publisher.clone()));
         tasks.spawn(follow_standby(endpoint.clone(), publisher));
-        let keeper = SessionKeeper::new(&config);
-        let (session, session_demand) = (keeper.state.clone(), Arc::clone(&keeper.demand));
-        let unreachable = keeper.unreachable.subscribe();
-        tasks.spawn(keeper.run(connections.clone()));
+        let manager = SessionManager::new(&config);
+        let (session, session_demand) = (manager.state.clone(), Arc::clone(&manager.demand));
+        let unreachable = manager.unreachable.subscribe();
+        tasks.spawn(manager.run(connections.clone()));
         let counters = Arc::<Counters>::default();
-        Self(Arc::new(Shared {
+        Self(Arc::new(ClientState {
             hedging: if config.class == Class::Realtime {
                 config.hedging
             } else {
@@ -248,7 +248,7 @@ impl fmt::Debug for Client {
     }
 }
 
-async fn redial_forever(
+async fn run_dial_loop(
     endpoint: Endpoint,
     class: Class,
     primary: watch::Sender<Option<Connection>>,

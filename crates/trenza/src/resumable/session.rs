@@ -89,7 +89,7 @@ impl Session {
     }
 }
 
-pub(super) struct SessionKeeper {
+pub(super) struct SessionManager {
     pub state: watch::Sender<SessionState>,
     /// Asks for the first request, or for another because the session is unknown at the other end.
     pub demand: Arc<Notify>,
@@ -99,7 +99,7 @@ pub(super) struct SessionKeeper {
     latest_grant: Option<Grant>,
 }
 
-impl SessionKeeper {
+impl SessionManager {
     pub fn new(config: &ClientConfig) -> Self {
         let state = match config.session_prefix.is_empty() {
             true => SessionState::Unrequested,

@@ -68,7 +68,7 @@ pub(crate) struct StreamEntry {
     pub send_end: Option<SendEnd>,
     /// The keys of the stream's own waiters, so that its events do not scan those of all streams.
     waiter_keys: SmallVec<[u32; 2]>,
-    /// Whether anyone has waited for [`Topic::Reset`]; spares other streams a look at the waiters.
+    /// Whether any task has waited for [`Topic::Reset`]. Other streams skip the search of the waiters.
     pub is_watched: bool,
     sink: Option<Weak<dyn StreamSink>>,
     /// Orders the sinks of a round.

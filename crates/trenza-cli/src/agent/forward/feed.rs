@@ -34,7 +34,8 @@ impl Forward {
             Some((time, refusal)) if time.elapsed() < REFUSAL_RETENTION => Some(refusal),
             _ => None,
         };
-        // A resumable stream passes a silent gateway, whose unacknowledged bytes then mean nothing.
+        // A resumable stream bypasses a silent gateway, whose unacknowledged bytes then do not show the
+        // feed's age.
         let plain_age = if has_plain_flow {
             transport_age
         } else {

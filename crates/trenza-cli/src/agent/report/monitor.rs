@@ -18,7 +18,7 @@ const RATE_PERIOD: Duration = Duration::from_secs(2);
 pub struct Monitor {
     pub usage: UsageMeter,
     history: FeedHistory,
-    /// Set while the feed is late. It is judged at the start, because backpressure later holds the
+    /// Set while the feed is late. It is determined at the start, because backpressure later holds the
     /// bytes on the vehicle whatever the cause.
     is_late_in_backend: Option<bool>,
     sample_time: Instant,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crate::status::{MAX_GATEWAY_COUNT, VehicleStatus};
 
-/// A vehicle that was last heard this long before the latest one may list a node that was removed.
+/// A vehicle whose last packet came this long before the latest one's may list a node that was removed.
 const MAX_VOTE_AGE_MS: i64 = 600_000;
 
 /// An address is rare if another has this many times as many votes.

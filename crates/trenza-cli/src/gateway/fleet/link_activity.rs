@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use super::SAMPLE_INTERVAL;
 use crate::status::{LinkState, LinkStatus, VehicleLinkStatus};
 
-/// A gateway that has nothing to send gets no verdict on a link from the transport. An agent
-/// probes each link in use at least every 2 s, so this much silence means that the link has failed.
+/// The transport does not detect a link's failure while the gateway has nothing to send. An agent probes
+/// each link in use at least every 2 s, so this much silence means that the link has failed.
 pub const SILENCE_TIMEOUT_MS: i64 = 3000;
 /// The same for a backup link while another works, which is probed every 25 s.
 const STANDBY_SILENCE_TIMEOUT_MS: i64 = 60_000;

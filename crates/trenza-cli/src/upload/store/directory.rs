@@ -48,7 +48,7 @@ impl DirectoryStore {
         })
     }
 
-    pub async fn expire_forever(&self) {
+    pub async fn run_expiry_loop(&self) {
         loop {
             if let Ok(root) = self.root.open() {
                 cleanup::expire_uploads(&root.join(WORK_PREFIX), SystemTime::now());

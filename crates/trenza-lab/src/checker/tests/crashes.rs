@@ -1,4 +1,4 @@
-//! How long a crash excuses a stall, for the library and for the shipped programs.
+//! How long a stall after a crash is exempt, for the library and for the shipped programs.
 
 use super::*;
 use crate::scenario::FlowClass;

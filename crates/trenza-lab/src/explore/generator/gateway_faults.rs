@@ -15,7 +15,7 @@ const RECONNECT_S: f64 = 30.0;
 const MAX_GATEWAY_OUTAGE_MS: f64 = 20_000.0;
 
 impl Generator {
-    /// Adds two to six faults, most of which strike while the vehicles recover from the previous one.
+    /// Adds two to six faults, most of which start while the vehicles recover from the previous one.
     pub(super) fn add_gateway_faults(&mut self, scenario: &mut Scenario) {
         let node_count = (scenario.backend_node_count).max(self.choose(&[1, 2, 2, 3, 3, 5]));
         scenario.backend_node_count = node_count;

@@ -115,7 +115,7 @@ impl File<'_> {
         );
         let mut socket = open_upload(self.state_directory, name, size, hash).await?;
         let (mut reader, mut writer) = socket.split();
-        // The gateway's reports of saved parts stand for reads.
+        // The gateway's reports of saved parts count as reads.
         let mut saved_end = self.bytes.start;
         let mut read_progress = async || {
             let (saved_bytes, is_saved) = match read_upload_reply(&mut reader).await? {

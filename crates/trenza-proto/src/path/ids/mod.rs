@@ -207,7 +207,7 @@ impl IdTable {
         }
     }
 
-    /// Releases one abandoned path ID whose time has come, and offers the peer a new one.
+    /// Releases one abandoned path ID whose release time has passed, and offers the peer a new one.
     pub(super) fn release_next(
         &mut self,
         now: Instant,

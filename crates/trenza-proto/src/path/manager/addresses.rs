@@ -128,7 +128,8 @@ impl PathValidator<'_> {
             for candidate in &mut checks.candidates {
                 let is_source = candidate.route == source.route;
                 is_new_target |= is_source && !candidate.is_target;
-                // Until its own address is heard, an earlier target may be the genuine one.
+                // Until a packet comes from the path's own address, an earlier target may be the genuine
+                // one.
                 candidate.is_target = is_source || (candidate.is_target && !is_own_address);
             }
         }

@@ -1,4 +1,4 @@
-//! The life of a connection's paths: opening, address validation, migration and abandonment, and the
+//! The lifecycle of a connection's paths: opening, address validation, migration and abandonment, and the
 //! assignment of the peer's connection IDs to addresses.
 //!
 //! Both types here borrow a connection's paths and connection IDs for one operation. They have no

@@ -1,7 +1,7 @@
 //! Datagrams on their way from the worker that holds a queue to the worker that owns them.
 //!
-//! The endpoint's own handover would do, but it costs an allocation, a wake-up and the cache misses
-//! of an unbatched datagram each time. That suits rare misrouting, and here it is the common case.
+//! A `WorkerMessage` would work too, but it costs an allocation, a wake-up and the cache misses of an
+//! unbatched datagram each time. That suits rare misrouting, and here it is the common case.
 
 use std::io;
 use std::sync::Arc;

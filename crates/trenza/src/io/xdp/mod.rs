@@ -1,8 +1,8 @@
-//! The AF_XDP back end: a worker's UDP socket, with a short cut past the kernel's network stack.
+//! The AF_XDP back end: a worker's UDP socket, with a fast path that bypasses the kernel's network stack.
 //!
-//! An XDP program redirects the server's datagrams to the worker that holds their receive queue,
-//! which hands those of other workers over by connection ID. Whatever the short cut does not cover,
-//! in either direction, takes the UDP socket. `journal/af-xdp.md` has the measurements.
+//! An XDP program redirects the server's datagrams to the worker that holds their receive queue, which
+//! forwards those of other workers by connection ID. Whatever the fast path does not cover, in either
+//! direction, takes the UDP socket. `journal/af-xdp.md` has the measurements.
 
 mod exchange;
 mod frame;

@@ -111,8 +111,8 @@ impl<'a> PartialFile<'a> {
                 && self.checkpoint_time.elapsed() >= MIN_CHECKPOINT_INTERVAL)
     }
 
-    /// Syncs the written bytes, which must end a part, and then records them in the name. A power
-    /// loss can restore an earlier name, which is as true. The last checkpoint verifies the hash.
+    /// Syncs the written bytes, which must end a part, and then records them in the name. A power loss can
+    /// restore an earlier name, which is a valid checkpoint too. The last checkpoint verifies the hash.
     pub fn save_checkpoint(&mut self) -> Result<()> {
         if self.checkpoint.is_complete() {
             self.upload.verify_hash(self.checkpoint.hash.clone())?;
