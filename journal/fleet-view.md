@@ -25,6 +25,7 @@ A poll returns what the node has written since the last. The first returns its w
 - Reports of one agent process have sequence numbers. Arrival times alone fail when a paused node reads an old report after its successor has reached another node.
 - Otherwise the later report wins. A peer's times are shifted by the least difference of the clocks that its answers have shown.
 - A status without a report wins only with packets 10 s later, because a forward may be on another node than the feed.
+  For 2 minutes it keeps the previous report, and is unknown. Without that, a vehicle on 24 kbit/s links with a feed over a minute old was healthy after a failover, until its first report arrived.
 - A status that is not refreshed for 10 s means silence if all nodes answer, and is unknown otherwise. This one rule covers a restart, a move to an absent node and a dead node.
 
 ## The feed's age

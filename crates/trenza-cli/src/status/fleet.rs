@@ -40,6 +40,14 @@ impl VehicleStatus {
         let report = self.report.as_ref().filter(|_| self.state.is_current())?;
         report.feed.age_ms
     }
+
+    /// For how long packets have arrived since the next report was due.
+    pub fn compute_report_delay_ms(&self) -> i64 {
+        let report = self.report.as_ref().zip(self.report_time_ms);
+        report.map_or(0, |(report, time_ms)| {
+            self.packet_time_ms - time_ms - i64::from(report.interval_s) * 1000
+        })
+    }
 }
 
 /// Worst first.
@@ -97,6 +105,9 @@ pub struct NodeStatus {
 /// RTT, loss and a timely feed's age are left out, because they would reorder the rows all the time.
 pub fn sort_worst_first(vehicles: &mut [VehicleStatus]) {
     vehicles.sort_by_cached_key(|vehicle| {
+        // Whole seconds alone would swap two silent vehicles between refreshes.
+        let is_silent = vehicle.state == VehicleState::Stalled;
+        let silence_start_ms = is_silent.then_some(vehicle.state_time_ms);
         let delay_s = match vehicle.state {
             VehicleState::Stalled => vehicle.state_duration_s,
             VehicleState::Late => vehicle.get_feed_age_ms().unwrap_or(u64::MAX) / 1000,
@@ -106,6 +117,7 @@ pub fn sort_worst_first(vehicles: &mut [VehicleStatus]) {
         (
             vehicle.state,
             Reverse(delay_s),
+            silence_start_ms,
             links
                 .filter(|link| link.is_working() && !link.backup)
                 .count(),
@@ -121,4 +133,21 @@ pub(super) fn count_vehicles<'a>(
 ) -> impl Iterator<Item = (VehicleState, usize)> {
     let count = move |state| vehicles.clone().filter(|v| v.state == state).count();
     (VehicleState::VARIANTS.iter()).map(move |&state| (state, count(state)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silences_of_the_same_second_keep_their_order() {
+        let mut vehicles = [("a", 1600), ("b", 1400)].map(|(name, state_time_ms)| VehicleStatus {
+            name: name.into(),
+            state: VehicleState::Stalled,
+            state_time_ms,
+            ..VehicleStatus::default()
+        });
+        sort_worst_first(&mut vehicles);
+        assert_eq!(vehicles.map(|vehicle| vehicle.name), ["b", "a"]);
+    }
 }

@@ -2,13 +2,13 @@
 
 use super::Registration;
 use super::link_activity::{LinkActivity, SILENCE_TIMEOUT_MS};
-use super::table::{REFRESH_INTERVAL_MS, SILENCE_REASON};
+use super::table::{
+    OVERDUE_REPORT_REASON, REFRESH_INTERVAL_MS, REPORT_RETENTION_MS, SILENCE_REASON,
+};
 use crate::status::{LinkStatus, VehicleLinkStatus, VehicleState, VehicleStatus, describe_expiry};
 
 /// A report that is overdue by this time no longer describes the vehicle.
 const REPORT_TIMEOUT_MS: i64 = 10_000;
-/// If packets arrive this long after a report was due, the agent sends no reports to this node.
-const REPORT_RETENTION_MS: i64 = 120_000;
 
 #[derive(Default)]
 pub struct LocalVehicle {
@@ -34,7 +34,7 @@ impl LocalVehicle {
             status.stall_count = report.stall_count;
             status.packet_time_ms = status.packet_time_ms.max(time_ms);
             (status.report, status.report_time_ms) = (Some(report.into()), Some(time_ms));
-        } else if compute_report_delay_ms(status) > REPORT_RETENTION_MS {
+        } else if status.compute_report_delay_ms() > REPORT_RETENTION_MS {
             (status.report, status.report_time_ms) = (None, None);
         }
         // Without a link, the vehicle has moved, or has only its standby connection here.
@@ -74,14 +74,6 @@ impl LocalVehicle {
     }
 }
 
-/// For how long packets have arrived since the next report was due.
-fn compute_report_delay_ms(status: &VehicleStatus) -> i64 {
-    let report = status.report.as_ref().zip(status.report_time_ms);
-    report.map_or(0, |(report, time_ms)| {
-        status.packet_time_ms - time_ms - i64::from(report.interval_s) * 1000
-    })
-}
-
 fn classify_vehicle(
     now_ms: i64,
     status: &VehicleStatus,
@@ -93,9 +85,8 @@ fn classify_vehicle(
     if now_ms - status.packet_time_ms > SILENCE_TIMEOUT_MS {
         return (VehicleState::Stalled, vec![SILENCE_REASON.into()]);
     }
-    if compute_report_delay_ms(status) > REPORT_TIMEOUT_MS {
-        let reason = "packets arrive, but its report is overdue";
-        return (VehicleState::Unknown, vec![reason.into()]);
+    if status.compute_report_delay_ms() > REPORT_TIMEOUT_MS {
+        return (VehicleState::Unknown, vec![OVERDUE_REPORT_REASON.into()]);
     }
     let report = status.report.as_deref();
     let mut reasons = Vec::from_iter(report.and_then(|report| report.feed.error.clone()));

@@ -8,6 +8,9 @@ use crate::status::{VehicleState, VehicleStatus};
 /// A node writes each of its vehicles' status at least this often. Reports come slightly sooner.
 pub const REFRESH_INTERVAL_MS: i64 = 6000;
 pub const SILENCE_REASON: &str = "silent: no coverage on any link, or no power";
+pub const OVERDUE_REPORT_REASON: &str = "packets arrive, but its report is overdue";
+/// If packets arrive this long after a report was due, the agent sends no reports to this node.
+pub const REPORT_RETENTION_MS: i64 = 120_000;
 /// A status of this age has missed its refresh, so its node no longer has the vehicle or is absent.
 const STALE_AGE_MS: i64 = REFRESH_INTERVAL_MS + 4000;
 /// How long a vehicle that never returns stays listed. It covers a billing month.
@@ -49,10 +52,13 @@ impl Table {
     }
 
     /// Stores `status` unless the table has a newer one, and returns whether it did.
-    pub fn merge_status(&mut self, status: VehicleStatus) -> bool {
+    pub fn merge_status(&mut self, mut status: VehicleStatus) -> bool {
         let old = self.rows.get(&status.name).map(|(_, old)| old);
         if old.is_some_and(|old| !is_newer(&status, old)) {
             return false;
+        }
+        if let Some(old) = old {
+            status = inherit_report(status, old);
         }
         self.needs_save |= old.is_none_or(|old| {
             (old.state != status.state && !(old.state.is_current() && status.state.is_current()))
@@ -95,19 +101,42 @@ impl Table {
 /// A vehicle reports to one node at a time, but may have connections to several.
 fn is_newer(new: &VehicleStatus, old: &VehicleStatus) -> bool {
     let lead_ms = new.packet_time_ms - old.packet_time_ms;
+    let is_same_node = new.node_id == old.node_id;
     // A node that was paused or cut off may get a report after its successor has reached another.
     if let Some((new, old)) = new.report.as_ref().zip(old.report.as_ref())
         && new.instance == old.instance
-        && new.sequence != old.sequence
+        && (new.sequence != old.sequence || !is_same_node)
     {
-        return new.sequence > old.sequence;
+        return (new.sequence, lead_ms) > (old.sequence, 0);
     }
     match (new.report_time_ms, old.report_time_ms) {
-        _ if new.node_id == old.node_id => new.update_time_ms >= old.update_time_ms,
+        _ if is_same_node => new.update_time_ms >= old.update_time_ms,
         (Some(new_time_ms), Some(old_time_ms)) => new_time_ms > old_time_ms,
         (Some(_), None) => lead_ms > -STALE_AGE_MS,
         (None, Some(_)) => lead_ms > STALE_AGE_MS,
         (None, None) => lead_ms > 0,
+    }
+}
+
+/// A slow link may delay the first report to a new node. Until it arrives, the vehicle keeps the
+/// report of `old`, and is not taken for a healthy one whose agent sends no reports.
+fn inherit_report(new: VehicleStatus, old: &VehicleStatus) -> VehicleStatus {
+    let delay_ms = old.compute_report_delay_ms() + new.packet_time_ms - old.packet_time_ms;
+    if new.report.is_some() || old.report.is_none() || delay_ms > REPORT_RETENTION_MS {
+        return new;
+    }
+    let (state, reasons) = match new.state.is_current() {
+        true => (VehicleState::Unknown, vec![OVERDUE_REPORT_REASON.into()]),
+        false => (new.state, new.reasons),
+    };
+    VehicleStatus {
+        state,
+        reasons,
+        stall_count: old.stall_count,
+        links: Arc::clone(&old.links),
+        report: old.report.clone(),
+        report_time_ms: old.report_time_ms,
+        ..new
     }
 }
 
@@ -140,7 +169,7 @@ pub fn compute_current_status(
 
 #[cfg(test)]
 mod tests {
-    use VehicleState::{Healthy, Offline, Stalled, Unknown};
+    use VehicleState::{Healthy, Late, Offline, Stalled, Unknown};
 
     use super::*;
 
@@ -197,6 +226,27 @@ mod tests {
             Table::restore(100_000, vehicles.into()).get_state(""),
             Some(Offline)
         );
+    }
+
+    #[test]
+    fn a_late_vehicle_is_not_healthy_before_its_next_report() {
+        // Node 1 has restarted, or the vehicle has moved to node 2.
+        for node_id in [1, 2] {
+            let late = VehicleStatus {
+                report: Some(Arc::default()),
+                ..create_status(1, Late, Some(50), 50)
+            };
+            let [mut table, mut peer_table] =
+                [late.clone(), late].map(|status| Table::restore(100_000, vec![status]));
+            for (packet_s, expected) in [(65, Unknown), (170, Unknown), (171, Healthy)] {
+                table.merge_status(create_status(node_id, Healthy, None, packet_s));
+                let status = VehicleStatus::clone(&table.list_vehicles()[0]);
+                assert_eq!(status.state, expected);
+                assert_eq!(status.report.is_some(), expected == Unknown);
+                peer_table.merge_status(status);
+                assert_eq!(peer_table.get_state(""), Some(expected));
+            }
+        }
     }
 
     #[test]
