@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rustls::pki_types::{ServerName, UnixTime};
 use trenza::PeerIdentity;
-use trenza::proto::tls::{PeerRoles, PeerVerifier, build_client_tls};
+use trenza_proto::tls::{PeerRoles, PeerVerifier, build_client_tls};
 
 use crate::config::{AnyConfig, Name, Role, TlsFiles};
 use crate::status::describe_expiry;

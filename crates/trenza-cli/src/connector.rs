@@ -11,9 +11,9 @@ use anyhow::{Result, bail};
 use tokio::net::UnixStream;
 use tokio_util::task::TaskTracker;
 use tracing::info;
-use trenza::proto::tls::{PeerRoles, PeerVerifier};
 use trenza::resumable::{Acceptor, AcceptorConfig};
 use trenza::{Endpoint, EndpointError, ServerConfig};
+use trenza_proto::tls::{PeerRoles, PeerVerifier};
 
 use self::authorization::Authorizer;
 use self::protocol::{CLOSE_CODE_STOPPING, InstanceId, adapt_transport};

@@ -10,6 +10,7 @@ use crate::{ClassSet, CredentialSource, CustomLink, ServerLimits, TransportConfi
 
 /// What a link sends from.
 #[derive(Clone, Debug, Eq, PartialEq)]
+#[non_exhaustive]
 pub enum LinkSource {
     /// Whichever interface the routing table chooses.
     Any,

@@ -27,6 +27,8 @@ mod file_thread;
 pub mod io;
 mod network;
 mod pause_guard;
+// Its items are documented at the crate's root.
+#[doc(hidden)]
 pub mod qlog;
 mod receipt;
 pub mod resumable;
@@ -37,20 +39,20 @@ mod worker;
 pub use config::{ClientConfig, LinkConfig, LinkSource, ServerConfig};
 pub use connection::Connection;
 pub use credentials::{
-    CLOSE_CODE_UNAUTHORIZED, CredentialFiles, CredentialSource, CredentialStatus, expires_soon,
+    CLOSE_CODE_UNAUTHORIZED, CredentialFiles, CredentialSource, CredentialStatus,
 };
 pub use endpoint::Endpoint;
 pub use error::EndpointError;
 pub use events::{ConnectionEvent, Events};
 pub use network::{CustomLink, InterfaceStatus};
 pub use pause_guard::{ConfirmationError, PauseGuard};
+#[doc(inline)]
 pub use qlog::{QlogDirectory, QlogLimits};
 pub use receipt::ReceiptError;
 pub use stream::{
     ReadExactError, ReadToEndError, ReceiptReader, ReceiptSender, RecvStream, SendStream,
     StreamSink,
 };
-pub use trenza_proto as proto;
 #[cfg(feature = "pki")]
 pub use trenza_proto::pki;
 pub use trenza_proto::tls::{Credentials, PeerRoles, PeerVerifier};
@@ -60,6 +62,13 @@ pub use trenza_proto::{
     PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus,
     SendDatagramError, ServerLimits, StreamId, TransportConfig, TransportError, WriteError,
 };
+
+// For `trenza check`, which has no endpoint to ask for its `CredentialStatus`.
+#[doc(hidden)]
+pub use credentials::expires_soon;
+// The state machine is not part of this crate's API: depend on `trenza-proto` to use it.
+#[doc(hidden)]
+pub use trenza_proto as proto;
 
 /// Runs the manual's program as a test.
 #[cfg(doctest)]

@@ -11,8 +11,8 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
 use trenza::PeerIdentity;
-use trenza::proto::tls::PeerVerifier;
 use trenza::resumable::SessionId;
+use trenza_proto::tls::PeerVerifier;
 
 use crate::config::Name;
 use crate::protocol::Refusal;

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, RwLock, Weak};
 
 use anyhow::{Context, Result, anyhow};
 use tokio::sync::watch;
-use trenza::proto::rank_gateways;
+use trenza_proto::rank_gateways;
 
 use self::connector::{Connector, Preference};
 pub use self::dialer::DialSettings;

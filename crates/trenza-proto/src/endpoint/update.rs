@@ -7,7 +7,7 @@ use crate::timer::TimerOwner;
 use crate::{ConnectionHandle, Instant};
 
 impl Endpoint {
-    /// Carries out everything that follows from earlier input, short of sending.
+    /// Processes all consequences of earlier input, except for sending packets.
     pub(super) fn process_pending_events(&mut self) {
         loop {
             if let Some((handle, peer)) = self.core.context.aborted.pop() {

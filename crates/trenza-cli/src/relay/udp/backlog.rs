@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
 use tokio::time::Instant;
-use trenza::proto::resumable::{Deadline, Expiry};
 use trenza::{Connection, LinkHealth, proto};
+use trenza_proto::resumable::{Deadline, Expiry};
 
 use crate::protocol::UdpRequest;
 use crate::relay::TrafficCounters;
