@@ -45,3 +45,17 @@ A foreign peer sends no receive times, so the queue that its CUBIC builds on the
 | CUBIC throughout | 98% | 99% |
 
 A link with a feed never switches, since CUBIC would fill the queue in front of it.
+
+Those figures are from our harness. With quinn itself and 15 MB each way, a second was still lost at the start: CUBIC began only once the return queue had formed, so each
+doubling of its window took 200 ms. A cell gives the rate in the worse role, as a share of quinn's with itself.
+
+| Controller | 20 Mbit/s, 40 ms | 50 Mbit/s, 20 ms | 20 Mbit/s, 100 ms |
+| --- | --- | --- | --- |
+| Commit 6558d14 | 0.47 | 0.46 | 0.52 |
+| The bold row above | 0.85 | 0.72 | 0.83 |
+| Starting at twice the flight, alone | | 0.71 | 0.82 |
+| Starting without waiting for a queue, alone | | 0.79 | 0.93 |
+| Both | | 0.87 | 0.94 |
+| **Both, but only while the sender probes** | 0.98 | 0.89 | 0.89 |
+
+The last keeps a settled sender from filling its queue when the peer's traffic builds none. The middle rows have two runs and the others three; one of the last cell's took 9.8 s instead of 7.8.

@@ -220,7 +220,7 @@ each, it took the downlink's longest gap from 2.10 to 0.25 s and its rate from 5
 | 8,190 `realtime` streams lose a gateway | Attachments meet the gateway's limit of 8,192. None was reset, but one round of echoes took 14 to 67 s | 3 of 3 |
 
 The clean end came from an agent of 6558d14 at its SIGTERM. A blocked write on that socket failed in the same millisecond, and Linux reports a reset only once, so that a later read returns 0
-(100 of 100 times without Trenza). The recorder can see the two in the wrong order. No packets were captured, so this is not proven. A failed echo among 4,000 connections did not recur once the client handled short reads.
+(100 of 100 times without Trenza). The recorder can see the two in the wrong order. A [later reproduction](faults-of-the-first-release.md#a-clean-end-after-sigterm) confirmed this. A failed echo among 4,000 connections did not recur once the client handled short reads.
 
 ### Changed checks since 6558d14
 

@@ -170,8 +170,11 @@ A new ctime also causes a check before the last chunk, so that the outdated vers
 
 After an unmount, the gateway gave receipts from the bare mount point. An open descriptor would prevent the unmount and not survive a
 restart. A marker alone breaks the promise that `.trenza/` may be deleted, and the directory's inode and birth time alone refuse a
-store that was copied to a larger disk. The state directory therefore records both, and either restores the other. A gateway
-with a new state directory cannot know, and adopts what it finds.
+store that was copied to a larger disk. The state directory therefore records both, and either restores the other.
+
+A gateway with a new state directory still adopted a bare mount point, which looks exactly like a new store. Requiring an initialized store would break every
+existing configuration's first start. It now uses the evidence that outlives its state: `/etc/fstab`, and an extended attribute that a gateway sets on the mount point when it sees
+the store unmounted. A file there would appear to the store's consumers. A mount that is in neither is still not recognized.
 
 ## Writing each byte once
 
