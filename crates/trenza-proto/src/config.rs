@@ -24,6 +24,11 @@ pub enum CongestionAlgorithm {
     /// RFC 9438. It is off because it fills deep queues and collapses under random loss. Use it
     /// where policy demands a standard controller (`journal/congestion-control.md`).
     Cubic,
+    /// `Cubic` with a window of at least 256 KiB, for a provisioned network between backend hosts. Their
+    /// jitter and loss make `Model` and `Cubic` send more slowly than a fleet's feeds arrive.
+    /// Gateways and connectors use it between them. It would overload a vehicle's link
+    /// (`journal/connector.md`).
+    Provisioned,
 }
 
 /// Limits and timeouts of a connection. The defaults suit every supported network.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trenza::TransportConfig;
+use trenza_proto::CongestionAlgorithm;
 
 use crate::config::Name;
 use crate::protocol::Request;
@@ -24,6 +25,7 @@ const MAX_STREAM_COUNT: u64 = 1 << 20;
 /// Adapts `transport` to connections that carry the streams of many vehicles.
 pub fn adapt_transport(transport: TransportConfig) -> TransportConfig {
     TransportConfig {
+        congestion: CongestionAlgorithm::Provisioned,
         idle_timeout: IDLE_TIMEOUT,
         initial_stream_receive_window: STREAM_WINDOW,
         max_stream_receive_window: STREAM_WINDOW,

@@ -13,10 +13,13 @@ const SCALE: f32 = 0.4 * PACKET_SIZE;
 const ALPHA: f32 = 3.0 * (1.0 - BETA) / (1.0 + BETA);
 /// RFC 9002 section 7.2.
 const MIN_WINDOW: f32 = 2.0 * PACKET_SIZE;
+/// Carries the feeds of 250 vehicles through 100 ms without an acknowledgment.
+const PROVISIONED_WINDOW: f32 = (256 << 10) as f32;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Cubic {
     window: f32,
+    min_window: f32,
     slow_start_threshold: f32,
     /// `W_max`.
     plateau_window: f32,
@@ -34,6 +37,7 @@ impl Cubic {
     pub fn new(now: Instant, window: f32) -> Self {
         Self {
             window: window.max(INITIAL_WINDOW),
+            min_window: MIN_WINDOW,
             slow_start_threshold: f32::INFINITY,
             plateau_window: 0.0,
             reno_window: 0.0,
@@ -41,6 +45,23 @@ impl Cubic {
             update_time: now,
             recovery_start: None,
             rtt: INITIAL_RTT,
+        }
+    }
+
+    /// The controller of [`CongestionAlgorithm::Provisioned`](crate::CongestionAlgorithm::Provisioned).
+    pub fn new_provisioned(now: Instant) -> Self {
+        Self::with_min_window(now, PROVISIONED_WINDOW)
+    }
+
+    /// The initial state with the same minimum window.
+    pub fn create_successor(&self, now: Instant) -> Self {
+        Self::with_min_window(now, self.min_window)
+    }
+
+    fn with_min_window(now: Instant, min_window: f32) -> Self {
+        Self {
+            min_window,
+            ..Self::new(now, min_window)
         }
     }
 
@@ -52,7 +73,7 @@ impl Cubic {
         } else {
             self.window
         };
-        self.window = (self.window * BETA).max(MIN_WINDOW);
+        self.window = (self.window * BETA).max(self.min_window);
         self.slow_start_threshold = self.window;
         self.reno_window = self.window;
         self.curve_position = ((self.window - self.plateau_window) / SCALE).cbrt();

@@ -177,6 +177,7 @@ impl Congestion {
             CongestionAlgorithm::Model => AnyController::Model(Model::new(now, false)),
             CongestionAlgorithm::Competitive => AnyController::Model(Model::new(now, true)),
             CongestionAlgorithm::MaxFilter => AnyController::MaxFilter(MaxFilter::new(now)),
+            CongestionAlgorithm::Provisioned => AnyController::Cubic(Cubic::new_provisioned(now)),
             CongestionAlgorithm::Cubic => AnyController::Cubic(Cubic::new(now, INITIAL_WINDOW)),
         };
         Self::with_controller(controller, now)
@@ -361,7 +362,12 @@ impl Congestion {
                 );
             }
             AnyController::MaxFilter(_) => return Self::new(CongestionAlgorithm::MaxFilter, now),
-            AnyController::Cubic(_) => return Self::new(CongestionAlgorithm::Cubic, now),
+            AnyController::Cubic(cubic) => {
+                return Self::with_controller(
+                    AnyController::Cubic(cubic.create_successor(now)),
+                    now,
+                );
+            }
         }
         let mut inherited = self.clone();
         inherited.flight.bytes = 0;

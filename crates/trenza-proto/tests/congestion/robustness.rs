@@ -135,3 +135,25 @@ fn heavy_loss_at_a_constant_rtt_restarts_the_window() {
         "{windows:?}"
     );
 }
+
+#[test]
+fn provisioned_window_survives_loss_and_an_address_change() {
+    let mut now = Instant::ZERO;
+    let mut congestion = Congestion::new(CongestionAlgorithm::Provisioned, now);
+    let mut rtt = RttEstimator::new(Duration::from_millis(150));
+    for _ in 0..100 {
+        now = now + Duration::from_millis(1);
+        let packet = SentInfo {
+            time: now,
+            size: 1200,
+            state: congestion.on_sent(now, 1200),
+        };
+        now = now + Duration::from_millis(50);
+        rtt.update(now, now - packet.time, Duration::ZERO);
+        congestion.on_lost(now, packet);
+        congestion.on_ack_end(now, &rtt, true);
+    }
+    assert_eq!(congestion.window(), 256 << 10);
+    assert!(congestion.rate() > 5_000_000);
+    assert_eq!(congestion.inherit(now, false).window(), 256 << 10);
+}
