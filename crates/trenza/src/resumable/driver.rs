@@ -52,7 +52,7 @@ pub(super) struct State {
     pub writer: Option<Waker>,
     /// They wait for the stream's failure or for the confirmation of its end or its peer.
     end_waiters: SmallVec<[Waker; 1]>,
-    /// Detects the process's pauses. It is that of the latest connection.
+    /// Detects the process's pauses.
     pub worker: Option<Arc<Worker>>,
     /// Set while one of `end_waiters` waits for the peer's answer after a pause.
     pub unconfirmed_pause_end: Option<Instant>,
@@ -102,7 +102,10 @@ impl Driver {
 
     pub(super) fn attach(&self, attach: &Attach, mut pipe: Pipe) {
         let mut state = self.lock();
-        state.worker = pipe.worker.take();
+        // The first pipe's worker usually runs the stream's tasks, so its lock is uncontended.
+        if (state.worker.as_ref()).is_none_or(|worker| !worker.is_detecting_pauses()) {
+            state.worker = pipe.worker.take();
+        }
         let (stream, mut pipes) = state.split();
         stream.attach(read_clock(), &mut pipes, attach, pipe);
         state.flush(read_clock());

@@ -11,6 +11,7 @@ mod driver;
 mod halves;
 mod pipe;
 mod session;
+mod wake_filter;
 
 pub use acceptor::{AcceptError, Accepted, Acceptor, accept_distributed};
 pub use client::{Client, ClientConfig};

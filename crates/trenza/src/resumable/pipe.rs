@@ -12,6 +12,7 @@ use trenza_proto::resumable::{
 };
 
 use super::confirmation::ConfirmedStream;
+use super::wake_filter::WakeFilter;
 use crate::worker::Worker;
 use crate::{Class, Connection, ReadError, RecvStream, SendStream, StreamId, WriteError};
 
@@ -44,7 +45,7 @@ impl Pipe {
     pub fn with_confirmation(send: SendStream, receive: RecvStream) -> Self {
         Self {
             worker: Some(Arc::clone(&receive.connection().0.worker)),
-            ..Self::new(send, ConfirmedStream::new(receive))
+            ..Self::new(send, WakeFilter::new(ConfirmedStream::new(receive)))
         }
     }
 

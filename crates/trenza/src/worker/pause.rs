@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use trenza_proto::Instant;
 
+use super::{Phase, Worker};
+
 /// A peer abandons a connection only after a longer silence than this.
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// An idle worker runs this often, so that its idleness is not taken for a pause.
@@ -50,6 +52,13 @@ impl PauseDetector {
     pub fn count_earlier_pauses(&self) -> u32 {
         let has_backlog = self.last_activity < self.last_pause_end + BACKLOG_DURATION;
         self.pause_count.saturating_sub(has_backlog.into())
+    }
+}
+
+impl Worker {
+    /// A worker that has no endpoint left may stop, and would then take any idle second for a pause.
+    pub fn is_detecting_pauses(&self) -> bool {
+        self.lock_state().phase == Phase::Running
     }
 }
 
