@@ -1,13 +1,30 @@
 //! What the workers of a server use together, so that its memory does not grow with their number.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// The counters behind those [`ServerLimits`](crate::ServerLimits) that apply to a whole node.
 #[derive(Clone, Default)]
 pub struct NodeUsage {
     pub(crate) buffered_bytes: SharedCounter,
     pub(crate) handshake_count: SharedCounter,
+    /// Indexed by worker.
+    placements: Arc<Mutex<Vec<Placement>>>,
+}
+
+/// Each clone counts as one connection of its worker.
+#[derive(Clone, Default)]
+pub(crate) struct Placement(Arc<()>);
+
+impl NodeUsage {
+    /// Selects the worker that has the fewest of the connections placed by this method.
+    pub(crate) fn place_connection(&self, worker_count: u16) -> Option<(u16, Placement)> {
+        let mut placements = (self.placements.lock()).unwrap_or_else(PoisonError::into_inner);
+        placements.resize_with(worker_count.into(), Placement::default);
+        let workers = (0..).zip(placements.iter());
+        let (index, placement) = workers.min_by_key(|(_, each)| Arc::strong_count(&each.0))?;
+        Some((index, placement.clone()))
+    }
 }
 
 /// One term of a sum. A clone is another term, which starts at 0 and counts until it is dropped.

@@ -11,7 +11,8 @@ use std::sync::{Arc, Weak};
 use rustls::pki_types::CertificateDer;
 
 use super::drain::Drain;
-use super::handshake_queue::HandshakeQueue;
+use super::handshake_queue::{HandshakeQueue, is_realtime_id};
+use super::node_usage::Placement;
 use super::receive::{Input, Origin, Outcome};
 use super::reset_batch::{PossibleResets, ResetBatch};
 use super::{Core, Endpoint, Role, ServerConfig};
@@ -30,7 +31,7 @@ pub struct WorkerMessage(Message);
 
 enum Message {
     Datagram(FourTuple, Vec<u8>),
-    Connection(Box<Connection>),
+    Connection(Box<Connection>, Option<Placement>),
     Resets(PossibleResets),
 }
 
@@ -53,6 +54,8 @@ pub(super) struct Server {
     adopted: KeyedMap<ConnectionId, ConnectionHandle>,
     /// Handshake IDs of the connections that moved away, with their workers, while they exist.
     forwards: KeyedMap<ConnectionId, (u16, Weak<ConnectionId>)>,
+    /// At a connector, the connections that count toward the load of this worker.
+    placements: Vec<(ConnectionHandle, Placement)>,
     outbox: VecDeque<(u16, WorkerMessage)>,
     pub(super) resets: ResetBatch,
 }
@@ -73,6 +76,7 @@ impl Server {
             identities: KeyedMap::with_hasher(hash_key),
             adopted: KeyedMap::with_hasher(hash_key),
             forwards: KeyedMap::with_hasher(hash_key),
+            placements: Vec::new(),
             outbox: VecDeque::new(),
             resets: ResetBatch::default(),
         }
@@ -151,14 +155,22 @@ impl Server {
             return;
         }
         self.remove_handshake(connection);
-        let (worker, id) = (
-            certificate.map(|certificate| match self.tls.has_unique_clients() {
-                true => self.steering.select_identity_worker(certificate),
-                false => self.worker_index,
-            }),
-            handshake.ids().local,
-        );
+        let id = handshake.ids().local;
+        // A connector has few connections, so a random choice would load its workers unevenly. Only
+        // the `realtime` ones relay streams.
+        let is_balanced = certificate.is_some()
+            && !self.tls.has_unique_clients()
+            && is_realtime_id(&handshake.ids().original_destination);
+        let (least_loaded, placement) = is_balanced
+            .then(|| self.config.usage.place_connection(self.config.worker_count))
+            .flatten()
+            .unzip();
+        let worker = certificate.map(|certificate| match self.tls.has_unique_clients() {
+            true => self.steering.select_identity_worker(certificate),
+            false => least_loaded.unwrap_or(self.worker_index),
+        });
         if worker == Some(self.worker_index) {
+            self.placements.extend(Some(handle).zip(placement));
             return self.establish_connection(core, handle);
         }
         let (Some(mut connection), Some(worker)) = (core.connections.remove(handle), worker) else {
@@ -175,15 +187,23 @@ impl Server {
             foreign_id: Some(owner),
             ..Registration::default()
         };
-        self.outbox
-            .push_back((worker, WorkerMessage(Message::Connection(connection))));
+        self.outbox.push_back((
+            worker,
+            WorkerMessage(Message::Connection(connection, placement)),
+        ));
     }
 
-    fn adopt_connection(&mut self, core: &mut Core, mut connection: Box<Connection>) {
+    fn adopt_connection(
+        &mut self,
+        core: &mut Core,
+        mut connection: Box<Connection>,
+        placement: Option<Placement>,
+    ) {
         let Some(handle) = core.connections.create_handle(&mut core.context) else {
             return;
         };
         connection.handle = handle;
+        self.placements.extend(Some(handle).zip(placement));
         self.adopted.extend(
             connection
                 .registration
@@ -300,6 +320,8 @@ impl Server {
         // A failed handshake counts against the limits until now. Forged handshakes would otherwise be
         // unlimited.
         self.remove_handshake(connection);
+        self.placements
+            .retain(|(handle, _)| *handle != connection.handle);
         if let Some(id) = connection.registration.foreign_id.as_deref() {
             self.adopted.remove(id);
         }
@@ -331,10 +353,10 @@ impl Endpoint {
                     self.core.handle_reset_token(route, token);
                 }
             }
-            (Message::Connection(connection), Role::Server(server)) => {
-                server.adopt_connection(&mut self.core, connection)
+            (Message::Connection(connection, placement), Role::Server(server)) => {
+                server.adopt_connection(&mut self.core, connection, placement)
             }
-            (Message::Connection(_), Role::Client(_)) => {}
+            (Message::Connection(..), Role::Client(_)) => {}
         }
     }
 

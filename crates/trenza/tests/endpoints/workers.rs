@@ -168,3 +168,49 @@ fn server_restarted_with_its_state_resets_old_connections() {
         assert_eq!(pair.client.closed().await, ConnectionError::StatelessReset);
     });
 }
+
+#[test]
+fn connector_spreads_realtime_connections_evenly_over_its_workers() {
+    use trenza_proto::pki::Role;
+    use trenza_proto::tls::PeerRoles;
+
+    run_test(async {
+        let (authority, roles) = (
+            Authority::generate().unwrap(),
+            PeerRoles::GatewayToConnector,
+        );
+        let issue_credentials = |role| authority.issue_credentials(role, SERVER_NAME).unwrap();
+        let (sender, placements) = mpsc::channel();
+        let config = ServerConfig {
+            roles,
+            worker_count: 6,
+            ..ServerConfig::new(
+                "127.0.0.1:0".parse().unwrap(),
+                issue_credentials(Role::Connector),
+            )
+        };
+        let server = Endpoint::server_with_handler(config, move |connection: Connection| {
+            sender.send(thread::current().id()).unwrap();
+            serve_echo(connection)
+        })
+        .unwrap();
+        let (mut connections, mut counts) = (Vec::new(), HashMap::<_, usize>::new());
+        for class in [Class::Standard, Class::Realtime].repeat(18) {
+            let credentials = issue_credentials(Role::Gateway);
+            let config = ClientConfig {
+                roles,
+                links: vec![build_link("127.1.0.1")],
+                ..ClientConfig::new(server.local_address(), SERVER_NAME, credentials)
+            };
+            let client = Endpoint::client(config).unwrap();
+            check_echo(
+                connections.push_mut(client.connect(class).await.unwrap()),
+                1,
+            )
+            .await;
+            let worker = placements.try_iter().last().unwrap();
+            *counts.entry(worker).or_default() += usize::from(class == Class::Realtime);
+        }
+        assert_eq!(Vec::from_iter(counts.into_values()), [3; 6]);
+    });
+}

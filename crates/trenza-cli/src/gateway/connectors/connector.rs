@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
-use trenza::{Connection, ConnectionError};
+use trenza::{Class, Connection, ConnectionError};
 
 use super::dialer::{CONNECT_TIMEOUT, ConnectorDialer, DialSettings};
 use crate::backoff::Backoff;
@@ -178,7 +178,9 @@ impl Monitor {
 
     async fn watch_connector(&self) -> Result<Infallible> {
         self.check_port().await?;
-        let connection = self.dialer.dial().await?;
+        // It carries no load, so the connector must not count it. Its stream still has priority.
+        let connection = self.dialer.dial(Class::Standard).await?;
+        connection.set_default_class(Class::Realtime);
         let result = tokio::select! {
             result = self.read_announcements(&connection) => result,
             result = self.detect_stalls(&connection) => result,

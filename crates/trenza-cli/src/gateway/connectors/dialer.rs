@@ -54,7 +54,9 @@ impl ConnectorDialer {
     }
 
     /// Opens a connection from a new port. The current runtime drives it.
-    pub async fn dial(&self) -> Result<Connection> {
+    ///
+    /// The connector spreads those whose `class` is `Realtime` evenly over its workers.
+    pub async fn dial(&self, class: Class) -> Result<Connection> {
         let settings = &self.settings;
         let config = ClientConfig {
             roles: PeerRoles::GatewayToConnector,
@@ -69,7 +71,7 @@ impl ConnectorDialer {
         };
         // Starting an endpoint parses keys and may open the key log, for which a worker must not wait.
         let endpoint = tokio::task::spawn_blocking(|| Endpoint::client(config)).await??;
-        Ok(endpoint.connect(Class::Realtime).await?)
+        Ok(endpoint.connect(class).await?)
     }
 
     /// The current worker's connection, which is dialed if there is none.
@@ -82,7 +84,7 @@ impl ConnectorDialer {
         let mut slot = slot.lock().await;
         match &*slot {
             Some(connection) if connection.close_reason().is_none() => Ok(connection.clone()),
-            _ => Ok(slot.insert(self.dial().await?).clone()),
+            _ => Ok(slot.insert(self.dial(Class::Realtime).await?).clone()),
         }
     }
 
