@@ -140,7 +140,11 @@ async fn peer_abandons_paths_repeatedly(side: Side) {
         })
         .await;
     }
-    assert!(peer.stats().frame_rx.path_abandon >= 12);
+    // The last PATH_ABANDON may still be in flight, or await its retransmission.
+    wait_until("an answer to each PATH_ABANDON", || {
+        peer.stats().frame_rx.path_abandon >= 12
+    })
+    .await;
     stream.finish().await;
 }
 
