@@ -53,6 +53,18 @@ Alternating runs at `--scale 0.02` show no change of the age, and vary too much 
 | Metered bytes for each vehicle | 252, 252, 253 | 251, 251, 248 |
 | Memory of three gateways, MiB | 243, 244, 248 | 264, 262, 262 |
 
+The cost does not depend on the traffic, so it is resolved best with all 2,400 vehicles and almost no traffic. One build had a temporary switch that skipped `report_forever`, `update_peers` and `save_periodically`.
+`programs/fleet_view.toml` ran alternately, three times on each of two 8-vCPU machines, without LTO. The generator lagged by 10 to 12 ms at p99.9, so only one run counts as valid; its packet counts are those of the others.
+
+| | Without | With reports |
+| --- | --- | --- |
+| Gateways, cores | 0.74, 0.65, 0.61; 0.73, 0.71, 0.70 | 0.84, 0.74, 0.79; 0.87, 0.81, 0.96 |
+| Packets received a second | 13,630 | 14,525 |
+| Memory, MiB | 268 to 272 | 329 to 337 |
+| Monitor age p99.9, ms | 41.3 to 42.3 | 41.6 to 42.8 |
+
+A first attempt also skipped `Cluster::start`, which sets the verifier, so its gateways accepted no vehicle.
+
 | Page of 2,400 vehicles, medians of 7 in three alternating rounds, ms | Version 1, one node | Now, three nodes |
 | --- | --- | --- |
 | Load | 465, 275, 273 | 304, 244, 370 |
