@@ -140,17 +140,19 @@ impl<P> Feed<P> {
     }
 }
 
+type FeedStart<S, R> = (Flow, (S, R), Decoder);
+
 /// A node's attachment of a feed, whose header has been read.
 pub struct NodeFeed<S, R> {
     /// Until the attachment's first frame has arrived.
-    start: Option<(Flow, (S, R), Decoder)>,
+    start: Option<Box<FeedStart<S, R>>>,
     feed: Option<Feed<(S, R)>>,
 }
 
 impl<S, R> NodeFeed<S, R> {
     pub fn new(flow: Flow, send: S, receive: R) -> Self {
         Self {
-            start: Some((flow, (send, receive), Decoder::default())),
+            start: Some(Box::new((flow, (send, receive), Decoder::default()))),
             feed: None,
         }
     }
@@ -163,14 +165,14 @@ impl<S, R> NodeFeed<S, R> {
         transport: &mut impl Transport<S, R>,
     ) -> Option<Time> {
         let pipes = &mut ConnectionPipes(transport, PhantomData);
-        while let Some((flow, mut pipe, mut decoder)) = self.start.take() {
+        while let Some((flow, mut pipe, mut decoder)) = self.start.take().map(|start| *start) {
             let mut byte = [0];
             let Ok(length) = pipes.read(&mut pipe, &mut byte) else {
                 pipes.close(pipe);
                 return None;
             };
             match decoder.take_frame(&mut &byte[..length]) {
-                Ok(None) => self.start = Some((flow, pipe, decoder)),
+                Ok(None) => self.start = Some(Box::new((flow, pipe, decoder))),
                 Ok(Some(Frame::Attach(attach))) => {
                     let now = Instant::from_nanos(context.now);
                     let mut stream = Stream::accept(now, &attach, Arc::default());

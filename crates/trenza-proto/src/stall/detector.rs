@@ -164,15 +164,20 @@ impl StallDetector {
     pub(crate) fn pop_pending(&mut self, path: PathId) -> Option<PendingProbe> {
         let index = self.list_pending().position(|probe| probe.path == path)?;
         let probe = self.pending.remove(index);
-        // Stalls are rare, and a gateway has many connections.
-        if self.pending.is_empty() {
-            self.pending = Vec::new();
-        }
+        self.release_memory();
         Some(probe)
     }
 
     pub(super) fn retain_pending(&mut self, predicate: impl FnMut(&PendingProbe) -> bool) {
         self.pending.retain(predicate);
+        self.release_memory();
+    }
+
+    /// Stalls are rare, and a gateway has many connections.
+    fn release_memory(&mut self) {
+        if self.pending.is_empty() {
+            self.pending = Vec::new();
+        }
     }
 }
 

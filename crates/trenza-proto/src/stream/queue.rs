@@ -145,6 +145,10 @@ impl SendQueue {
                 self.streams.remove(&(previous, id));
             }
             self.streams.extend(position.map(|position| (position, id)));
+            if self.streams.is_empty() {
+                // Frees the root node, which an idle connection would otherwise keep.
+                self.streams.clear();
+            }
         }
         half.queue_entry.position = position;
         half.queue_entry.pending_count = pending_count;

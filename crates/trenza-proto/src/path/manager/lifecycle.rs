@@ -18,13 +18,11 @@ use crate::{ClassSet, ConnectionEvent, FourTuple, InterfaceConfig, PathEvent, Pa
 /// PATH_ABANDON error codes (multipath section 4.2.1).
 const APPLICATION_ABANDON_PATH: u64 = 0x3e;
 pub(super) const PATH_UNSTABLE_OR_POOR: u64 = 0x3e76;
-/// A vehicle's usual number of links, for which the table is allocated once.
-const INITIAL_CAPACITY: usize = 4;
 
 impl PathManager<'_> {
     /// Adds path 0, without a link yet.
     pub(crate) fn add_first_path(&mut self, route: FourTuple) {
-        self.paths.entries.reserve_exact(INITIAL_CAPACITY);
+        self.paths.entries.reserve_exact(1);
         self.paths.entries.push(Path::new(PathId(0), route));
     }
 
@@ -138,7 +136,10 @@ impl PathManager<'_> {
         if let Some(slot) = self.ids.get_mut(path.id) {
             slot.state = IdState::Used;
         }
-        self.paths.entries.reserve_exact(1);
+        // A vehicle with a third link usually has a fourth.
+        self.paths
+            .entries
+            .reserve_exact(if index == 2 { 2 } else { 1 });
         self.paths.entries.push(path);
         if let Some(mut validator) = self.borrow_validator(index) {
             validator.take_remote_id(context);
