@@ -251,6 +251,10 @@ impl Pipes<Pipe> for EndpointPipes<'_> {
         self.get_connection(*handle).ok()?.hop_status(*id)
     }
 
+    fn replace_standby(&mut self) {
+        self.endpoint.replace_standby(self.now);
+    }
+
     fn open(&mut self, route: RouteId) -> Option<Pipe> {
         let entry = self
             .connections

@@ -22,12 +22,15 @@ impl ConnectionRef<'_> {
         let link = Ranking::for_data(now, paths, links, class)
             .best()
             .and_then(|best| links.get(best.link))
+            // The regular links to a dead gateway fail first, which leaves an idle backup as the best.
+            .filter(|best| best.rtt.min() <= latest_link.rtt.min())
             .unwrap_or(latest_link);
         Some(HopStatus {
             acknowledged_offset: self.acknowledged_offset(id)?,
             silence: now - latest_link.health.last_progress(),
             rtt: link.rtt.smoothed(),
             min_rtt: link.rtt.min(),
+            is_suspected: links.peers.get(link.peer())?.is_suspected,
             is_metered: self.realtime_status().uses_backup,
         })
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::address_check::AddressCheck;
 use super::dial::Dials;
 use super::directory::{Directory, Gateways};
-use super::failover::{FailoverMonitor, Search};
+use super::failover::{EchoProber, FailoverMonitor, Search};
 use super::notification::Notification;
 use super::rebalance::Rebalancing;
 use super::standby::Standby;
@@ -62,6 +62,7 @@ pub(super) struct Client {
     pub(super) dials: Dials,
     pub(super) standby: Standby,
     pub(super) search: Search,
+    pub(super) echo_prober: Option<EchoProber>,
     pub(super) rebalancing: Rebalancing,
     pub(super) temporary: TemporaryConnections,
     /// The client opens no more connections for itself.
@@ -80,6 +81,7 @@ impl Client {
             dials: Dials::default(),
             standby: Standby::default(),
             search: Search::default(),
+            echo_prober: None,
             rebalancing: Rebalancing::default(),
             temporary: TemporaryConnections::default(),
             is_stopping: false,
@@ -102,6 +104,7 @@ impl Client {
         if !self.is_stopping {
             deadline = self
                 .advance_monitors(core)
+                .min(self.advance_echo_prober(core))
                 .min(self.advance_rebalancing(core))
                 .min(self.advance_standby(core))
                 .min(self.advance_temporary_connections(core))

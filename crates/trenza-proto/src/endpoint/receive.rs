@@ -1,4 +1,4 @@
-//! BaselineChange the connection of each packet, and answering those that have none (RFC 9000 section 5.2).
+//! Finding the connection of each packet, and answering those that have none (RFC 9000 section 5.2).
 
 use std::collections::VecDeque;
 
@@ -76,7 +76,9 @@ impl Endpoint {
         context.stats.received_datagrams += 1;
         context.stats.received_bytes += datagram.len() as u64;
         self.count_received_traffic(route, datagram.len());
-        self.route_datagram(route, datagram, Origin::Network);
+        if !self.handle_echo(route, datagram) {
+            self.route_datagram(route, datagram, Origin::Network);
+        }
     }
 
     pub(super) fn route_datagram(&mut self, route: FourTuple, datagram: &mut [u8], origin: Origin) {

@@ -23,6 +23,8 @@ const REDIAL_DELAY: RangeInclusive<Duration> = Duration::from_millis(200)..=Dura
 const BACKUP_REDIAL_FACTOR: u32 = 16;
 /// A standby connection that has lasted this long resets the delay.
 const STABLE_DURATION: Duration = Duration::from_secs(3);
+/// The application cannot have found a younger standby connection useless.
+const MIN_REPLACED_AGE: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
 struct Established {
@@ -145,6 +147,27 @@ impl Client {
         }
     }
 
+    fn replace_standby(&mut self, core: &Core) {
+        let now = core.context.now;
+        let is_replaceable = |current: &Established| {
+            let mut connected = self
+                .directory
+                .primary()
+                .into_iter()
+                .chain([current.gateway]);
+            self.standby.dial.is_none()
+                && now - current.start_time >= MIN_REPLACED_AGE
+                && connected.any(|gateway| core.has_regular_link(gateway))
+        };
+        if let Some(current) = self.standby.current.filter(is_replaceable) {
+            // If no gateway serves the application, each is dialled at most once in an avoidance period.
+            self.directory.avoid_node(now, current.gateway);
+            let mut gateways = self.list_standby_candidates(now);
+            gateways.retain(|gateway| !self.directory.is_avoided(now, *gateway));
+            self.dial_standby(now, gateways);
+        }
+    }
+
     pub(super) fn install_standby(
         &mut self,
         core: &mut Core,
@@ -211,5 +234,15 @@ impl Endpoint {
         client.standby.requests.push_back(id);
         client.request_advance();
         id
+    }
+
+    /// Client: moves the standby connection to a further gateway, because neither its gateway nor that of
+    /// a stream's own connection serves that stream. The present one stays until another has answered.
+    pub fn replace_standby(&mut self, now: Instant) {
+        self.core.context.advance_time(now);
+        if let Role::Client(client) = &mut self.role {
+            client.replace_standby(&self.core);
+            client.request_advance();
+        }
     }
 }

@@ -44,6 +44,8 @@ pub(crate) struct Peer {
     pub(crate) entry_index: Option<usize>,
     /// Client: how often it has abandoned its connections. It names a new instance each time.
     pub(crate) abandonment_count: u64,
+    /// Client: no regular link to the gateway works, while another gateway keeps answering.
+    pub(crate) is_suspected: bool,
     /// The peer's instances, each with its number of connections.
     instances: SmallVec<[(u64, u32); 1]>,
     /// Recently challenged addresses.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::detector::Detector;
 use super::receive_buffer::{RETAINED_CAPACITY, ReceiveBuffer};
 use super::send_buffer::SendBuffer;
-use super::{Counters, Decoder, Frame, HopStatus, PipeError, Pipes, RouteId};
+use super::{Counters, Decoder, Frame, PipeError, Pipes, RouteId};
 use crate::Instant;
 
 /// The most payload in one frame, which is all that waits here for a blocked pipe.
@@ -80,7 +80,7 @@ impl Drop for AttachmentCount {
 impl<P> Attachment<P> {
     pub fn new(
         pipe: P,
-        hop: Option<HopStatus>,
+        detector: Detector,
         sequence: u64,
         send_offset: u64,
         counters: &Arc<Counters>,
@@ -97,7 +97,7 @@ impl<P> Attachment<P> {
             has_peer_ended: false,
             is_report_only: false,
             has_report_attachment: false,
-            detector: Detector::new(hop),
+            detector,
             decoder: Decoder::default(),
             receive_offset: 0,
             send_limit: 0,

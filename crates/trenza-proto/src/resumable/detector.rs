@@ -13,6 +13,12 @@ use crate::Instant;
 const MIN_HOP_MARGIN: Duration = Duration::from_millis(60);
 /// A slow link's packets are further apart, so its margin is this fraction of its RTT.
 const HOP_MARGIN_DIVISOR: u32 = 5;
+/// A stream without hedging has no attachment on which to ask, so it waits for stronger evidence anyway.
+const UNHEDGED_HOP_MARGIN: Duration = Duration::from_millis(300);
+/// A gateway that acknowledges is suspected once a report is overdue by this much and an RTT. Without
+/// hedging, that is after the recovery bound, because the stream's class may only be waiting for its link.
+const RELAY_MARGIN: Duration = Duration::from_millis(150);
+const UNHEDGED_RELAY_MARGIN: Duration = Duration::from_millis(700);
 /// Covers jitter, and a request or report that only the second link delivers.
 const REPORT_MARGIN: Duration = Duration::from_millis(40);
 /// The assumed round trip of a report before the first sample.
@@ -30,6 +36,9 @@ const MAX_TRACKED_WRITES: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Detector {
+    is_hedged: bool,
+    /// The latest value of [`HopStatus::is_suspected`].
+    is_hop_suspected: bool,
     /// The latest status, which is `None` if the pipe has none.
     hop: Option<HopStatus>,
     /// When an acknowledgment last confirmed `hop`.
@@ -62,8 +71,9 @@ struct Request {
 }
 
 impl Detector {
-    pub fn new(hop: Option<HopStatus>) -> Self {
+    pub fn new(hop: Option<HopStatus>, is_hedged: bool) -> Self {
         Self {
+            is_hedged,
             hop,
             ..Self::default()
         }
@@ -79,6 +89,18 @@ impl Detector {
 
     pub fn is_overdue(&self) -> bool {
         self.is_overdue
+    }
+
+    /// Whether the attachment is overdue, and the vehicle's links are known not to be the cause.
+    pub fn is_gateway_suspected(&self, now: Instant) -> bool {
+        let margin = match self.is_hedged {
+            true => RELAY_MARGIN,
+            false => UNHEDGED_RELAY_MARGIN,
+        };
+        self.is_overdue
+            && (self.is_hop_suspected
+                || now < self.compute_hop_deadline()
+                    && now >= self.compute_report_deadline() + (margin + self.get_rtt()))
     }
 
     pub fn has_request(&self) -> bool {
@@ -148,7 +170,7 @@ impl Detector {
         });
     }
 
-    /// The peer's data has arrived, behind which an answer may wait.
+    /// The peer's data has arrived on this route, and an answer may wait behind more.
     pub fn record_input(&mut self, now: Instant) {
         // Without a hop, only a missing answer shows that this end's direction alone has failed.
         if self.hop.is_some() {
@@ -219,16 +241,23 @@ impl Detector {
     }
 
     fn compute_hop_margin(&self) -> Duration {
-        MIN_HOP_MARGIN.max(self.get_rtt() / HOP_MARGIN_DIVISOR)
+        let margin = match self.is_hedged {
+            true => MIN_HOP_MARGIN,
+            false => UNHEDGED_HOP_MARGIN,
+        };
+        margin.max(self.get_rtt() / HOP_MARGIN_DIVISOR)
     }
 
     fn handle_status(&mut self, now: Instant, status: HopStatus) {
         let write_count = self.writes.len();
         self.writes
             .retain(|(_, offset)| *offset > status.acknowledged_offset);
-        self.last_hop_progress = now - status.silence;
-        // The regular links to a dead gateway fail first. The RTT of the backup link that is left
-        // must not postpone the verdict.
+        self.is_hop_suspected = status.is_suspected;
+        // A suspected gateway may still answer on a backup link, which need not carry the pipe's class.
+        if !status.is_suspected {
+            self.last_hop_progress = now - status.silence;
+        }
+        // A dead gateway's status would say that the vehicle is on its backup link.
         if self.writes.len() < write_count || status.silence < MIN_HOP_MARGIN {
             (self.hop, self.hop_time) = (Some(status), now);
         }
@@ -241,15 +270,25 @@ impl Detector {
 
     /// When the attachment becomes overdue, or became so.
     pub fn compute_deadline(&self) -> Instant {
-        let margin = self.compute_hop_margin();
-        let hop_timeout = self.hop.map_or(Duration::ZERO, |hop| hop.rtt + margin);
-        let hop_deadline = self.writes.front().map_or(Instant::NEVER, |(time, _)| {
-            (*time + hop_timeout).max(self.last_hop_progress + margin)
-        });
-        let report_deadline = self.request.as_ref().map_or(Instant::NEVER, |request| {
-            request.wait_start.max(self.last_peer_progress)
-                + (hop_timeout + self.compute_report_timeout())
-        });
-        hop_deadline.min(report_deadline)
+        self.compute_hop_deadline()
+            .min(self.compute_report_deadline())
+    }
+
+    fn compute_hop_timeout(&self) -> Duration {
+        (self.hop).map_or(Duration::ZERO, |hop| hop.rtt + self.compute_hop_margin())
+    }
+
+    fn compute_hop_deadline(&self) -> Instant {
+        self.writes.front().map_or(Instant::NEVER, |(time, _)| {
+            (*time + self.compute_hop_timeout())
+                .max(self.last_hop_progress + self.compute_hop_margin())
+        })
+    }
+
+    fn compute_report_deadline(&self) -> Instant {
+        self.request.map_or(Instant::NEVER, |request| {
+            let timeout = self.compute_hop_timeout() + self.compute_report_timeout();
+            request.wait_start.max(self.last_peer_progress) + timeout
+        })
     }
 }

@@ -37,7 +37,9 @@ pub struct HopStatus {
     pub rtt: Duration,
     /// The RTT of that link without a queue.
     pub min_rtt: Duration,
-    /// Whether that link is a backup, which may be billed by volume.
+    /// Whether no regular link to the next hop works, while another gateway keeps answering.
+    pub is_suspected: bool,
+    /// Whether the pipe's link is a backup, which may be billed by volume.
     pub is_metered: bool,
 }
 
@@ -60,6 +62,9 @@ pub trait Pipes<P> {
     fn open(&mut self, _route: RouteId) -> Option<P> {
         None
     }
+
+    /// Client: asks for a standby route through a further gateway, because no present route works.
+    fn replace_standby(&mut self) {}
 
     /// Client: whether no link of `route` works.
     fn is_stalled(&mut self, _route: RouteId) -> bool {

@@ -18,6 +18,8 @@ pub(super) struct Router {
     /// The application's bytes at the start of each attachment.
     pub prefix: Bytes,
     pub max_retry_delay: Duration,
+    /// Whether the gateway of the primary attachment is suspected.
+    pub is_primary_suspected: bool,
     /// The primary and the standby route.
     targets: [Option<Target>; 2],
     uses_standby: bool,
@@ -39,6 +41,7 @@ impl Router {
         Self {
             prefix,
             max_retry_delay: MAX_RETRY_DELAY,
+            is_primary_suspected: false,
             targets: [None; 2],
             uses_standby,
             next_sequence: 0,
@@ -73,10 +76,12 @@ impl Router {
         &self,
         attachments: &[Attachment<P>],
     ) -> Option<(Instant, RouteId)> {
-        // Any stream uses the standby while there is no primary, or the primary refuses it.
+        // Any stream uses the standby while there is no primary, or the primary refuses it or is suspected.
         let is_primary_failing =
             self.targets[0].is_none_or(|target| target.retry_delay > MIN_RETRY_DELAY);
-        let needs_standby = self.uses_standby || is_primary_failing && attachments.is_empty();
+        let needs_standby = self.uses_standby
+            || self.is_primary_suspected
+            || is_primary_failing && attachments.is_empty();
         let targets = self.targets[..1 + usize::from(needs_standby)]
             .iter()
             .flatten();

@@ -62,7 +62,7 @@ pub struct Expiry {
 /// When both ends of a stream use its attachment through the standby gateway.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub enum Hedging {
-    /// Never: the stream has one attachment, which moves when its connection fails or drains.
+    /// Never: the stream has one attachment, which moves when its gateway is suspected, fails or drains.
     Off,
     /// While the primary gateway's acknowledgments or the peer's reports are overdue.
     #[default]

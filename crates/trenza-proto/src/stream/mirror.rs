@@ -15,8 +15,9 @@ use crate::{Class, StreamId};
 
 /// Only the end of a backlog is repeated. A retransmission repairs its earlier bytes as soon.
 const MAX_REPETITION_BACKLOG: u64 = 4 << 10;
-/// The start of a backlog ends the reader's stall, so its second packet repeats this much of the first.
-const BACKLOG_HEAD_LENGTH: u64 = 256;
+/// The start of a backlog ends the reader's stall, so this many packets repeat this much of its first.
+const BACKLOG_HEAD_REPETITIONS: u8 = 2;
+const BACKLOG_HEAD_LENGTH: u64 = 128;
 
 /// Ranges of several streams, which take turns.
 #[derive(Debug, Default)]
@@ -70,8 +71,8 @@ pub(super) struct Mirror {
     pending: RangeQueue,
     /// Bytes that were sent once. A later packet repeats them in the room that it has left.
     repetitions: RangeQueue,
-    /// Whether the latest packet left bytes pending.
-    has_backlog: bool,
+    /// How many consecutive packets have left bytes pending.
+    backlog_packet_count: u8,
 }
 
 impl Mirror {
@@ -144,7 +145,11 @@ impl Streams {
             }
         }
         let has_backlog = mirror.pending.peek(&self.table).is_some();
-        if !std::mem::replace(&mut mirror.has_backlog, has_backlog)
+        mirror.backlog_packet_count = match has_backlog {
+            true => mirror.backlog_packet_count.saturating_add(1),
+            false => 0,
+        };
+        if mirror.backlog_packet_count <= BACKLOG_HEAD_REPETITIONS
             && let Some(head) = chunks.first().filter(|_| has_backlog && may_repeat)
         {
             let end = head.range().end.min(head.offset + BACKLOG_HEAD_LENGTH);

@@ -48,7 +48,7 @@ fn expect_gateway_failure(network: &mut Network, pair: Pair, timeout_ms: u64) {
     );
 }
 
-fn block_node(network: &mut Network, node: usize, links: &[usize], directions: &[Direction]) {
+pub fn block_node(network: &mut Network, node: usize, links: &[usize], directions: &[Direction]) {
     for (link, direction) in links
         .iter()
         .flat_map(|link| directions.iter().map(move |direction| (*link, *direction)))

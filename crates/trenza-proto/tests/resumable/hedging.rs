@@ -8,7 +8,7 @@ use trenza_proto::resumable::{
 
 use crate::application::Traffic;
 use crate::network::{ACCEPTOR, CLIENT, Network};
-use crate::testbed::{Fault, Testbed};
+use crate::testbed::{Fault, Testbed, VERDICT_DELAY};
 
 const SECOND: Duration = Duration::from_secs(1);
 const FEED_BYTES_PER_SECOND: u64 = 10_000;
@@ -70,7 +70,8 @@ fn feeds_stay_fresh_when_two_gateways_fail_in_a_row() {
         let age_ms = measure_worst_age(kind, Hedging::Delayed, &faults);
         assert!(age_ms <= 180, "{kind:?}: {age_ms} ms");
         assert_eq!(measure_worst_age(kind, Hedging::Permanent, &faults), 15);
-        assert!(kind == DATAGRAMS || measure_worst_age(kind, Hedging::Off, &faults) > 2000);
+        let age_ms = measure_worst_age(kind, Hedging::Off, &faults);
+        assert!((500..1000).contains(&age_ms), "{kind:?}: {age_ms} ms");
     }
 }
 
@@ -211,11 +212,14 @@ fn a_metered_link_carries_new_bytes_to_one_gateway() {
 #[test]
 fn expired_datagrams_are_not_resent_after_a_move() {
     let mut testbed = start_feeds(Network::new(0), DATAGRAMS, Hedging::Off, 200);
+    // The standby's pause makes the move wait for longer than the deadline.
+    testbed.apply_fault(Fault::Pause(1, VERDICT_DELAY));
     testbed.apply_fault(CRASH);
     testbed.run_for(60 * SECOND);
     for store in &testbed.stores {
         assert!(
-            store.worst_age <= SECOND + testbed.network.one_way_delay && store.read_count >= 1400,
+            store.worst_age <= SECOND + testbed.network.one_way_delay
+                && (1400..1500).contains(&store.read_count),
             "{store:?}"
         );
     }

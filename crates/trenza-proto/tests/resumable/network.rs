@@ -66,6 +66,8 @@ pub struct Network {
 
 /// A worker acknowledges a feed at multiples of this.
 const ACK_INTERVAL: Duration = Duration::from_millis(40);
+/// An endpoint's probes take this long to tell a gateway's failure from an outage.
+const SUSPICION_DELAY: Duration = Duration::from_millis(600);
 
 impl Network {
     pub fn new(seed: u64) -> Self {
@@ -273,6 +275,9 @@ impl Pipes<PipeId> for End<'_> {
             silence: network.now - pipe.last_acknowledgment.0,
             rtt: 2 * network.one_way_delay,
             min_rtt: 2 * network.one_way_delay,
+            is_suspected: network.now - pipe.last_acknowledgment.0 > SUSPICION_DELAY
+                && !pipe.is_acknowledging
+                && (pipe.is_silent || network.pause_ends[pipe.gateway] > network.now),
             is_metered: network.is_metered,
         })
     }

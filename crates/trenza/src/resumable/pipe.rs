@@ -159,6 +159,12 @@ impl Pipes<Pipe> for TaskPipes<'_> {
         Some(Pipe::with_hop(connection, send, receive))
     }
 
+    fn replace_standby(&mut self) {
+        if let Some(standby) = &self.connections.standby {
+            (standby.0.worker).update(|state, now| state.endpoint.replace_standby(now));
+        }
+    }
+
     fn is_stalled(&mut self, route: RouteId) -> bool {
         self.connections
             .find_connection(route)

@@ -33,6 +33,7 @@ impl Client {
         position: usize,
         gateway: PeerId,
         route: FourTuple,
+        echo_rtt: Option<Duration>,
     ) -> Result<ConnectionHandle, ConnectionError> {
         let Dial { class, purpose, .. } = self.dials.active[position];
         let context = &mut core.context;
@@ -72,9 +73,10 @@ impl Client {
             Side::Client,
             route,
             ids,
-            known_rtt.map(|rtt| rtt.smoothed()),
+            echo_rtt.or(known_rtt.map(|rtt| rtt.smoothed())),
         );
         handshake.set_min_initial_timeout(match (purpose, known_rtt) {
+            _ if echo_rtt.is_some() => Duration::ZERO,
             (Purpose::Search, _) => self.select_search_timeout(context.now, position, gateway),
             // These dials are repeated for as long as their gateway is down.
             (Purpose::Standby | Purpose::Notification | Purpose::AddressCheck(_), _) => {

@@ -37,6 +37,7 @@ struct Attempt {
     handle: ConnectionHandle,
     gateway: PeerId,
     route: FourTuple,
+    follows_echo: bool,
     start_time: Instant,
 }
 
@@ -96,6 +97,10 @@ impl Dials {
             .iter()
             .chain(&self.waiting[Class::Realtime.index()]);
         dials.any(|dial| dial.follows_primary() && dial.class == Class::Realtime)
+    }
+
+    pub(super) fn has_application_dials(&self) -> bool {
+        (self.active.iter()).any(|dial| dial.purpose == Purpose::Application)
     }
 
     pub(super) fn create_id(&mut self) -> DialId {

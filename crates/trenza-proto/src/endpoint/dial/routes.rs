@@ -8,6 +8,7 @@ use super::{Attempt, Dial, PROGRESS_MARGIN, Purpose, STAGE_DELAY};
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::directory::Gateways;
+use crate::endpoint::failover::{EchoRequest, compute_silence_deadline};
 use crate::link::{Link, LinkHealth, PeerId};
 use crate::{FourTuple, Instant, InterfaceId};
 
@@ -40,6 +41,7 @@ impl Client {
             dial.may_try(&self.directory, *gateway)
                 && (!is_connected(*gateway) || self.search.includes_connected_gateways(now))
         });
+        gateways.sort_by_key(|gateway| is_connected(*gateway));
         gateways
     }
 
@@ -66,7 +68,7 @@ impl Client {
             routes.iter().filter(|(other, _)| *other == stage).count()
         };
         for (_, route) in routes.into_iter().take(count) {
-            self.add_attempt(core, position, gateway, route);
+            self.add_attempt(core, position, gateway, route, None);
         }
         match stage {
             Stage::Healthy(rtt) => 2 * rtt + PROGRESS_MARGIN,
@@ -102,16 +104,54 @@ impl Client {
             .take(SEARCH_FAN_OUT)
             .collect();
         for (gateway, route) in targets {
-            self.add_attempt(core, position, gateway, route);
+            self.add_attempt(core, position, gateway, route, None);
         }
     }
 
-    fn add_attempt(&mut self, core: &mut Core, position: usize, gateway: PeerId, route: FourTuple) {
-        match self.start_attempt(core, position, gateway, route) {
+    /// The gateway has answered `request` after `rtt`. Each dial without an answer tries that route afresh,
+    /// unless its attempt after an earlier reply is still running.
+    pub(in crate::endpoint) fn retry_route(
+        &mut self,
+        core: &mut Core,
+        request: EchoRequest,
+        rtt: Duration,
+    ) {
+        let now = core.context.now;
+        for position in 0..self.dials.active.len() {
+            let dial = &mut self.dials.active[position];
+            let is_retry =
+                |attempt: &Attempt| attempt.gateway == request.gateway && attempt.follows_echo;
+            if matches!(dial.purpose, Purpose::Application | Purpose::Search)
+                && dial.may_try(&self.directory, request.gateway)
+                && dial.get_progress_deadline(core) <= now
+                && !dial.attempts.iter().any(is_retry)
+                && self.config.interfaces[usize::from(request.route.interface.0)]
+                    .classes
+                    .contains(dial.class)
+            {
+                dial.next_attempt_time = now + 2 * rtt + PROGRESS_MARGIN;
+                if dial.purpose == Purpose::Search {
+                    dial.deadline = dial.deadline.max(dial.next_attempt_time);
+                }
+                self.add_attempt(core, position, request.gateway, request.route, Some(rtt));
+            }
+        }
+    }
+
+    fn add_attempt(
+        &mut self,
+        core: &mut Core,
+        position: usize,
+        gateway: PeerId,
+        route: FourTuple,
+        echo_rtt: Option<Duration>,
+    ) {
+        match self.start_attempt(core, position, gateway, route, echo_rtt) {
             Ok(handle) => self.dials.active[position].attempts.push(Attempt {
                 handle,
                 gateway,
                 route,
+                follows_echo: echo_rtt.is_some(),
                 start_time: core.context.now,
             }),
             Err(error) => self.reject_gateway(core, position, gateway, error),
@@ -126,9 +166,16 @@ impl Client {
         gateway: PeerId,
     ) -> SmallVec<[(Stage, FourTuple); 4]> {
         let links = &core.context.links;
-        // A dial in the background takes the state of each interface from the primary gateway's link.
+        // A dial in the background takes the state of each interface from the primary gateway's link,
+        // or from the standby's if only that has a regular one.
         let is_background = matches!(dial.purpose, Purpose::Standby | Purpose::Notification);
-        let measured = (self.directory.primary())
+        let mut connected = self
+            .directory
+            .primary()
+            .into_iter()
+            .chain(self.standby.gateway());
+        let measured = (connected.find(|id| core.has_regular_link(*id)))
+            .or(self.directory.primary())
             .filter(|_| is_background)
             .unwrap_or(gateway);
         let find_link = |gateway: PeerId, interface: InterfaceId| -> Option<&Link> {
@@ -145,7 +192,8 @@ impl Client {
                 // A connected gateway may yet answer on an interface where its link has not failed.
                 Purpose::Search => !(self.directory.list_ids())
                     .filter(|other| core.has_established_member(*other))
-                    .any(|other| find_link(other, *interface).is_some_and(Link::is_working)),
+                    .filter_map(|other| find_link(other, *interface))
+                    .any(|link| compute_silence_deadline(link) > core.context.now),
                 Purpose::AddressCheck(expected) => *interface == expected,
             })
             .filter_map(|(interface, policy)| {

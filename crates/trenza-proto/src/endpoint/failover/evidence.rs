@@ -11,6 +11,8 @@ pub(super) const SLOT_DURATION: Duration = Duration::from_millis(125);
 const LOSSY_ANSWER_COUNT: u32 = 32;
 /// With answers in at least this share of the slots, the link does not count as lossy.
 const MIN_ANSWER_PERCENT: u32 = 75;
+/// After an outage, a live gateway answers before the other has done so in this many slots.
+const SUSPICION_ANSWER_COUNT: u32 = 3;
 
 pub(super) struct Evidence {
     start_time: Instant,
@@ -55,6 +57,11 @@ impl Evidence {
         self.history = self.history.unbounded_shl(slot - self.latest_slot) | 1;
         self.latest_slot = slot;
         self.answer_count += 1;
+    }
+
+    /// Whether the answers of the latest eight slots justify a reaction that closes nothing.
+    pub(super) fn is_indicative(&self) -> bool {
+        (self.history as u8).count_ones() >= SUSPICION_ANSWER_COUNT
     }
 
     /// Whether the answers show that the interface has worked for `timeout`.

@@ -4,6 +4,7 @@
 //! an interface on which it does not. The standby connection gives that evidence about the primary
 //! gateway, and the primary gateway gives it about the standby.
 
+mod echo;
 mod evidence;
 mod search;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tracing::debug;
 
+pub(super) use self::echo::{EchoProber, EchoRequest};
 use self::evidence::{Evidence, SLOT_DURATION};
 pub(super) use self::search::Search;
 use super::Core;
@@ -26,6 +28,8 @@ const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ANSWER_AGE: Duration = Duration::from_millis(700);
 /// For another gateway's failed link, on an interface that has probably lost coverage.
 const OUTAGE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// For another gateway's backup link while a feed uses that interface, and so needs a live standby.
+const FEED_STANDBY_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Watches a gateway to which no regular link works.
 pub(super) struct FailoverMonitor {
@@ -40,6 +44,7 @@ struct Comparison {
     /// Another gateway's link works, so both are being probed in each slot.
     is_probing: bool,
     has_answer: bool,
+    is_suspected: bool,
     /// The gateway whose answers are conclusive.
     successor: Option<PeerId>,
 }
@@ -60,15 +65,20 @@ fn get_last_activity(link: &Link) -> Instant {
     link.health.last_received().max(last_answer) - link.rtt.min() / 2
 }
 
-/// From when no regular link to `gateway` counts as working. After a very long RTT sample, a link's own
-/// failure takes many seconds, so its silence for the failure timeout is enough.
-fn get_suspicion_time(links: &Links, gateway: PeerId) -> Instant {
-    let working =
-        (links.list_peer_links(gateway)).filter(|link| !link.policy().backup && link.is_working());
-    let times = working.map(|link| match link.probe_timeout() > FAILURE_TIMEOUT {
+/// From when `link` does not count as working. After a very long RTT sample, a link's own failure takes many
+/// seconds, so its silence for the failure timeout is enough.
+pub(super) fn compute_silence_deadline(link: &Link) -> Instant {
+    match link.probe_timeout() > FAILURE_TIMEOUT {
+        _ if !link.is_working() => Instant::ZERO,
         true => link.health.last_progress() + FAILURE_TIMEOUT,
         false => Instant::NEVER,
-    });
+    }
+}
+
+/// From when no regular link to `gateway` counts as working.
+fn get_suspicion_time(links: &Links, gateway: PeerId) -> Instant {
+    let regular = (links.list_peer_links(gateway)).filter(|link| !link.policy().backup);
+    let times = regular.map(compute_silence_deadline);
     times.max().unwrap_or(Instant::ZERO)
 }
 
@@ -79,6 +89,7 @@ impl Client {
         let (mut deadline, mut needs_search) = (Instant::NEVER, false);
         for gateway in self.directory.list_ids() {
             let monitor = self.gateways[gateway].monitor.take();
+            core.context.links.peers[gateway].is_suspected = false;
             let is_in_use = core.list_members(gateway).any(|connection| {
                 connection.registration.is_held || connection.registration.is_standby
             });
@@ -95,6 +106,7 @@ impl Client {
                 evidence: self.config.interfaces.iter().map(|_| None).collect(),
             });
             let comparison = self.compare_gateways(core, gateway, &mut monitor);
+            core.context.links.peers[gateway].is_suspected = comparison.is_suspected;
             if let Some(successor) = comparison.successor {
                 self.leave_gateway(core, gateway, successor, monitor.start_time);
                 monitor.evidence.fill_with(|| None);
@@ -129,12 +141,6 @@ impl Client {
         for (index, evidence) in monitor.evidence.iter_mut().enumerate() {
             let interface = InterfaceId(index as u16);
             let own = links.find_on_interface(gateway, interface);
-            if has_backup && self.config.interfaces[index].backup {
-                own.inspect(|own| links.request_probe(*own, monitor.start_time));
-                *evidence = None;
-                continue;
-            }
-            let evidence = evidence.get_or_insert_with(|| Evidence::new(now));
             let others: SmallVec<[LinkId; 2]> = (connected.iter())
                 .filter_map(|other| links.find_on_interface(*other, interface))
                 .filter(|other| {
@@ -143,6 +149,18 @@ impl Client {
                         .is_some_and(|link| !link.members.is_empty())
                 })
                 .collect();
+            if has_backup && self.config.interfaces[index].backup {
+                own.inspect(|own| links.request_probe(*own, monitor.start_time));
+                let own = own.and_then(|own| links.get(own));
+                if own.is_some_and(|link| link.queue.carries_realtime(now)) {
+                    for other in others {
+                        links.request_probe(other, now - FEED_STANDBY_PROBE_INTERVAL);
+                    }
+                }
+                *evidence = None;
+                continue;
+            }
+            let evidence = evidence.get_or_insert_with(|| Evidence::new(now));
             for other in others {
                 if !links.get(other).is_some_and(|link| link.is_working()) {
                     links.request_probe(other, now - OUTAGE_PROBE_INTERVAL);
@@ -159,6 +177,7 @@ impl Client {
                 comparison.is_probing = true;
                 comparison.has_answer |=
                     answer >= monitor.start_time && now - answer < MAX_ANSWER_AGE + 2 * rtt;
+                comparison.is_suspected |= comparison.has_answer && evidence.is_indicative();
                 // A gateway whose packets arrive is alive, and may only be validating a new address.
                 let has_recent_packet = last_activity > evidence.first_answer();
                 let timeout = FAILURE_TIMEOUT.max(FAILURE_TIMEOUT / 2 + 4 * rtt);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::dial::{Purpose, Targets};
+use crate::link::PeerId;
 use crate::{Class, DialId, Instant};
 
 /// How long the standby connection has to answer before the first round.
@@ -29,6 +30,10 @@ pub(in crate::endpoint) struct Search {
 }
 
 impl Search {
+    pub(super) fn is_needed(&self) -> bool {
+        self.start_time.is_some()
+    }
+
     /// Whether the gateways that have connections are dialled too.
     pub(in crate::endpoint) fn includes_connected_gateways(&self, now: Instant) -> bool {
         self.start_time
@@ -37,6 +42,23 @@ impl Search {
 }
 
 impl Client {
+    /// Starts a round for `gateway` alone, if the search is between two rounds.
+    pub(super) fn resume_search(&mut self, now: Instant, gateway: PeerId) {
+        if self.search.is_needed() && self.search.dial.is_none() {
+            self.start_search_round(now, Targets::Only([gateway].into_iter().collect()));
+        }
+    }
+
+    fn start_search_round(&mut self, now: Instant, targets: Targets) {
+        let dial = (self.dials).add(
+            Class::Realtime,
+            now + ROUND_DURATION,
+            Purpose::Search,
+            targets,
+        );
+        self.search.dial = Some(dial);
+    }
+
     /// Returns when it is next needed.
     pub(super) fn advance_search(&mut self, core: &mut Core, is_needed: bool) -> Instant {
         let (now, search) = (core.context.now, &mut self.search);
@@ -59,12 +81,11 @@ impl Client {
         }
         search.start_time.get_or_insert(now);
         if search.dial.is_none() && search.next_round_time <= now {
-            let (end, purpose) = (now + ROUND_DURATION, Purpose::Search);
-            search.dial = Some(self.dials.add(Class::Realtime, end, purpose, Targets::All));
+            self.start_search_round(now, Targets::All);
         }
-        if search.dial.is_some() {
-            search.next_round_time = now + ROUND_DELAY;
+        if self.search.dial.is_some() {
+            self.search.next_round_time = now + ROUND_DELAY;
         }
-        search.next_round_time
+        self.search.next_round_time
     }
 }

@@ -7,10 +7,11 @@ use super::{Phase, Stream};
 use crate::Instant;
 use crate::resumable::attachment::Attachment;
 use crate::resumable::backlog::Backlog;
+use crate::resumable::detector::Detector;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
 use crate::resumable::{
-    Attach, CODE_PEER_UNREACHABLE, DETACHED_TIMEOUT, Frame, PipeError, Pipes, RouteId, Routes,
-    StreamError,
+    Attach, CODE_PEER_UNREACHABLE, DETACHED_TIMEOUT, Frame, Hedging, PipeError, Pipes, RouteId,
+    Routes, StreamError,
 };
 
 /// Beyond this number the oldest attachment is closed. Those through a paused gateway accumulate.
@@ -204,9 +205,10 @@ impl<P> Stream<P> {
         sequence: u64,
         send_offset: u64,
     ) -> Attachment<P> {
-        let hop = pipes.get_hop_status(&pipe);
+        let is_hedged = self.hedger.mode() != Hedging::Off;
+        let detector = Detector::new(pipes.get_hop_status(&pipe), is_hedged);
         let mut attachment =
-            Attachment::new(pipe, hop, sequence, send_offset, &self.budget.counters);
+            Attachment::new(pipe, detector, sequence, send_offset, &self.budget.counters);
         attachment.send_limit = match self.is_peer_distributed() {
             true => send_offset + INITIAL_WINDOW,
             false => self.send_limit,

@@ -1,17 +1,21 @@
 //! Leaving an overdue gateway before its connection has failed, and staying on one that works.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use super::Stream;
+use super::{Phase, Stream};
 use crate::Instant;
-use crate::resumable::Pipes;
 use crate::resumable::attachment::find_primary;
+use crate::resumable::detector::Detector;
 use crate::resumable::hedging::MAX_COPYING_RTT;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
+use crate::resumable::{Hedging, Pipes};
 
 /// The primary counts as delivering for this long, and a quarter of an RTT, after its latest data. The
 /// request that follows a gateway's failure arrives later.
 const DELIVERY_TIMEOUT: Duration = Duration::from_millis(30);
+/// An overdue primary is examined again after a quarter of the time that it has been, within this range.
+const CHECK_INTERVAL: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
 
 impl<P> Stream<P> {
     /// Client: whether its link is too slow or too costly for the same bytes on two attachments.
@@ -20,18 +24,61 @@ impl<P> Stream<P> {
         self.router.is_some() && self.is_metered || hops.any(|hop| hop.min_rtt > MAX_COPYING_RTT)
     }
 
-    /// Client: closes a primary that the standby has replaced on a slow link, and returns whether it has.
-    /// That stops its retransmissions, and the new role moves the peer's direction too.
-    pub(super) fn abandon_primary(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> bool {
-        // A faster stream stays subject to the hedge budget.
-        let may_move = self.hedger.has_replacement()
-            && self.has_slow_link()
-            && self.send.end() - self.send.start() <= INITIAL_WINDOW;
-        let primary = may_move.then(|| find_primary(&self.attachments)).flatten();
-        primary.is_some_and(|index| {
+    /// Whether this end watches its attachments. Without hedging, only the client can act on the result.
+    pub(super) fn detects_faults(&self) -> bool {
+        self.router.is_some() || self.hedger.mode() != Hedging::Off
+    }
+
+    /// Client: reacts to an overdue primary. Returns whether the attachments have to be updated.
+    pub(super) fn handle_overdue_primary(
+        &mut self,
+        now: Instant,
+        pipes: &mut impl Pipes<P>,
+    ) -> bool {
+        let primary = self.find_overdue_primary();
+        let is_suspected =
+            primary.is_some_and(|index| self.attachments[index].detector.is_gateway_suspected(now));
+        if let Some(router) = &mut self.router
+            && !std::mem::replace(&mut router.is_primary_suspected, is_suspected)
+            && is_suspected
+        {
+            return true;
+        }
+        if let Some(index) = primary.filter(|_| self.hedger.has_replacement() && self.may_move()) {
             self.close_attachment(now, pipes, index);
-            true
+            return true;
+        }
+        let mut attachments = self.attachments.iter().filter(|each| !each.is_report_only);
+        if is_suspected && attachments.all(|each| each.detector.is_gateway_suspected(now)) {
+            pipes.replace_standby();
+        }
+        false
+    }
+
+    /// Client: when to examine an overdue primary again, because no event announces a suspicion.
+    pub(super) fn compute_check_time(&self, now: Instant) -> Instant {
+        self.find_overdue_primary().map_or(Instant::NEVER, |_| {
+            let detectors = self.attachments.iter().map(|each| &each.detector);
+            let overdue = detectors.filter(|detector| detector.is_overdue());
+            let start = overdue.map(Detector::compute_deadline).max().unwrap_or(now);
+            now + ((now - start) / 4).clamp(*CHECK_INTERVAL.start(), *CHECK_INTERVAL.end())
         })
+    }
+
+    fn find_overdue_primary(&self) -> Option<usize> {
+        let is_watched = self.router.is_some() && self.phase == Phase::Open;
+        let index = is_watched.then(|| find_primary(&self.attachments))??;
+        self.attachments[index]
+            .detector
+            .is_overdue()
+            .then_some(index)
+    }
+
+    /// Whether a replaced primary is closed. That stops its retransmissions, and the new role moves the
+    /// peer's direction too. A feed with much data stays subject to the hedge budget instead.
+    fn may_move(&self) -> bool {
+        self.hedger.mode() == Hedging::Off
+            || self.has_slow_link() && self.send.end() - self.send.start() <= INITIAL_WINDOW
     }
 
     /// Client: whether data still arrives on a primary other than the attachment at `index`. The peer's

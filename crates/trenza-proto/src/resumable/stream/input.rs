@@ -121,6 +121,11 @@ impl<P> Stream<P> {
                 // An answer that precedes a pending probe says nothing about the latest role.
                 attachment.is_verified |=
                     attachment.detector.record_report(now, is_answer) && !attachment.needs_probe;
+                if attachment.is_report_only
+                    && let Some(primary) = find_primary(&self.attachments)
+                {
+                    self.attachments[primary].detector.record_input(now);
+                }
                 self.handle_report(now, index, position, has_fin, position + credit)?;
             }
             Frame::PrimaryDelivering => attachment.detector.mark_request_inconclusive(now),

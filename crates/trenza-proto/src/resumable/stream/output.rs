@@ -40,7 +40,7 @@ impl<P> Stream<P> {
             self.expire_datagrams(now, pipes);
             self.update_attachments(now, pipes);
             let selection = self.select_attachments(now, pipes);
-            if self.phase == Phase::Open && self.abandon_primary(now, pipes) {
+            if self.handle_overdue_primary(now, pipes) {
                 continue;
             }
             match self.write_attachments(now, pipes, selection) {
@@ -62,6 +62,7 @@ impl<P> Stream<P> {
         output_timeout
             .min(lifetime_timeout)
             .min(retry_time)
+            .min(self.compute_check_time(now))
             .min(move_time.unwrap_or(Instant::NEVER))
     }
 
@@ -92,7 +93,7 @@ impl<P> Stream<P> {
     }
 
     fn select_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> Selection {
-        if self.phase != Phase::Open || self.hedger.mode() == Hedging::Off {
+        if self.phase != Phase::Open || !self.detects_faults() {
             return Selection {
                 primary: find_primary(&self.attachments),
                 hedge: None,
@@ -102,7 +103,7 @@ impl<P> Stream<P> {
             attachment.update_detector(now, pipes);
         }
         self.update_metered();
-        let is_waiting = self.send.has_unconfirmed() || self.has_slow_link();
+        let is_waiting = self.send.has_unconfirmed() || self.router.is_some();
         match self.compute_standby_deadline() {
             Some(deadline) => self.hedger.select_on_standby_node(
                 now,
@@ -126,6 +127,7 @@ impl<P> Stream<P> {
             .iter()
             .map(|attachment| &attachment.detector);
         if self.router.is_some()
+            && self.hedger.mode() != Hedging::Off
             && let Some(hop) = detectors
                 .max_by_key(|detector| detector.hop_time())
                 .and_then(|detector| detector.hop())
@@ -155,6 +157,7 @@ impl<P> Stream<P> {
         index: usize,
         selection: Selection,
     ) -> Result<(), PipeError> {
+        let detects_faults = self.detects_faults();
         loop {
             self.attachments[index].flush(pipes)?;
             if self.attachments[index].is_blocked() {
@@ -166,7 +169,7 @@ impl<P> Stream<P> {
                 attachment.release_spare_capacity();
                 return Ok(());
             }
-            if self.hedger.mode() != Hedging::Off {
+            if detects_faults {
                 attachment
                     .detector
                     .record_write(now, attachment.get_queued_offset());
@@ -288,7 +291,7 @@ impl<P> Stream<P> {
             interval
         };
         let time = attachment.compute_request_time(&self.send, interval, delay);
-        match self.has_slow_link() {
+        match self.router.is_some() {
             true => time.min(attachment.compute_flow_check_time(REQUEST_DELAY)),
             false => time,
         }
@@ -305,7 +308,7 @@ impl<P> Stream<P> {
                     .min(attachment.report_time)
                     .min(self.compute_request_time(index));
             }
-            if self.hedger.mode() != Hedging::Off && self.attachments.len() > 1 {
+            if self.router.is_some() || self.detects_faults() && self.attachments.len() > 1 {
                 timeout = timeout.min(attachment.detector.next_timeout());
             }
         }

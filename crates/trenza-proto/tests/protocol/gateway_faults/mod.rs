@@ -5,17 +5,27 @@ mod testbed;
 
 use std::time::Duration;
 
+use trenza_emulator::Direction;
 use trenza_proto::resumable::Hedging;
 use trenza_proto::{Class, ClassSet};
 
 use self::testbed::{Flow, Testbed};
 use crate::feed::get_recovery_bound;
-use crate::network::{Setup, build_link, milliseconds};
-use crate::standby::{SATELLITE, build_cluster};
+use crate::network::{Setup, build_link, get_node_address, milliseconds};
+use crate::standby::{SATELLITE, block_node, build_cluster};
 
+const NODE_COUNT: usize = 4;
 const SECOND: Duration = Duration::from_secs(1);
 const MESSAGE_INTERVAL: Duration = milliseconds(20);
 const FEED_LENGTHS: [u64; 2] = [200, 200];
+/// 2.4 Mbit/s on the uplink, and on the downlink.
+const VIDEO_LENGTHS: [[u64; 2]; 2] = [[6000, 0], [0, 6000]];
+const FAULT_PAIRS: [[Fault; 2]; 4] = [
+    [Fault::Crash, Fault::Crash],
+    [Fault::Crash, Fault::Isolation],
+    [Fault::Isolation, Fault::Crash],
+    [Fault::Isolation, Fault::Isolation],
+];
 
 /// Two modems and a satellite link, each with 1% loss. Node 0 is the primary, and node 1 the standby.
 fn start_testbed(seed: u64, class: Class) -> Testbed {
@@ -25,7 +35,7 @@ fn start_testbed(seed: u64, class: Class) -> Testbed {
                 .map(|(kbit_s, rtt_ms)| build_link(kbit_s, rtt_ms, 1.0)),
         ),
         seed: seed as u8,
-        ..build_cluster(4)
+        ..build_cluster(NODE_COUNT as u8)
     };
     setup.client.interfaces[SATELLITE].classes = ClassSet::from_iter(Class::ALL);
     let mut testbed = Testbed::new(setup.start(), class);
@@ -86,6 +96,55 @@ fn fail_two_gateways(seed: u64, class: Class, faults: [Fault; 2]) -> [Flow; 2] {
     testbed.flows
 }
 
+/// All gateways are cut off in turn. Returns the flows from when one is reachable again, 2 to 12 s later.
+fn restore_one_gateway(seed: u64) -> [Flow; 2] {
+    let mut testbed = start_testbed(seed, Class::Realtime);
+    start_stream(&mut testbed, seed, FEED_LENGTHS);
+    for node in 0..NODE_COUNT {
+        block_node(
+            testbed.network(),
+            node,
+            &[0, 1, SATELLITE],
+            &Direction::BOTH,
+        );
+        testbed.run_for(milliseconds(seed * 730 % 2501));
+    }
+    testbed.run_for(milliseconds(2000 + seed * 3820 % 10_001));
+    let address = get_node_address(seed as usize % NODE_COUNT);
+    (testbed.network().blocked_routes).retain(|(_, other, _)| *other != address);
+    testbed.reset_measurements();
+    testbed.run_for(8 * SECOND);
+    testbed.flows
+}
+
+/// A `standard` stream opens while both modems are weak, or during 280 s without coverage.
+fn open_on_bad_links(seed: u64, is_outage: bool) -> [Flow; 2] {
+    let mut testbed = start_testbed(seed, Class::Standard);
+    let network = testbed.network();
+    for (link, index) in [seed % 4, seed / 4 % 4].into_iter().enumerate() {
+        let (kbit_s, rtt_ms, loss) = [
+            (30, 60, 1.0),
+            (200, 60, 1.0),
+            (5000, 60, 40.0),
+            (5000, 2000, 1.0),
+        ][index as usize];
+        if !is_outage {
+            network.links[link].set_config(network.now, build_link(kbit_s, rtt_ms, loss));
+        }
+    }
+    (0..=SATELLITE).for_each(|link| network.set_black_hole(link, is_outage));
+    testbed.run_for(milliseconds(seed * 730 % 4001));
+    testbed.open_stream(Hedging::Off);
+    testbed.start_flows([200, 0], 60 * SECOND);
+    if is_outage {
+        testbed.run_for(280 * SECOND);
+        (0..=SATELLITE).for_each(|link| testbed.network().set_black_hole(link, false));
+        testbed.reset_measurements();
+    }
+    testbed.run_for(10 * SECOND);
+    testbed.flows
+}
+
 fn fail_one_gateway(seed: u64, class: Class, lengths: [u64; 2], fault: Fault) -> [Flow; 2] {
     let mut testbed = start_testbed(seed, class);
     start_stream(&mut testbed, seed, lengths);
@@ -95,12 +154,55 @@ fn fail_one_gateway(seed: u64, class: Class, lengths: [u64; 2], fault: Fault) ->
     testbed.flows
 }
 
+#[track_caller]
+fn assert_stalls(seed_count: u64, limit: Duration, run: impl Fn(u64) -> [Flow; 2]) {
+    for seed in 0..seed_count {
+        let stalls = run(seed).map(|flow| flow.worst_stall);
+        assert!(
+            stalls.iter().all(|stall| *stall < limit),
+            "seed {seed}: {stalls:?}"
+        );
+    }
+}
+
 #[test]
 fn feeds_continue_within_the_bound_through_a_crash_with_only_the_satellite() {
-    for seed in 0..40 {
-        for flow in crash_with_only_the_satellite(seed) {
-            let stall = flow.worst_stall;
-            assert!(stall < get_recovery_bound(650), "seed {seed}: {stall:?}");
+    assert_stalls(40, get_recovery_bound(650), crash_with_only_the_satellite);
+}
+
+#[test]
+fn streams_continue_on_a_third_gateway_when_the_primary_and_the_standby_fail() {
+    for (class, limit_ms) in [(Class::Realtime, 1500), (Class::Standard, 3500)] {
+        for faults in FAULT_PAIRS {
+            assert_stalls(8, milliseconds(limit_ms), |seed| {
+                fail_two_gateways(seed, class, faults)
+            });
+        }
+    }
+}
+
+#[test]
+fn feeds_resume_within_the_bound_when_one_of_several_failed_gateways_returns() {
+    assert_stalls(12, get_recovery_bound(30), restore_one_gateway);
+}
+
+#[test]
+fn a_new_stream_starts_within_the_bound_on_weak_links_and_after_a_long_outage() {
+    assert_stalls(16, get_recovery_bound(650), |seed| {
+        open_on_bad_links(seed, false)
+    });
+    assert_stalls(2, get_recovery_bound(30), |seed| {
+        open_on_bad_links(seed, true)
+    });
+}
+
+#[test]
+fn video_leaves_a_failed_gateway_before_the_verdict() {
+    for (fault, limit_ms) in [(Fault::Crash, 1000), (Fault::Isolation, 2000)] {
+        for lengths in VIDEO_LENGTHS {
+            assert_stalls(4, milliseconds(limit_ms), |seed| {
+                fail_one_gateway(seed, Class::Video, lengths, fault)
+            });
         }
     }
 }
@@ -122,7 +224,7 @@ fn nothing_is_hedged_into_a_modem_whose_rate_has_fallen_or_after_an_outage() {
             network.set_black_hole(0, is_black_hole);
             testbed.run_for(8 * SECOND);
         }
-        assert_eq!(testbed.budget.stats().hedged_bytes, 0, "{kbit_s} kbit/s");
+        assert_eq!(testbed.counters.stats().hedged_bytes, 0, "{kbit_s} kbit/s");
     }
 }
 
@@ -163,24 +265,26 @@ fn print_distribution(name: &str, seed_count: u64, run: impl Fn(u64) -> [Flow; 2
 fn print_stalls_of_many_seeds() {
     use Fault::*;
     print_distribution("satellite", 10_000, crash_with_only_the_satellite);
+    print_distribution("return", 1000, restore_one_gateway);
+    print_distribution("open on weak links", 1000, |seed| {
+        open_on_bad_links(seed, false)
+    });
+    print_distribution("open in an outage", 100, |seed| {
+        open_on_bad_links(seed, true)
+    });
     for fault in [Crash, Isolation] {
         print_distribution(&format!("one feed {fault:?}"), 1000, |seed| {
             fail_one_gateway(seed, Class::Realtime, FEED_LENGTHS, fault)
         });
         print_distribution(&format!("one video {fault:?}"), 1000, |seed| {
-            fail_one_gateway(seed, Class::Video, [6000, 0], fault)
+            fail_one_gateway(seed, Class::Video, VIDEO_LENGTHS[0], fault)
         });
         print_distribution(&format!("one download {fault:?}"), 1000, |seed| {
-            fail_one_gateway(seed, Class::Video, [0, 6000], fault)
+            fail_one_gateway(seed, Class::Video, VIDEO_LENGTHS[1], fault)
         });
     }
     for class in [Class::Realtime, Class::Standard] {
-        for faults in [
-            [Crash, Crash],
-            [Crash, Isolation],
-            [Isolation, Crash],
-            [Isolation, Isolation],
-        ] {
+        for faults in FAULT_PAIRS {
             print_distribution(&format!("two {class:?} {faults:?}"), 1000, |seed| {
                 fail_two_gateways(seed, class, faults)
             });

@@ -106,6 +106,10 @@ impl Pipes<Pipe> for NetworkPipes {
         self.network.borrow_client(handle).hop_status(id)
     }
 
+    fn replace_standby(&mut self) {
+        self.network.client.replace_standby(self.network.instant());
+    }
+
     fn open(&mut self, route: RouteId) -> Option<Pipe> {
         let handle = self.connections[route.0 as usize];
         let mut connection = self.network.borrow_client(handle);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trenza_proto::resumable::{
-    Budget, Decoder, Frame, Hedging, Pipes, ResumableId, RouteId, Routes, SessionId, Stream,
-    StreamKind,
+    Budget, Counters, Decoder, Frame, Hedging, Pipes, ResumableId, RouteId, Routes, SessionId,
+    Stream, StreamKind,
 };
 use trenza_proto::{Class, ConnectionEvent, DialId, Direction, Event, Instant};
 
@@ -34,6 +34,10 @@ pub struct Flow {
 
 fn get_byte(offset: u64) -> u8 {
     (offset % 251) as u8
+}
+
+fn create_budget(counters: &Arc<Counters>) -> Arc<Budget> {
+    Budget::new(Default::default(), counters.clone()).into()
 }
 
 impl Flow {
@@ -71,8 +75,8 @@ pub struct Testbed {
     pub pipes: NetworkPipes,
     /// The uplink and the downlink.
     pub flows: [Flow; 2],
-    /// That of both ends.
-    pub budget: Arc<Budget>,
+    /// Those of both ends.
+    pub counters: Arc<Counters>,
     /// The vehicle's end and the accepting end.
     streams: [Option<Stream<Pipe>>; 2],
     /// For the primary and the standby connection.
@@ -95,7 +99,7 @@ impl Testbed {
                 isolated_nodes: Vec::new(),
             },
             flows: Default::default(),
-            budget: Arc::default(),
+            counters: Arc::default(),
             streams: [None, None],
             routes: [None; 2],
             new_pipes: Vec::new(),
@@ -124,7 +128,7 @@ impl Testbed {
             StreamKind::Bytes,
             hedging,
             Bytes::from_static(&[0; PREFIX_LENGTH]),
-            self.budget.clone(),
+            create_budget(&self.counters),
         ));
     }
 
@@ -142,6 +146,7 @@ impl Testbed {
     pub fn reset_measurements(&mut self) {
         for flow in &mut self.flows {
             (flow.worst_age, flow.worst_stall) = Default::default();
+            flow.last_read_time = self.pipes.network.now;
         }
     }
 
@@ -246,7 +251,8 @@ impl Testbed {
                 if read_length > PREFIX_LENGTH
                     && let Some(Frame::Attach(attach)) = decoder.take_frame(&mut &byte[..]).unwrap()
                 {
-                    let create_stream = || Stream::accept(now, &attach, self.budget.clone());
+                    let create_stream =
+                        || Stream::accept(now, &attach, create_budget(&self.counters));
                     let stream = self.streams[1].get_or_insert_with(create_stream);
                     stream.attach(now, &mut self.pipes, &attach, pipe);
                     break;
