@@ -5,7 +5,8 @@ further inputs of the same kinds then broke. Tests are in `trenza-cli`'s `proces
 
 ## Tests
 
-Each kind has a test that fails on 6558d14. For those marked *, the test was copied into a checkout of that commit. The others were run against its program or code when they were written.
+Each kind has a test that fails on 6558d14. For those marked *, the test was copied into a checkout of that commit. The process tests were run against its program, where one hangs instead of failing.
+The ALPN and renewal tests of the library need a newer API, and the lab's test was checked only when it was written.
 
 | Fault | Test |
 | --- | --- |
@@ -57,9 +58,11 @@ About 100 were tried on real processes in network namespaces. Most fixes had cov
 | A new list beside an unusable key; a list that first appears after the start | The vehicle was accepted | Applied |
 | A gateway's credential files are unusable or block | It could not dial a connector again | It uses the credentials that it has |
 | A wrong DNS answer for a service | New connections failed | The verified address stays as the last candidate |
-| One gateway's packets to a service are dropped | New connections moved after 10 s, but the open feed stayed | It is reset and moves |
+| One gateway's packets to a service are dropped | New connections moved after 10 s, but the open feed stayed | It is reset and moves. A first fix also required silence, and missed a one-way fault |
+| An alternative interface name of over 15 bytes | The configuration was refused | Resolved through netlink |
+| Temporary names of gsutil and others | Uploaded | Five more patterns. Random suffixes, as those of `sed -i` and the AWS CLI, still need `spool_ignore_patterns` |
 | `NOTIFY_SOCKET` names no socket | The process exited | A warning |
-| A gateway receives only packets under 600 bytes | A large request took 45 s to move | See the [known violations](../docs/promises.md#known-violations) |
+| A gateway receives only packets under 600 bytes | A large request took 45 s or more | See the [known violations](../docs/promises.md#known-violations) |
 | A store with 22 inodes and 16 uploads | All failed with an error; only bytes are reserved | Unchanged |
 | A clock that stays 20 years ahead | No connection, because it cannot be told from an expiry | Unchanged |
 

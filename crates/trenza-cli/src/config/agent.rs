@@ -16,8 +16,8 @@ use super::{
 use crate::upload::NamePattern;
 
 const MAX_LINK_COUNT: usize = 16;
-/// `IFNAMSIZ` without the terminator.
-const MAX_INTERFACE_NAME_LENGTH: usize = 15;
+/// `ALTIFNAMSIZ` without the terminator.
+const MAX_INTERFACE_NAME_LENGTH: usize = 127;
 const DEFAULT_DEADLINE_MS: u32 = 3000;
 /// Covers a failover to a satellite link: the stall, the growth of its window, and the repair of
 /// several losses (journal/udp-forwarding.md).

@@ -10,16 +10,16 @@ use std::time::Duration;
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// With the least retransmission timeout of 200 ms, these take over 6 s.
 const MIN_RETRANSMISSION_COUNT: u8 = 5;
-const MIN_SILENCE_MS: u32 = 6000;
 
 pub async fn wait_until_unreachable(descriptor: RawFd) -> io::Error {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let (count, silence_ms) = match read_tcp_info(descriptor) {
-            Ok(info) => (info.tcpi_retransmits, info.tcpi_last_ack_recv),
+        // The time since the last ACK is no evidence: a host that still sends repeats its old one.
+        let count = match read_tcp_info(descriptor) {
+            Ok(info) => info.tcpi_retransmits,
             Err(error) => return error,
         };
-        if count >= MIN_RETRANSMISSION_COUNT && silence_ms >= MIN_SILENCE_MS {
+        if count >= MIN_RETRANSMISSION_COUNT {
             let message = format!("no acknowledgment after {count} retransmissions");
             return io::Error::new(ErrorKind::TimedOut, message);
         }

@@ -225,6 +225,14 @@ fn a_feed_leaves_a_gateway_that_has_lost_its_route_to_the_service() {
              add rule inet test input tcp dport {port} drop"
         )));
         std::io::Write::write_all(&mut &old.client, b"sample").unwrap();
+        // The service's packets still arrive, and each repeats its last acknowledgment.
+        let keepalive = socket2::TcpKeepalive::new()
+            .with_time(Duration::from_secs(1))
+            .with_interval(Duration::from_secs(1))
+            .with_retries(100);
+        SockRef::from(&old.server)
+            .set_tcp_keepalive(&keepalive)
+            .unwrap();
         assert_read_reset(&old.client);
         wait_until("a move", || {
             testbed.find_gateway(0, Service::Monitor).unwrap() != old.gateway_index

@@ -17,6 +17,9 @@ use crate::{ClientConfig, EndpointError, LinkSource, PeerIdentity};
 
 const MAX_LINK_COUNT: usize = 16;
 
+/// `ALTIFNAMSIZ` without the terminator.
+const MAX_INTERFACE_NAME_LENGTH: usize = 127;
+
 impl Endpoint {
     /// Starts a client on the current tokio runtime. A current-thread runtime is the fastest.
     ///
@@ -106,10 +109,10 @@ fn check_config(config: &ClientConfig) -> Result<ServerName<'static>, EndpointEr
     }
     for link in &config.links {
         if let LinkSource::Interface(name) = &link.source
-            && !(1..libc::IFNAMSIZ).contains(&name.len())
+            && !(1..=MAX_INTERFACE_NAME_LENGTH).contains(&name.len())
         {
             return fail(format!(
-                "link {:?}: interface name {name:?} must have 1 to 15 bytes",
+                "link {:?}: interface name {name:?} must have 1 to {MAX_INTERFACE_NAME_LENGTH} bytes",
                 link.name
             ));
         }

@@ -4,6 +4,7 @@
 
 mod backend;
 mod batch;
+pub(crate) mod netlink;
 #[allow(unsafe_code)]
 mod system;
 #[cfg(test)]

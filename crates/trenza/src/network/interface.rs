@@ -11,6 +11,7 @@ use tokio::io::unix::AsyncFd;
 use trenza_proto::Families;
 
 use super::source_port::PortSearch;
+use crate::io::netlink::find_short_name;
 use crate::io::{Backend, SocketOptions, UdpIo, register_reader};
 use crate::{CustomLink, LinkConfig, LinkSource};
 
@@ -191,7 +192,7 @@ impl Interface {
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
         let options = SocketOptions {
-            device: self.device().map(str::to_owned),
+            device: self.device().map(find_short_name).transpose()?,
             ..SocketOptions::default()
         };
         let (port, socket) = match self.custom_link() {
@@ -217,7 +218,9 @@ fn connect_socket(source: &LinkSource, gateway: SocketAddr) -> io::Result<UdpSoc
         LinkSource::Address(ip) => socket
             .bind(&SocketAddr::new(ip.to_canonical(), 0).into())
             .map_err(|error| io::Error::other(format!("source address {ip}: {error}")))?,
-        LinkSource::Interface(name) => socket.bind_device(Some(name.as_bytes()))?,
+        LinkSource::Interface(name) => {
+            socket.bind_device(Some(find_short_name(name)?.as_bytes()))?
+        }
     }
     socket.connect(&gateway.into())?;
     Ok(socket.into())
@@ -225,8 +228,9 @@ fn connect_socket(source: &LinkSource, gateway: SocketAddr) -> io::Result<UdpSoc
 
 /// The index and the addresses of a running interface.
 fn inspect_device(name: &str) -> io::Result<(u32, Vec<IpAddr>)> {
-    let index = if_nametoindex(name)
-        .map_err(|error| io::Error::other(format!("interface {name:?}: {}", error.desc())))?;
+    let index = find_short_name(name)
+        .and_then(|name| Ok(if_nametoindex(name.as_str())?))
+        .map_err(|error| io::Error::other(format!("interface {name:?}: {error}")))?;
     // `name` may be an alternative name, and an address may have a label such as `eth0:1`.
     let main_name = if_indextoname(index)?;
     let entries: Vec<_> = nix::ifaddrs::getifaddrs()?

@@ -189,14 +189,16 @@ fn send_errors_on_one_link_leave_the_other_working() {
 fn link_may_name_an_interface_by_an_alternative_name() {
     let network = Network::new();
     network.add_modem(1);
-    network
-        .vehicle
-        .run_script("ip link property add dev wwan1 altname modem-a");
-    network.run_endpoints(
-        &[LinkSource::Interface("modem-a".into())],
-        async |client, server| {
-            assert_eq!(client.interfaces()[0].error, None);
-            Pair::connect(&client, &server).await.open_stream().await;
-        },
-    );
+    for name in ["modem-a", "wwp0s20f0u1u2u3i12"] {
+        network
+            .vehicle
+            .run_script(&format!("ip link property add dev wwan1 altname {name}"));
+        network.run_endpoints(
+            &[LinkSource::Interface(name.into())],
+            async |client, server| {
+                assert_eq!(client.interfaces()[0].error, None);
+                Pair::connect(&client, &server).await.open_stream().await;
+            },
+        );
+    }
 }

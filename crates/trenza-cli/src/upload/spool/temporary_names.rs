@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow, ensure};
 use serde::Deserialize;
 
 /// Listed in docs/uploads.md.
-const DEFAULT_PATTERNS: [&str; 22] = [
+const DEFAULT_PATTERNS: [&str; 27] = [
     ".*",
     "*.tmp",
     "*.tmp[-_0-9]*",
@@ -16,6 +16,9 @@ const DEFAULT_PATTERNS: [&str; 22] = [
     "*.partial",
     "*.incomplete",
     "*.inprogress",
+    "*.in-progress",
+    "*.writing",
+    "*.uploading",
     // File transfer programs and browsers.
     "*.filepart",
     "*.download",
@@ -24,6 +27,8 @@ const DEFAULT_PATTERNS: [&str; 22] = [
     "*.crswap",
     "*._copying_",
     "*.!??",
+    "*.!sync",
+    "*.gstmp",
     // Editors and office programs.
     "*.sw[opx]",
     "*.kate-swp",

@@ -1,29 +1,22 @@
-//! Queries of the kernel's interfaces, routes and neighbours. It answers during the request's `send`.
+//! Queries of the kernel's interfaces, routes and neighbours.
 
-use std::io::{self, Read};
+use std::io;
 use std::net::IpAddr;
 
-use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::link::{LinkAttribute, LinkLayerType, LinkMessage};
 use netlink_packet_route::neighbour::{NeighbourAttribute, NeighbourMessage};
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteType};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage};
-use socket2::{Socket, Type};
 
 use super::frame::Mac;
-
-const MAX_REPLY_LENGTH: usize = 16 << 10;
+pub use crate::io::netlink::Netlink;
+use crate::io::netlink::find_short_name;
 
 #[derive(Clone, Copy)]
 pub struct Interface {
     pub index: u32,
     pub mac: Mac,
     pub mtu: usize,
-}
-
-pub struct Netlink {
-    socket: Socket,
-    buffer: Vec<u8>,
 }
 
 /// The address family of `ip`, and its length in bits.
@@ -35,34 +28,9 @@ fn get_family(ip: IpAddr) -> (AddressFamily, u8) {
 }
 
 impl Netlink {
-    pub fn open() -> io::Result<Self> {
-        let protocol = Some(libc::NETLINK_ROUTE.into());
-        Ok(Self {
-            socket: Socket::new(libc::AF_NETLINK.into(), Type::DGRAM.nonblocking(), protocol)?,
-            buffer: Vec::new(),
-        })
-    }
-
-    fn send_request(&mut self, request: RouteNetlinkMessage) -> io::Result<RouteNetlinkMessage> {
-        let mut request = NetlinkMessage::from(request);
-        request.header.flags = NLM_F_REQUEST;
-        self.buffer.clear();
-        request.emit(&mut self.buffer).map_err(io::Error::other)?;
-        self.socket.send(&self.buffer)?;
-        self.buffer.resize(MAX_REPLY_LENGTH, 0);
-        let length = self.socket.read(&mut self.buffer)?;
-        let reply =
-            NetlinkMessage::deserialize(&self.buffer[..length]).map_err(io::Error::other)?;
-        match reply.payload {
-            NetlinkPayload::InnerMessage(reply) => Ok(reply),
-            NetlinkPayload::Error(error) => Err(error.to_io()),
-            _ => Err(io::ErrorKind::InvalidData.into()),
-        }
-    }
-
     pub fn find_interface(&mut self, name: &str) -> io::Result<Interface> {
         let mut request = LinkMessage::default();
-        request.header.index = nix::net::if_::if_nametoindex(name)?;
+        request.header.index = nix::net::if_::if_nametoindex(find_short_name(name)?.as_str())?;
         let not_ethernet = || io::Error::other("it is not an Ethernet interface");
         let link = match self.send_request(RouteNetlinkMessage::GetLink(request))? {
             RouteNetlinkMessage::NewLink(link)
