@@ -23,8 +23,11 @@ const REDIAL_DELAY: RangeInclusive<Duration> = Duration::from_millis(200)..=Dura
 const BACKUP_REDIAL_FACTOR: u32 = 16;
 /// A standby connection that has lasted this long resets the delay.
 const STABLE_DURATION: Duration = Duration::from_secs(3);
-/// The application cannot have found a younger standby connection useless.
-const MIN_REPLACED_AGE: Duration = Duration::from_millis(400);
+/// The least age of a standby connection that is replaced. It grows with the time for which the application
+/// has asked for that, since a fault behind all gateways would otherwise cause a storm of handshakes.
+const REPLACED_AGE: RangeInclusive<Duration> = Duration::from_millis(400)..=Duration::from_secs(5);
+/// The application repeats its request within this time for as long as it needs another standby.
+const DEMAND_TIMEOUT: Duration = Duration::from_millis(2500);
 
 #[derive(Clone, Copy)]
 struct Established {
@@ -40,6 +43,8 @@ pub(super) struct Standby {
     last_dial_end: Instant,
     /// When the first dial since the last stable standby connection started.
     first_dial_time: Option<Instant>,
+    /// The first and the latest of a series of calls of [`Endpoint::replace_standby`].
+    demand: Option<(Instant, Instant)>,
     /// The calls of [`Endpoint::connect_standby`] that wait for their result.
     requests: VecDeque<DialId>,
 }
@@ -47,6 +52,12 @@ pub(super) struct Standby {
 impl Standby {
     pub(super) fn gateway(&self) -> Option<PeerId> {
         self.current.map(|current| current.gateway)
+    }
+
+    /// Whether a stream waits for another standby connection.
+    pub(super) fn is_demanded(&self, now: Instant) -> bool {
+        self.demand
+            .is_some_and(|(_, time)| now - time < DEMAND_TIMEOUT)
     }
 
     pub(super) fn cancel_request(&mut self, id: DialId) {
@@ -149,21 +160,31 @@ impl Client {
 
     fn replace_standby(&mut self, core: &Core) {
         let now = core.context.now;
-        let is_replaceable = |current: &Established| {
-            let mut connected = self
-                .directory
-                .primary()
-                .into_iter()
-                .chain([current.gateway]);
-            self.standby.dial.is_none()
-                && now - current.start_time >= MIN_REPLACED_AGE
-                && connected.any(|gateway| core.has_regular_link(gateway))
+        let demand = self
+            .standby
+            .demand
+            .filter(|_| self.standby.is_demanded(now));
+        let start = demand.map_or(now, |(start, _)| start);
+        self.standby.demand = Some((start, now));
+        let mut connected = self
+            .directory
+            .primary()
+            .into_iter()
+            .chain(self.standby.gateway());
+        if self.standby.dial.is_some()
+            || now - self.standby.last_dial_end < *REDIAL_DELAY.start()
+            || !connected.any(|id| core.has_regular_link(id))
+        {
+            return;
+        }
+        let Some(current) = self.standby.current else {
+            return self.dial_standby(now, self.list_standby_candidates(now));
         };
-        if let Some(current) = self.standby.current.filter(is_replaceable) {
-            // If no gateway serves the application, each is dialled at most once in an avoidance period.
+        let min_age = ((now - start) / 2).clamp(*REPLACED_AGE.start(), *REPLACED_AGE.end());
+        if now - current.start_time >= min_age {
             self.directory.avoid_node(now, current.gateway);
             let mut gateways = self.list_standby_candidates(now);
-            gateways.retain(|gateway| !self.directory.is_avoided(now, *gateway));
+            gateways.retain(|id| !self.directory.is_same_node(*id, current.gateway));
             self.dial_standby(now, gateways);
         }
     }

@@ -160,8 +160,11 @@ impl Pipes<Pipe> for TaskPipes<'_> {
     }
 
     fn replace_standby(&mut self) {
-        if let Some(standby) = &self.connections.standby {
-            (standby.0.worker).update(|state, now| state.endpoint.replace_standby(now));
+        let Connections {
+            primary, standby, ..
+        } = self.connections;
+        if let Some(connection) = primary.as_ref().or(standby.as_ref()) {
+            (connection.0.worker).update(|state, now| state.endpoint.replace_standby(now));
         }
     }
 

@@ -121,8 +121,10 @@ impl Client {
             let dial = &mut self.dials.active[position];
             let is_retry =
                 |attempt: &Attempt| attempt.gateway == request.gateway && attempt.follows_echo;
-            if matches!(dial.purpose, Purpose::Application | Purpose::Search)
-                && dial.may_try(&self.directory, request.gateway)
+            if matches!(
+                dial.purpose,
+                Purpose::Application | Purpose::Search | Purpose::Standby
+            ) && dial.may_try(&self.directory, request.gateway)
                 && dial.get_progress_deadline(core) <= now
                 && !dial.attempts.iter().any(is_retry)
                 && self.config.interfaces[usize::from(request.route.interface.0)]
@@ -130,7 +132,7 @@ impl Client {
                     .contains(dial.class)
             {
                 dial.next_attempt_time = now + 2 * rtt + PROGRESS_MARGIN;
-                if dial.purpose == Purpose::Search {
+                if dial.purpose != Purpose::Application {
                     dial.deadline = dial.deadline.max(dial.next_attempt_time);
                 }
                 self.add_attempt(core, position, request.gateway, request.route, Some(rtt));

@@ -49,6 +49,7 @@ impl Client {
     pub(in crate::endpoint) fn advance_echo_prober(&mut self, core: &mut Core) -> Instant {
         let now = core.context.now;
         let is_needed = self.search.is_needed()
+            || self.standby.is_demanded(now)
             || self.dials.has_application_dials()
                 && !self.directory.list_ids().any(|id| core.is_answering(id));
         let prober = self.echo_prober.take();

@@ -117,6 +117,25 @@ fn restore_one_gateway(seed: u64) -> [Flow; 2] {
     testbed.flows
 }
 
+/// The primary and the standby gateway are isolated while the others are down. Returns the flows from when one
+/// of those has restarted.
+fn restart_third_gateway(seed: u64) -> [Flow; 2] {
+    let mut testbed = start_testbed(seed, Class::Realtime);
+    start_stream(&mut testbed, seed, FEED_LENGTHS);
+    let used = [0, 1].map(|index| testbed.find_node(index));
+    let others = Vec::from_iter((0..NODE_COUNT).filter(|node| !used.contains(node)));
+    for (nodes, fault) in [(&used[..], Fault::Isolation), (&others, Fault::Crash)] {
+        nodes
+            .iter()
+            .for_each(|node| apply_fault(&mut testbed, *node, fault));
+    }
+    testbed.run_for(milliseconds(1000 + seed * 730 % 4001));
+    testbed.network().restart_node(others[seed as usize % 2]);
+    testbed.reset_measurements();
+    testbed.run_for(6 * SECOND);
+    testbed.flows
+}
+
 /// A `standard` stream opens while both modems are weak, or during 280 s without coverage.
 fn open_on_bad_links(seed: u64, is_outage: bool) -> [Flow; 2] {
     let mut testbed = start_testbed(seed, Class::Standard);
@@ -184,6 +203,7 @@ fn streams_continue_on_a_third_gateway_when_the_primary_and_the_standby_fail() {
 #[test]
 fn feeds_resume_within_the_bound_when_one_of_several_failed_gateways_returns() {
     assert_stalls(12, get_recovery_bound(30), restore_one_gateway);
+    assert_stalls(8, get_recovery_bound(30), restart_third_gateway);
 }
 
 #[test]
@@ -266,6 +286,7 @@ fn print_stalls_of_many_seeds() {
     use Fault::*;
     print_distribution("satellite", 10_000, crash_with_only_the_satellite);
     print_distribution("return", 1000, restore_one_gateway);
+    print_distribution("return of a third", 1000, restart_third_gateway);
     print_distribution("open on weak links", 1000, |seed| {
         open_on_bad_links(seed, false)
     });
