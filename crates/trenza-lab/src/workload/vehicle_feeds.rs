@@ -251,12 +251,6 @@ impl Pipes<Pipe> for EndpointPipes<'_> {
         self.get_connection(*handle).ok()?.hop_status(*id)
     }
 
-    fn set_link_rank(&mut self, (handle, _): &Pipe, rank: Option<u8>) {
-        if let Ok(mut connection) = self.get_connection(*handle) {
-            connection.set_realtime_rank(rank);
-        }
-    }
-
     fn replace_standby(&mut self) {
         self.endpoint.replace_standby(self.now);
     }

@@ -6,11 +6,6 @@ use crate::resumable::HopStatus;
 use crate::scheduler::Ranking;
 
 impl ConnectionRef<'_> {
-    /// Sends `realtime` bytes only on the path of `rank`, or with `None` on the best two.
-    pub fn set_realtime_rank(&mut self, rank: Option<u8>) {
-        self.connection.streams.realtime_rank = rank;
-    }
-
     /// The progress of stream `id`, and the link that carries it. `None` once the sending half or
     /// the connection is gone.
     pub fn hop_status(&self, id: StreamId) -> Option<HopStatus> {

@@ -36,8 +36,6 @@ pub(super) struct Attachment<P> {
     pub is_report_only: bool,
     /// Client: whether an attachment for reports was opened beside it.
     pub has_report_attachment: bool,
-    /// The latest argument of [`Pipes::set_link_rank`].
-    pub link_rank: Option<u8>,
     pub detector: Detector,
     pub decoder: Decoder,
     /// The offset of the next byte that arrives.
@@ -99,7 +97,6 @@ impl<P> Attachment<P> {
             has_peer_ended: false,
             is_report_only: false,
             has_report_attachment: false,
-            link_rank: None,
             detector,
             decoder: Decoder::default(),
             receive_offset: 0,

@@ -63,9 +63,6 @@ pub trait Pipes<P> {
         None
     }
 
-    /// Client: sends the pipe's bytes only on the link of `rank`, or with `None` on the best two.
-    fn set_link_rank(&mut self, _pipe: &P, _rank: Option<u8>) {}
-
     /// Client: asks for a standby route through a further gateway, because no present route works.
     fn replace_standby(&mut self) {}
 

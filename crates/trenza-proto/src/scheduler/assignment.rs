@@ -184,12 +184,7 @@ impl Scheduler<'_> {
                 packet
                     .frames
                     .push(SentFrame::Stream(SentStreamFrame::Data(written.chunk)));
-                if self
-                    .find_only_rank(&turn.ranking, written.chunk.class)
-                    .is_none()
-                {
-                    self.plan_copies(context, &turn.ranking, choice, &written);
-                }
+                self.plan_copies(context, &turn.ranking, choice, &written);
             }
         }
         stats
@@ -208,24 +203,10 @@ impl Scheduler<'_> {
                 if let Some(path) = self.paths.get_mut(choice.path_index) {
                     path.enqueue(&mut context.links, self.handle, class, backlog);
                 }
-            } else if !self.is_mirror_path(choice.path_index, class)
-                && self.find_only_rank(&ranking, class).is_none()
-            {
+            } else if !self.is_mirror_path(choice.path_index, class) {
                 break;
             }
         }
-    }
-
-    /// The rank of the one path that carries `class`, if the application has set it and two regular paths work.
-    fn find_only_rank(&self, ranking: &Ranking, class: Class) -> Option<usize> {
-        let rank = self
-            .streams
-            .realtime_rank
-            .filter(|_| class == Class::Realtime)?;
-        let mut choices = ranking.choices().get(..2)?.iter();
-        choices
-            .all(|choice| !self.is_mirror_path(choice.path_index, class))
-            .then_some(rank.into())
     }
 
     fn get_backlog(&self, class: Class) -> u64 {
@@ -240,9 +221,6 @@ impl Scheduler<'_> {
         rank: usize,
         class: Class,
     ) -> Option<u64> {
-        if let Some(only_rank) = self.find_only_rank(ranking, class) {
-            return (rank == only_rank && self.get_backlog(class) > 0).then_some(0);
-        }
         // Whichever of the two best paths is ready first takes realtime bytes; the other gets the copy.
         let is_duplicating = class == Class::Realtime
             && rank == 1

@@ -58,8 +58,6 @@ fn limit_window(window: u64) -> u64 {
 /// All streams of one connection.
 #[derive(Debug)]
 pub struct Streams {
-    /// The rank of the only path for `realtime` bytes, while another connection carries their copy.
-    pub(crate) realtime_rank: Option<u8>,
     table: StreamTable,
     queue: SendQueue,
     budget: SendBudget,
@@ -84,7 +82,6 @@ impl Streams {
             table: StreamTable::new(side, default_class, &limits),
             queue: SendQueue::default(),
             budget: SendBudget::new(config.max_send_buffer),
-            realtime_rank: None,
             write_log: None,
             deadlines: BTreeMap::new(),
             receive_credit: ReceiveCredit::new(limits.initial_max_data),

@@ -159,12 +159,6 @@ impl Pipes<Pipe> for TaskPipes<'_> {
         Some(Pipe::with_hop(connection, send, receive))
     }
 
-    fn set_link_rank(&mut self, pipe: &Pipe, rank: Option<u8>) {
-        if let Some((connection, _)) = &pipe.hop {
-            connection.update(|connection, _| connection.set_realtime_rank(rank));
-        }
-    }
-
     fn replace_standby(&mut self) {
         let Connections {
             primary, standby, ..

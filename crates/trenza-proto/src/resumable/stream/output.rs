@@ -85,15 +85,6 @@ impl<P> Stream<P> {
                 .iter_mut()
                 .for_each(|attachment| attachment.report_time = now);
         }
-        let is_split = self.hedger.mode() == Hedging::Permanent
-            && selection.primary.is_some()
-            && selection.hedge.is_some();
-        for (index, attachment) in self.attachments.iter_mut().enumerate() {
-            let rank = is_split.then_some(u8::from(selection.hedge == Some(index)));
-            if std::mem::replace(&mut attachment.link_rank, rank) != rank {
-                pipes.set_link_rank(&attachment.pipe, rank);
-            }
-        }
         for index in 0..self.attachments.len() {
             self.write_attachment(now, pipes, index, selection)
                 .map_err(|error| (index, error))?;
