@@ -31,32 +31,32 @@ a reader who rejects one should count its rows as mismatches.
 | 2.1 | An offer with an empty ID is a PROTOCOL_VIOLATION | Met | `connection/establish.rs` |
 | 2.1 | Abort with a nonce under 12 bytes | Not applicable: every TLS 1.3 suite has 12 | `tls/mod.rs` |
 | 2.1 | The parameter is not remembered | Met: no 0-RTT | `connection/establish.rs` |
-| 2.3 | Plain ACK frames are still processed | Met | `connection/loss.rs` |
-| 3.1 | A new path uses a new ID of an unused path ID | Met | `connection/lifecycle.rs` |
-| 3.1 | Replies use an ID of the same path ID | Met | `connection/remote_ids.rs` |
-| 3.1 | The client validates a new 4-tuple | Met (A) | `connection/lifecycle.rs` |
-| 3.1 | The server validates it before sending data | Met (A): it gets no stream data until then | `connection/validated_links.rs`, `connection/challenges.rs` |
-| 3.1 | PATH_RESPONSE goes on the challenge's path | Met | `connection/responses.rs` |
-| 3.1 | An MTU of 1,200 bytes is validated | Met (A) | `connection/revalidation.rs` |
+| 2.3 | Plain ACK frames are still processed | Met | `recovery/loss_recovery/` |
+| 3.1 | A new path uses a new ID of an unused path ID | Met | `path/manager/lifecycle.rs` |
+| 3.1 | Replies use an ID of the same path ID | Met | `path/manager/remote_ids.rs` |
+| 3.1 | The client validates a new 4-tuple | Met (A) | `path/manager/lifecycle.rs` |
+| 3.1 | The server validates it before sending data | Met (A): it gets no stream data until then | `path/manager/validated_links.rs`, `path/manager/challenges.rs` |
+| 3.1 | PATH_RESPONSE goes on the challenge's path | Met | `path/manager/responses.rs` |
+| 3.1 | An MTU of 1,200 bytes is validated | Met (A) | `path/manager/revalidation.rs` |
 | 3.1 | A path that fails validation is not used | Met | `path/mod.rs` |
-| 3.1 | It is closed explicitly | Met; validation goes on while no path could carry the frame | `connection/lifecycle.rs` |
+| 3.1 | It is closed explicitly | Met; validation goes on while no path could carry the frame | `path/manager/lifecycle.rs` |
 | 3.1.2 | A new 4-tuple on an active path ID is a migration | Met | `connection/receive.rs` |
-| 3.1.2 | A migration uses that path's IDs | Met | `connection/remote_ids.rs` |
-| 3.2.1 | No IDs above the peer's maximum path ID | Met | `path/ids.rs` |
-| 3.2.2 | Rotation stays within the path ID | Met | `connection/remote_ids.rs` |
-| 3.4 | Abandoning sends PATH_ABANDON | Met | `path/ids.rs` |
-| 3.4 | The sender retires the path's IDs at once | Met | `connection/lifecycle.rs` |
+| 3.1.2 | A migration uses that path's IDs | Met | `path/manager/remote_ids.rs` |
+| 3.2.1 | No IDs above the peer's maximum path ID | Met | `path/ids/` |
+| 3.2.2 | Rotation stays within the path ID | Met | `path/manager/remote_ids.rs` |
+| 3.4 | Abandoning sends PATH_ABANDON | Met | `path/ids/` |
+| 3.4 | The sender retires the path's IDs at once | Met | `path/manager/lifecycle.rs` |
 | 3.4 | The receiver answers, and retires them | Met; the answer waits for an open path | `connection/frames.rs` |
-| 3.4 | Path IDs are not reused | Met | `path/ids.rs` |
-| 3.4.3 | Unacknowledged packets of a deleted path are lost | Met, already when it is abandoned | `connection/loss.rs` |
-| 4 | The frames are sent only in 1-RTT packets | Met | `connection/handshake.rs` |
+| 3.4 | Path IDs are not reused | Met | `path/ids/` |
+| 3.4.3 | Unacknowledged packets of a deleted path are lost | Met, already when it is abandoned | `recovery/loss_recovery/` |
+| 4 | The frames are sent only in 1-RTT packets | Met | `handshake/` |
 | 4 | Elsewhere they are a PROTOCOL_VIOLATION | Met | `connection/establish.rs` |
-| 4 | So is a path ID above the maximum | Met | `path/ids.rs` |
-| 4 | Frames for a released path ID are ignored | Met | `connection/frames.rs`, `connection/loss.rs` |
-| 4.3 | Status sequence numbers increase | Met; a repetition keeps its number | `connection/lifecycle.rs` |
+| 4 | So is a path ID above the maximum | Met | `path/ids/` |
+| 4 | Frames for a released path ID are ignored | Met | `connection/frames.rs`, `recovery/loss_recovery/` |
+| 4.3 | Status sequence numbers increase | Met; a repetition keeps its number | `path/manager/lifecycle.rs` |
 | 4.3 | A stale status is ignored | Met | `connection/frames.rs` |
-| 4.6 | MAX_PATH_ID is at most 2^32-1 | Met | `path/ids.rs` |
-| 4.6 | It is not below `initial_max_path_id` | Met | `path/ids.rs` |
+| 4.6 | MAX_PATH_ID is at most 2^32-1 | Met | `path/ids/` |
+| 4.6 | It is not below `initial_max_path_id` | Met | `path/ids/` |
 | 4.6 | An invalid one is a PROTOCOL_VIOLATION | Met | `connection/frames.rs`, `wire/decode.rs` |
 | 4.6 | One that raises nothing is ignored | Met | `connection/frames.rs` |
 | 4.7 | A blocked frame above the local maximum is a PROTOCOL_VIOLATION | Met | `connection/frames.rs` |
@@ -67,67 +67,67 @@ a reader who rejects one should count its rows as mismatches.
 | Section | Requirement | Verdict | File |
 | --- | --- | --- | --- |
 | 5.1 | IDs cannot be correlated | Met: encrypted | `connection_id/mod.rs` |
-| 5.1 | No ID is issued twice | Met | `path/ids.rs` |
+| 5.1 | No ID is issued twice | Met | `path/ids/` |
 | 5.1 | Zero-length IDs share no port | Not applicable: IDs have 18 bytes | `connection_id/mod.rs` |
-| 5.1.1 | Sequence numbers increase by 1 | Met | `path/ids.rs` |
+| 5.1.1 | Sequence numbers increase by 1 | Met | `path/ids/` |
 | 5.1.1 | Issued IDs are accepted until retired | Met, also after a move to another worker | `endpoint/receive.rs`, `endpoint/server.rs` |
-| 5.1.1 | No more IDs than the peer's limit | Met | `path/ids.rs` |
-| 5.1.1 | Too many are a CONNECTION_ID_LIMIT_ERROR | Met | `path/ids.rs` |
-| 5.1.2 | Retire Prior To is applied first | Met, in Handshake packets too | `path/ids.rs`, `connection/remote_ids.rs`, `connection/handshake_pacing.rs` |
-| 5.1.2 | No ID is forgotten without retirement | Met | `connection/remote_ids.rs` |
+| 5.1.1 | No more IDs than the peer's limit | Met | `path/ids/` |
+| 5.1.1 | Too many are a CONNECTION_ID_LIMIT_ERROR | Met | `path/ids/` |
+| 5.1.2 | Retire Prior To is applied first | Met, in Handshake packets too | `path/ids/`, `path/manager/remote_ids.rs`, `connection/handshake_pacing.rs` |
+| 5.1.2 | No ID is forgotten without retirement | Met | `path/manager/remote_ids.rs` |
 | 5.2 | An error in a partly processed Initial closes the connection | Met | `connection/establish.rs` |
 | 5.2.1 | A client discards other versions | Met | `endpoint/receive.rs` |
 | 5.2.2 | Small packets of unknown versions are dropped | Met | `endpoint/receive.rs` |
 | 5.2.2 | Other unmatched packets are dropped | Met | `endpoint/accept.rs` |
 | 5.2.3 | No stateless reset oracle | Met: a key for each node, and the token covers the steering byte | `connection_id/mod.rs` |
-| 8 | At most three times the bytes to an unvalidated address | Met (A) | `connection/addresses.rs`, `connection/challenges.rs` |
-| 8.1 | The same during the handshake | Met | `connection/handshake.rs` |
+| 8 | At most three times the bytes to an unvalidated address | Met (A) | `path/manager/addresses.rs`, `path/manager/challenges.rs` |
+| 8.1 | The same during the handshake | Met | `handshake/` |
 | 8.1 | All received bytes count | Met; undersized Initial and 0-RTT packets are dropped before they are attributed | `endpoint/receive.rs` |
-| 8.1 | A client's Initial datagrams have 1,200 bytes | Met | `connection/handshake.rs` |
-| 8.1 | A client sends a packet on PTO | Met | `connection/handshake.rs` |
-| 8.1 | It is a Handshake packet if there are keys, else an Initial | Met | `connection/handshake.rs` |
+| 8.1 | A client's Initial datagrams have 1,200 bytes | Met | `handshake/` |
+| 8.1 | A client sends a packet on PTO | Met | `handshake/` |
+| 8.1 | It is a Handshake packet if there are keys, else an Initial | Met | `handshake/` |
 | 8.1.1 | Retry and NEW_TOKEN tokens are distinguishable | Met | `crypto/token.rs` |
-| 8.1.2 | A Retry token is in every later Initial | Met | `connection/handshake.rs` |
-| 8.1.3 | So is a NEW_TOKEN token | Met | `connection/handshake.rs` |
+| 8.1.2 | A Retry token is in every later Initial | Met | `handshake/` |
+| 8.1.3 | So is a NEW_TOKEN token | Met | `handshake/` |
 | 8.1.3 | A Retry token is not used for later connections | Met | `endpoint/client.rs` |
 | 8.1.3 | Tokens cannot be linked to their connection | Met | `crypto/token.rs` |
 | 8.1.3 | Each is unique | Met | `crypto/token.rs` |
 | 8.1.3 | A token goes only to its server | Met | `endpoint/dial/` |
-| 8.1.3 | A Retry token is used at once | Met | `connection/handshake.rs` |
+| 8.1.3 | A Retry token is used at once | Met | `handshake/` |
 | 8.1.3 | The server tries to validate a token | Met | `endpoint/accept.rs` |
 | 8.1.4 | Tokens are hard to guess | Met | `crypto/token.rs` |
 | 8.1.4 | They have integrity protection | Met | `crypto/token.rs` |
 | 8.1.4 | They bind the client's IP address | Met | `connection/control.rs` |
 | 8.1.4 | The limit applies if that address changed | Met | `endpoint/accept.rs` |
 | 8.1.4 | Replay is prevented or limited | Met | `endpoint/accept.rs` |
-| 8.2.1 | Challenge data is unpredictable | Met | `connection/challenges.rs` |
-| 8.2.1 | Challenges are padded if the limit allows | Met | `connection/challenges.rs` |
-| 8.2.1 | A padded challenge follows an unpadded one | Met (A) | `connection/revalidation.rs` |
+| 8.2.1 | Challenge data is unpredictable | Met | `path/manager/challenges.rs` |
+| 8.2.1 | Challenges are padded if the limit allows | Met | `path/manager/challenges.rs` |
+| 8.2.1 | A padded challenge follows an unpadded one | Met (A) | `path/manager/revalidation.rs` |
 | 8.2.1 | Small challenges and responses are not discarded | Met | `connection/receive.rs` |
-| 8.2.2 | Each challenge is echoed | Met (B) | `connection/responses.rs` |
-| 8.2.2 | The response is not delayed | Met, given a connection ID and amplification credit | `connection/challenges.rs` |
-| 8.2.2 | It goes on the challenge's network path | Met | `connection/responses.rs` |
-| 8.2.2 | The initiator does not enforce that | Met | `connection/addresses.rs` |
-| 8.2.2 | Responses are padded | Met | `connection/challenges.rs` |
-| 8.2.2 | But not beyond the limit | Met | `connection/challenges.rs` |
-| 8.2.2 | One response for each challenge | Met | `connection/responses.rs`, `connection/duplicates.rs` |
-| 8.2.3 | An unpadded validation is repeated with padding | Met (A) | `connection/revalidation.rs` |
-| 9 | No migration before the handshake is confirmed | Met | `connection/lifecycle.rs` |
-| 9 | `disable_active_migration` is obeyed | Met | `connection/lifecycle.rs` |
+| 8.2.2 | Each challenge is echoed | Met (B) | `path/manager/responses.rs` |
+| 8.2.2 | The response is not delayed | Met, given a connection ID and amplification credit | `path/manager/challenges.rs` |
+| 8.2.2 | It goes on the challenge's network path | Met | `path/manager/responses.rs` |
+| 8.2.2 | The initiator does not enforce that | Met | `path/manager/addresses.rs` |
+| 8.2.2 | Responses are padded | Met | `path/manager/challenges.rs` |
+| 8.2.2 | But not beyond the limit | Met | `path/manager/challenges.rs` |
+| 8.2.2 | One response for each challenge | Met | `path/manager/responses.rs`, `path/manager/duplicates.rs` |
+| 8.2.3 | An unpadded validation is repeated with padding | Met (A) | `path/manager/revalidation.rs` |
+| 9 | No migration before the handshake is confirmed | Met | `path/manager/lifecycle.rs` |
+| 9 | `disable_active_migration` is obeyed | Met | `path/manager/lifecycle.rs` |
 | 9 | A peer that disobeys it is dropped or validated | Not applicable: never sent | `connection/establish.rs` |
-| 9 | A changed peer address is validated | Met (A) | `connection/addresses.rs`, `connection/validated_links.rs` |
+| 9 | A changed peer address is validated | Met (A) | `path/manager/addresses.rs`, `path/manager/validated_links.rs` |
 | 9 | A client discards packets from unknown addresses | Met | `connection/receive.rs` |
-| 9.3 | Subsequent packets go to the new address | Met (C) | `connection/addresses.rs` |
-| 9.3 | Validation of it starts | Met (A) | `connection/addresses.rs` |
-| 9.3 | Spoofing is guarded against | Met | `connection/addresses.rs` |
-| 9.3.2 | Failed validation reverts to the last validated address | Met: the path has not left it | `connection/addresses.rs` |
+| 9.3 | Subsequent packets go to the new address | Met (C) | `path/manager/addresses.rs` |
+| 9.3 | Validation of it starts | Met (A) | `path/manager/addresses.rs` |
+| 9.3 | Spoofing is guarded against | Met | `path/manager/addresses.rs` |
+| 9.3.2 | Failed validation reverts to the last validated address | Met: the path has not left it | `path/manager/addresses.rs` |
 | 9.3.2 | Without one, the connection closes silently | Not applicable: it is always kept | `path/mod.rs` |
-| 9.3.3 | The old path is challenged | Met (D) | `connection/revalidation.rs` |
-| 9.4 | Old packets do not affect the new path's estimates | Met (E) | `connection/lifecycle.rs` |
+| 9.3.3 | The old path is challenged | Met (D) | `path/manager/revalidation.rs` |
+| 9.4 | Old packets do not affect the new path's estimates | Met (E) | `path/manager/lifecycle.rs` |
 | 9.4 | Controller and RTT are reset unless only the port changed | Met (A, E) | `link/mod.rs`, `congestion/model/mod.rs` |
 | 9.4 | The challenge timer is no more aggressive than PTO | Met (F) | `path/validation.rs` |
-| 9.5 | No ID from two local addresses | Met | `connection/migration.rs`, `connection/close.rs`, `path/mod.rs` |
-| 9.5 | No ID to two destinations, except after a rebinding | Met | `connection/remote_ids.rs`, `path/ids.rs` |
+| 9.5 | No ID from two local addresses | Met | `path/manager/migration.rs`, `connection/close.rs`, `path/mod.rs` |
+| 9.5 | No ID to two destinations, except after a rebinding | Met | `path/manager/remote_ids.rs`, `path/ids/` |
 | 9.6.1 | A client stays if the preferred address fails | Met: it always stays | `connection/establish.rs` |
 | 9.6.2 | It validates the preferred address first | Not applicable: not used | `connection/establish.rs` |
 | 9.6.2 | The server sends from its original address until then | Not applicable: not offered | `connection/establish.rs` |
@@ -150,7 +150,7 @@ a reader who rejects one should count its rows as mismatches.
 | 10.3 | Resets have a short header | Met | `endpoint/receive.rs` |
 | 10.3 | Any packet that ends in a token is a reset | Met | `endpoint/receive.rs` |
 | 10.3.1 | Unmatched and undecryptable datagrams are compared | Met, on every worker | `endpoint/receive.rs`, `endpoint/reset_batch.rs` |
-| 10.3.1 | Unused and retired IDs' tokens are not | Met | `connection/remote_ids.rs` |
+| 10.3.1 | Unused and retired IDs' tokens are not | Met | `path/manager/remote_ids.rs` |
 | 10.3.1 | The comparison leaks nothing | Met: keyed hash and constant time | `wire/identifiers.rs` |
 | 10.3.1 | A match starts draining | Met | `connection/close.rs` |
 | 10.3.2 | Reset tokens are hard to guess | Met: HMAC | `connection_id/mod.rs` |
@@ -170,11 +170,11 @@ observations, and a client only requests them.
 | --- | --- | --- |
 | A parameter value above 2 is a TRANSPORT_PARAMETER_ERROR | Met | `wire/parameters.rs` |
 | The parameter is remembered for 0-RTT | Not applicable: no 0-RTT | |
-| Sequence numbers increase within a connection | Met | `connection/challenges.rs` |
+| Sequence numbers increase within a connection | Met | `path/address_discovery.rs` |
 | The frame appears only in the application data space | Met | `connection/establish.rs` |
-| It is not sent to a peer that did not request it | Met | `connection/challenges.rs` |
+| It is not sent to a peer that did not request it | Met | `path/address_discovery.rs` |
 | Receiving it unrequested is a PROTOCOL_VIOLATION | Met | `connection/frames.rs` |
-| It is sent on every new path, the handshake's included | Deviation: after the handshake, and with each challenge of a new address | `connection/establish.rs`, `connection/challenges.rs` |
+| It is sent on every new path, the handshake's included | Deviation: after the handshake, and with each challenge of a new address | `connection/establish.rs`, `path/address_discovery.rs` |
 | A retransmission takes the same path | Deviation: a new observation replaces it, on the path that carries control frames | `connection/control.rs` |
 
 ## First review
@@ -189,7 +189,7 @@ congestion window, and 10 is that of address discovery.
 | A probe's ID was dropped unretired when the old interface went down | The pool of four shrank for good | `migration_ids.rs` |
 | A probe's ID had no reset token registered | A gateway's restart went unnoticed during a migration | `migration_ids.rs` |
 | An ID was kept when an interface restarted, or the server's own address changed | Linkable addresses although spares existed | `migration_ids.rs` |
-| A peer with a zero-length ID was expected to supply another | Its migration was never answered | unit test in `path/mod.rs`, written with the fix |
+| A peer with a zero-length ID was expected to supply another | Its migration was never answered | unit test in `path/candidates.rs`, written with the fix |
 | A NEW_TOKEN token lifted the amplification limit, any number of times for 24 hours | Reflection by replay | `tokens.rs` |
 | NEW_TOKEN named the first path's address | A useless token, or one for an unvalidated address | `tokens.rs` |
 | A server repeated its handshake to a silent, unvalidated address for 15 s | Packets to a forged source long after the last copy | `handshakes.rs` |
