@@ -7,6 +7,7 @@ use crate::QlogSink;
 
 /// Which congestion controller each link runs.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+#[non_exhaustive]
 pub enum CongestionAlgorithm {
     /// Holds the bottleneck queue to a few milliseconds, and ignores random loss.
     #[default]

@@ -7,11 +7,11 @@ use std::thread::ThreadId;
 use std::time::Duration;
 
 use anyhow::Result;
-use trenza::proto::tls::PeerRoles;
 use trenza::{
     Class, ClientConfig, Connection, CredentialSource, Endpoint, LinkConfig, LinkSource,
     TransportConfig,
 };
+use trenza_proto::tls::PeerRoles;
 
 use crate::connector::protocol::adapt_transport;
 
