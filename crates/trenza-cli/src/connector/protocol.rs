@@ -16,7 +16,7 @@ pub const MAX_MESSAGE_LENGTH: u32 = 256 << 10;
 /// The application error code with which a stopping connector closes its connections.
 pub const CLOSE_CODE_STOPPING: u64 = 1;
 
-/// The network between the two has no coverage gaps to wait out.
+/// The network between a gateway and a connector has no losses of coverage, so the timeout is short.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// What a gateway buffers for a stream whose vehicle is slow. It allows 1 Gbit/s at 2 ms RTT.
 const STREAM_WINDOW: u64 = 256 << 10;

@@ -1,4 +1,4 @@
-//! One pipe of a stream, and how far each direction has come on it.
+//! One pipe of a stream, and the offsets of both directions on it.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -46,7 +46,7 @@ pub(super) struct Attachment<P> {
     pub report_time: Instant,
     /// A report is also due once this position is confirmed.
     pub report_position: Option<u64>,
-    pub owes_answer: bool,
+    pub is_answer_due: bool,
     /// See [`Frame::PrimaryDelivering`].
     pub is_answer_inconclusive: bool,
     /// Whether to ask for a report even if nothing is unconfirmed.
@@ -103,7 +103,7 @@ impl<P> Attachment<P> {
             send_limit: 0,
             report_time: Instant::ZERO,
             report_position: None,
-            owes_answer: false,
+            is_answer_due: false,
             is_answer_inconclusive: false,
             needs_probe: true,
             sent_position: send_offset,
@@ -165,7 +165,7 @@ impl<P> Attachment<P> {
             .is_some();
         if is_reached || self.report_time <= now {
             let credit = buffer.grant_limit(now).saturating_sub(position);
-            let is_answer = std::mem::take(&mut self.owes_answer);
+            let is_answer = std::mem::take(&mut self.is_answer_due);
             if std::mem::take(&mut self.is_answer_inconclusive) {
                 self.queue_frame(&Frame::PrimaryDelivering);
             }

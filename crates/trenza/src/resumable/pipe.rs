@@ -125,7 +125,7 @@ impl Connections {
 pub(super) struct TaskPipes<'a> {
     pub context: Context<'a>,
     pub connections: &'a Connections,
-    /// Whether a pipe was opened, which wakes nobody until it has been read.
+    /// Whether a pipe was opened, which has no registered waker until it has been read.
     pub has_opened: bool,
 }
 

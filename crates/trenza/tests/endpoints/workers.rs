@@ -69,7 +69,7 @@ fn wildcard_server_answers_from_the_address_that_was_dialed() {
         let server = Endpoint::server_with_handler(config, serve_echo).unwrap();
         let address = format!("127.9.8.7:{}", server.local_address().unwrap().port());
 
-        // A connected socket hears only that address. An unknown version gets Version Negotiation.
+        // A connected socket receives only from that address. An unknown version gets Version Negotiation.
         let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
         socket.connect(&address).await.unwrap();
         let mut datagram = [8; 1200];

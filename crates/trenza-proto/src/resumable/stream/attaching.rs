@@ -115,7 +115,7 @@ impl<P> Stream<P> {
         error: PipeError,
     ) {
         self.close_attachment(now, pipes, index);
-        // One relay's word does not outweigh an attachment that works.
+        // A relay's error code is ignored while another attachment works.
         if self.is_attached() {
             return;
         }

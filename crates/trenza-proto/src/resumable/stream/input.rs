@@ -105,7 +105,7 @@ impl<P> Stream<P> {
             }
             Frame::Fin => self.receive.insert_fin(attachment.receive_offset)?,
             Frame::ReportRequest => {
-                attachment.owes_answer = true;
+                attachment.is_answer_due = true;
                 attachment.report_position = Some(self.receive.received_position());
                 attachment.report_time = attachment.report_time.min(now + ANSWER_DELAY);
             }

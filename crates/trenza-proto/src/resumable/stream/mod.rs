@@ -289,7 +289,7 @@ impl<P> Stream<P> {
         );
     }
 
-    /// The application has lost interest. That resets the stream with code 0, except on a node of a
+    /// The application has dropped the stream. That resets it with code 0, except on a node of a
     /// distributed stream, which other nodes can continue.
     pub fn abandon(&mut self) {
         match self.phase {

@@ -178,7 +178,7 @@ impl<P> Stream<P> {
     }
 
     fn queue_frames(&mut self, now: Instant, index: usize, selection: Selection) {
-        if self.attachments[index].owes_answer && self.is_primary_delivering(now, index) {
+        if self.attachments[index].is_answer_due && self.is_primary_delivering(now, index) {
             self.attachments[index].is_answer_inconclusive = true;
         }
         let attachment = &mut self.attachments[index];
@@ -187,9 +187,9 @@ impl<P> Stream<P> {
         {
             attachment.queue_frame(&Frame::Role { epoch, is_metered });
         }
-        let owed_answer = attachment.owes_answer;
+        let was_answer_due = attachment.is_answer_due;
         attachment.queue_report(now, &mut self.receive);
-        let has_answered = owed_answer && !attachment.owes_answer;
+        let has_answered = was_answer_due && !attachment.is_answer_due;
         if selection.primary == Some(index) {
             self.queue_data(now, index);
         } else if selection.hedge == Some(index) && self.budget.get_hedge_time() <= now {
