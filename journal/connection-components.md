@@ -70,7 +70,7 @@ They are removed only after their last connection has left.
 `trenza-lab explore --first-seed 1 --count 2000` gave identical packet hashes before and after each step, except that the step which added `PathRecovery` ran 500 seeds.
 The schedules have only Trenza peers; the protocol and interoperability tests cover the code for others.
 
-The machine has no hardware counters, and its timing noise exceeds 2%. The cost is therefore the instruction count of release builds under
+The machine was busy with other work, and has no hardware counters. The cost is therefore the instruction count of release builds under
 `valgrind --tool=cachegrind --cache-sim=no`, each step against its own parent, on one thread. It does not include cache misses.
 
 - **Peak:** `peak.toml` without its fault, shortened to 20 s, with `--simulate --scale 0.01 --node-count 1`; 17.5 billion instructions.
