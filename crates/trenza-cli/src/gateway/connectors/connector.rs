@@ -1,5 +1,6 @@
 //! One connector address, and what the gateway knows about the process there.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -27,6 +28,8 @@ use crate::status::{ConnectionState, RemoteConnectorStatus};
 
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How many ended processes are remembered, for vehicles that were out of coverage during restarts.
+const MAX_ENDED_INSTANCE_COUNT: usize = 64;
 
 pub struct Connector {
     monitor: Arc<Monitor>,
@@ -56,8 +59,8 @@ struct State {
     /// Whether the latest lookup of the connector's name lacked this address.
     is_unlisted: bool,
     latest_instance: Option<InstanceId>,
-    /// The latest process that is known to have ended. Silence does not prove that.
-    ended_instance: Option<InstanceId>,
+    /// The processes that are known to have ended, newest first. Silence does not prove that.
+    ended_instances: VecDeque<InstanceId>,
     last_error: Option<String>,
 }
 
@@ -99,7 +102,7 @@ impl Connector {
     }
 
     pub fn has_ended(&self, instance: InstanceId) -> bool {
-        self.inspect_state(|state| state.ended_instance == Some(instance))
+        self.inspect_state(|state| state.ended_instances.contains(&instance))
     }
 
     /// `None` without a connection.
@@ -206,8 +209,8 @@ impl Monitor {
                     self.end_instance(state);
                 }
                 state
-                    .ended_instance
-                    .take_if(|ended| *ended == announcement.instance);
+                    .ended_instances
+                    .retain(|ended| *ended != announcement.instance);
                 state.latest_instance = Some(announcement.instance);
                 if state.announcement.replace(announcement).is_none() {
                     info!(address = %self.dialer.address, "connector connected");
@@ -240,7 +243,8 @@ impl Monitor {
 
     fn end_instance(&self, state: &mut State) {
         if let Some(instance) = state.latest_instance.take() {
-            state.ended_instance = Some(instance);
+            state.ended_instances.push_front(instance);
+            state.ended_instances.truncate(MAX_ENDED_INSTANCE_COUNT);
             self.dialer.close_connections();
         }
     }

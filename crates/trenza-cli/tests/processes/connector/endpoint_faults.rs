@@ -53,6 +53,26 @@ fn a_restarted_connector_continues_no_stream() {
 }
 
 #[test]
+fn a_vehicle_that_missed_two_restarts_is_notified_that_its_connector_has_ended() {
+    let mut testbed = start_connector_testbed(1, 1);
+    let connections = open_connections(&testbed);
+    testbed.agents[0].send_signal(Signal::STOP).unwrap();
+    for _ in 0..2 {
+        testbed.connectors[0].kill();
+        wait_for_status(&testbed.gateways[0], "/connectors/0/state", "connecting");
+        testbed.connectors[0].start().unwrap();
+        wait_for_status(&testbed.gateways[0], "/connectors/0/state", "connected");
+    }
+    testbed.agents[0].send_signal(Signal::CONT).unwrap();
+    assert_resets(&connections);
+    // Without this refusal, the resets would follow only the timeout for an unreachable connector.
+    wait_until("the refusal in the gateway's log", || {
+        let log = testbed.gateways[0].read_log();
+        log.contains("the connector that had the stream has ended")
+    });
+}
+
+#[test]
 fn an_agent_that_restarts_or_stops_resets_both_programs() {
     let mut testbed = start_connector_testbed(2, 1);
     let connections = open_connections(&testbed);
