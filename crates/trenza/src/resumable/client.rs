@@ -19,7 +19,7 @@ use super::pipe::Connections;
 use super::session::{SessionManager, SessionState};
 use super::{
     BudgetLimits, Hedging, Receiver, Rejection, ResumableId, Sender, Session, SessionError,
-    SessionId, Stats, StreamKind,
+    SessionId, Stats, StreamError, StreamKind,
 };
 use crate::{Class, Connection, ConnectionError, Endpoint};
 
@@ -191,7 +191,12 @@ impl Client {
                 () = driver.run() => {}
             }
             shared.drivers.lock().remove(&id);
-            if driver.lock().stream.error() == Some(Rejection::UnknownSession.into())
+            // The standby gateway may report the peer's end before the primary closes the session's pipe.
+            let has_session_ended = matches!(
+                driver.lock().stream.error(),
+                Some(StreamError::PeerGone | StreamError::Rejected(Rejection::UnknownSession))
+            );
+            if has_session_ended
                 && shared
                     .session
                     .send_if_modified(|state| state.invalidate_session(id.session))

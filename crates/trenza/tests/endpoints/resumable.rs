@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc;
 use trenza::resumable::{
-    Accepted, Acceptor, AcceptorConfig, Client, ClientConfig, Expiry, MAX_DATAGRAM_LENGTH,
-    Receiver, Rejection, Sender, SessionError, StreamError, StreamKind, accept_distributed,
+    Accepted, Acceptor, AcceptorConfig, CODE_PEER_GONE, Client, ClientConfig, Expiry,
+    MAX_DATAGRAM_LENGTH, Receiver, Rejection, Sender, SessionError, StreamError, StreamKind,
+    accept_distributed,
 };
 use trenza::{Class, Connection, Endpoint};
 use trenza_proto::pki::Authority;
@@ -18,6 +19,7 @@ use crate::support::{build_client_config, build_server_config, run_test, wait_un
 
 const MERGED_PREFIX: u8 = b'm';
 const DISTRIBUTED_PREFIX: u8 = b'd';
+const PEER_GONE_PREFIX: u8 = b'g';
 const REFUSAL_CODE: u64 = 5;
 
 type Halves = (Sender, Receiver);
@@ -118,6 +120,10 @@ async fn serve_connection(
                 _ => None,
             },
             Ok(DISTRIBUTED_PREFIX) => accept_distributed(send, receive).await.ok(),
+            Ok(PEER_GONE_PREFIX) => {
+                send.reset(CODE_PEER_GONE);
+                None
+            }
             _ => {
                 send.reset(REFUSAL_CODE);
                 None
@@ -185,6 +191,22 @@ fn a_restarted_acceptor_resets_old_streams_and_issues_a_new_session() {
         *backend.acceptor.lock() = Acceptor::new(AcceptorConfig::default());
         backend.close_connections();
         assert_eq!(near.1.failed().await, Rejection::UnknownSession.into());
+        let (next, _next_far) = backend.open_stream(&client, StreamKind::Bytes).await;
+        assert_ne!(next.0.id().session, near.0.id().session);
+    });
+}
+
+#[test]
+fn a_stream_whose_peer_is_gone_ends_its_session_before_the_session_pipe_closes() {
+    run_test(async {
+        let mut backend = Backend::new();
+        let client = backend.create_client(Class::Standard, MERGED_PREFIX);
+        let session = client.session().await.unwrap();
+        let replacement = Acceptor::new(AcceptorConfig::default());
+        let _previous = std::mem::replace(&mut *backend.acceptor.lock(), replacement);
+        let near = session.open_stream(vec![PEER_GONE_PREFIX].into(), StreamKind::Bytes);
+        assert_eq!(near.1.failed().await, StreamError::PeerGone);
+        client.wait_until_idle().await;
         let (next, _next_far) = backend.open_stream(&client, StreamKind::Bytes).await;
         assert_ne!(next.0.id().session, near.0.id().session);
     });
