@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tokio::net::UnixStream;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
 use tracing::info;
@@ -54,16 +55,31 @@ pub fn run(arguments: &DaemonArguments) -> Result<()> {
     let path = &arguments.file.config;
     let config = GatewayConfig::load(path)?;
     arguments.prepare_process()?;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(BACKGROUND_THREAD_COUNT)
-        .enable_all()
-        .build()?;
-    let result = runtime.block_on(serve(path, config, arguments.key_log));
+    let build_runtime = |thread_count| {
+        Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .enable_all()
+            .build()
+    };
+    // On several threads, each packet from another node would wake most of them.
+    let (runtime, cluster_runtime) = (build_runtime(BACKGROUND_THREAD_COUNT)?, build_runtime(1)?);
+    let result = runtime.block_on(serve(
+        path,
+        config,
+        arguments.key_log,
+        cluster_runtime.handle(),
+    ));
+    cluster_runtime.shutdown_background();
     runtime.shutdown_background();
     result
 }
 
-async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<()> {
+async fn serve(
+    path: &Path,
+    mut config: GatewayConfig,
+    key_log: bool,
+    cluster_runtime: &Handle,
+) -> Result<()> {
     let mut signals = Signals::register()?;
     let control = ControlListener::bind(&config.state_directory)?;
     let http_listener = http::bind_listener(&mut config.metrics_listen)?;
@@ -79,7 +95,7 @@ async fn serve(path: &Path, mut config: GatewayConfig, key_log: bool) -> Result<
             transport: server_config.transport.clone(),
             key_log,
         }),
-        cluster: Cluster::new(&config, credentials, &fleet),
+        cluster: Cluster::new(&config, credentials, &fleet, cluster_runtime.clone()),
         fleet: Arc::clone(&fleet),
         uploads: UploadReceiver::open(config.upload_store.as_ref(), &config.state_directory)?,
         connections: TaskTracker::new(),

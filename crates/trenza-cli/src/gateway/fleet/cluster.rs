@@ -82,7 +82,7 @@ pub struct Cluster {
     instance: u64,
     credentials: CredentialSource,
     verifier: OnceLock<watch::Receiver<PeerVerifier>>,
-    /// The runtime of the background threads.
+    /// Runs the exchange with the other nodes.
     runtime: Handle,
     addresses: Mutex<Addresses>,
     peers: Mutex<BTreeMap<String, Peer>>,
@@ -94,13 +94,14 @@ impl Cluster {
         config: &GatewayConfig,
         credentials: CredentialSource,
         fleet: &Arc<Fleet>,
+        runtime: Handle,
     ) -> Arc<Self> {
         let cluster = Arc::new(Self {
             fleet: Arc::clone(fleet),
             instance: rand::random(),
             credentials,
             verifier: OnceLock::new(),
-            runtime: Handle::current(),
+            runtime,
             addresses: Mutex::default(),
             peers: Mutex::default(),
             next_unverified_dial: Instant::now().into(),
@@ -113,7 +114,7 @@ impl Cluster {
     pub fn start(self: &Arc<Self>, endpoint: &Endpoint) {
         self.verifier.get_or_init(|| endpoint.watch_verifier());
         let cluster = Arc::clone(self);
-        tokio::spawn(async move {
+        self.runtime.spawn(async move {
             loop {
                 cluster.update_peers();
                 sleep(POLL_INTERVAL).await;

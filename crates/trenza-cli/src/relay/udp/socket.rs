@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Mutex;
@@ -17,7 +17,7 @@ use nix::sys::socket::{
 use nix::sys::time::TimeValLike;
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
-use tokio::net::UdpSocket;
+use tokio::io::unix::AsyncFd;
 
 use super::IDLE_TIMEOUT;
 use crate::daemon::listener::bind_address;
@@ -46,7 +46,8 @@ pub struct Peer {
 }
 
 pub struct DatagramSocket {
-    socket: UdpSocket,
+    /// Registered only for reading, because Linux reports a UDP socket as writable after each send.
+    socket: AsyncFd<UdpSocket>,
     /// Present if the socket is connected to a service.
     dialer: Option<ServiceDialer>,
     is_obsolete: AtomicBool,
@@ -67,7 +68,8 @@ pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
 impl DatagramSocket {
     pub fn new(socket: Socket, dialer: Option<ServiceDialer>) -> io::Result<Self> {
         Ok(Self {
-            socket: UdpSocket::from_std(socket.into())?,
+            // SAFETY: the socket owns its descriptor, and is never replaced.
+            socket: unsafe { AsyncFd::register_with_interest(socket.into(), Interest::READABLE) }?,
             dialer,
             is_obsolete: AtomicBool::new(false),
             refusal_period: Mutex::default(),
@@ -89,11 +91,11 @@ impl DatagramSocket {
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.socket.local_addr()
+        self.socket.get_ref().local_addr()
     }
 
     pub fn peer_addr(&self) -> io::Result<SocketAddr> {
-        self.socket.peer_addr()
+        self.socket.get_ref().peer_addr()
     }
 
     /// Whether the service's address has refused a datagram and a new socket would try another, or
@@ -112,7 +114,7 @@ impl DatagramSocket {
     /// in the socket for over `deadline`, as during a pause, are counted as dropped. Cancel-safe.
     pub async fn receive(&self, deadline: Duration, counters: &TrafficCounters) -> (Vec<u8>, Peer) {
         loop {
-            let attempt = || PAYLOAD_BUFFER.with_borrow_mut(|buffer| self.try_receive(buffer));
+            let attempt = |_: &_| PAYLOAD_BUFFER.with_borrow_mut(|buffer| self.try_receive(buffer));
             match self.socket.async_io(Interest::READABLE, attempt).await {
                 Ok((payload, peer, age)) if age <= deadline.max(MIN_EXPIRY_AGE) => {
                     return (payload, peer);
@@ -144,10 +146,6 @@ impl DatagramSocket {
         Ok((buffer[..length].to_vec(), peer, age.unwrap_or_default()))
     }
 
-    pub(super) async fn writable(&self) -> io::Result<()> {
-        self.socket.writable().await
-    }
-
     /// Sends a datagram, or several of `segment_length`, to `peer` or else to the connected address.
     pub(super) fn try_send(
         &self,
@@ -155,14 +153,13 @@ impl DatagramSocket {
         segment_length: Option<u16>,
         peer: Option<Peer>,
     ) -> io::Result<()> {
-        let attempt = || match self.send_message(data, segment_length, peer) {
+        match self.send_message(data, segment_length, peer) {
             // The call has reported an earlier datagram's error instead of sending this one.
             Err(error) if self.handle_icmp_error(&error) => {
                 self.send_message(data, segment_length, peer)
             }
             result => result,
-        };
-        self.socket.try_io(Interest::WRITABLE, attempt)
+        }
     }
 
     fn send_message(

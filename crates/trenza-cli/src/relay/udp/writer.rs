@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::{Buf, BufMut};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
 
 use super::{DatagramSocket, Peer};
@@ -61,7 +61,7 @@ impl WriteBlock {
     pub async fn wait_for_end(self, socket: &DatagramSocket) -> Result<()> {
         match self {
             Self::Paced(due_time) => sleep_until(due_time).await,
-            Self::SocketFull => socket.writable().await?,
+            Self::SocketFull => sleep(TIMER_RESOLUTION).await,
             Self::SocketObsolete => {
                 ensure!(!socket.is_refused(), Refusal::ServiceUnreachable);
                 bail!("the flow continues at the service's next address");
