@@ -59,7 +59,7 @@ fn measure_age<T>(testbed: &Testbed, description: &str, load: impl FnOnce() -> T
 fn a_feed_continues_while_another_vehicle_opens_uses_and_loses_8192_connections() {
     let testbed = start_testbed();
     let listener = bind_listener(&format!("{}:30001", testbed.ip()));
-    let (_clients, servers) = measure_age(&testbed, "opening", || {
+    let (clients, servers) = measure_age(&testbed, "opening", || {
         let acceptor = std::thread::spawn(move || {
             Vec::from_iter((0..8192).map(|_| listener.accept().unwrap().0))
         });
@@ -74,6 +74,12 @@ fn a_feed_continues_while_another_vehicle_opens_uses_and_loses_8192_connections(
             server.write_all(&[0]).unwrap();
         }
         wait_for_status(&testbed.agents[0], "/forwards/4/received_bytes", 8192);
+    });
+    measure_age(&testbed, "reading", || {
+        for mut client in &clients {
+            client.write_all(&[0]).unwrap();
+        }
+        wait_for_status(&testbed.gateways[0], "/services/4/received_bytes", 8192);
     });
     measure_age(&testbed, "closing", || {
         testbed.agents[0]

@@ -11,6 +11,7 @@ use toml::toml;
 use trenza_cli::testbed::{Node, Testbed, Upload};
 
 use crate::operations::*;
+use crate::s3::S3Server;
 use crate::support::{finish_feeds, start_feeds, start_testbed};
 use crate::udp_forwarding::{add_udp_forward, bind_socket};
 
@@ -252,4 +253,41 @@ fn ten_thousand_small_files_are_saved_in_bounded_memory() {
 #[ignore = "a measurement; its duration depends on the disk's fsync time"]
 fn ten_thousand_spooled_files_are_saved_in_bounded_memory() {
     measure_upload(create_small_files, spool_files);
+}
+
+#[test]
+#[ignore = "a measurement, which needs a release build"]
+fn a_500_mb_file_is_sent_and_spooled_in_bounded_memory() {
+    for upload in [send_files, spool_files] {
+        measure_upload(|directory| create_random_file(directory, 500), upload);
+    }
+}
+
+#[test]
+#[ignore = "a measurement, which needs a release build and SeaweedFS"]
+fn small_and_large_files_are_sent_and_spooled_to_a_bucket() {
+    for upload in [send_files, spool_files] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let gateway = testbed.get_gateway_address(0).to_string();
+        let config = toml! {
+            gateways = [gateway]
+            spool_directory = "outbox"
+        };
+        testbed.agents[0].merge_config(config).unwrap();
+        let server = S3Server::start(&testbed);
+        server.start_nodes(&mut testbed, server.address);
+        let directory = testbed.directory();
+        for paths in [
+            create_small_files(directory),
+            create_random_file(directory, 500),
+        ] {
+            let start_time = Instant::now();
+            upload(&testbed, &paths);
+            println!("{} files: {:.1?}", paths.len(), start_time.elapsed());
+            for path in paths {
+                let name = path.file_name().unwrap().to_str().unwrap();
+                assert!(server.read_upload(name) == std::fs::read(&path).unwrap());
+            }
+        }
+    }
 }

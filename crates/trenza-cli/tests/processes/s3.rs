@@ -22,8 +22,8 @@ use crate::uploads::finish_on_other_gateway;
 /// Replaces the S3 client's default of 30 s, so that a test exceeds it sooner.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 
-struct S3Server {
-    address: SocketAddr,
+pub struct S3Server {
+    pub address: SocketAddr,
     client: AmazonS3,
     environment: [(&'static str, String); 4],
     runtime: Runtime,
@@ -32,7 +32,7 @@ struct S3Server {
 }
 
 impl S3Server {
-    fn start(testbed: &Testbed) -> Self {
+    pub fn start(testbed: &Testbed) -> Self {
         // The components of two servers would meet at /tmp/seaweedfs-*-<port>.sock.
         let lock_ports = |port_prefix: u16| {
             let lock = File::create(format!("/tmp/trenza-seaweedfs-{port_prefix}.lock")).unwrap();
@@ -86,7 +86,7 @@ impl S3Server {
     }
 
     /// Starts the gateways, which reach the server at `endpoint`, and the agent.
-    fn start_nodes(&self, testbed: &mut Testbed, endpoint: SocketAddr) {
+    pub fn start_nodes(&self, testbed: &mut Testbed, endpoint: SocketAddr) {
         for gateway in &mut testbed.gateways {
             gateway
                 .merge_config(toml! { upload_store = "s3://fleet/uploads" })
@@ -120,7 +120,7 @@ impl S3Server {
         self.runtime.block_on(list).unwrap()
     }
 
-    fn read_upload(&self, name: &str) -> Vec<u8> {
+    pub fn read_upload(&self, name: &str) -> Vec<u8> {
         let key = format!("uploads/ambulance-001/{name}").into();
         let read = async { self.client.get(&key).await?.bytes().await };
         self.runtime.block_on(read).unwrap().into()

@@ -87,21 +87,24 @@ impl<'a> PartialFile<'a> {
         self.checkpoint.offset
     }
 
+    /// After an error the attempt must end, because the checkpoint is ahead of the file.
     pub fn append(&mut self, blocks: &[Bytes]) -> Result<()> {
-        self.write_under_lock(blocks).map_err(classify_error)?;
+        let offset = self.checkpoint.offset;
+        // Hashing first hides the cache misses on `blocks`.
         blocks
             .iter()
             .for_each(|block| self.checkpoint.advance(block));
-        Ok(())
+        self.write_under_lock(blocks, offset)
+            .map_err(classify_error)
     }
 
-    fn write_under_lock(&mut self, blocks: &[Bytes]) -> io::Result<()> {
+    fn write_under_lock(&self, blocks: &[Bytes], offset: u64) -> io::Result<()> {
         let path = self.build_path();
         let file = open_for_writing(&path)?;
         file.try_lock()?;
         // This fails if the file was taken over between the open and the lock.
         path.metadata()?;
-        write_blocks_at(&file, blocks, self.checkpoint.offset)?;
+        write_blocks_at(&file, blocks, offset)?;
         file.unlock()
     }
 
