@@ -30,7 +30,7 @@ pub struct Connection(pub(crate) Arc<Owner>);
 /// Releases the protocol's handle when dropped.
 pub(crate) struct Owner {
     pub worker: Arc<Worker>,
-    handle: ConnectionHandle,
+    pub handle: ConnectionHandle,
     id: u64,
 }
 

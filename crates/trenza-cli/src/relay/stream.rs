@@ -23,8 +23,7 @@ pub trait ByteReceiver: Send + Sync {
 
     fn create_pause_guard(&self) -> PauseGuard;
 
-    /// By default every byte goes to the reader.
-    fn set_sink(&mut self, _sink: &Arc<impl StreamSink + 'static>) {}
+    fn set_sink(&mut self, sink: &Arc<impl StreamSink + 'static>);
 }
 
 /// Waits for `guard`, which belongs to `receive`. Fails if the stream was reset in the meantime.
@@ -106,5 +105,9 @@ impl ByteReceiver for resumable::Receiver {
 
     fn create_pause_guard(&self) -> PauseGuard {
         self.create_pause_guard()
+    }
+
+    fn set_sink(&mut self, sink: &Arc<impl StreamSink + 'static>) {
+        self.set_sink(sink);
     }
 }

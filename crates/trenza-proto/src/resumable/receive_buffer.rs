@@ -169,6 +169,13 @@ impl ReceiveBuffer {
         (!self.is_fin_read).then_some(length)
     }
 
+    /// Offers the next readable bytes to `take`, and removes as many as it returns.
+    pub fn offer_bytes(&mut self, take: impl FnOnce(&[u8]) -> usize) {
+        let [front, _] = slice_queue(&self.bytes, 0..self.readable_length);
+        let length = take(front).min(front.len());
+        self.consume(length);
+    }
+
     pub fn read_datagram(&mut self) -> Option<Vec<u8>> {
         let payload = self
             .find_datagram(0)

@@ -53,8 +53,7 @@ impl AsyncRead for ConfirmedStream {
 
 impl Driver {
     pub(crate) fn is_peer_confirmed(&self) -> bool {
-        let state = self.lock();
-        state.stream.poll_confirmation(state.find_pause_end()) == Poll::Ready(Ok(()))
+        self.lock().is_peer_confirmed()
     }
 
     pub(crate) async fn confirm_peer(&self) -> Result<(), StreamError> {
@@ -77,6 +76,10 @@ impl Driver {
 }
 
 impl State {
+    pub fn is_peer_confirmed(&self) -> bool {
+        self.stream.poll_confirmation(self.find_pause_end()) == Poll::Ready(Ok(()))
+    }
+
     /// The end of the last pause, or `Instant::ZERO` without one.
     fn find_pause_end(&self) -> Instant {
         let pause_end = (self.worker.as_ref()).and_then(|worker| worker.find_pause_end());

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Weak};
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -12,6 +12,7 @@ use trenza_proto::Instant;
 use trenza_proto::resumable::{Attach, Stream};
 
 use super::pipe::{Connections, Pipe, TaskPipes};
+use crate::StreamSink;
 use crate::worker::Worker;
 
 const SCRATCH_LENGTH: usize = 64 << 10;
@@ -49,6 +50,8 @@ pub(super) struct State {
     /// When the task's timer fires. It is only ever moved to an earlier time, which is rare.
     timer_deadline: Instant,
     pub reader: Option<Waker>,
+    /// Takes bytes while `reader` waits.
+    pub sink: Option<Weak<dyn StreamSink>>,
     pub writer: Option<Waker>,
     /// They wait for the stream's failure or for the confirmation of its end or its peer.
     end_waiters: SmallVec<[Waker; 1]>,
@@ -66,6 +69,7 @@ impl Driver {
             task: Waker::noop().clone(),
             timer_deadline: Instant::NEVER,
             reader: None,
+            sink: None,
             writer: None,
             end_waiters: SmallVec::new(),
             worker: None,
@@ -125,6 +129,7 @@ impl Driver {
             state.task.clone_from(context.waker());
             let (stream, mut pipes) = state.split();
             with_scratch(|buffer| stream.receive(now, &mut pipes, buffer));
+            state.write_to_sink();
             let timeout = state.transmit(now);
             if state.stream.is_drained() {
                 return Poll::Ready(());
@@ -156,6 +161,16 @@ impl State {
     pub fn flush(&mut self, now: Instant) {
         if self.transmit(now) < self.timer_deadline || self.stream.is_drained() {
             self.task.wake_by_ref();
+        }
+    }
+
+    fn write_to_sink(&mut self) {
+        if self.reader.is_some()
+            && self.stream.poll_readable().is_ready()
+            && let Some(sink) = self.sink.as_ref().and_then(Weak::upgrade)
+            && self.is_peer_confirmed()
+        {
+            self.stream.offer_bytes(|bytes| sink.try_write(bytes));
         }
     }
 

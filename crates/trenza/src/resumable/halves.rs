@@ -4,6 +4,7 @@ use std::fmt;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -11,8 +12,8 @@ use trenza_proto::resumable::{ResumableId, Stream, StreamError};
 
 use super::driver::{Driver, read_clock, with_scratch};
 use super::pipe::Pipe;
-use crate::PauseGuard;
 use crate::pause_guard::GuardedPeer;
+use crate::{PauseGuard, StreamSink};
 
 /// The sending half of a resumable stream. Every `async` method but `write_all` is cancel-safe.
 ///
@@ -156,6 +157,12 @@ impl Receiver {
         .await
     }
 
+    /// Like [`RecvStream::set_sink`](crate::RecvStream::set_sink). A stream of datagrams ignores it.
+    pub fn set_sink(&mut self, sink: &Arc<impl StreamSink + 'static>) {
+        let sink = Arc::downgrade(sink);
+        self.driver.lock().sink = Some(sink);
+    }
+
     /// The next datagram, or `None` at the clean end.
     pub async fn read_datagram(&mut self) -> Result<Option<Vec<u8>>, StreamError> {
         poll_fn(|context| self.poll_input(context, Stream::read_datagram)).await
@@ -190,8 +197,12 @@ impl Receiver {
         let poll = read(&mut state.stream);
         match poll {
             Poll::Pending => state.reader = Some(context.waker().clone()),
-            // A read can make a report due.
-            Poll::Ready(_) => state.flush(read_clock()),
+            Poll::Ready(_) => {
+                // A sink must not overtake the bytes that the reader now holds.
+                state.reader = None;
+                // A read can make a report due.
+                state.flush(read_clock());
+            }
         }
         poll
     }

@@ -3,14 +3,15 @@
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Instant;
 
-use trenza_proto::ConnectionRef;
+use trenza_proto::{ConnectionHandle, ConnectionRef};
 
-use crate::worker::{Entry, Topic};
-use crate::{Class, Connection, StreamId, WriteError};
+use crate::worker::{Entry, Topic, Worker};
+use crate::{Class, Connection, StreamId, StreamSink, WriteError};
 
 /// The sending half of a stream.
 ///
@@ -23,7 +24,9 @@ use crate::{Class, Connection, StreamId, WriteError};
 pub struct SendStream {
     connection: Connection,
     id: StreamId,
-    written_offset: u64,
+    /// The bytes written without a sink, and with one.
+    written_bytes: u64,
+    sink_bytes: Option<Arc<AtomicU64>>,
     /// The last value seen; the protocol discards it when the half ends.
     acknowledged_offset: AtomicU64,
     state: SendState,
@@ -41,7 +44,8 @@ impl SendStream {
         Self {
             connection,
             id,
-            written_offset: 0,
+            written_bytes: 0,
+            sink_bytes: None,
             acknowledged_offset: AtomicU64::new(0),
             state: SendState::Open,
         }
@@ -58,6 +62,18 @@ impl SendStream {
             data = &data[self.write(data).await?..];
         }
         Ok(())
+    }
+
+    /// A sink that writes to this stream, for a relay from a stream of another endpoint.
+    ///
+    /// It takes no bytes while this stream is blocked or has failed, or while its worker is locked.
+    pub fn create_sink(&mut self) -> impl StreamSink + use<> {
+        SendSink {
+            worker: Arc::clone(&self.connection.0.worker),
+            handle: self.connection.0.handle,
+            id: self.id,
+            written_bytes: Arc::clone(self.sink_bytes.get_or_insert_default()),
+        }
     }
 
     /// Ends the stream after the data written so far. It does not wait: see [`finished`](Self::finished).
@@ -118,7 +134,8 @@ impl SendStream {
 
     /// Bytes written so far.
     pub fn written_offset(&self) -> u64 {
-        self.written_offset
+        let sink_bytes = self.sink_bytes.as_ref();
+        self.written_bytes + sink_bytes.map_or(0, |bytes| bytes.load(Ordering::Relaxed))
     }
 
     /// Sets the class of the bytes that are not sent yet.
@@ -154,7 +171,7 @@ impl SendStream {
                     result => Poll::Ready(result.map_err(|error| self.explain_error(entry, error))),
                 });
         if let Poll::Ready(Ok(length)) = result {
-            self.written_offset += length as u64;
+            self.written_bytes += length as u64;
         }
         result
     }
@@ -184,12 +201,29 @@ impl SendStream {
 
     fn refresh_acknowledged_offset(&self, connection: &ConnectionRef, entry: &mut Entry) -> u64 {
         let offset = match self.find_end(connection, entry) {
-            Some(Ok(())) => self.written_offset,
+            Some(Ok(())) => self.written_offset(),
             _ => connection.acknowledged_offset(self.id).unwrap_or(0),
         };
         self.acknowledged_offset
             .fetch_max(offset, Ordering::Relaxed)
             .max(offset)
+    }
+}
+
+/// It holds no [`Connection`], which must not be dropped under a worker's lock.
+struct SendSink {
+    worker: Arc<Worker>,
+    handle: ConnectionHandle,
+    id: StreamId,
+    written_bytes: Arc<AtomicU64>,
+}
+
+impl StreamSink for SendSink {
+    fn try_write(&self, bytes: &[u8]) -> usize {
+        let length = self.worker.try_write(self.handle, self.id, bytes);
+        self.written_bytes
+            .fetch_add(length as u64, Ordering::Relaxed);
+        length
     }
 }
 

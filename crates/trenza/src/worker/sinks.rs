@@ -33,6 +33,28 @@ impl Worker {
         sinks.clear();
     }
 
+    /// Queues a prefix of `bytes` and returns its length. The caller may hold any worker's lock, so
+    /// this does not wait for one.
+    pub fn try_write(&self, handle: ConnectionHandle, id: StreamId, bytes: &[u8]) -> usize {
+        let Some(mut state) = self.state.try_lock() else {
+            return 0;
+        };
+        let now = self.read_clock();
+        let write = || {
+            state
+                .endpoint
+                .connection(now, handle)?
+                .write(id, bytes)
+                .ok()
+        };
+        let length = catch_unwind(AssertUnwindSafe(write)).unwrap_or_else(|_| {
+            state.endpoint.abort_connection(now, handle);
+            None
+        });
+        wake_task(&mut state.driver);
+        length.unwrap_or(0)
+    }
+
     fn serve_sink(&self, sink: &ReadySink, is_within_limit: bool) {
         // Locking for each stream detects a pause that has happened since the previous one.
         let (mut state, now) = self.lock();

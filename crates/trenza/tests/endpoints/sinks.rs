@@ -108,3 +108,32 @@ fn a_panic_in_a_sink_closes_its_connection() {
         );
     });
 }
+
+#[test]
+fn a_send_stream_as_a_sink_relays_and_counts_the_bytes_until_it_has_finished() {
+    run_test(async {
+        let (source, target) = (Pair::new().await, Pair::new().await);
+        let ((mut send, _receive), (_send, mut relay_receive)) = source.open_stream().await;
+        let ((mut relay_send, _receive), (_send, mut receive)) = target.open_stream().await;
+        let sink = Arc::new(relay_send.create_sink());
+        // This thread drives the client, so its worker is not locked now.
+        assert_eq!(sink.try_write(b"first"), 5);
+        relay_receive.set_sink(&sink);
+        let data: Vec<u8> = rand::random_iter().take(2 << 20).collect();
+        let write = async {
+            send.write_all(&data).await.unwrap();
+            send.finish().unwrap();
+        };
+        let relay = async {
+            while let Some(chunk) = relay_receive.read_with(<[u8]>::to_vec).await.unwrap() {
+                relay_send.write_all(&chunk).await.unwrap();
+            }
+            relay_send.finish().unwrap();
+        };
+        let ((), (), received) = tokio::join!(write, relay, receive.read_to_end(4 << 20));
+        let expected = [b"first", &data[..]].concat();
+        assert!(received.unwrap() == expected);
+        assert_eq!(sink.try_write(b"late"), 0);
+        assert_eq!(relay_send.written_offset(), expected.len() as u64);
+    });
+}

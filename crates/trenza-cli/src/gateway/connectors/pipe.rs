@@ -1,24 +1,47 @@
 //! Copies bytes between a vehicle's stream and a connector's, without interpreting them.
 
+use std::sync::Arc;
+
 use anyhow::{Result, anyhow};
-use trenza::{RecvStream, SendStream};
+use trenza::{RecvStream, SendStream, StreamSink};
 
 use crate::protocol::{Stream, find_error_code};
 use crate::relay::TrafficCounters;
 use crate::relay::stream::{ByteReceiver, confirm_stream};
 
+struct CountingSink<S> {
+    sink: S,
+    counters: Arc<TrafficCounters>,
+    count_bytes: fn(&TrafficCounters, usize),
+}
+
+impl<S: StreamSink> StreamSink for CountingSink<S> {
+    fn try_write(&self, bytes: &[u8]) -> usize {
+        let length = self.sink.try_write(bytes);
+        (self.count_bytes)(&self.counters, length);
+        length
+    }
+}
+
 /// Relays both directions to their ends. A failure aborts both streams, with the peer's code.
 pub async fn join_streams(
     vehicle: &mut Stream,
     connector: &mut Stream,
-    counters: &TrafficCounters,
+    counters: &Arc<TrafficCounters>,
 ) -> Result<()> {
     let result = tokio::try_join!(
-        copy_bytes(&mut vehicle.receive, &mut connector.send, |length| {
-            counters.record_received_bytes(length)
-        }),
-        copy_bytes(&mut connector.receive, &mut vehicle.send, |length| counters
-            .record_sent_bytes(length)),
+        copy_bytes(
+            &mut vehicle.receive,
+            &mut connector.send,
+            counters,
+            TrafficCounters::record_received_bytes
+        ),
+        copy_bytes(
+            &mut connector.receive,
+            &mut vehicle.send,
+            counters,
+            TrafficCounters::record_sent_bytes
+        ),
     );
     if let Err(error) = &result {
         let code = find_error_code(error).unwrap_or(0);
@@ -31,8 +54,16 @@ pub async fn join_streams(
 async fn copy_bytes(
     receive: &mut RecvStream,
     send: &mut SendStream,
-    count_bytes: impl Fn(usize),
+    counters: &Arc<TrafficCounters>,
+    count_bytes: fn(&TrafficCounters, usize),
 ) -> Result<()> {
+    // Most bytes pass through this without a wake-up of the task.
+    let sink = Arc::new(CountingSink {
+        sink: send.create_sink(),
+        counters: Arc::clone(counters),
+        count_bytes,
+    });
+    receive.set_sink(&sink);
     // An attachment needs it too: its sender may have crashed, and the program repeated its request.
     let guard = receive.create_pause_guard();
     loop {
@@ -43,7 +74,7 @@ async fn copy_bytes(
             result = send.finished() => return Err(result.map_or_else(Into::into, |()| anyhow!("stream ended early"))),
         };
         let Some(chunk) = chunk else { break };
-        count_bytes(chunk.len());
+        count_bytes(counters, chunk.len());
         confirm_stream(receive, &guard).await?;
         tokio::select! {
             biased;

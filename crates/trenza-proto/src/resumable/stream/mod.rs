@@ -253,6 +253,13 @@ impl<P> Stream<P> {
         self.poll_readable().map_ok(|_| self.receive.read(buffer))
     }
 
+    /// If bytes are readable, offers the next ones to `take`, which returns how many it has read.
+    pub fn offer_bytes(&mut self, take: impl FnOnce(&[u8]) -> usize) {
+        if self.check_kind(false).is_ok() && self.poll_readable() == Poll::Ready(Ok(true)) {
+            self.receive.offer_bytes(take);
+        }
+    }
+
     /// The next datagram, or `None` at the clean end.
     pub fn read_datagram(&mut self) -> Poll<Result<Option<Vec<u8>>, StreamError>> {
         self.check_kind(true)?;
