@@ -134,6 +134,7 @@ fn a_send_stream_as_a_sink_relays_and_counts_the_bytes_until_it_has_finished() {
         let expected = [b"first", &data[..]].concat();
         assert!(received.unwrap() == expected);
         assert_eq!(sink.try_write(b"late"), 0);
-        assert_eq!(relay_send.written_offset(), expected.len() as u64);
+        // `open_stream` has written one byte.
+        assert_eq!(relay_send.written_offset(), 1 + expected.len() as u64);
     });
 }
