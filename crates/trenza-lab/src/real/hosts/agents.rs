@@ -26,7 +26,7 @@ pub fn run_agents(arguments: &FleetArguments, settings: &Settings, plan: Plan) -
     match settings.is_local {
         true => run_on_sockets(arguments, settings, plan, LoopbackSockets::bind),
         false => run_on_sockets(arguments, settings, plan, || {
-            Ports::new(arguments.source_ip, nat_timeout)
+            Ports::new(arguments.source_ip, nat_timeout, &arguments.directory.path)
         }),
     }
 }

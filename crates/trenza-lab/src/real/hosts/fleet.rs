@@ -98,7 +98,7 @@ pub fn run_share(arguments: FleetArguments) -> Result<()> {
     let period = (Clock::new(settings.start), plan.duration);
     let nat_timeout = find_nat_timeout(&plan);
     let record = share.run(
-        || Ports::new(arguments.source_ip, nat_timeout),
+        || Ports::new(arguments.source_ip, nat_timeout, &arguments.directory.path),
         |generators| run_generators(generators, thread_count, period, &AtomicBool::new(false)),
     )?;
     share.write_record(&record)

@@ -1,11 +1,13 @@
 //! A second NAT behind the emulated ones: a host has one IP address, so each external address and
 //! port of an emulated NAT becomes one port of the host.
 
+use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::FxHashMap;
@@ -17,9 +19,12 @@ use crate::real::generator::Sockets;
 use crate::real::system::count_socket_drops;
 
 const EVENT_CAPACITY: usize = 256;
+const MAX_BIND_ATTEMPT_COUNT: usize = 1000;
 
 pub struct Ports {
     host_ip: Ipv4Addr,
+    /// Has an empty file for each port that any share on this host has used.
+    port_directory: PathBuf,
     mappings: Slab<Mapping>,
     indices: FxHashMap<SocketAddr, usize>,
     /// A socket is closed after one or two such periods without a packet in either direction.
@@ -48,9 +53,12 @@ pub fn find_nat_timeout(plan: &Plan) -> Duration {
 }
 
 impl Ports {
-    pub fn new(host_ip: Ipv4Addr, idle_timeout: Duration) -> Result<Self> {
+    pub fn new(host_ip: Ipv4Addr, idle_timeout: Duration, run_directory: &Path) -> Result<Self> {
+        let port_directory = run_directory.join(format!("ports-{host_ip}"));
+        fs::create_dir_all(&port_directory)?;
         Ok(Self {
             host_ip,
+            port_directory,
             mappings: Slab::new(),
             indices: FxHashMap::default(),
             idle_timeout,
@@ -81,7 +89,7 @@ impl Ports {
     }
 
     fn open_socket(&mut self, emulated_address: SocketAddr) -> Result<usize> {
-        let mut socket = UdpSocket::bind((self.host_ip, 0).into())?;
+        let mut socket = self.bind_unused_port()?;
         let index = self.mappings.vacant_key();
         self.poll
             .registry()
@@ -93,6 +101,20 @@ impl Ports {
         });
         self.indices.insert(emulated_address, index);
         Ok(index)
+    }
+
+    /// A node may probe an abandoned address for minutes. If another vehicle had its port by then, that
+    /// would count as amplification.
+    fn bind_unused_port(&self) -> Result<UdpSocket> {
+        for _ in 0..MAX_BIND_ATTEMPT_COUNT {
+            let socket = UdpSocket::bind((self.host_ip, 0).into())?;
+            let name = socket.local_addr()?.port().to_string();
+            match File::create_new(self.port_directory.join(name)) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                result => return Ok(result.map(|_| socket)?),
+            }
+        }
+        bail!("the run has used all of this host's ephemeral ports; use more hosts")
     }
 
     /// Each rebinding leaves a socket behind, so a long run would use up the file descriptors.
@@ -112,7 +134,11 @@ impl Ports {
 
 fn count_mapping_drops<'a>(mappings: impl Iterator<Item = &'a Mapping>) -> Result<u64> {
     let ports = mappings.filter_map(|mapping| Some(mapping.socket.local_addr().ok()?.port()));
-    count_socket_drops(&Vec::from_iter(ports))
+    match Vec::from_iter(ports).as_slice() {
+        // Reading the kernel's table takes milliseconds, in which the thread sends nothing.
+        [] => Ok(0),
+        ports => count_socket_drops(ports),
+    }
 }
 
 impl Sockets for Ports {
@@ -157,12 +183,32 @@ impl Sockets for Ports {
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::*;
+
+    #[test]
+    fn shares_of_one_host_never_reuse_a_port() {
+        let directory = tempfile::tempdir().unwrap();
+        let shares = [(); 2]
+            .map(|()| Ports::new(Ipv4Addr::LOCALHOST, Duration::MAX, directory.path()).unwrap());
+        let bind_and_close =
+            |share: &Ports| share.bind_unused_port().unwrap().local_addr().unwrap();
+        assert!(
+            shares
+                .iter()
+                .cycle()
+                .take(1500)
+                .map(bind_and_close)
+                .all_unique()
+        );
+    }
 
     #[test]
     fn sockets_of_abandoned_mappings_are_closed_and_an_active_one_keeps_its_port() {
         let node = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let mut ports = Ports::new(Ipv4Addr::LOCALHOST, Duration::MAX).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let mut ports = Ports::new(Ipv4Addr::LOCALHOST, Duration::MAX, directory.path()).unwrap();
         let send_from = |ports: &mut Ports, port| {
             let datagram = Datagram {
                 source: (Ipv4Addr::new(127, 8, 0, 1), port).into(),
