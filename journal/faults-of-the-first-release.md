@@ -61,6 +61,7 @@ About 100 were tried on real processes in network namespaces. Most fixes had cov
 | One gateway's packets to a service are dropped | New connections moved after 10 s, but the open feed stayed | It is reset and moves. A first fix also required silence, and missed a one-way fault |
 | An alternative interface name of over 15 bytes | The configuration was refused | Resolved through netlink |
 | Temporary names of gsutil and others | Uploaded | Five more patterns. Random suffixes, as those of `sed -i` and the AWS CLI, still need `spool_ignore_patterns` |
+| SIGHUP after a change that needs a restart | Only "reloaded" | A warning names the keys |
 | `NOTIFY_SOCKET` names no socket | The process exited | A warning |
 | A gateway receives only packets under 600 bytes | A large request took 45 s or more | See the [known violations](../docs/promises.md#known-violations) |
 | A store with 22 inodes and 16 uploads | All failed with an error; only bytes are reserved | Unchanged |

@@ -19,7 +19,7 @@ use self::forward::Forward;
 use self::report::Reporter;
 use self::upload::UploadRelay;
 use crate::check::warn_about_credentials;
-use crate::config::{AgentConfig, ClassName, Config, LinkConfig, Role};
+use crate::config::{AgentConfig, ClassName, Config, FixedKeys, LinkConfig, Role};
 use crate::control::{ControlHandler, ControlListener};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
 use crate::protocol::AGENT_STOP_REASON;
@@ -43,6 +43,7 @@ pub struct Agent {
 /// Runs the agent until SIGTERM or SIGINT.
 pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let config = AgentConfig::load(&arguments.file.config)?;
+    let fixed_keys = FixedKeys::read(&arguments.file.config, &["gateways"])?;
     arguments.prepare_process()?;
     // The allocator's huge pages save CPU time on a gateway, but only cost an agent memory.
     rustix::thread::disable_transparent_huge_pages(true)?;
@@ -52,12 +53,12 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     info!("agent started");
     notify_readiness();
 
-    // Other keys need a restart.
     let reload = {
         let (endpoint, path) = (endpoint.clone(), arguments.file.config.clone());
         move || {
             endpoint.reload_credentials()?;
-            Ok(endpoint.set_gateways(&AgentConfig::load(&path)?.gateways)?)
+            endpoint.set_gateways(&AgentConfig::load(&path)?.gateways)?;
+            fixed_keys.warn_about_changes()
         }
     };
     signals.wait_for_termination(reload).await;

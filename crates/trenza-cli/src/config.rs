@@ -2,6 +2,7 @@
 
 mod agent;
 mod connector;
+mod fixed_keys;
 mod gateway;
 mod service;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trenza::CredentialFiles;
 
+pub use self::fixed_keys::FixedKeys;
 pub use agent::*;
 pub use connector::*;
 pub use gateway::*;

@@ -18,7 +18,7 @@ use trenza_proto::tls::{PeerRoles, PeerVerifier};
 use self::authorization::Authorizer;
 use self::protocol::{CLOSE_CODE_STOPPING, InstanceId, adapt_transport};
 use crate::check::warn_about_credentials;
-use crate::config::{Config, ConnectorConfig, Role};
+use crate::config::{Config, ConnectorConfig, FixedKeys, Role};
 use crate::control::{ControlHandler, ControlListener};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
 use crate::service::Services;
@@ -46,6 +46,7 @@ struct Connector {
 pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let path = &arguments.file.config;
     let mut config = ConnectorConfig::load(path)?;
+    let fixed_keys = FixedKeys::read(path, &["services"])?;
     arguments.prepare_process()?;
     let mut signals = Signals::register()?;
     let control = ControlListener::bind(&config.state_directory)?;
@@ -85,7 +86,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
             context
                 .services
                 .replace(&ConnectorConfig::load(&path)?.services);
-            Ok(())
+            fixed_keys.warn_about_changes()
         }
     };
     tokio::select! {

@@ -21,7 +21,7 @@ use trenza::{CredentialSource, Credentials, Endpoint, PeerRoles, ServerConfig};
 use self::connectors::{ConnectorServices, DialSettings};
 use self::fleet::{Cluster, Fleet};
 use crate::check::warn_about_credentials;
-use crate::config::{Config, GatewayConfig, GatewayServiceConfig, Role};
+use crate::config::{Config, FixedKeys, GatewayConfig, GatewayServiceConfig, Role};
 use crate::control::{ControlHandler, ControlListener};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
 use crate::service::Services;
@@ -80,6 +80,7 @@ async fn serve(
     key_log: bool,
     cluster_runtime: &Handle,
 ) -> Result<()> {
+    let fixed_keys = FixedKeys::read(path, &["services", "peers"])?;
     let mut signals = Signals::register()?;
     let control = ControlListener::bind(&config.state_directory)?;
     let http_listener = http::bind_listener(&mut config.metrics_listen)?;
@@ -125,7 +126,11 @@ async fn serve(
 
     let reload = {
         let (gateway, path) = (Arc::clone(&gateway), path.to_owned());
-        move || gateway.reload(&path)
+        move || {
+            gateway
+                .reload(&path)
+                .and_then(|()| fixed_keys.warn_about_changes())
+        }
     };
     tokio::select! {
         () = signals.wait_for_termination(reload.clone()) => {}

@@ -148,6 +148,26 @@ fn an_unusable_service_manager_socket_stops_nothing() {
 }
 
 #[test]
+fn a_reload_names_the_changed_keys_that_need_a_restart() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    testbed.add_connectors(1).unwrap();
+    testbed.start().unwrap();
+    for node in [
+        &mut testbed.agents[0],
+        &mut testbed.gateways[0],
+        &mut testbed.connectors[0],
+    ] {
+        node.merge_config(toml! { qlog_directory = "qlog" })
+            .unwrap();
+        node.send_signal(rustix::process::Signal::HUP).unwrap();
+        wait_until("a warning", || {
+            node.read_log()
+                .contains(r#"restart keys={"qlog_directory"}"#)
+        });
+    }
+}
+
+#[test]
 fn forwards_that_differ_only_in_protocol_have_different_series() {
     let testbed = start_direct_testbed(|testbed| {
         let config = toml! {
