@@ -24,7 +24,7 @@ sent packet's buffer for a reuse that never came, and 11% of its time went to pa
 The store reports progress once a MiB. Allowing 42 s for that, the time at 200 kbit/s, gave 48 violations in `crowded_cell`, where an upload gets far less; over TCP the same run had none.
 Dropping the rule would let an upload that never resumes pass, so each 64 KiB that the agent accepts now counts as progress too. That still leaves 20 in `crowded_cell`.
 
-## A wrong guess: the connector's congestion controller
+## A saturated connector
 
 With 2,400 vehicles and one connector on its own host, feeds were old without any fault. One run of each; the last is `node_faults`, and the others `cost`:
 
@@ -35,15 +35,17 @@ With 2,400 vehicles and one connector on its own host, feeds were old without an
 | CUBIC, two runs | 24 | 197, 290 ms | 2.4, 7.2 s | 2.57, 2.50 |
 | CUBIC with a window of at least 256 KiB (commit 86ec87e) | 12 | 282 ms | 4.6 s | 2.55 |
 
-Each of the connector's four workers showed 60% in `top`, and its packets were full, so I blamed the delay-based controller on a short path with jitter. Both changes made it worse, and are reverted.
+Each of the connector's four workers showed 60% in `top`, and its packets were full, so I blamed the delay-based controller on a short path with jitter. Both changes made it worse.
 The constant 2.5 cores should have told me sooner. The host also had 0.9 cores of softirq time, from the loopback writes, and 0.4 of steal time, which add up to four saturated workers.
 With 960 vehicles the same connector took 1.8 cores, and the median was 30 ms. On one machine, 10 workers instead of 4 took p99.9 for 2,400 feeds from 501 to 96 ms, which confirms it.
 
-On separate hosts, 8 workers on 8 vCPUs gave 2.1 s in `node_faults`. Their load was uneven, since each gateway worker has one connection and there were only 24. Assigning a new connection to the least loaded worker is the next thing to try.
+On separate hosts, 8 workers on 8 vCPUs gave 2.1 s in `node_faults`. Their load was uneven, since each gateway worker has one connection and there were only 24. `connector.md` has the solution.
 
 ## Other findings
 
 - An attachment that is aborted before its header arrives counted as an integrity error, twice in a rolling restart of 12 nodes. The reset is explicit and routine, so the check was wrong.
 - Killing the lab's node process closed its services before the gateway died, and the gateway passed the resets on. The operator now kills the gateway itself.
 - Clocks drifted apart by up to 36 ms in 27 minutes. They are set before each run.
-- A 30-minute run on separate hosts left no readable record of its generators, for a reason that I did not find. A generator never closes a NAT mapping's socket, so it may have run out of descriptors.
+- A 30-minute run on separate hosts left an empty record of a generator. Each rebinding left a socket open, about 50 for each vehicle, beside the 170 descriptors that were budgeted. Sockets are now closed once they have been idle for the NAT's timeout, and the run completes.
+- That let the kernel give a crashed vehicle's port to another, while a gateway still probed it: ten packets in 30 minutes counted as amplification with nothing received. A run now never uses a port twice.
+- Uploads took 21 to 94 s to reconnect on separate hosts. Each host has a store of its own, so a file starts again on the next gateway, and `reconnect_ms` ends only when it has caught up. With one store, on one machine, it is 5.5 s. The check is unchanged.
