@@ -5,6 +5,7 @@ mod authorization;
 mod endpoint_faults;
 mod forwarding;
 mod gateway_faults;
+mod outages;
 mod programs;
 mod selection;
 

@@ -57,6 +57,8 @@ pub struct Stream<P> {
     unreachable_since: Option<Instant>,
     /// When another process of the client's owner last appeared.
     superseded_time: Option<Instant>,
+    /// When an unacknowledged reset discards the bytes that precede it in the pipes.
+    discard_time: Option<Instant>,
     /// The peer had the stream open at this time or later.
     confirmation_time: Instant,
     error: Option<StreamError>,
@@ -140,6 +142,7 @@ impl<P> Stream<P> {
             detached_since: Some(now),
             unreachable_since: None,
             superseded_time: None,
+            discard_time: None,
             confirmation_time: now - confirmation::MAX_ACCEPT_DELAY,
             error: None,
             phase: Phase::Open,

@@ -27,6 +27,8 @@ const REPETITION_DELAY: Duration = Duration::from_millis(50);
 const MIN_REPORTED_BYTES: u64 = 2000;
 /// The RTT that an expiry allows for before there is a sample. It covers a satellite link.
 const INITIAL_EXPIRY_RTT: Duration = Duration::from_millis(700);
+/// A reset that stays unacknowledged for this long no longer waits behind the stream's bytes.
+const DISCARD_DELAY: Duration = Duration::from_secs(1);
 
 impl<P> Stream<P> {
     /// Handles timeouts, and writes to every pipe until it blocks. Returns when to call again.
@@ -36,6 +38,7 @@ impl<P> Stream<P> {
         if self.phase == Phase::Open && is_received && self.send.is_complete() {
             self.enter_phase(Phase::Ending(Frame::Close));
         }
+        self.discard_reset_bytes(now, pipes);
         let output_timeout = loop {
             self.expire_datagrams(now, pipes);
             self.update_attachments(now, pipes);
@@ -64,6 +67,7 @@ impl<P> Stream<P> {
             .min(retry_time)
             .min(self.compute_check_time(now))
             .min(move_time.unwrap_or(Instant::NEVER))
+            .min(self.discard_time.unwrap_or(Instant::NEVER))
     }
 
     /// Returns the next timeout, or the index of an attachment whose pipe has failed.
@@ -251,15 +255,32 @@ impl<P> Stream<P> {
             backlog.drop_late(now, &mut self.send);
         }
         if has_expired {
-            while let Some(index) = self
-                .attachments
-                .iter()
-                .position(|attachment| attachment.sent_position() > previous_start)
-            {
-                // The route has not failed, so it is used again at once.
-                self.attachments[index].is_established = true;
-                self.close_attachment(now, pipes, index);
-            }
+            self.discard_sent_bytes(now, pipes, previous_start);
+        }
+    }
+
+    /// Keeps a request that its program aborted during an outage from being delivered afterwards.
+    /// The reset goes on the next attachment.
+    fn discard_reset_bytes(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
+        // Another node of a distributed stream would not know of the reset.
+        if !matches!(self.phase, Phase::Ending(Frame::Reset(_))) || self.is_node() {
+            self.discard_time = None;
+        } else if now >= *self.discard_time.get_or_insert(now + DISCARD_DELAY) {
+            self.discard_time = Some(Instant::NEVER);
+            self.discard_sent_bytes(now, pipes, self.send.confirmed_position());
+        }
+    }
+
+    /// Closes each attachment that has sent anything beyond `position`.
+    fn discard_sent_bytes(&mut self, now: Instant, pipes: &mut impl Pipes<P>, position: u64) {
+        while let Some(index) = self
+            .attachments
+            .iter()
+            .position(|attachment| attachment.sent_position() > position)
+        {
+            // The route has not failed, so it is used again at once.
+            self.attachments[index].is_established = true;
+            self.close_attachment(now, pipes, index);
         }
     }
 
