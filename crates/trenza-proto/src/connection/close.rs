@@ -2,96 +2,22 @@
 
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use tracing::debug;
 
+use super::closing::{CloseFrame, Closing, Target, Targets};
 use super::{Connection, Phase};
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::link::BASE_MTU;
 use crate::path::{Path, PathState};
 use crate::wire::Frame;
-use crate::{
-    ConnectionError, ConnectionEvent, ErrorCode, FourTuple, Instant, InterfaceId, Side, Transmit,
-    TransportError,
-};
+use crate::{ConnectionError, ConnectionEvent, FourTuple, Instant, InterfaceId, Side, Transmit};
 
-/// Longer reason phrases are cut, in both directions.
-const MAX_REASON_LENGTH: usize = 512;
 const MAX_CLOSING_PERIOD: Duration = Duration::from_secs(5);
-
-/// The contents of our CONNECTION_CLOSE frame.
-struct CloseFrame {
-    code: u64,
-    /// `None` for the application's close.
-    frame_type: Option<u64>,
-    reason: String,
-}
-
-/// Where CONNECTION_CLOSE goes.
-#[derive(Clone, Copy)]
-enum Target {
-    Handshake,
-    Path(usize),
-}
-
-pub(super) struct Closing {
-    pub(super) error: ConnectionError,
-    /// The end of the closing or draining period; `NEVER` after it.
-    pub(super) deadline: Instant,
-    /// `None` while draining, when nothing is sent.
-    frame: Option<CloseFrame>,
-    /// Only validated addresses, so no amplification limit applies beyond the handshake's own.
-    targets: SmallVec<[Target; 4]>,
-    next_target: usize,
-    received_count: u32,
-}
-
-impl Closing {
-    pub(super) fn has_unsent_close(&self) -> bool {
-        self.frame.is_some() && self.next_target < self.targets.len()
-    }
-}
-
-pub(super) fn decode_close(code: u64, frame_type: Option<u64>, reason: &[u8]) -> ConnectionError {
-    let reason =
-        String::from_utf8_lossy(&reason[..reason.len().min(MAX_REASON_LENGTH)]).into_owned();
-    match frame_type {
-        Some(frame_type) => ConnectionError::PeerTransport(TransportError {
-            frame_type,
-            ..ErrorCode(code).with_reason(reason)
-        }),
-        None => ConnectionError::PeerApplication { code, reason },
-    }
-}
-
-fn truncate_reason(reason: &str) -> String {
-    reason[..reason.floor_char_boundary(MAX_REASON_LENGTH)].to_owned()
-}
 
 impl Connection {
     /// Ends the connection with `error`, and tells the peer unless it knows or cannot be told.
     pub(crate) fn close(&mut self, context: &mut EndpointContext, error: ConnectionError) {
-        let frame = match &error {
-            ConnectionError::Transport(error) => Some(CloseFrame {
-                code: error.code.0,
-                frame_type: Some(error.frame_type),
-                reason: truncate_reason(&error.reason),
-            }),
-            ConnectionError::GatewayFailed | ConnectionError::ClientRestarted => Some(CloseFrame {
-                code: ErrorCode::NO_VIABLE_PATH.0,
-                frame_type: Some(0),
-                reason: error.to_string(),
-            }),
-            // A server that has completed the handshake would otherwise keep the connection.
-            ConnectionError::ConnectTimeout if matches!(self.phase, Phase::Authenticated) => {
-                Some(CloseFrame {
-                    code: ErrorCode::NO_ERROR.0,
-                    frame_type: Some(0),
-                    reason: error.to_string(),
-                })
-            }
-            _ => None,
-        };
+        let frame = CloseFrame::for_error(&error, matches!(self.phase, Phase::Authenticated));
         self.enter_closed_phase(context, error, frame);
     }
 
@@ -101,11 +27,7 @@ impl Connection {
         code: u64,
         reason: &str,
     ) {
-        let frame = CloseFrame {
-            code: code.min(crate::wire::MAX_VARINT),
-            frame_type: None,
-            reason: truncate_reason(reason),
-        };
+        let frame = CloseFrame::new(code, None, reason);
         self.enter_closed_phase(context, ConnectionError::LocallyClosed, Some(frame));
     }
 
@@ -124,12 +46,6 @@ impl Connection {
         let targets = self.select_close_targets(context);
         self.release_handshake_flight(context, false);
         self.borrow_path_manager().close_paths(context);
-        // After a client restart, CONNECTION_CLOSE is sent only in response to a packet, because it
-        // would delay the handshakes of the new process.
-        let next_target = match error {
-            ConnectionError::ClientRestarted => targets.len(),
-            _ => 0,
-        };
         self.tls = None;
         self.flush_stream_events(context);
         self.borrow_events()
@@ -137,18 +53,11 @@ impl Connection {
         context
             .endpoint_events
             .push_back((self.handle, EndpointEvent::Closed));
-        self.phase = Phase::Closed(Box::new(Closing {
-            error,
-            deadline,
-            frame,
-            targets,
-            next_target,
-            received_count: 0,
-        }));
+        self.phase = Phase::Closed(Box::new(Closing::new(error, deadline, frame, targets)));
     }
 
     /// Every validated path, since any of them may have failed; a backup only if no other works.
-    fn select_close_targets(&self, context: &EndpointContext) -> SmallVec<[Target; 4]> {
+    fn select_close_targets(&self, context: &EndpointContext) -> Targets {
         let has_regular = self
             .paths
             .iter()
@@ -161,7 +70,7 @@ impl Connection {
                     .is_some_and(|link| !link.is_down())
                 && !(has_regular && path.policy().backup)
         });
-        let mut targets: SmallVec<_> = usable.map(|(index, _)| Target::Path(index)).collect();
+        let mut targets: Targets = usable.map(|(index, _)| Target::Path(index)).collect();
         // RFC 9000 section 10.2.3: a server that has a path has confirmed the handshake.
         let is_confirmed =
             self.peer.has_confirmed || (context.side == Side::Server && !targets.is_empty());
@@ -174,23 +83,19 @@ impl Connection {
     /// Client: `interface` has a new address, from which its paths' IDs must not be used (RFC 9000 section 9.5).
     pub(crate) fn remove_close_targets(&mut self, interface: InterfaceId) {
         if let Phase::Closed(closing) = &mut self.phase {
-            closing.targets.retain(|target| {
+            closing.retain_targets(|target| {
                 let route = match target {
                     Target::Handshake => self.handshake.as_ref().map(|handshake| handshake.route()),
-                    Target::Path(index) => self.paths.get(*index).map(|path| path.route()),
+                    Target::Path(index) => self.paths.get(index).map(|path| path.route()),
                 };
                 route.is_some_and(|route| route.interface != interface)
             });
         }
     }
 
-    /// Repeats the close, less often with each packet (RFC 9000 section 10.2.1).
     pub(super) fn on_packet_while_closing(&mut self) {
         if let Phase::Closed(closing) = &mut self.phase {
-            closing.received_count = closing.received_count.saturating_add(1);
-            if closing.received_count.is_power_of_two() {
-                closing.next_target = 0;
-            }
+            closing.on_packet_received();
         }
     }
 
@@ -203,27 +108,9 @@ impl Connection {
             let Phase::Closed(closing) = &mut self.phase else {
                 return None;
             };
-            let (close, target) = (
-                closing.frame.as_ref()?,
-                *closing.targets.get(closing.next_target)?,
-            );
-            closing.next_target += 1;
-            let reason = close.reason.clone();
-            let frame = match (target, close.frame_type) {
-                // RFC 9000 section 10.2.3.
-                (Target::Handshake, None) => Frame::Close {
-                    code: ErrorCode::APPLICATION_ERROR.0,
-                    frame_type: Some(0),
-                    reason: &[],
-                },
-                _ => Frame::Close {
-                    code: close.code,
-                    frame_type: close.frame_type,
-                    reason: reason.as_bytes(),
-                },
-            };
+            let (target, close) = closing.poll_frame()?;
             if let Some((route, length @ 1..)) =
-                self.write_close_to(context, target, &frame, buffer)
+                self.write_close_to(context, target, &close.as_frame(), buffer)
             {
                 return Some(Transmit::from_datagram(route, length));
             }
@@ -271,7 +158,7 @@ impl Connection {
         if self.paths.iter().flat_map(Path::list_routes).any(is_source) {
             self.close(context, ConnectionError::StatelessReset);
             if let Phase::Closed(closing) = &mut self.phase {
-                closing.frame = None;
+                closing.stop_sending();
             }
         }
     }
@@ -282,8 +169,8 @@ impl Connection {
         self.borrow_path_manager().remove_paths(context);
         self.keys = None;
         if let Phase::Closed(closing) = &mut self.phase {
-            closing.deadline = Instant::NEVER;
-            closing.frame = None;
+            closing.set_deadline(Instant::NEVER);
+            closing.stop_sending();
         }
     }
 
@@ -296,7 +183,7 @@ impl Connection {
     ) {
         self.close(context, error);
         if let Phase::Closed(closing) = &mut self.phase {
-            closing.deadline = context.now + MAX_CLOSING_PERIOD;
+            closing.set_deadline(context.now + MAX_CLOSING_PERIOD);
         }
     }
 
@@ -314,18 +201,13 @@ impl Connection {
                 .push_back((self.handle, EndpointEvent::Closed));
         }
         (self.tls, self.keys) = (None, None);
-        self.phase = Phase::Closed(Box::new(Closing {
-            error: self.close_reason().cloned().unwrap_or(error),
-            deadline: Instant::NEVER,
-            frame: None,
-            targets: SmallVec::new(),
-            next_target: 0,
-            received_count: 0,
-        }));
+        let error = self.close_reason().cloned().unwrap_or(error);
+        let closing = Closing::new(error, Instant::NEVER, None, Targets::new());
+        self.phase = Phase::Closed(Box::new(closing));
     }
 
     pub(crate) fn is_drained(&self) -> bool {
-        matches!(&self.phase, Phase::Closed(closing) if closing.deadline == Instant::NEVER)
+        matches!(&self.phase, Phase::Closed(closing) if closing.deadline() == Instant::NEVER)
     }
 
     /// Whether the connection is open, or the peer has yet to be sent its close.

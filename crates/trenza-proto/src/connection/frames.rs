@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::close::decode_close;
+use super::closing::decode_close;
 use super::memory::MEMORY_UNIT;
 use super::receive::Arrival;
 use super::{AUXILIARY_FLAG, Connection, UpdateScope};

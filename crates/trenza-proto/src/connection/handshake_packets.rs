@@ -95,7 +95,7 @@ impl Connection {
                     code,
                     frame_type: frame_type @ Some(_),
                     reason,
-                } => return Err(super::close::decode_close(code, frame_type, reason)),
+                } => return Err(super::closing::decode_close(code, frame_type, reason)),
                 // RFC 9000 section 12.4, multipath section 4.
                 _ => {
                     return Err(reject_frame(&frame, "is not allowed before 1-RTT").into());

@@ -5,6 +5,7 @@ mod acknowledgments;
 mod api;
 mod challenges;
 mod close;
+mod closing;
 mod components;
 mod control;
 mod delivery;
@@ -54,7 +55,7 @@ use crate::{
     PeerIdentity,
 };
 
-use close::Closing;
+use closing::Closing;
 use parameters::PeerSettings;
 
 /// The lowest bit of INSTANCE marks a connection that the client's transport opened for itself.
@@ -149,7 +150,7 @@ impl Connection {
 
     pub(crate) fn close_reason(&self) -> Option<&ConnectionError> {
         match &self.phase {
-            Phase::Closed(closing) => Some(&closing.error),
+            Phase::Closed(closing) => Some(closing.error()),
             _ => None,
         }
     }

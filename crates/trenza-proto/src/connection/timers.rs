@@ -42,7 +42,7 @@ impl Connection {
     /// When `handle_timeout` next has something to do.
     pub(crate) fn get_deadline(&self, context: &EndpointContext) -> Instant {
         if let Phase::Closed(closing) = &self.phase {
-            return closing.deadline;
+            return closing.deadline();
         }
         let deadline = match &self.handshake {
             Some(handshake) => handshake.get_deadline().min(handshake.get_probe_deadline()),
@@ -108,7 +108,7 @@ impl Connection {
     pub(crate) fn handle_timeout(&mut self, context: &mut EndpointContext) {
         let now = context.now;
         if let Phase::Closed(closing) = &mut self.phase {
-            if closing.deadline <= now {
+            if closing.deadline() <= now {
                 self.finish_closing(context);
             }
             return;
