@@ -114,7 +114,7 @@ impl Fixture {
             ProbeRole::Client,
         );
         let link = context.links.insert(link);
-        context.links.peers[0].links.push(link);
+        (context.links.peers).update_peer(0, |peer| peer.links.push(link));
         link
     }
 

@@ -300,7 +300,8 @@ impl ConnectionRef<'_> {
 
     /// Client: the gateway's position in [`ClientConfig::gateways`](crate::ClientConfig::gateways), while the connection is open.
     pub fn gateway_index(&self) -> Option<usize> {
-        self.context.links.peers[self.connection.registration.peer?.0].entry_index
+        let (peer, _) = self.connection.registration.peer?;
+        self.context.links.peers.get(peer)?.entry_index
     }
 
     /// Client: the node at the other end.

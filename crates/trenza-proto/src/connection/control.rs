@@ -169,7 +169,7 @@ impl Connection {
                 self.ids.build_frame(&context.codec, self.handle, control)?
             }
             Control::Instance => {
-                let peer = &context.links.peers[self.registration.peer?.0];
+                let peer = context.links.peers.get(self.registration.peer?.0)?;
                 let instance = context.instance.wrapping_add(peer.abandonment_count << 1);
                 Frame::Instance(match self.registration.is_in_service() {
                     true => instance & !AUXILIARY_FLAG,

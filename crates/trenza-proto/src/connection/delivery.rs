@@ -19,12 +19,7 @@ impl Connection {
         receive_time: Option<u32>,
     ) -> Result<(), TransportError> {
         let id = frame.path.unwrap_or_default();
-        let Some((index, path)) = self
-            .paths
-            .iter()
-            .enumerate()
-            .find(|(_, path)| path.id() == id)
-        else {
+        let Some((index, path)) = self.paths.find_path(id) else {
             return self.ids.check_ack_without_path(id);
         };
         path.sent.validate_ack(frame)?;

@@ -15,11 +15,9 @@ impl Connection {
             .registration
             .peer
             .filter(|_| usage > 0 || *recorded > 0)
+            && let Some(peer) = context.links.peers.get_mut(peer)
         {
-            let is_full =
-                context
-                    .memory
-                    .record_usage(&mut context.links.peers[peer], recorded, usage);
+            let is_full = context.memory.record_usage(peer, recorded, usage);
             self.streams.set_memory_pressure(is_full && usage > 0);
         }
     }

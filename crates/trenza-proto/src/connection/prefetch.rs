@@ -59,12 +59,7 @@ impl Connection {
         let find_link = |path: &Path| path.link_id().zip(path.get_link(&context.links));
         match access {
             Access::Data(id) => {
-                let Some((index, path)) = self
-                    .paths
-                    .iter()
-                    .enumerate()
-                    .find(|(_, path)| path.id() == id)
-                else {
+                let Some((index, path)) = self.paths.find_path(id) else {
                     return;
                 };
                 if index != id.0 as usize {

@@ -128,12 +128,13 @@ impl Client {
                 self.gateways.push(Gateway::default());
                 peers.insert(Peer::default());
             } else {
-                (self.gateways[gateway], peers[gateway]) = Default::default();
+                self.gateways[gateway] = Gateway::default();
+                peers.update_peer(gateway, |peer| *peer = Peer::default());
             }
         }
         for gateway in self.directory.list_ids() {
             let entry_index = self.directory.find_entry_index(gateway);
-            core.context.links.peers[gateway].entry_index = entry_index;
+            (core.context.links.peers).update_peer(gateway, |peer| peer.entry_index = entry_index);
             (self.gateways[gateway].notification).take_if(|_| entry_index.is_none());
             for handle in core.list_member_handles(gateway) {
                 if let Some(connection) = core.connections.get_mut(handle) {
@@ -148,7 +149,11 @@ impl Client {
     fn identify_gateway(&mut self, core: &mut Core, gateway: PeerId, instance: u64) {
         // Behind a load balancer, one address has several instances at once.
         let known = self.directory.get_instance(gateway);
-        if known.is_none_or(|known| !core.context.links.peers[gateway].has_instance(known)) {
+        let peer = core.context.links.peers.get(gateway);
+        if known
+            .zip(peer)
+            .is_none_or(|(known, peer)| !peer.has_instance(known))
+        {
             (self.directory).identify_node(core.context.now, gateway, instance);
             self.apply_directory(core, Gateways::new());
         }
@@ -172,7 +177,7 @@ impl Client {
             return;
         }
         limit.spend(core.context.now, 1, 1);
-        for (_, member) in &core.context.links.peers[gateway].members {
+        for (_, member) in core.context.links.peers.get_members(gateway) {
             if let Some(connection) = core
                 .connections
                 .modify(*member)
@@ -216,7 +221,7 @@ impl Client {
                 self.on_attempt_closed(core, handle, gateway);
                 self.ping_sibling_connections(core, handle, gateway);
                 core.connections.leave_peer(&mut core.context, handle);
-                if core.context.links.peers[gateway].members.is_empty() {
+                if core.context.links.peers.get_members(gateway).is_empty() {
                     self.synchronize_links(core, gateway, None);
                 } else if self.standby.gateway() == Some(gateway) {
                     self.assign_probe_roles(core, gateway);
@@ -244,12 +249,12 @@ impl Client {
 /// Queries about the connections and links of one gateway.
 impl Core {
     pub(super) fn list_members(&self, gateway: PeerId) -> impl Iterator<Item = &Connection> {
-        let members = self.context.links.peers[gateway].members.iter();
+        let members = self.context.links.peers.get_members(gateway).iter();
         members.filter_map(|(_, handle)| self.connections.get(*handle))
     }
 
     pub(super) fn list_member_handles(&self, gateway: PeerId) -> Vec<ConnectionHandle> {
-        let members = self.context.links.peers[gateway].members.iter();
+        let members = self.context.links.peers.get_members(gateway).iter();
         members.map(|(_, handle)| *handle).collect()
     }
 
@@ -259,8 +264,8 @@ impl Core {
 
     /// Whether `peer` has a connection of the application, other than a standby connection.
     pub(super) fn has_member_in_service(&self, peer: PeerId) -> bool {
-        self.context.links.peers.contains(peer)
-            && (self.list_members(peer)).any(|member| member.registration.is_in_service())
+        self.list_members(peer)
+            .any(|member| member.registration.is_in_service())
     }
 
     /// Whether a link to `gateway` works. One without paths is not probed, so its state may be stale.
@@ -321,7 +326,7 @@ impl Endpoint {
         self.update_client(now, |client, core| {
             let peers = &core.context.links.peers;
             let added =
-                (client.directory).set_entries(gateways, |id| !peers[id].members.is_empty());
+                (client.directory).set_entries(gateways, |id| !peers.get_members(id).is_empty());
             client.apply_directory(core, added);
             if client.directory.primary().is_some() {
                 client.rebalancing = Rebalancing::after_reconfiguration(core);
@@ -341,7 +346,7 @@ impl Endpoint {
         addresses: Vec<SocketAddr>,
     ) {
         self.update_client(now, |client, core| {
-            let has_connections = |id: PeerId| !core.context.links.peers[id].members.is_empty();
+            let has_connections = |id: PeerId| !core.context.links.peers.get_members(id).is_empty();
             let added = (client.directory).set_addresses(index, addresses, has_connections);
             if !added.is_empty() {
                 client.standby.reset_backoff();

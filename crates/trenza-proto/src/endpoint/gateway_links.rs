@@ -80,7 +80,7 @@ impl Client {
                 );
                 link.set_policy(self.config.interfaces[usize::from(route.interface.0)]);
                 let link = context.links.insert(link);
-                context.links.peers[gateway].links.push(link);
+                (context.links.peers).update_peer(gateway, |peer| peer.links.push(link));
                 context.links.mark_changed(link);
             }
         }

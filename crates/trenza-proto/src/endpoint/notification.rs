@@ -122,7 +122,7 @@ impl Client {
             return;
         }
         if !core.has_established_member(gateway) {
-            core.context.links.peers[gateway].abandonment_count += 1;
+            (core.context.links.peers).update_peer(gateway, |peer| peer.abandonment_count += 1);
         }
         let mut notification = Notification {
             has_backoff: false,

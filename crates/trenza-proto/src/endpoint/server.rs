@@ -242,11 +242,11 @@ impl Server {
         let (limits, total_count) = (self.config.limits, connections.len());
         let (Some(connection), Some(identity)) = (
             connections.modify(handle),
-            context.links.peers[peer].identity.clone(),
+            (context.links.peers.get(peer)).and_then(|peer| peer.identity.clone()),
         ) else {
             return;
         };
-        if context.links.peers[peer].members.len() > limits.max_connections_per_identity
+        if context.links.peers.get_members(peer).len() > limits.max_connections_per_identity
             || total_count > limits.max_connections
         {
             context.stats.refusals += 1;
@@ -278,10 +278,9 @@ impl Server {
         } = core;
         match event {
             EndpointEvent::Closed => {
-                if let Some(peer) = connections
-                    .leave_peer(context, handle)
-                    .filter(|peer| context.links.peers[*peer].members.is_empty())
-                    && let Some(identity) = context.links.peers.remove(peer).identity
+                if let Some(peer) = connections.leave_peer(context, handle)
+                    && let Some(peer) = context.links.peers.remove_unused(peer)
+                    && let Some(identity) = peer.identity
                 {
                     self.identities.remove(
                         &identity

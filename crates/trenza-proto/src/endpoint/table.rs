@@ -126,9 +126,10 @@ impl ConnectionTable {
         handle: ConnectionHandle,
         peer: PeerId,
     ) {
-        if let Some(connection) = self.get_mut(handle) {
-            connection.registration.peer =
-                Some((peer, context.links.peers[peer].members.insert(handle)));
+        if let Some(connection) = self.get_mut(handle)
+            && let Some(state) = context.links.peers.get_mut(peer)
+        {
+            connection.registration.peer = Some((peer, state.members.insert(handle)));
         }
     }
 
@@ -153,7 +154,8 @@ impl ConnectionTable {
             connection.check_peer_alive(context);
         }
         let identity = connection.get_open_identity().cloned();
-        let is_new = context.links.peers[peer].add_instance(instance);
+        let is_new =
+            (context.links.peers.get_mut(peer)).is_some_and(|peer| peer.add_instance(instance));
         // A server has one peer for each certificate, and a client one for each address.
         if let Some(presented) = &mut self.presented_identities
             && (is_new || context.side == Side::Client)
@@ -163,7 +165,7 @@ impl ConnectionTable {
         if !is_new {
             return;
         }
-        for (_, member) in &context.links.peers[peer].members {
+        for (_, member) in context.links.peers.get_members(peer) {
             if let Some(other) = self.modify(*member).filter(|other| other.is_established())
                 && *other.registration.instance.get_or_insert(instance) != instance
             {
@@ -185,14 +187,13 @@ impl ConnectionTable {
             .set_stalled_count(0);
         let registration = &mut connection.registration;
         let (peer, key) = registration.peer.take()?;
-        context.links.peers[peer].members.remove(key);
-        context.memory.record_usage(
-            &mut context.links.peers[peer],
-            &mut registration.buffered_bytes,
-            0,
-        );
+        let state = context.links.peers.get_mut(peer)?;
+        state.members.try_remove(key);
+        context
+            .memory
+            .record_usage(state, &mut registration.buffered_bytes, 0);
         if let (Some(instance), true) = (registration.instance, registration.is_instance_named) {
-            context.links.peers[peer].remove_instance(instance);
+            state.remove_instance(instance);
         }
         Some(peer)
     }

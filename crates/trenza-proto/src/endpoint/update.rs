@@ -56,7 +56,7 @@ impl Endpoint {
         };
         let members = match &mut self.role {
             // Connections without a path on the link may be waiting to open one.
-            Role::Client(_) if !is_down => &context.links.peers[peer].members,
+            Role::Client(_) if !is_down => context.links.peers.get_members(peer),
             _ => link.members.handles(),
         };
         let members = members

@@ -133,3 +133,67 @@ impl Peer {
         Ok(())
     }
 }
+
+/// The peers of an endpoint. It has no `Index`, so that no lookup can panic.
+#[derive(Default)]
+pub(crate) struct Peers(Slab<Peer>);
+
+impl Peers {
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn iter(&self) -> slab::Iter<'_, Peer> {
+        self.0.iter()
+    }
+
+    pub(crate) fn get(&self, id: PeerId) -> Option<&Peer> {
+        self.0.get(id)
+    }
+
+    pub(crate) fn get_mut(&mut self, id: PeerId) -> Option<&mut Peer> {
+        self.0.get_mut(id)
+    }
+
+    /// Applies `change` to the peer `id`, unless it is absent.
+    pub(crate) fn update_peer(&mut self, id: PeerId, change: impl FnOnce(&mut Peer)) {
+        if let Some(peer) = self.get_mut(id) {
+            change(peer);
+        }
+    }
+
+    /// The connections of the peer `id`. An absent peer has none.
+    pub(crate) fn get_members(&self, id: PeerId) -> &Slab<ConnectionHandle> {
+        static EMPTY: Slab<ConnectionHandle> = Slab::new();
+        self.get(id).map_or(&EMPTY, |peer| &peer.members)
+    }
+
+    pub(crate) fn insert(&mut self, peer: Peer) -> PeerId {
+        self.0.insert(peer)
+    }
+
+    /// Removes the peer `id` if it has no connections.
+    pub(crate) fn remove_unused(&mut self, id: PeerId) -> Option<Peer> {
+        (self.get(id)?.members.is_empty()).then(|| self.0.remove(id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peer_is_removed_only_without_connections_and_is_then_absent() {
+        let (mut peers, mut peer) = (Peers::default(), Peer::default());
+        peer.members.insert(ConnectionHandle { slot: 0, serial: 0 });
+        let id = peers.insert(peer);
+        assert!(peers.remove_unused(id).is_none());
+        assert_eq!(peers.get_members(id).len(), 1);
+
+        peers.update_peer(id, |peer| peer.members.clear());
+        assert!(peers.remove_unused(id).is_some());
+        assert!(peers.remove_unused(id).is_none());
+        assert!(peers.get_members(id).is_empty());
+        peers.update_peer(id, |_| panic!("peer {id} was removed"));
+    }
+}

@@ -7,7 +7,8 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tracing::debug;
 
-use super::{Health, Link, LinkHealth, MAX_FIRST_RTT, Peer, PeerId, RebindingHistory};
+use super::peer::Peers;
+use super::{Health, Link, LinkHealth, MAX_FIRST_RTT, PeerId, RebindingHistory};
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::{ConnectionHandle, FourTuple, Instant, InterfaceId, LinkStats};
 
@@ -31,7 +32,7 @@ pub(crate) struct Links {
     /// Boxed, so that prefetching a field does not have to load the link.
     links: Slab<Box<Link>>,
     by_route: KeyedMap<(PeerId, FourTuple), LinkId>,
-    pub(crate) peers: Slab<Peer>,
+    pub(crate) peers: Peers,
     /// Links that may be able to send, or whose timer may have to move.
     ready: VecDeque<LinkId>,
     /// Links whose members have to reconsider their paths.
@@ -44,7 +45,7 @@ impl Links {
         Self {
             links: Slab::new(),
             by_route: KeyedMap::with_hasher(hash_key),
-            peers: Slab::new(),
+            peers: Peers::default(),
             ready: VecDeque::new(),
             changed: VecDeque::new(),
             created_count: 0,

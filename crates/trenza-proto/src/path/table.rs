@@ -60,8 +60,13 @@ impl PathTable {
         self.entries.iter_mut()
     }
 
+    /// The path `id` and its index.
+    pub(crate) fn find_path(&self, id: PathId) -> Option<(usize, &Path)> {
+        self.iter().enumerate().find(|(_, path)| path.id == id)
+    }
+
     pub(crate) fn find_index(&self, id: PathId) -> Option<usize> {
-        self.iter().position(|path| path.id == id)
+        self.find_path(id).map(|(index, _)| index)
     }
 
     /// The index of the path `id`, unless it is abandoned.

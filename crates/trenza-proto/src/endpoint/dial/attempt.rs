@@ -99,7 +99,7 @@ impl Client {
         connection.advance_tls(context)?;
         core.connections.insert(connection);
         core.connections.join_peer(context, handle, gateway);
-        if context.links.peers[gateway].members.len() == 1 {
+        if context.links.peers.get_members(gateway).len() == 1 {
             self.synchronize_links(core, gateway, None);
         }
         Ok(handle)
@@ -127,10 +127,12 @@ impl Client {
             .connections
             .get(handle)
             .and_then(Connection::get_authenticated_chain);
-        let (Some(position), Some(chain)) = (self.dials.find_by_attempt(handle), chain) else {
+        let position = self.dials.find_by_attempt(handle);
+        let peer = core.context.links.peers.get_mut(gateway);
+        let (Some(position), Some(chain), Some(peer)) = (position, chain, peer) else {
             return;
         };
-        let known = &mut core.context.links.peers[gateway].identity;
+        let known = &mut peer.identity;
         known.take_if(|identity| identity.certificates != chain);
         let identity = known
             .get_or_insert_with(|| Arc::new(PeerIdentity::new(chain.to_vec())))

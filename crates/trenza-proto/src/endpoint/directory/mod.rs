@@ -52,7 +52,7 @@ pub(super) struct CurrentAddress {
 pub(super) struct Directory {
     /// The addresses of each configured gateway, best first.
     entries: Vec<Vec<SocketAddr>>,
-    /// Indexed by [`PeerId`].
+    /// Indexed by [`PeerId`]. Candidates are replaced but never removed, so every ID stays valid.
     candidates: Vec<Candidate>,
     /// Where new connections go, and since when. Staying there lets them share links.
     primary: Option<(PeerId, Instant)>,

@@ -89,7 +89,7 @@ impl Client {
         let (mut deadline, mut needs_search) = (Instant::NEVER, false);
         for gateway in self.directory.list_ids() {
             let monitor = self.gateways[gateway].monitor.take();
-            core.context.links.peers[gateway].is_suspected = false;
+            (core.context.links.peers).update_peer(gateway, |peer| peer.is_suspected = false);
             let is_in_use = core.list_members(gateway).any(|connection| {
                 connection.registration.is_held || connection.registration.is_standby
             });
@@ -106,7 +106,8 @@ impl Client {
                 evidence: self.config.interfaces.iter().map(|_| None).collect(),
             });
             let comparison = self.compare_gateways(core, gateway, &mut monitor);
-            core.context.links.peers[gateway].is_suspected = comparison.is_suspected;
+            (core.context.links.peers)
+                .update_peer(gateway, |peer| peer.is_suspected = comparison.is_suspected);
             if let Some(successor) = comparison.successor {
                 self.leave_gateway(core, gateway, successor, monitor.start_time);
                 monitor.evidence.fill_with(|| None);

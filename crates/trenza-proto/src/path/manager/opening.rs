@@ -19,7 +19,7 @@ const DOUBLE_ANNOUNCEMENT_RTT: Duration = Duration::from_millis(150);
 
 fn get_announcement_count(context: &EndpointContext, link: &Link) -> u8 {
     1 + u8::from(
-        !context.links.peers[link.peer()].has_many_connections()
+        (context.links.peers.get(link.peer())).is_none_or(|peer| !peer.has_many_connections())
             && link.rtt.min() > DOUBLE_ANNOUNCEMENT_RTT,
     )
 }

@@ -86,8 +86,10 @@ impl StallRecovery<'_> {
 
     pub(crate) fn set_stalled_count(&mut self, count: u16) {
         let previous = self.detector.replace_stalled_count(count);
-        if let Some(peer) = self.peer.filter(|_| previous != count) {
-            let total = &mut self.links.peers[peer].stalled_count;
+        if let Some(peer) = self.peer.filter(|_| previous != count)
+            && let Some(peer) = self.links.peers.get_mut(peer)
+        {
+            let total = &mut peer.stalled_count;
             *total = *total + usize::from(count) - usize::from(previous);
         }
     }

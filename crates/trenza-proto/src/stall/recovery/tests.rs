@@ -174,7 +174,7 @@ fn acknowledgment_carries_a_probe_only_while_many_streams_are_stalled() {
     for (stalled_count, has_probe) in [(1, false), (75, true)] {
         let mut fixture = Fixture::new(Class::Standard, 1);
         fixture.write_streams(1, 100);
-        fixture.links.peers[0].stalled_count = stalled_count;
+        (fixture.links.peers).update_peer(0, |peer| peer.stalled_count = stalled_count);
         assert_eq!(
             fixture.borrow_recovery().take_turn_with_ack(0).is_some(),
             has_probe

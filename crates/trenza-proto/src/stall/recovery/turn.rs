@@ -64,8 +64,8 @@ pub(super) fn prepare_link(
 impl StallRecovery<'_> {
     /// The streams and announcements that share the budget of `link`; at least one.
     fn count_stalled(&self, link: &Link) -> usize {
-        self.links.peers[link.peer()]
-            .stalled_count
+        (self.links.peers.get(link.peer()))
+            .map_or(0, |peer| peer.stalled_count)
             .max(link.stall_probes.len() + 1)
     }
 
