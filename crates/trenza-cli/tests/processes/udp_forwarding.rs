@@ -57,6 +57,24 @@ pub fn receive_datagram(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
     (buffer[..length].to_vec(), source)
 }
 
+/// Sends `length` bytes from `client` through `forward` to `service`, and as many back.
+pub fn assert_datagram_round_trip(
+    client: &UdpSocket,
+    forward: SocketAddr,
+    service: &UdpSocket,
+    length: usize,
+) {
+    let (request, reply) = (generate_bytes(length), generate_bytes(length));
+    client.send_to(&request, forward).unwrap();
+    let (received, source) = receive_datagram(service);
+    assert!(received == request, "request of {length} bytes");
+    service.send_to(&reply, source).unwrap();
+    assert!(
+        receive_datagram(client) == (reply, forward),
+        "reply of {length} bytes"
+    );
+}
+
 #[test]
 fn datagrams_of_every_size_arrive_whole_and_replies_reach_their_source() {
     let mut testbed = create_testbed(1, 0.03);
@@ -67,15 +85,7 @@ fn datagrams_of_every_size_arrive_whole_and_replies_reach_their_source() {
     let clients = [0; 2].map(|_| bind_socket((testbed.ip(), 0).into()));
     for length in [0, 1, 1200, 1473, 9000, 65507] {
         for client in &clients {
-            let (request, reply) = (generate_bytes(length), generate_bytes(length));
-            client.send_to(&request, forward).unwrap();
-            let (received, source) = receive_datagram(&service);
-            assert!(received == request, "request of {length} bytes");
-            service.send_to(&reply, source).unwrap();
-            assert!(
-                receive_datagram(client) == (reply, forward),
-                "reply of {length} bytes"
-            );
+            assert_datagram_round_trip(client, forward, &service, length);
         }
     }
 }

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result};
-use itertools::Itertools;
 use rayon::prelude::*;
 
 pub use generator::generate_scenario;
@@ -153,13 +152,9 @@ fn write_scenario(scenario: &Scenario, output_directory: &Path, prefix: &str) ->
 
 /// Writes the schedule with the oldest feed for each cause. If `is_minimized`, it keeps most of that age.
 fn write_oldest_feeds(scores: &[Score], output_directory: &Path, is_minimized: bool) -> Result<()> {
-    let ages = scores
-        .iter()
-        .filter_map(|score| Some((&score.cause, (score.age_above_ideal_ms?, score.seed))));
-    let oldest = ages
-        .into_grouping_map()
-        .max_by(|_, first, second| first.0.total_cmp(&second.0));
-    oldest.into_par_iter().try_for_each(|(_, (age_ms, seed))| {
+    let rankings = score::rank_ages_by_cause(scores);
+    rankings.into_par_iter().try_for_each(|(_, ages)| {
+        let (age_ms, seed) = ages[0];
         let scenario = minimize(generate_scenario(seed), |copy| {
             is_minimized
                 && score_scenario(copy).0.age_above_ideal_ms >= Some(SIMILAR_AGE_FACTOR * age_ms)

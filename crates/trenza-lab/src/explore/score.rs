@@ -1,5 +1,7 @@
 //! The figures of a schedule other than its violations, and the kinds of fault that delay the feed most.
 
+use std::collections::HashMap;
+
 use comfy_table::Table;
 use itertools::Itertools;
 use serde::Serialize;
@@ -107,16 +109,21 @@ fn classify_fault(fault: &Fault) -> &'static str {
     }
 }
 
+/// The `age_above_ideal_ms` and seed of the schedules of each cause, worst first.
+pub(super) fn rank_ages_by_cause(scores: &[Score]) -> HashMap<&str, Vec<(f64, u64)>> {
+    scores
+        .iter()
+        .filter_map(|score| Some((&*score.cause, (score.age_above_ideal_ms?, score.seed))))
+        .sorted_by(|(_, first), (_, second)| second.0.total_cmp(&first.0))
+        .into_group_map()
+}
+
 /// The distribution of `age_above_ideal_ms` for each cause, worst 90th percentile first.
 pub fn summarize_ages(scores: &[Score]) -> Table {
-    let ages = scores
-        .iter()
-        .filter_map(|score| Some((&score.cause, (score.age_above_ideal_ms?, score.seed))));
-    let rows = ages.into_group_map().into_iter().map(|(cause, mut ages)| {
-        ages.sort_by(|first, second| second.0.total_cmp(&first.0));
+    let rows = rank_ages_by_cause(scores).into_iter().map(|(cause, ages)| {
         let values = ages.iter().map(|(age, _)| *age).collect_vec();
         let figures = [50.0, 90.0, 99.0, 100.0].map(|percent| compute_percentile(&values, percent));
-        let mut cells = vec![cause.clone(), ages.len().to_string()];
+        let mut cells = vec![cause.to_owned(), ages.len().to_string()];
         cells.extend(figures.map(format_figure));
         cells.push(ages[0].1.to_string());
         (figures[1], cells)

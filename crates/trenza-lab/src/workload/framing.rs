@@ -9,16 +9,20 @@ use crate::plan::FlowId;
 /// Both records are one big-endian integer of this type.
 type Record = u128;
 
-/// Starts every stream that the vehicle opens, and every stream of a frame or file.
+/// Starts every stream that the vehicle opens, and every stream of a frame or file. Through the shipped
+/// programs, it starts each TCP connection and each datagram.
 #[derive(Clone, Copy)]
 pub struct Header {
     pub flow: FlowId,
+    /// The number of earlier connections of the flow.
     pub attempt: u32,
     /// The offset in the flow from which the payload is sent.
     pub offset: u64,
 }
 
 impl Header {
+    pub const LENGTH: usize = size_of::<Record>();
+
     /// Starts an attachment of a feed, whose offsets the library keeps.
     pub fn for_attachment(flow: FlowId) -> Self {
         Self {

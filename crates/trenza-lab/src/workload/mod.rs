@@ -18,6 +18,7 @@ use std::net::SocketAddr;
 
 use rangemap::RangeSet;
 
+pub(crate) use framing::Header;
 pub use session::Session;
 pub use transport::{StreamError, Transport};
 pub(crate) use vehicle_feeds::Feeds;

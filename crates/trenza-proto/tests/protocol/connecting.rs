@@ -9,7 +9,7 @@ use trenza_proto::tls::build_client_tls;
 use trenza_proto::{Class, ConnectionError, ConnectionEvent, ErrorCode, Event};
 
 use crate::feed::{Feed, run_feeds};
-use crate::network::{AUTHORITY, Setup, build_link, milliseconds};
+use crate::network::{AUTHORITY, Setup, build_link, count_validated_paths, milliseconds};
 
 #[test]
 fn opens_a_path_on_every_link() {
@@ -21,22 +21,8 @@ fn opens_a_path_on_every_link() {
     .start();
     let pair = network.connect(Class::Standard);
     network.run_for(Duration::from_secs(3));
-    assert_eq!(
-        network
-            .borrow_client(pair.client)
-            .paths()
-            .filter(|path| path.validated)
-            .count(),
-        4
-    );
-    assert_eq!(
-        network
-            .borrow_server(pair.server)
-            .paths()
-            .filter(|path| path.validated)
-            .count(),
-        4
-    );
+    assert_eq!(count_validated_paths(network.borrow_client(pair.client)), 4);
+    assert_eq!(count_validated_paths(network.borrow_server(pair.server)), 4);
     assert_eq!(
         network
             .borrow_server(pair.server)

@@ -26,6 +26,10 @@ pub const fn milliseconds(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+pub fn count_validated_paths(connection: ConnectionRef<'_>) -> usize {
+    connection.paths().filter(|path| path.validated).count()
+}
+
 /// A symmetric link with 200 ms of queue.
 pub fn build_link(kbit_s: u64, rtt_ms: u64, loss_percent: f64) -> LinkConfig {
     let mut config = LinkConfig::new(kbit_s * 1000, kbit_s * 1000, milliseconds(rtt_ms));

@@ -7,7 +7,7 @@ use trenza_emulator::RebindMode;
 use trenza_proto::{Class, Direction, LinkHealth, TransportConfig};
 
 use crate::feed::{Feed, get_recovery_bound, measure_rate, run_feeds};
-use crate::network::{Setup, build_link, milliseconds};
+use crate::network::{Setup, build_link, count_validated_paths, milliseconds};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -43,14 +43,7 @@ fn burst_of_interface_events_leaks_no_link_or_path() {
     network.run_for(10 * SECOND);
     assert_eq!(network.client.link_stats().count(), 2);
     assert_eq!(network.nodes[0].workers[0].link_stats().count(), 2);
-    assert_eq!(
-        network
-            .borrow_client(pair.client)
-            .paths()
-            .filter(|path| path.validated)
-            .count(),
-        2
-    );
+    assert_eq!(count_validated_paths(network.borrow_client(pair.client)), 2);
 }
 
 #[test]

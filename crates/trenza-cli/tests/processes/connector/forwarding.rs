@@ -11,7 +11,7 @@ use trenza_cli::testbed::{Node, Service, WAIT_TIMEOUT};
 
 use super::{add_forward, create_connector_testbed, start_connector_testbed};
 use crate::operations::*;
-use crate::udp_forwarding::{bind_socket, receive_datagram};
+use crate::udp_forwarding::{assert_datagram_round_trip, bind_socket, receive_datagram};
 
 #[test]
 fn each_direction_ends_by_itself_after_every_byte() {
@@ -68,15 +68,7 @@ fn datagrams_of_every_size_arrive_whole() {
     testbed.start().unwrap();
     let clients = [0; 2].map(|_| bind_socket((testbed.ip(), 0).into()));
     for (length, client) in [0, 1, 1473, 65507].into_iter().zip(clients.iter().cycle()) {
-        let (request, reply) = (generate_bytes(length), generate_bytes(length));
-        client.send_to(&request, forward).unwrap();
-        let (received, source) = receive_datagram(&service);
-        assert!(received == request, "request of {length} bytes");
-        service.send_to(&reply, source).unwrap();
-        assert!(
-            receive_datagram(client) == (reply, forward),
-            "reply of {length} bytes"
-        );
+        assert_datagram_round_trip(client, forward, &service, length);
     }
 }
 

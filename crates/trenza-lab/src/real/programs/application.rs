@@ -16,34 +16,6 @@ use crate::workload::content::find_mismatch;
 
 const LOG_ERROR: &str = "cannot write the event log";
 
-/// Starts each TCP connection and each datagram.
-#[derive(Clone, Copy)]
-pub struct Header {
-    pub flow: FlowId,
-    /// The number of earlier TCP connections of the flow.
-    pub attempt: u32,
-    /// The offset in the flow from which the payload is sent.
-    pub offset: u64,
-}
-
-impl Header {
-    pub const LENGTH: usize = size_of::<u128>();
-
-    pub fn encode(self) -> [u8; Self::LENGTH] {
-        let ids = u128::from(self.flow) << 96 | u128::from(self.attempt) << 64;
-        (ids | u128::from(self.offset)).to_be_bytes()
-    }
-
-    pub fn decode(bytes: [u8; Self::LENGTH]) -> Self {
-        let value = u128::from_be_bytes(bytes);
-        Self {
-            flow: (value >> 96) as FlowId,
-            attempt: (value >> 64) as u32,
-            offset: value as u64,
-        }
-    }
-}
-
 /// The applications of one process.
 pub struct Application {
     pub plan: Plan,

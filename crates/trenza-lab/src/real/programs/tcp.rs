@@ -15,10 +15,11 @@ use anyhow::{Context, Result};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::application::{Application, Header};
+use super::application::Application;
 use crate::plan::Flow;
 use crate::recording::EventKind;
 use crate::time::{MILLISECOND, SECOND, Time, find_current_or_next};
+use crate::workload::Header;
 use crate::workload::content::fill_content;
 
 /// The least time between two connections of one flow.
@@ -81,7 +82,7 @@ pub async fn serve_connection(
         flow,
         attempt,
         offset,
-    } = Header::decode(bytes);
+    } = Header::decode(u128::from_be_bytes(bytes));
     let Some(flow) = application.find_flow(flow) else {
         return;
     };
@@ -111,7 +112,7 @@ impl FlowEnd {
             attempt: self.attempt,
             offset: self.offset,
         };
-        socket.write_all(&header.encode()).await?;
+        socket.write_all(&header.encode().to_be_bytes()).await?;
         self.transfer_payload(socket, self.flow.is_uplink()).await
     }
 

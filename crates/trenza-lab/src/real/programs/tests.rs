@@ -8,13 +8,13 @@ use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 use trenza_cli::testbed::wait_for;
 
-use super::application::Header;
 use super::*;
 use crate::plan::FlowId;
 use crate::real::clock::Clock;
 use crate::real::event_log::read_events;
 use crate::recording::EventKind;
 use crate::scenario::Scenario;
+use crate::workload::Header;
 use crate::workload::content::fill_content;
 
 const MONITOR: FlowId = 0;
@@ -64,7 +64,11 @@ impl Backend {
             attempt: 0,
             offset: bytes.start,
         };
-        [header.encode().to_vec(), self.build_content(flow, bytes)].concat()
+        [
+            header.encode().to_be_bytes().to_vec(),
+            self.build_content(flow, bytes),
+        ]
+        .concat()
     }
 
     fn wait_for_event(&self, expected: EventKind) {

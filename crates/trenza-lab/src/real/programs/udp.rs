@@ -13,10 +13,11 @@ use rustc_hash::FxHashMap;
 use tokio::net::UdpSocket;
 use trenza::io::{DatagramIo, ReceiveBatch, UdpIo};
 
-use super::application::{Application, Header};
+use super::application::Application;
 use crate::plan::{Flow, FlowId};
 use crate::recording::{Event, EventKind};
 use crate::time::{MILLISECOND, Time};
+use crate::workload::Header;
 use crate::workload::content::fill_content;
 
 /// The size of seven MPEG transport stream packets, which video programs put in one datagram.
@@ -44,7 +45,8 @@ pub async fn send_frames(application: &Application, flow: Flow, address: SocketA
                     attempt: 0,
                     offset,
                 }
-                .encode(),
+                .encode()
+                .to_be_bytes(),
             );
             let (start, length) = (message.len(), PAYLOAD_BYTES.min(frame_end - offset));
             message.resize(start + length as usize, 0);
@@ -129,7 +131,7 @@ pub fn receive_frames(application: &Application, mut socket: UdpIo) -> Result<()
                 application.record_integrity_error(0, description);
                 continue;
             };
-            let header = Header::decode(*header);
+            let header = Header::decode(u128::from_be_bytes(*header));
             let create_source = || {
                 let flow = application.find_flow(header.flow)?;
                 Some(Source {

@@ -6,6 +6,7 @@ use trenza_proto::wire::Frame;
 use trenza_proto::{ErrorCode, PathId, Side};
 
 use super::{list_data_routes, start_download};
+use crate::network::{IPV4, count_validated_paths};
 use crate::scripted::*;
 
 fn list_retirements(session: &Session) -> Vec<u64> {
@@ -126,11 +127,11 @@ fn path_without_a_connection_id_waits_for_one() {
                 route,
                 &[Frame::PathChallenge(1), Frame::Datagram(&[0; 1200])],
             ),
-            Side::Client => session.endpoint.set_interface(
-                session.now,
-                route.interface,
-                Some(crate::network::IPV4),
-            ),
+            Side::Client => {
+                session
+                    .endpoint
+                    .set_interface(session.now, route.interface, Some(IPV4))
+            }
         }
         start_download(&mut session, 20_000);
         session.run_for(Duration::from_secs(5));
@@ -143,14 +144,6 @@ fn path_without_a_connection_id_waits_for_one() {
         assert!(!list_data_routes(&session).is_empty() && session.count_sent_bytes(route) == 0);
         session.send(&[session.build_new_id(1, 0, 0)]);
         session.run_for(5 * RTT);
-        assert_eq!(
-            session
-                .connection()
-                .paths()
-                .filter(|path| path.validated)
-                .count(),
-            2,
-            "{side:?}"
-        );
+        assert_eq!(count_validated_paths(session.connection()), 2, "{side:?}");
     }
 }

@@ -6,7 +6,7 @@ use trenza_proto::wire::Frame;
 use trenza_proto::{PathId, Side};
 
 use super::{list_challenges, list_data_routes, start_download};
-use crate::network::IPV4;
+use crate::network::{IPV4, count_validated_paths};
 use crate::scripted::*;
 
 #[test]
@@ -23,14 +23,7 @@ fn open_that_is_blocked_by_the_path_limit_is_retried() {
     assert!(session.has_received(|frame| frame == Frame::PathsBlocked(0)));
     session.send(&[Frame::MaxPathId(1), session.build_new_id(1, 0, 0)]);
     session.run_for(5 * RTT);
-    assert_eq!(
-        session
-            .connection()
-            .paths()
-            .filter(|path| path.validated)
-            .count(),
-        2
-    );
+    assert_eq!(count_validated_paths(session.connection()), 2);
 }
 
 #[test]
