@@ -6,7 +6,7 @@ mod sync_log;
 mod temporary_names;
 mod watcher;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
@@ -132,22 +132,28 @@ impl Spool {
 
     /// Updates the entries, and returns the files that are ready with their sizes, oldest first.
     fn scan(&self) -> Result<Vec<(OsString, u64)>> {
-        let files = self.list_entries()?;
+        let mut files = list_files(&self.directory)?;
+        files.retain(|name, _| !self.temporary_names.contains(name));
+        let truncated_names = self.list_possibly_truncated(&files);
         let mut entries = self.entries.lock().unwrap();
         entries.retain(|name, entry| {
-            entry.state == EntryState::Uploading
-                || files
-                    .get(name)
-                    .is_some_and(|file| file.fingerprint == entry.fingerprint)
+            entry.state == EntryState::Uploading || files.get(name) == Some(&entry.fingerprint)
         });
         let now = Instant::now();
-        let mut ready = Vec::new();
-        for (name, file) in files {
+        let mut ready = Vec::with_capacity(entries.len());
+        for (name, fingerprint) in files {
             match entries.get(&name).map(|entry| entry.state) {
                 Some(EntryState::Uploading) => {}
                 Some(EntryState::Failed { retry_time }) if now < retry_time => {}
-                Some(_) => ready.push((file.fingerprint.modified, name, file.fingerprint.size)),
-                None => drop(entries.insert(name, file)),
+                Some(_) => ready.push((fingerprint.modified, name, fingerprint.size)),
+                None => {
+                    let entry = Entry {
+                        fingerprint,
+                        is_possibly_truncated: truncated_names.contains(&name),
+                        state: EntryState::Waiting,
+                    };
+                    entries.insert(name, entry);
+                }
             }
         }
         drop(entries);
@@ -160,20 +166,13 @@ impl Spool {
             .collect())
     }
 
-    fn list_entries(&self) -> Result<HashMap<OsString, Entry>> {
-        let mut files = list_files(&self.directory)?;
-        files.retain(|name, _| !self.temporary_names.contains(name));
+    fn list_possibly_truncated(&self, files: &Listing) -> HashSet<OsString> {
         let sync_log = self.sync_log.lock().unwrap();
-        let create_entry = |(name, fingerprint): (OsString, Fingerprint)| {
-            let integrity = sync_log.get_integrity(&name.to_string_lossy(), fingerprint);
-            let entry = Entry {
-                fingerprint,
-                is_possibly_truncated: integrity == Some(Integrity::PossiblyTruncated),
-                state: EntryState::Waiting,
-            };
-            (name, entry)
-        };
-        Ok(files.into_iter().map(create_entry).collect())
+        let files = files.iter().filter(|(name, fingerprint)| {
+            sync_log.get_integrity(&name.to_string_lossy(), **fingerprint)
+                == Some(Integrity::PossiblyTruncated)
+        });
+        files.map(|(name, _)| name.clone()).collect()
     }
 
     fn sync_files<'a>(&self, names: impl IntoIterator<Item = &'a OsString>) {

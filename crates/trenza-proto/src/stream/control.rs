@@ -166,7 +166,8 @@ impl Streams {
             }
             Control::Reset(id) => {
                 let half = &get_stream(id)?.send;
-                let SendState::Resetting { code } = half.state else {
+                let (SendState::Resetting, Some(&(code, _))) = (half.state, half.reset.as_deref())
+                else {
                     return None;
                 };
                 let final_size = half.credit.used;

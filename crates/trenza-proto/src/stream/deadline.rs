@@ -17,10 +17,12 @@ impl Streams {
         let Some(half) = self.table.get_open_sender(id) else {
             return;
         };
-        if let Some((previous, _)) = half.deadline.replace((deadline, reset_code)) {
+        if let Some(previous) = half.replace_deadline(deadline) {
             self.deadlines.remove(&(previous, id));
         }
-        self.deadlines.insert((deadline, id), reset_code);
+        if deadline != Instant::NEVER {
+            self.deadlines.insert((deadline, id), reset_code);
+        }
         half.queue_entry.is_late = false;
         self.queue.update(id, half);
     }
@@ -37,7 +39,7 @@ impl Streams {
         let is_late = |streams: &Self, id: &StreamId| {
             streams.table.streams.get(id).is_some_and(|stream| {
                 let half = &stream.send;
-                half.deadline.is_some_and(|(deadline, _)| {
+                half.deadline().is_some_and(|deadline| {
                     predict_arrival(half.buffer.pending_count())
                         + half.compute_start_margin(deadline)
                         > deadline
@@ -65,8 +67,8 @@ impl Streams {
     pub fn is_short_lived(&self, id: StreamId) -> bool {
         self.table.streams.get(&id).is_some_and(|stream| {
             let half = &stream.send;
-            half.deadline
-                .is_some_and(|(deadline, _)| deadline - half.progress_time < SHORT_LIFETIME)
+            half.deadline()
+                .is_some_and(|deadline| deadline - half.progress_time < SHORT_LIFETIME)
         })
     }
 

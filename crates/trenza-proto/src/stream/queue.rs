@@ -116,7 +116,7 @@ impl SendQueue {
     /// Like [`SendQueue::update`] after the stream has sent a frame, which may end its turn.
     pub fn record_frame(&mut self, id: StreamId, half: &mut SendHalf) {
         self.served_deadline &= !(1 << half.class.index());
-        self.served_deadline |= u8::from(half.deadline.is_some()) << half.class.index();
+        self.served_deadline |= u8::from(half.deadline().is_some()) << half.class.index();
         let stream_count = self.streams.len() as u32;
         let turn_rate = MIN_TURNS_PER_SECOND.max(MIN_ROUNDS_PER_SECOND * stream_count);
         let entry = &mut half.queue_entry;
@@ -156,15 +156,15 @@ impl SendQueue {
 
     fn select_position(&mut self, half: &SendHalf, previous: Option<Position>) -> Position {
         let is_late = half.queue_entry.is_late;
-        let group = match half.deadline {
+        let group = match half.deadline() {
             Some(_) if is_late => Group::Deadline,
             _ if half.buffer.pending_count() > half.buffer.unsent_count() => Group::Retransmission,
             Some(_) => Group::Deadline,
             None => Group::RoundRobin,
         };
-        let rank = match (half.deadline, previous) {
-            (Some((deadline, _)), _) if is_late => u64::MAX - deadline.as_nanos(),
-            (Some((deadline, _)), _) if group == Group::Deadline => deadline.as_nanos(),
+        let rank = match (half.deadline(), previous) {
+            (Some(deadline), _) if is_late => u64::MAX - deadline.as_nanos(),
+            (Some(deadline), _) if group == Group::Deadline => deadline.as_nanos(),
             (_, Some(previous)) if previous.group == group => previous.rank,
             _ => {
                 self.turn_count += 1;

@@ -40,7 +40,8 @@ pub(super) struct ReceiveHalf {
     /// The end of the data that the sender did not follow with more at once.
     pub push_offset: u64,
     /// Time and read offset at which the current measurement of the read rate began.
-    measurement_start: Option<(Instant, u64)>,
+    /// The time is `NEVER` before the first read.
+    measurement_start: (Instant, u64),
     /// The limit when the window last grew. Being blocked up to it says nothing of the new window.
     limit_at_growth: u64,
     /// The window as the pool counts it. After a shrink it follows only as the old credit is used.
@@ -53,6 +54,7 @@ impl ReceiveHalf {
             state: ReceiveState::Open,
             credit: ReceiveCredit::new(window),
             is_reader_waiting: true,
+            measurement_start: (Instant::NEVER, 0),
             reserved_window: window,
             ..Self::default()
         }
@@ -94,11 +96,14 @@ impl ReceiveHalf {
             pool,
         );
         let offset = self.buffer.read_offset();
-        let (start_time, start_offset) = *self.measurement_start.get_or_insert((now, offset));
+        if self.measurement_start.0 == Instant::NEVER {
+            self.measurement_start = (now, offset);
+        }
+        let (start_time, start_offset) = self.measurement_start;
         if offset - start_offset < self.credit.window / 2 {
             return;
         }
-        self.measurement_start = Some((now, offset));
+        self.measurement_start = (now, offset);
         let rtt = rtt.max(MIN_ROUND_TRIP);
         if now - start_time < rtt * GROWTH_ROUND_TRIPS {
             self.grow_window(pool);

@@ -26,7 +26,7 @@ pub(super) enum SendState {
     /// "Ready", "Send" and "Data Sent".
     Open,
     /// "Reset Sent". The final size is the credit used.
-    Resetting { code: u64 },
+    Resetting,
     /// "Data Recvd" and "Reset Recvd", or a stream that only the peer sends on.
     #[default]
     Closed,
@@ -48,15 +48,26 @@ pub(super) enum Waiting {
     Connection(u64),
 }
 
+/// Half the size of an `Option<Instant>`.
+#[derive(Debug)]
+struct Deadline(Instant);
+
+impl Default for Deadline {
+    fn default() -> Self {
+        Self(Instant::NEVER)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct SendHalf {
     pub state: SendState,
     pub buffer: SendBuffer,
     pub credit: SendCredit,
     pub class: Class,
-    /// When to reset the stream, and with which code.
-    pub deadline: Option<(Instant, u64)>,
-    pub reset_cause: Option<ResetCause>,
+    /// When to reset the stream. `NEVER` is no deadline.
+    deadline: Deadline,
+    /// The error code and the cause of a reset. Boxed, because most streams have none.
+    pub reset: Option<Box<(u64, ResetCause)>>,
     pub waiting: Option<Waiting>,
     pub is_watched: bool,
     pub queue_entry: QueueEntry,
@@ -82,6 +93,17 @@ impl SendHalf {
         half
     }
 
+    pub fn deadline(&self) -> Option<Instant> {
+        Some(self.deadline.0).filter(|deadline| *deadline != Instant::NEVER)
+    }
+
+    /// Returns the previous deadline.
+    pub fn replace_deadline(&mut self, deadline: Instant) -> Option<Instant> {
+        let previous = self.deadline();
+        self.deadline = Deadline(deadline);
+        previous
+    }
+
     pub fn is_open(&self) -> bool {
         self.state == SendState::Open
     }
@@ -92,7 +114,7 @@ impl SendHalf {
     }
 
     pub fn check_writable(&self) -> Result<(), WriteError> {
-        match self.reset_cause {
+        match self.reset.as_deref().map(|(_, cause)| *cause) {
             Some(ResetCause::Stopped(code)) => Err(WriteError::Stopped(code)),
             Some(ResetCause::Expired) => Err(WriteError::Expired),
             _ if self.is_open() && !self.buffer.has_fin() => Ok(()),

@@ -110,3 +110,13 @@ impl StreamTable {
         self.streams.insert(id, Stream { send, receive });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    /// The next size class costs 128 bytes for each stream (`journal/connection-memory.md`).
+    #[test]
+    fn a_stream_fits_its_size_class() {
+        let size = size_of::<super::Stream>();
+        assert!(size <= 512, "{size}");
+    }
+}

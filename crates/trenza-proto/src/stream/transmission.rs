@@ -70,12 +70,12 @@ impl Streams {
                 .filter(|(_, half)| half.is_waiting())
         };
         let describe = |(id, half): (StreamId, &SendHalf)| (half.progress_time, id, half.class);
-        let frames = || waiting().filter(|(_, half)| half.deadline.is_some());
+        let frames = || waiting().filter(|(_, half)| half.deadline().is_some());
         let started = frames().filter(|(_, half)| half.buffer.acknowledged_offset() > 0);
         let progress_time = started.map(|(_, half)| half.progress_time).max();
         let oldest_frame = frames().map(describe).min();
         waiting()
-            .filter(|(_, half)| half.deadline.is_none())
+            .filter(|(_, half)| half.deadline().is_none())
             .map(describe)
             .chain(
                 oldest_frame.map(|(since, id, class)| (progress_time.unwrap_or(since), id, class)),
@@ -288,7 +288,7 @@ impl Streams {
             return;
         };
         stream.send.state = SendState::Closed;
-        if let Some((deadline, _)) = stream.send.deadline.take() {
+        if let Some(deadline) = stream.send.replace_deadline(Instant::NEVER) {
             self.deadlines.remove(&(deadline, id));
         }
         if stream.is_closed() {

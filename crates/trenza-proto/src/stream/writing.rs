@@ -140,9 +140,9 @@ impl Streams {
         self.budget.fin_count -= u32::from(half.buffer.has_fin());
         self.budget.remove_waiter(id, half);
         half.buffer = SendBuffer::default();
-        half.state = SendState::Resetting { code };
-        half.reset_cause = Some(cause);
-        if let Some((deadline, _)) = half.deadline.take() {
+        half.state = SendState::Resetting;
+        half.reset = Some(Box::new((code, cause)));
+        if let Some(deadline) = half.replace_deadline(Instant::NEVER) {
             self.deadlines.remove(&(deadline, id));
         }
         self.queue.update(id, half);
