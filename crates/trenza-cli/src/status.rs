@@ -145,7 +145,7 @@ pub struct AgentLinkStatus {
 impl AgentLinkStatus {
     /// Why the link is down or unusable.
     pub fn get_error(&self) -> Option<&str> {
-        let size_error = "drops UDP payloads of 1,200 bytes; raise its MTU";
+        let size_error = "drops UDP payloads of 1,200 bytes: too small an MTU, or a full queue";
         (self.error.as_deref()).or(self.link.undersized.then_some(size_error))
     }
 }
