@@ -3,6 +3,7 @@
 mod lease;
 mod refusals;
 
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ const MAX_REDIAL_DELAY: Duration = Duration::from_secs(3);
 pub const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a forward looks for another gateway before it accepts any again.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a forward without a connection, since a gateway that has refused it may have recovered.
+const FALLBACK_DELAY: Duration = Duration::from_millis(500);
 
 /// The current connection of one forward, or of the uploads.
 pub struct Dialer {
@@ -138,7 +141,7 @@ impl Dialer {
         let mut backoff = Backoff::new(MAX_REDIAL_DELAY);
         let mut refusals = Refusals::new(Instant::now());
         loop {
-            match self.dial(&mut refusals).await {
+            match self.dial(&mut refusals, FALLBACK_DELAY).await {
                 Ok(connection) => {
                     let start = Instant::now();
                     self.offer_connections(connection, &mut refusals).await;
@@ -153,21 +156,28 @@ impl Dialer {
         }
     }
 
-    /// Connects to a gateway that has not refused the service, or else to any.
+    /// Connects to a gateway that has not refused the service. From `fallback_delay` on, any may win.
     async fn dial(
         &self,
         refusals: &mut Refusals<GatewayId>,
+        fallback_delay: Duration,
     ) -> Result<Connection, ConnectionError> {
-        if !refusals.gateways().is_empty() {
-            let dial = self
-                .endpoint
-                .connect_avoiding(self.class, refusals.gateways());
-            if let Ok(Ok(connection)) = timeout(MOVE_TIMEOUT, dial).await {
-                return Ok(connection);
-            }
-            refusals.clear_gateways();
+        let (endpoint, avoided) = (&self.endpoint, refusals.gateways().to_vec());
+        if avoided.is_empty() {
+            return endpoint.connect(self.class).await;
         }
-        self.endpoint.connect(self.class).await
+        let mut preferred = pin!(endpoint.connect_avoiding(self.class, &avoided));
+        let is_pending = match timeout(fallback_delay, &mut preferred).await {
+            Ok(Ok(connection)) => return Ok(connection),
+            result => result.is_err(),
+        };
+        tokio::select! {
+            Ok(connection) = preferred, if is_pending => Ok(connection),
+            result = endpoint.connect(self.class) => {
+                refusals.clear_gateways();
+                result
+            }
+        }
     }
 
     /// Hands out leases on `connection`, and on those that replace it after refusals, until one
@@ -226,7 +236,7 @@ impl Dialer {
                     self.refused.send_replace(None);
                 }
             }
-            if let Ok(next) = self.dial(refusals).await
+            if let Ok(next) = self.dial(refusals, MOVE_TIMEOUT).await
                 && next.gateway() != gateway
             {
                 return next;

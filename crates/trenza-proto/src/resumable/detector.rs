@@ -15,22 +15,25 @@ const MIN_HOP_MARGIN: Duration = Duration::from_millis(60);
 const HOP_MARGIN_DIVISOR: u32 = 5;
 /// A stream without hedging has no attachment on which to ask, so it waits for stronger evidence anyway.
 const UNHEDGED_HOP_MARGIN: Duration = Duration::from_millis(300);
-/// A gateway that acknowledges is suspected once a report is overdue by this much and an RTT. Without
+/// A gateway that acknowledges is suspected once a report is overdue by this much and two RTTs. Without
 /// hedging, that is after the recovery bound, because the stream's class may only be waiting for its link.
 const RELAY_MARGIN: Duration = Duration::from_millis(150);
 const UNHEDGED_RELAY_MARGIN: Duration = Duration::from_millis(700);
 /// Covers jitter, and a request or report that only the second link delivers.
 const REPORT_MARGIN: Duration = Duration::from_millis(40);
+/// Where a hop detects a silent gateway, a report gets this much longer, which covers the repair of a loss.
+const HOP_REPORT_MARGIN: Duration = Duration::from_millis(80);
 /// The assumed round trip of a report before the first sample.
 const INITIAL_RTT: Duration = Duration::from_millis(100);
 /// The median of this many samples ignores the answers that a pause has delayed.
 const RTT_SAMPLE_COUNT: usize = 5;
-/// A late answer may follow an outage, after which the other attachments recover within this time too.
-const LATE_ANSWER_DELAY: Duration = Duration::from_millis(300);
+/// A late answer may follow an outage, after which the other attachments recover too. They get a quarter
+/// of its lateness for that, up to this time.
+const MAX_RECOVERY_DELAY: Duration = Duration::from_millis(300);
 /// The longest gap for which a backlog that drains is not taken for a gateway's failure.
 const MAX_DELIVERY_GAP: Duration = Duration::from_secs(1);
-/// An answer that has taken more timeouts than the repair of a loss does says nothing about the present.
-const MAX_ANSWER_TIMEOUTS: u32 = 3;
+/// A later answer than the repair of a loss explains says nothing about the present.
+const MAX_ANSWER_LATENESS: Duration = Duration::from_millis(1200);
 /// Further writes are merged with the latest one.
 const MAX_TRACKED_WRITES: usize = 32;
 
@@ -51,7 +54,8 @@ pub(super) struct Detector {
     last_peer_progress: Instant,
     /// The times of the latest conclusive request and of its answer.
     last_answer: (Instant, Instant),
-    last_late_answer: Instant,
+    /// Until then, a late answer is no evidence against other attachments.
+    recovery_end: Instant,
     last_inconclusive_answer: Instant,
     rtt_samples: VecDeque<Duration>,
     median_rtt: Option<Duration>,
@@ -100,7 +104,7 @@ impl Detector {
         self.is_overdue
             && (self.is_hop_suspected
                 || now < self.compute_hop_deadline()
-                    && now >= self.compute_report_deadline() + (margin + self.get_rtt()))
+                    && now >= self.compute_report_deadline() + (margin + 2 * self.get_rtt()))
     }
 
     pub fn has_request(&self) -> bool {
@@ -113,8 +117,7 @@ impl Detector {
         let (request_time, answer_time) = self.last_answer;
         // The longer an overdue attachment has still delivered, the longer its gaps may be.
         let gap = (self.last_inconclusive_answer - overdue_time).min(MAX_DELIVERY_GAP);
-        let time = (overdue_time + (answer_time - request_time))
-            .max(self.last_late_answer + LATE_ANSWER_DELAY);
+        let time = (overdue_time + (answer_time - request_time)).max(self.recovery_end);
         (answer_time > overdue_time.max(self.last_inconclusive_answer + gap)).then_some(time)
     }
 
@@ -231,13 +234,11 @@ impl Detector {
         if request.is_inconclusive || self.last_answer.0 == request.time {
             return;
         }
-        let (duration, timeout) = (now - request.time, self.compute_report_timeout());
-        if duration <= MAX_ANSWER_TIMEOUTS * timeout {
+        let lateness = now - (request.time + self.compute_report_timeout());
+        if lateness <= MAX_ANSWER_LATENESS {
             self.last_answer = (request.time, now);
         }
-        if duration > timeout {
-            self.last_late_answer = now;
-        }
+        self.recovery_end = (self.recovery_end).max(now + MAX_RECOVERY_DELAY.min(lateness / 4));
     }
 
     fn compute_hop_margin(&self) -> Duration {
@@ -287,7 +288,10 @@ impl Detector {
 
     fn compute_report_deadline(&self) -> Instant {
         self.request.map_or(Instant::NEVER, |request| {
-            let timeout = self.compute_hop_timeout() + self.compute_report_timeout();
+            let timeout = self
+                .compute_report_timeout()
+                .max(self.compute_hop_timeout())
+                + self.hop.map_or(Duration::ZERO, |_| HOP_REPORT_MARGIN);
             request.wait_start.max(self.last_peer_progress) + timeout
         })
     }

@@ -226,6 +226,28 @@ fn expired_datagrams_are_not_resent_after_a_move() {
 }
 
 #[test]
+fn datagrams_expire_while_no_gateway_works() {
+    let mut testbed = start_feeds(Network::new(0), DATAGRAMS, Hedging::Off, 200);
+    let end = testbed.network.now + 5 * SECOND;
+    testbed.network.pause_ends.fill(end);
+    testbed.run_for(4 * SECOND);
+    for applications in &mut testbed.applications {
+        let count = applications[0].dropped_count + applications[0].stream.take_dropped_count();
+        assert!((140..=200).contains(&count), "{count} of 200");
+    }
+}
+
+#[test]
+fn a_slow_answer_of_the_standby_adds_little_more_than_its_own_delay() {
+    let mut testbed = start_feeds(Network::new(0), StreamKind::Bytes, Hedging::Delayed, 200);
+    testbed.apply_fault(CRASH);
+    testbed.apply_fault(Fault::Pause(1, SECOND / 4));
+    testbed.run_for(5 * SECOND);
+    let ages = testbed.stores.map(|store| store.worst_age.as_millis());
+    assert!(ages.iter().all(|age_ms| *age_ms <= 350), "{ages:?}");
+}
+
+#[test]
 fn the_window_grows_to_the_rate_of_a_fast_sender() {
     let mut network = Network::new(0);
     (network.one_way_delay, network.capacity) = (Duration::from_millis(50), 4 << 20);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Phase, Stream};
 use crate::Instant;
-use crate::resumable::attachment::find_primary;
+use crate::resumable::attachment::{Attachment, find_primary};
 use crate::resumable::detector::Detector;
 use crate::resumable::hedging::MAX_COPYING_RTT;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
@@ -14,6 +14,8 @@ use crate::resumable::{Hedging, Pipes};
 /// The primary counts as delivering for this long, and a quarter of an RTT, after its latest data. The
 /// request that follows a gateway's failure arrives later.
 const DELIVERY_TIMEOUT: Duration = Duration::from_millis(30);
+/// Beside a suspected primary, a standby is replaced once it is overdue by this much.
+const STANDBY_MARGIN: Duration = Duration::from_millis(200);
 /// An overdue primary is examined again after a quarter of the time that it has been, within this range.
 const CHECK_INTERVAL: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
 
@@ -48,8 +50,11 @@ impl<P> Stream<P> {
             self.close_attachment(now, pipes, index);
             return true;
         }
+        // The primary's evidence that the links work holds for the others too.
+        let is_failing =
+            |each: &Attachment<P>| now >= each.detector.compute_deadline() + STANDBY_MARGIN;
         let mut attachments = self.attachments.iter().filter(|each| !each.is_report_only);
-        if is_suspected && attachments.all(|each| each.detector.is_gateway_suspected(now)) {
+        if is_suspected && attachments.all(is_failing) {
             pipes.replace_standby();
         }
         false
