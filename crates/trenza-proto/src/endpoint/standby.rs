@@ -122,6 +122,7 @@ impl Client {
             core.connections.get(current.handle).is_some_and(|standby| {
                 let is_needed = is_required
                     || standby.registration.is_held
+                    || self.standby.is_demanded(core.context.now)
                     || self.rebalancing.is_deciding()
                     || self.needs_failover_evidence(current.gateway);
                 is_needed
