@@ -270,6 +270,10 @@ impl<P> Attachment<P> {
         }
     }
 
+    pub fn has_received_since_request(&self) -> bool {
+        self.last_received_data >= self.last_request
+    }
+
     pub fn record_received_data(&mut self, now: Instant) {
         self.update_flow_start(now);
         self.last_received_data = now;

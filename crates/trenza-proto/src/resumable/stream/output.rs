@@ -312,7 +312,12 @@ impl<P> Stream<P> {
             interval
         };
         let time = attachment.compute_request_time(&self.send, interval, delay);
-        match self.router.is_some() {
+        // No hop follows a distributed stream's node, so the acknowledgments of its writes check that node.
+        let is_checked_by_writes = self.kind == StreamKind::Distributed
+            && self.hedger.mode() != Hedging::Off
+            && !self.has_slow_link()
+            && !attachment.has_received_since_request();
+        match self.router.is_some() && !is_checked_by_writes {
             true => time.min(attachment.compute_flow_check_time(REQUEST_DELAY)),
             false => time,
         }
