@@ -157,10 +157,22 @@ impl FlowChecker<'_, '_, '_> {
 
     /// The usable parts of `periods` in which a stored upload has shown no progress for [`MAX_UPLOAD_SILENCE`].
     fn list_silent_upload_periods(&self, periods: Vec<Period>) -> Vec<Period> {
-        let events = self.history.events.iter();
-        let advances =
-            events.filter(|event| matches!(event.kind, EventKind::UploadAcknowledged(_)));
-        let advances = Vec::from_iter(advances.map(|event| event.time..event.time));
+        let history = self.history;
+        let advances = history.events.iter().filter_map(|event| {
+            let EventKind::UploadAcknowledged(bytes) = &event.kind else {
+                return None;
+            };
+            // Nothing waits until the next byte is generated, unless the file is complete.
+            let is_complete = bytes.end == history.flow.find_stream_end(bytes.start);
+            let next_time = if is_complete {
+                0
+            } else {
+                history.find_generation_time(bytes.end)
+            };
+            Some(event.time..event.time.max(next_time))
+        });
+        let mut advances = Vec::from_iter(advances);
+        advances.dedup_by(|next, previous| next.start < previous.end);
         (periods.into_iter())
             .flat_map(|period| subtract_periods(period, &advances))
             .flat_map(|period| self.skip_usable_time(vec![period], MAX_UPLOAD_SILENCE))
