@@ -36,6 +36,7 @@ fn weak_link_is_no_worse_than_a_dead_one() {
         filters: filters.map(String::from).into(),
         vehicle_count: 8,
         seed: 1,
+        metered_tolerance_bytes: 1500,
         output_directory: None,
     };
     let (table, is_success) = arguments.run_sweep().unwrap();

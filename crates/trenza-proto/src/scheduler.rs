@@ -17,7 +17,8 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 pub(crate) use assignment::{Scheduler, SendOpportunity};
-use backup::{AGE_MARGIN, BackupDemand, BackupEstimate};
+pub(crate) use backup::AGE_MARGIN;
+use backup::{BackupDemand, BackupEstimate};
 pub(crate) use mirror::{Mirror, refresh_backup_mappings};
 pub(crate) use redundancy::Redundancy;
 
@@ -143,10 +144,11 @@ impl Ranking {
         let mut spare_backup = None;
         if let Some(regular) = regular.filter(|_| !is_stall_probe) {
             choices.retain(|choice| {
+                let replaces_silent_link = choice.arrival < regular.arrival
+                    && (links.get(choice.link))
+                        .is_some_and(|link| link.rtt.min() < backup_rtt_limit);
                 let is_spare = choice.is_backup
-                    && links
-                        .get(choice.link)
-                        .is_some_and(|link| link.rtt.min() >= backup_rtt_limit)
+                    && !replaces_silent_link
                     && !(class == Class::Realtime
                         && is_clearly_sooner(now, links, *choice, regular));
                 spare_backup = spare_backup.or(is_spare.then_some(*choice));

@@ -21,8 +21,6 @@ const OTHER_FAILURE_S: f64 = 9.0;
 const FADE_STEP_COUNT: u32 = 30;
 const MAX_EXTRA_AGE_MS: f64 = 200.0;
 const MAX_METERED_RATIO: f64 = 1.1;
-/// Where another modem works, a dead link costs almost no metered bytes, and a ratio would be noise.
-const METERED_TOLERANCE_BYTES: f64 = 5000.0;
 
 /// How a link is weak.
 #[derive(Clone, Copy, Debug, strum::Display)]
@@ -131,6 +129,10 @@ pub struct SweepArguments {
     /// The seed of each run.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Also accepts this many metered bytes for each vehicle above the dead link's. Beside a working
+    /// modem, that costs about 400 bytes, so one repeated keep-alive is more than 10%.
+    #[arg(long, default_value_t = 0)]
+    pub metered_tolerance_bytes: u32,
     /// Where each run is written as a scenario file that replays with `run --simulate`.
     #[arg(long)]
     pub output_directory: Option<PathBuf>,
@@ -154,9 +156,14 @@ impl SweepArguments {
                 .map(|scenario| self.measure_run(scenario));
             let figures: Vec<_> = runs.collect::<Result<_>>()?;
             let cases = scenarios.into_iter().zip(&figures).skip(1);
-            rows.extend(
-                cases.map(|(scenario, weak)| evaluate_case(scenario.name, *weak, figures[0])),
-            );
+            rows.extend(cases.map(|(scenario, weak)| {
+                evaluate_case(
+                    scenario.name,
+                    *weak,
+                    figures[0],
+                    self.metered_tolerance_bytes,
+                )
+            }));
         }
         ensure!(!rows.is_empty(), "no case matches {:?}", self.filters);
         let is_success = rows.iter().all(|(_, is_within_limits)| *is_within_limits);
@@ -222,9 +229,14 @@ impl SweepArguments {
 }
 
 /// The case's table row, and whether it is within the limits.
-fn evaluate_case(name: String, weak: Figures, dead: Figures) -> (Vec<String>, bool) {
-    let metered_limit =
-        (MAX_METERED_RATIO * dead.metered_bytes).max(dead.metered_bytes + METERED_TOLERANCE_BYTES);
+fn evaluate_case(
+    name: String,
+    weak: Figures,
+    dead: Figures,
+    tolerance_bytes: u32,
+) -> (Vec<String>, bool) {
+    let metered_limit = (MAX_METERED_RATIO * dead.metered_bytes)
+        .max(dead.metered_bytes + f64::from(tolerance_bytes));
     let misses = [
         (weak.tail_age_ms > dead.tail_age_ms + MAX_EXTRA_AGE_MS).then_some("age"),
         (weak.metered_bytes > metered_limit).then_some("metered"),

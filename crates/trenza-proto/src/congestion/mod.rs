@@ -39,8 +39,8 @@ const MIN_RTT: f32 = 1e-6;
 const ACK_INTERVAL: f32 = 0.025;
 /// The most loss that counts as random.
 const MAX_RANDOM_LOSS: f32 = 0.055;
-/// How far urgent packets may run ahead of the pacer and the window.
-const URGENT_OVERDRAFT: f32 = 4.0 * PACKET_SIZE;
+/// How far urgent packets may run ahead of the pacer, the window and the ACK timeout.
+const URGENT_OVERDRAFT: f32 = 3.0 * PACKET_SIZE;
 /// The pacer lets four packets go at once at the start.
 const INITIAL_BALANCE: f32 = 3.0 * PACKET_SIZE;
 /// While the queue is above its target, urgent packets may use this share of the rate. A feed fits
@@ -84,6 +84,11 @@ impl Feedback {
 trait Controller {
     /// The limit of the bytes in flight.
     fn window(&self) -> f32;
+
+    /// The part of `bytes_in_flight` that counts against the window.
+    fn compute_window_usage(&self, bytes_in_flight: u64) -> u64 {
+        bytes_in_flight
+    }
 
     /// The estimated capacity.
     fn rate(&self) -> f32;
@@ -201,7 +206,8 @@ impl Congestion {
         let urgent = class == Class::Realtime;
         let controller = self.controller.get();
         let overdraft = if urgent { URGENT_OVERDRAFT } else { 0.0 };
-        if self.flight.bytes as f32 >= controller.window() + overdraft
+        if controller.compute_window_usage(self.flight.bytes) as f32
+            >= controller.window() + overdraft
             && !(urgent && controller.has_urgent_credit())
         {
             return Instant::NEVER;
@@ -394,6 +400,11 @@ impl Congestion {
     /// bottleneck. It is zero for `MaxFilter` and `Cubic`, which do not model the queue.
     pub fn queue_delay(&self, now: Instant) -> Duration {
         Duration::try_from_secs_f32(self.controller.get().predict_queue(now)).unwrap_or_default()
+    }
+
+    /// The part of `loss_rate` above the random loss of a sound link.
+    pub fn excess_loss_rate(&self) -> f32 {
+        (self.flight.loss_rate - MAX_RANDOM_LOSS).max(0.0)
     }
 
     /// The recent share of lost packets.

@@ -18,8 +18,6 @@ const MAX_ENTRY_COUNT: usize = 512;
 /// Two packets may follow the timeout, as after a probe timeout (RFC 9002 section 6.2.4). They repair
 /// a lost tail or a lost acknowledgment.
 const PROBE_BALANCE: f32 = PACKET_SIZE;
-/// Urgent packets may exceed those two by this much. More would be copies of the same overdue samples.
-const MAX_OVERDRAFT: f32 = 2.0 * PACKET_SIZE;
 /// The rate after those packets, so that the sender never depends on another timer to resume.
 const PROBE_RATE: f32 = PACKET_SIZE;
 
@@ -72,9 +70,7 @@ impl Silence {
     pub fn next_send_time(&self, now: Instant, timeout: f32, overdraft: f32) -> Instant {
         self.probe_pacer
             .filter(|_| self.has_timed_out(now, timeout))
-            .map_or(now, |pacer| {
-                pacer.next_send_time(now, overdraft.min(MAX_OVERDRAFT))
-            })
+            .map_or(now, |pacer| pacer.next_send_time(now, overdraft))
     }
 
     pub fn has_timed_out(&self, now: Instant, timeout: f32) -> bool {

@@ -203,8 +203,10 @@ impl<'a> PathRecovery<'a> {
             || link
                 .mtu
                 .may_be_too_large(packet.info.time, packet.info.size);
+        // Without a gap in an ACK frame, only the acknowledgment may be lost or late.
+        let is_reported = self.path.sent.largest_acknowledged() > Some(packet.number);
         let is_congestion =
-            is_signal && !may_be_too_large && !link.reordering.is_loss_spurious(now);
+            is_signal && is_reported && !may_be_too_large && !link.reordering.is_loss_spurious(now);
         match (packet.is_in_flight, is_congestion) {
             (true, true) => link.congestion.on_lost(now, packet.info),
             (true, false) => link.congestion.on_discarded(packet.info),

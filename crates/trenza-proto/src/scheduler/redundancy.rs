@@ -43,13 +43,16 @@ impl Redundancy {
     }
 
     fn queue_copy(&mut self, path: PathId, chunk: Chunk) {
+        let end = chunk.offset + u64::from(chunk.length);
+        // A chunk that repeats earlier bytes overlaps its predecessor.
         let is_predecessor = |(other, previous): &&mut (PathId, Chunk)| {
-            (*other, previous.id, previous.range().end) == (path, chunk.id, chunk.offset)
-                && previous.length.saturating_add(chunk.length) <= MAX_MERGED_LENGTH
+            (*other, previous.id) == (path, chunk.id)
+                && (previous.offset..=previous.range().end).contains(&chunk.offset)
+                && end - previous.offset <= MAX_MERGED_LENGTH.into()
         };
         if let Some((_, previous)) = self.copies.iter_mut().rfind(is_predecessor) {
-            previous.length += chunk.length;
-            previous.fin = chunk.fin;
+            previous.length = previous.length.max((end - previous.offset) as u16);
+            previous.fin |= chunk.fin;
             return;
         }
         if self.copies.len() == MAX_QUEUED_COPIES {
@@ -144,29 +147,13 @@ impl Scheduler<'_> {
             .find_alternative(link)
             .filter(|second| !self.is_mirror_path(second.path_index, chunk.class))
             .and_then(|second| Some(self.paths.get(second.path_index)?.id()));
-        if let Some(path) = second.or_else(|| self.find_failed_path(context, link, chunk.class))
-            && (written.new_bytes > 0 || !self.is_queued_on_path(context, path, chunk))
-        {
+        if let Some(path) = second.or_else(|| self.find_failed_path(context, link, chunk.class)) {
             byte_count += u64::from(chunk.length);
             self.redundancy.queue_copy(path, chunk);
         }
         self.redundancy
             .budget
             .spend(now, byte_count, BUDGET_BYTES_PER_SECOND);
-    }
-
-    /// Whether `chunk` was sent on the path `id` before, and may still wait in its link's queue. Another
-    /// copy could only arrive later, and would lengthen that queue.
-    fn is_queued_on_path(&self, context: &EndpointContext, id: PathId, chunk: Chunk) -> bool {
-        self.paths
-            .iter()
-            .find(|path| path.id() == id)
-            .is_some_and(|path| {
-                let packet = path.sent.find_latest_with(chunk.id, chunk.offset);
-                (packet.zip(path.get_working_link(&context.links))).is_some_and(|(packet, link)| {
-                    !link.health.has_delivered_since(packet.info.time)
-                })
-            })
     }
 
     /// A retransmission that is lost as well stalls its stream for a second round trip. It is sent twice
@@ -271,5 +258,28 @@ impl Scheduler<'_> {
             chunk.length > 0
         });
         stats
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StreamId;
+
+    #[test]
+    fn overlapping_copies_are_merged() {
+        let create_chunk = |offset, length| Chunk {
+            id: StreamId(0),
+            offset,
+            length,
+            fin: false,
+            class: Class::Realtime,
+        };
+        let mut redundancy = Redundancy::default();
+        for (offset, length) in [(0, 200), (100, 200), (100, 100), (300, 100), (500, 100)] {
+            redundancy.queue_copy(PathId(1), create_chunk(offset, length));
+        }
+        let ranges = redundancy.copies.iter().map(|(_, chunk)| chunk.range());
+        assert_eq!(Vec::from_iter(ranges), [0..400, 500..600]);
     }
 }

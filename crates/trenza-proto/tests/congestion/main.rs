@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use harness::{Case, Outcome, cases::list_cases, run_case};
 use trenza_proto::CongestionAlgorithm::{self, Competitive, Cubic, MaxFilter, Model};
-use trenza_proto::Instant;
-use trenza_proto::congestion::{Congestion, SentInfo};
+use trenza_proto::congestion::{Congestion, RttEstimator, SentInfo};
+use trenza_proto::{Class, Instant};
 
 /// Asserts `is_expected` of the default controller on each case whose name starts with `group`.
 fn check_group(group: &str, is_expected: impl Fn(&Outcome) -> bool) {
@@ -138,8 +138,17 @@ fn shares_a_link_with_cubic_and_with_itself() {
 #[test]
 fn yields_to_cubic_without_holding_back_the_feed() {
     check_group("cubic", |outcome| {
-        outcome.utilization > 0.03 && outcome.feed_share > 0.95
+        outcome.utilization > 0.07 && outcome.feed_share > 0.95
     });
+    // Only a queue of a second delays the feedback enough for a share that low.
+    for group in [
+        "cubic joins, 200ms",
+        "cubic joins, 30ms",
+        "cubic joins, 60ms",
+        "cubic first",
+    ] {
+        check_group(group, |outcome| outcome.utilization > 0.15);
+    }
     check_group("joined", |outcome| outcome.feed_share > 0.85);
 }
 
@@ -214,6 +223,22 @@ fn loss_rate_follows_a_step_within_a_hundred_packets() {
             "{lost_count} of 5 lost: {loss_rate}"
         );
     }
+}
+
+#[test]
+fn overtaken_packets_do_not_fill_the_window() {
+    let (time, size) = (Instant::ZERO, 1200);
+    let mut congestion = Congestion::new(Model, time);
+    let packets = [(); 20].map(|()| SentInfo {
+        time,
+        size,
+        state: congestion.on_sent(time, size),
+    });
+    let now = time + Duration::from_millis(100);
+    assert_eq!(congestion.next_send_time(now, Class::Bulk), Instant::NEVER);
+    congestion.on_acknowledged(now, packets[19]);
+    congestion.on_ack_end(now, &RttEstimator::new(now - time), false);
+    assert_ne!(congestion.next_send_time(now, Class::Bulk), Instant::NEVER);
 }
 
 #[test]

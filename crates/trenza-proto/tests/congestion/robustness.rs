@@ -107,36 +107,6 @@ fn new_ip_address_has_initial_values_and_resumes_only_a_large_window() {
 }
 
 #[test]
-fn heavy_loss_at_a_constant_rtt_restarts_the_window() {
-    let delay = Duration::from_millis(100);
-    let mut now = Instant::ZERO;
-    let mut congestion = Congestion::new(CongestionAlgorithm::Model, now);
-    let mut rtt = RttEstimator::new(delay);
-    let initial_window = congestion.window();
-    let windows = [0, 0, 7, 7, 7].map(|lost_count| {
-        let packets = [1472; 10].map(|size| SentInfo {
-            time: now,
-            size,
-            state: congestion.on_sent(now, size),
-        });
-        now = now + delay;
-        let (lost, delivered) = packets.split_at(lost_count);
-        lost.iter()
-            .for_each(|packet| congestion.on_lost(now, *packet));
-        delivered
-            .iter()
-            .for_each(|packet| congestion.on_acknowledged(now, *packet));
-        rtt.update(now, delay, Duration::ZERO);
-        congestion.on_ack_end(now, &rtt, true);
-        congestion.window()
-    });
-    assert!(
-        windows[3] > initial_window && windows[4] == initial_window,
-        "{windows:?}"
-    );
-}
-
-#[test]
 fn provisioned_window_survives_loss_and_an_address_change() {
     let mut now = Instant::ZERO;
     let mut congestion = Congestion::new(CongestionAlgorithm::Provisioned, now);

@@ -127,7 +127,7 @@ fn window_restarts_after_a_long_outage() {
     network.links[0].set_config(network.now, build_deep_link(256, 100));
     network.set_black_hole(0, false);
     let queued_bytes = measure_peak_queue(&mut network, &mut feeds, 0, 3000);
-    assert!(queued_bytes < 32_000, "{queued_bytes}");
+    assert!(queued_bytes < 18_000, "{queued_bytes}");
 }
 
 #[test]
@@ -147,4 +147,18 @@ fn long_stall_collects_few_handshakes_with_other_gateways() {
         })
         .count();
     assert!((3..=10).contains(&initial_count), "{initial_count}");
+}
+
+#[test]
+fn lost_command_is_repaired_on_its_own_link_beside_a_late_one() {
+    let links = [build_deep_link(8000, 2000), build_link(8000, 60, 3.0)];
+    let mut network = Setup::new(links, 1, 1).start();
+    let pair = network.connect(Class::Realtime);
+    network.run_for(Duration::from_secs(20));
+    let interval = Duration::from_secs(1);
+    let mut feeds = [Feed::start(&mut network, pair, false, 200, interval)];
+    let ages = (0..500).map(|_| run_feeds(&mut network, &mut feeds, interval));
+    // About 15 commands are lost once, and one is lost twice.
+    let late_count = ages.filter(|age| *age > milliseconds(200)).count();
+    assert!(late_count <= 3, "{late_count}");
 }

@@ -83,7 +83,7 @@ impl Capacity {
             rate: rate.max(RateFloor::default().rate()),
             lead: Lead::default(),
             weight: 0.0,
-            is_keeping_up: true,
+            is_keeping_up: false,
             floor: RateFloor::default(),
             previous: None,
             interval: Interval::default(),
@@ -131,6 +131,9 @@ impl Capacity {
         baseline: &Baseline,
         ceiling: f32,
     ) {
+        // The packet crossed the bottleneck within its RTT. A sender whose estimate is far too low
+        // sends too rarely for the spacing of arrivals to show that.
+        self.rate = self.rate.max(current.delay.size / current.delay.rtt);
         let acknowledged_bytes = std::mem::take(&mut self.acknowledged_bytes);
         let Some(previous) = self.previous.replace(current) else {
             return;

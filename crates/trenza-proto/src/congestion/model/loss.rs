@@ -15,9 +15,6 @@ const HEAVY_LOSS: f32 = 0.3;
 /// and this many seconds.
 const MAX_INTERVAL_PACKETS: u32 = 400;
 const MAX_INTERVAL: f32 = 1.0;
-/// A limit without a queue shows its losses within an RTT and this many seconds. Later ones are from a
-/// deep queue or a change of the route.
-const MAX_LOSS_DELAY: f32 = 1.0;
 /// Loss is excessive if it passes the random loss by this much plus this many standard deviations.
 const LOSS_TOLERANCE: f32 = 0.01;
 const DEVIATION_COUNT: f32 = 2.25;
@@ -25,9 +22,8 @@ const DEVIATION_COUNT: f32 = 2.25;
 const BACKOFF: f32 = 0.93;
 /// 256 kbit/s, the slowest supported link. Loss alone must not starve a feed.
 const MIN_CEILING: f32 = 32_000.0;
-/// The first cut, and each that follows it directly, leaves at least this share of the rate.
-const FIRST_CUT_SHARE: f32 = 0.6;
-const FURTHER_CUT_SHARE: f32 = 0.2;
+/// A cut leaves at least this share of the rate.
+const MIN_CUT_SHARE: f32 = 0.6;
 /// The ceiling grows in steps: one for each interval without excessive loss, or for each
 /// `STEP_DURATION` of a long one. Each step is `GROWTH_FACTOR` times the last plus `ACCELERATION`, so
 /// the ceiling stays near a limit for a while, and leaves a lifted one behind in a few seconds.
@@ -40,10 +36,6 @@ const MAX_GROWTH: f32 = 0.2;
 /// the loss has another cause, and the ceiling is removed after this many packets without loss.
 const STEADY_DELIVERY_SHARE: f32 = 0.75;
 const RECOVERY_PACKETS: u32 = 12;
-/// Those packets may be a pause in the loss, so this share of the peak delivery rate outlasts them.
-const PEAK_DECAY: f32 = 0.9;
-/// No supported link delivers less because of a rate limit.
-const MIN_LIMITED_RATE: f32 = 0.85 * MIN_CEILING;
 /// The sender may probe once the ceiling is the first multiple of its rate. At the second, the ceiling is
 /// removed.
 const HEADROOM_FACTOR: f32 = 1.2;
@@ -62,8 +54,6 @@ pub struct LossLimit {
     lost_count: u32,
     /// The delivery rate of the previous interval, if its loss was excessive.
     lossy_rate: Option<f32>,
-    /// Whether the loss has been excessive ever since the last cut.
-    is_cutting: bool,
     /// The highest delivery rate at a recent cut.
     peak_cut_rate: f32,
     /// The packets since the last loss, if the cuts have not reduced the loss.
@@ -82,7 +72,6 @@ impl LossLimit {
             packet_count: 0,
             lost_count: 0,
             lossy_rate: None,
-            is_cutting: false,
             peak_cut_rate: 0.0,
             recovery_count: None,
         }
@@ -103,12 +92,12 @@ impl LossLimit {
     }
 
     pub fn on_feedback(&mut self, feedback: &Feedback, rate: f32) {
-        let mut batch = feedback.batch;
-        if count_seconds(batch.newest_loss_time, feedback.now) > MAX_LOSS_DELAY + feedback.min_rtt {
-            batch.lost_count = 0;
-        }
+        let batch = feedback.batch;
+        // A connection that sends rarely reports its losses long after their cause has ended.
+        let has_recent_loss = batch.lost_count > 0
+            && count_seconds(batch.newest_loss_time, feedback.now) < 2.0 * feedback.min_rtt;
         self.recovery_count = self.recovery_count.map(|count| {
-            if batch.lost_count > 0 {
+            if has_recent_loss {
                 0
             } else {
                 count + batch.acknowledged_count
@@ -116,7 +105,7 @@ impl LossLimit {
         });
         if self.recovery_count >= Some(RECOVERY_PACKETS) {
             *self = Self {
-                peak_cut_rate: PEAK_DECAY * self.peak_cut_rate,
+                peak_cut_rate: self.peak_cut_rate,
                 ..Self::new(feedback.now)
             };
         }
@@ -161,21 +150,15 @@ impl LossLimit {
 
     fn cut_ceiling(&mut self, delivery_rate: f32, rate: f32) {
         self.peak_cut_rate = self.peak_cut_rate.max(delivery_rate);
-        if delivery_rate < (STEADY_DELIVERY_SHARE * self.peak_cut_rate).max(MIN_LIMITED_RATE) {
+        if delivery_rate < STEADY_DELIVERY_SHARE * self.peak_cut_rate {
             self.recovery_count = Some(0);
         }
-        let min_share = if std::mem::replace(&mut self.is_cutting, true) {
-            FURTHER_CUT_SHARE
-        } else {
-            FIRST_CUT_SHARE
-        };
-        self.limit = (delivery_rate / (1.0 - self.random_loss)).clamp(min_share * rate, rate);
+        self.limit = (delivery_rate / (1.0 - self.random_loss)).clamp(MIN_CUT_SHARE * rate, rate);
         self.ceiling = (BACKOFF * self.limit).max(MIN_CEILING);
         self.growth = 0.0;
     }
 
     fn raise_ceiling(&mut self, duration: f32, rate: f32) {
-        self.is_cutting = false;
         for _ in 0..(duration / STEP_DURATION).clamp(1.0, MAX_STEPS) as u8 {
             self.growth = (self.growth * GROWTH_FACTOR + ACCELERATION).min(MAX_GROWTH);
             self.ceiling *= 1.0 + self.growth;

@@ -40,8 +40,6 @@ const PROBE_PACING_GAIN: f32 = 2.5;
 const RESUME_PACING_GAIN: f32 = 0.7;
 /// A drain withholds the allowance of classes above bulk after this many of its timeouts.
 const ALLOWANCE_TIMEOUTS: f32 = 2.0;
-/// A raised baseline starts a probe if it has risen, or the rate has fallen, by more than this factor.
-const MIN_PROBE_FACTOR: f32 = 1.3;
 /// With a shorter RTT, the rate cannot be estimated from the initial window.
 const MIN_INITIAL_RTT: f32 = 0.001;
 /// An RTT within this many seconds, plus half the old RTT, confirms that a path is the same.
@@ -92,6 +90,8 @@ pub(super) struct Model {
     competition: Competition,
     return_load: ReturnLoad,
     sent_bytes: u64,
+    /// The part of `sent_bytes` up to the newest acknowledged packet of any connection.
+    departed_bytes: u64,
     /// One packet, less the bytes sent since the latest acknowledgment.
     urgent_credit: f32,
     window: Window,
@@ -118,6 +118,7 @@ impl Model {
             competition: Competition::new(may_compete),
             return_load: ReturnLoad::default(),
             sent_bytes: 0,
+            departed_bytes: 0,
             urgent_credit: 0.0,
             window: Window::new(now),
             saved_path: None,
@@ -161,6 +162,12 @@ impl Model {
             .max(self.capacity.compute_lead())
     }
 
+    /// The bytes that were sent before the packet with `state`.
+    fn count_earlier_bytes(&self, state: ModelState) -> u64 {
+        let later_bytes = (self.sent_bytes as u32).wrapping_sub(state.sent_bytes);
+        self.sent_bytes.saturating_sub(later_bytes.into())
+    }
+
     fn compute_desired_window(&self) -> f32 {
         let target = self.target.compute(&self.baseline);
         let window = self
@@ -199,8 +206,8 @@ impl Model {
         rtt: f32,
     ) {
         let (now, rate) = (feedback.now, self.rate());
-        let later_bytes = (self.sent_bytes as u32).wrapping_sub(state.sent_bytes);
-        let sent_bytes = self.sent_bytes.saturating_sub(later_bytes.into());
+        let sent_bytes = self.count_earlier_bytes(state);
+        let later_bytes = self.sent_bytes - sent_bytes;
         // Each connection delays its ACKs by itself, so samples come out of order.
         if self.capacity.has_observed(sent_bytes) {
             return;
@@ -279,7 +286,7 @@ impl Model {
 
     /// Takes the `delay` of a packet that met none of this sender's packets in the queue.
     fn measure_baseline(&mut self, feedback: &Feedback, delay: Delay) {
-        let (rate, previous_rtt) = (self.rate(), self.baseline.rtt());
+        let rate = self.rate();
         let Some(finding) = self.baseline.add_empty_sample(
             feedback.now,
             delay,
@@ -299,15 +306,7 @@ impl Model {
         let is_yielding = self.competition.is_yielding();
         self.drain
             .on_baseline_change(feedback.now, finding, &self.baseline, rate, is_yielding);
-        let min_factor = if self.competition.may_compete() {
-            1.0
-        } else {
-            MIN_PROBE_FACTOR
-        };
-        let is_new_route = self.baseline.rtt() > MIN_PROBE_FACTOR * previous_rtt;
-        if finding == BaselineChange::Raised
-            && (is_new_route || self.settled_rate > min_factor * rate)
-        {
+        if finding == BaselineChange::Raised && self.settled_rate > rate {
             // The rate was lowered to drain a queue that did not exist.
             self.target = Target::new(feedback.now);
         }
@@ -344,9 +343,14 @@ impl Controller for Model {
 
     fn on_feedback(&mut self, feedback: &Feedback) {
         let acknowledged_bytes = feedback.batch.acknowledged_bytes as f32;
-        let is_loss_based = self.competition.get_active_cubic().is_some();
+        if let Some(packet) = feedback.batch.newest_acknowledged
+            && let ControllerState::Model(state) = packet.state.controller
+        {
+            let end = self.count_earlier_bytes(state) + u64::from(packet.size);
+            self.departed_bytes = self.departed_bytes.max(end);
+        }
         self.window
-            .on_feedback(feedback, self.compute_desired_window(), is_loss_based);
+            .on_feedback(feedback, self.compute_desired_window());
         self.capacity.on_acknowledged(acknowledged_bytes);
         if acknowledged_bytes > 0.0 {
             self.urgent_credit = PACKET_SIZE;
@@ -389,6 +393,15 @@ impl Controller for Model {
         let target = self.target.compute(&self.baseline);
         self.window
             .compute_ack_timeout(&self.baseline, target, self.rate())
+    }
+
+    /// A packet that a later one has overtaken is no longer in the queue, although its own connection
+    /// may take several timeouts to learn whether it arrived.
+    fn compute_window_usage(&self, bytes_in_flight: u64) -> u64 {
+        if self.competition.get_active_cubic().is_some() {
+            return bytes_in_flight;
+        }
+        bytes_in_flight.min(self.sent_bytes.saturating_sub(self.departed_bytes))
     }
 
     fn has_urgent_credit(&self) -> bool {

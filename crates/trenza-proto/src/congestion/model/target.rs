@@ -4,7 +4,7 @@
 use super::baseline::{Baseline, Margin};
 use super::{ModelState, Observation};
 use crate::Instant;
-use crate::congestion::PACKET_SIZE;
+use crate::congestion::{ACK_INTERVAL, PACKET_SIZE, count_seconds};
 
 /// The target on a link without noise. It keeps the link busy when a timer is late.
 pub const MIN_QUEUE: f32 = 0.0025;
@@ -21,7 +21,7 @@ const FIRST_PROBE_SHARE: f32 = 0.5;
 const ERRATIC_FIRST_PROBE_SHARE: f32 = 2.0;
 /// If a round measures less than the first share of the predicted queue, the probe grows. If it
 /// measures more than the second, the probe ends.
-const SPARE_SHARE: f32 = 0.25;
+const SPARE_SHARE: f32 = 0.33;
 const FULL_SHARE: f32 = 0.55;
 /// The probe also ends when one sample shows this share of it, plus `PROBE_END`.
 const PROBE_END_SHARE: f32 = 0.7;
@@ -42,15 +42,12 @@ pub fn compute_long_queue(baseline: &Baseline, rate: f32) -> f32 {
     LONG_QUEUE_FACTOR * compute_base_target(baseline) + PACKET_SIZE / rate
 }
 
-fn compute_max_probe(baseline: &Baseline) -> f32 {
-    (baseline.rtt() * PROBE_RTT_SHARE).clamp(PROBE_BOUNDS.0, PROBE_BOUNDS.1)
-        + PROBE_NOISE.compute(baseline.noise())
-}
-
 #[derive(Clone, Copy, Debug)]
 pub struct Target {
     /// Seconds above the base target. At start-up it is infinite, which means the most allowed.
     probe: f32,
+    /// The latest RTT without the queue ahead. Unlike the baseline, it includes a queue on the way back.
+    feedback_delay: f32,
     round_start: Instant,
     /// The sums over the samples since the last decision.
     predicted_sum: f32,
@@ -64,6 +61,7 @@ impl Target {
     pub fn new(now: Instant) -> Self {
         Self {
             probe: f32::INFINITY,
+            feedback_delay: 0.0,
             round_start: now,
             predicted_sum: 0.0,
             measured_sum: 0.0,
@@ -74,7 +72,13 @@ impl Target {
 
     /// The target in seconds.
     pub fn compute(&self, baseline: &Baseline) -> f32 {
-        compute_base_target(baseline) + self.probe.min(compute_max_probe(baseline))
+        compute_base_target(baseline) + self.probe.min(self.compute_max_probe(baseline))
+    }
+
+    fn compute_max_probe(&self, baseline: &Baseline) -> f32 {
+        let rtt = baseline.rtt().max(self.feedback_delay);
+        (rtt * PROBE_RTT_SHARE).clamp(PROBE_BOUNDS.0, PROBE_BOUNDS.1)
+            + PROBE_NOISE.compute(baseline.noise())
     }
 
     pub fn is_probing(&self) -> bool {
@@ -103,7 +107,12 @@ impl Target {
         baseline: &Baseline,
         has_headroom: bool,
     ) {
-        let (base, max_probe) = (compute_base_target(baseline), compute_max_probe(baseline));
+        self.feedback_delay =
+            count_seconds(observation.send_time, now) - observation.queue.max(0.0) - ACK_INTERVAL;
+        let (base, max_probe) = (
+            compute_base_target(baseline),
+            self.compute_max_probe(baseline),
+        );
         let end_queue = base
             + PROBE_END_SHARE * self.probe.min(max_probe)
             + PROBE_END.compute(baseline.noise());

@@ -28,8 +28,9 @@ const RETURN_EXCESS_GROWTH: f32 = 0.05;
 /// After an outage of this many seconds plus RTTs, the link's rate is unknown (RFC 9002 section 7.6).
 const LONG_OUTAGE: f32 = 2.0;
 const LONG_OUTAGE_RTTS: f32 = 3.0;
-/// If this many ACKs in a row show more packets lost than delivered, the queue is full, whatever the delay.
-const MIN_OVERFLOW_COUNT: u8 = 3;
+/// What a link of unknown rate is sent beyond its flight. With the urgent overdraft, that takes a third
+/// of the recovery bound at 200 kbit/s.
+const RESTART_WINDOW: f32 = 4.0 * PACKET_SIZE;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Window {
@@ -38,7 +39,6 @@ pub struct Window {
     pub validated_bytes: f32,
     /// Packets sent before this time do not raise `validated_bytes`.
     restart_time: Instant,
-    overflow_count: u8,
     /// The recent peak of the bytes that had left the queue, and were not acknowledged yet.
     unreported_bytes: f32,
     /// The recent peak of the ACKs' extra delay on the way back.
@@ -55,7 +55,6 @@ impl Window {
         Self {
             validated_bytes: INITIAL_WINDOW,
             restart_time: Instant::ZERO,
-            overflow_count: 0,
             unreported_bytes: INITIAL_WINDOW,
             return_excess: 0.0,
             confirmed_rtt: f32::INFINITY,
@@ -97,24 +96,16 @@ impl Window {
     }
 
     pub fn forget_unused_bytes(&mut self, bytes_in_flight: f32) {
-        self.validated_bytes = self.validated_bytes.min(bytes_in_flight + INITIAL_WINDOW);
+        self.validated_bytes = self.validated_bytes.min(bytes_in_flight + RESTART_WINDOW);
     }
 
-    /// `is_loss_based` says that `desired_size` responds to loss by itself.
-    pub fn on_feedback(&mut self, feedback: &Feedback, desired_size: f32, is_loss_based: bool) {
-        let batch = feedback.batch;
-        if let Some(newest) = batch.newest_acknowledged {
-            let is_lossy = batch.lost_count > batch.acknowledged_count;
-            self.overflow_count = self.overflow_count.saturating_add(1) * u8::from(is_lossy);
-            if self.overflow_count >= MIN_OVERFLOW_COUNT && !is_loss_based {
-                self.restart(feedback.now);
-            }
-            // The window does not grow while the sender does not use it (RFC 9002 section 7.8).
-            if newest.time >= self.restart_time
-                && VALIDATED_FACTOR * feedback.count_prior_flight() >= self.validated_bytes
-            {
-                self.validated_bytes += batch.acknowledged_bytes as f32;
-            }
+    pub fn on_feedback(&mut self, feedback: &Feedback, desired_size: f32) {
+        let newest = feedback.batch.newest_acknowledged;
+        // The window does not grow while the sender does not use it (RFC 9002 section 7.8).
+        if newest.is_some_and(|packet| packet.time >= self.restart_time)
+            && VALIDATED_FACTOR * feedback.count_prior_flight() >= self.validated_bytes
+        {
+            self.validated_bytes += feedback.batch.acknowledged_bytes as f32;
         }
         let limit = (VALIDATED_FACTOR * desired_size).max(INITIAL_WINDOW);
         self.validated_bytes = self.validated_bytes.min(limit);

@@ -15,7 +15,7 @@ use crate::congestion::encode_timestamp;
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkHealth};
 use crate::path::{IdTable, Path, PathOwner, PathTable};
-use crate::scheduler::Ranking;
+use crate::scheduler::{AGE_MARGIN, Ranking};
 use crate::stream::Streams;
 use crate::wire::{Frame, Writer};
 use crate::{Class, Instant, Side};
@@ -148,8 +148,10 @@ impl<'a> Acknowledger<'a> {
         else {
             return;
         };
-        let is_no_slower =
-            |link: &Link| ack_link.rtt.min() <= link.rtt.min() + ACK_PATH_RTT_TOLERANCE;
+        let is_no_slower = |link: &Link| {
+            predict_ack_delay(now, ack_link)
+                <= predict_ack_delay(now, link) + ACK_PATH_RTT_TOLERANCE
+        };
         for (index, path) in self.paths.iter_mut().enumerate() {
             if index == ack_path_index {
                 continue;
@@ -241,4 +243,12 @@ fn write_ack_frame(
         std::mem::take(&mut path.ack.is_pinned),
     );
     path.received.write_ack(now, id, answers_probe, writer)
+}
+
+/// The RTT of `link` with its present queue, plus the expected cost of losing an acknowledgment, after
+/// which the peer may turn to a backup link.
+fn predict_ack_delay(now: Instant, link: &Link) -> Duration {
+    let measured = link.rtt.smoothed().max(link.get_latest_delay());
+    measured.max(link.rtt.min() + link.congestion.queue_delay(now))
+        + AGE_MARGIN.mul_f32(link.congestion.excess_loss_rate())
 }

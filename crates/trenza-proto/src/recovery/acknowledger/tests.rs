@@ -48,6 +48,14 @@ fn packet_acknowledges_other_paths_only_if_its_link_is_no_slower() {
 }
 
 #[test]
+fn link_with_a_long_queue_carries_no_other_acknowledgment() {
+    let mut fixture = create_receiver(Side::Client, &[20, 200]);
+    let now = fixture.context.now;
+    (fixture.get_link(0).rtt).update(now, Duration::from_millis(800), Duration::ZERO);
+    assert_eq!(write_acks(&mut fixture, 0), [0]);
+}
+
+#[test]
 fn pinned_acknowledgment_takes_no_other_path() {
     let mut fixture = create_receiver(Side::Client, &[20, 200]);
     let now = fixture.context.now;

@@ -28,6 +28,18 @@ fn overdue_packet_is_requeued_once_and_stays_in_flight_until_it_is_lost() {
 }
 
 #[test]
+fn missing_acknowledgment_is_no_congestion_signal() {
+    let mut fixture = Fixture::with_paths(Side::Client, &[50, 50]);
+    fixture.send_packet(0, FIRST);
+    assert_eq!(detect_losses_after(&mut fixture, 10_000), [FIRST]);
+    let congestion = &fixture.get_link(0).congestion;
+    assert_eq!(
+        (congestion.bytes_in_flight(), congestion.loss_rate()),
+        (0, 0.0)
+    );
+}
+
+#[test]
 fn detached_path_requeues_only_the_frames_that_were_not_overdue() {
     let mut fixture = Fixture::with_paths(Side::Client, &[50, 50]);
     let link = fixture.get_path(0).link_id().unwrap();
