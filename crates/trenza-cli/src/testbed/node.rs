@@ -185,6 +185,9 @@ impl Drop for Node {
     fn drop(&mut self) {
         if std::thread::panicking() {
             eprintln!("--- log of {} ---\n{}", self.name, self.read_log());
+            if let Ok(status) = self.create_command("status").output() {
+                eprintln!("{}", String::from_utf8_lossy(&status.stdout));
+            }
         }
     }
 }
