@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use trenza_cli::testbed::{Connection, Feed, FeedEnd, FeedRate, Node, Service, Testbed, wait_for};
 use trenza_emulator::Direction;
 
+use crate::operations::retry_interrupted;
 use crate::support::{ALL_LINKS, create_testbed, finish_feeds, set_outages, start_testbed};
 
 const LOSS_PROBABILITY: f64 = 0.03;
@@ -52,7 +53,7 @@ impl Workload {
         let half_closed = connect_both_ways(Service::Monitor);
         for (closed, peer) in &half_closed {
             closed.shutdown(Shutdown::Write).unwrap();
-            assert_eq!((&*peer).read(&mut [0]).unwrap(), 0);
+            assert_eq!(retry_interrupted(|| (&*peer).read(&mut [0])).unwrap(), 0);
         }
         let idle = Service::ALL.map(|service| testbed.connect(0, service).unwrap());
         let mut feeds = Vec::new();

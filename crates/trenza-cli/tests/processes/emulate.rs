@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use rustix::process::Signal;
 use trenza_cli::testbed::{Process, WAIT_TIMEOUT};
 
+use crate::operations::retry_interrupted;
 use crate::support::PROGRAM;
 
 const ROUTE: &str = "--listen 127.0.0.1:0 --target 127.0.0.1:9";
@@ -42,7 +43,7 @@ fn commands_on_standard_input_change_a_running_link() {
         .unwrap();
 
     client.send(&[0; 500]).unwrap();
-    let (length, old_source) = server.recv_from(&mut [0; 1500]).unwrap();
+    let (length, old_source) = retry_interrupted(|| server.recv_from(&mut [0; 1500])).unwrap();
     assert_eq!(length, 500);
 
     // The invalid line must leave the link's parameters as they were.
@@ -54,7 +55,7 @@ fn commands_on_standard_input_change_a_running_link() {
     assert!(lines.any(|line| line.starts_with("relay: 1 packets forwarded")));
     client.send(&[0; 500]).unwrap();
     client.send(&[0; 300]).unwrap();
-    let (length, new_source) = server.recv_from(&mut [0; 1500]).unwrap();
+    let (length, new_source) = retry_interrupted(|| server.recv_from(&mut [0; 1500])).unwrap();
     assert_eq!(length, 300);
     assert_ne!(new_source.ip(), old_source.ip());
 

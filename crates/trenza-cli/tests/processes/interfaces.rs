@@ -42,7 +42,10 @@ fn forwards_listen_on_an_address_that_appears_after_the_start() {
             assert_delivery(&client, &tcp_service.accept().unwrap().0);
             let client = UdpSocket::bind("192.0.2.2:0").unwrap();
             client.send_to(b"message", "192.0.2.1:7000").unwrap();
-            assert_eq!(udp_service.recv(&mut [0; 8]).unwrap(), 7);
+            assert_eq!(
+                retry_interrupted(|| udp_service.recv(&mut [0; 8])).unwrap(),
+                7
+            );
         });
     });
 }

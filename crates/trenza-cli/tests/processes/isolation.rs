@@ -114,7 +114,7 @@ fn other_forwards_and_the_control_socket_leave_descriptors_for_a_feed() {
     let idle: Vec<_> = (0..100).map(connect).collect();
     let wait_for_close = |mut socket: &UnixStream| {
         socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
-        assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+        assert_eq!(retry_interrupted(|| socket.read(&mut [0])).unwrap(), 0);
     };
     wait_for_close(&idle[99]);
     testbed.connect(0, Service::Monitor).unwrap();

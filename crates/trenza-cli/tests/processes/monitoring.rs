@@ -114,7 +114,7 @@ fn both_processes_notify_the_service_manager_when_they_answer() {
             .spawn_logged(command.env("NOTIFY_SOCKET", &path))
             .unwrap();
         let mut message = [0; 7];
-        socket.recv(&mut message).unwrap();
+        retry_interrupted(|| socket.recv(&mut message)).unwrap();
         assert_eq!(&message, b"READY=1");
         assert_eq!(get_status(node)["role"], role);
     }
@@ -130,7 +130,7 @@ fn the_service_managers_socket_may_be_abstract() {
     command.env("NOTIFY_SOCKET", format!("@{name}"));
     let _process = testbed.gateways[0].spawn_logged(&mut command).unwrap();
     let mut message = [0; 7];
-    socket.recv(&mut message).unwrap();
+    retry_interrupted(|| socket.recv(&mut message)).unwrap();
     assert_eq!(&message, b"READY=1");
 }
 

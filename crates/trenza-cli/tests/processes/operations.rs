@@ -147,7 +147,7 @@ pub fn generate_bytes(length: usize) -> Vec<u8> {
 /// Asserts that the next read reports a reset.
 #[track_caller]
 pub fn assert_read_reset(mut socket: &TcpStream) {
-    let result = socket.read(&mut [0]).map_err(|error| error.kind());
+    let result = retry_interrupted(|| socket.read(&mut [0])).map_err(|error| error.kind());
     assert_eq!(result, Err(ErrorKind::ConnectionReset));
 }
 
@@ -158,4 +158,15 @@ pub fn assert_delivery(mut sender: &TcpStream, mut receiver: &TcpStream) {
     sender.write_all(b"message").unwrap();
     receiver.read_exact(&mut received).unwrap();
     assert_eq!(&received, b"message");
+}
+
+/// Repeats `call` after `EINTR`. Another test's SIGCHLD can interrupt any thread, and the kernel
+/// restarts no call on a socket that has a timeout (signal(7)).
+pub fn retry_interrupted<T>(mut call: impl FnMut() -> std::io::Result<T>) -> std::io::Result<T> {
+    loop {
+        match call() {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            result => return result,
+        }
+    }
 }

@@ -98,7 +98,7 @@ fn capture_initial(testbed: &mut Testbed) -> Vec<u8> {
         .unwrap();
     testbed.agents[0].start().unwrap();
     let mut datagram = [0; 1500];
-    let length = socket.recv(&mut datagram).unwrap();
+    let length = retry_interrupted(|| socket.recv(&mut datagram)).unwrap();
     testbed.agents[0].kill();
     datagram[..length].to_vec()
 }

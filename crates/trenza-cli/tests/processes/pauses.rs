@@ -69,7 +69,7 @@ fn write_request(mut socket: &TcpStream) {
 fn assert_next_datagram(client: &UdpSocket, service: &UdpSocket, payload: &str) -> SocketAddr {
     client.send(payload.as_bytes()).unwrap();
     let mut buffer = [0; 64];
-    let (length, source) = service.recv_from(&mut buffer).unwrap();
+    let (length, source) = retry_interrupted(|| service.recv_from(&mut buffer)).unwrap();
     assert_eq!(String::from_utf8_lossy(&buffer[..length]), payload);
     source
 }
@@ -80,7 +80,7 @@ fn assert_only_new_datagrams(client: &UdpSocket, service: &UdpSocket) {
     let receive = |socket: &UdpSocket| {
         socket.set_nonblocking(true).unwrap();
         let mut buffer = [0; 64];
-        let (length, source) = socket.recv_from(&mut buffer).ok()?;
+        let (length, source) = retry_interrupted(|| socket.recv_from(&mut buffer)).ok()?;
         assert_eq!(String::from_utf8_lossy(&buffer[..length]), "new");
         Some(source)
     };

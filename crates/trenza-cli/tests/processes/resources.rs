@@ -158,7 +158,7 @@ fn datagrams_arrive_in_order_at_the_highest_rate() {
             });
             let mut buffer = [0; 2000];
             for expected in receiver {
-                let length = service.recv(&mut buffer).unwrap();
+                let length = retry_interrupted(|| service.recv(&mut buffer)).unwrap();
                 assert!(buffer[..length] == expected);
             }
         });

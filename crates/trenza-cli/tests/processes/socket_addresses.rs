@@ -40,9 +40,12 @@ fn a_wildcard_forward_replies_from_the_address_that_was_used() {
         let forward = SocketAddr::new(ip.parse().unwrap(), port);
         let client = &clients[usize::from(forward.is_ipv6())];
         client.send_to(b"request", forward).unwrap();
-        let (_, gateway) = service.recv_from(&mut [0; 8]).unwrap();
+        let (_, gateway) = retry_interrupted(|| service.recv_from(&mut [0; 8])).unwrap();
         service.send_to(b"reply", gateway).unwrap();
-        assert_eq!(client.recv_from(&mut [0; 8]).unwrap(), (5, forward));
+        assert_eq!(
+            retry_interrupted(|| client.recv_from(&mut [0; 8])).unwrap(),
+            (5, forward)
+        );
     }
 }
 
@@ -62,7 +65,10 @@ fn a_datagram_that_leaves_no_room_for_the_proxy_header_is_counted_and_logged() {
         let payload = vec![0; length - HEADER_LENGTH];
         client.send_to(&payload, (testbed.ip(), 30000)).unwrap();
     }
-    assert_eq!(service.recv(&mut vec![0; 1 << 16]).unwrap(), 65_507);
+    assert_eq!(
+        retry_interrupted(|| service.recv(&mut vec![0; 1 << 16])).unwrap(),
+        65_507
+    );
     let gateway = &testbed.gateways[0];
     wait_for_status(gateway, "/services/4/dropped_datagram_count", 1);
     wait_until("a warning", || {
@@ -256,7 +262,7 @@ fn assert_bursts_keep_their_boundaries() {
         }
         let mut buffer = vec![0; 1 << 16];
         for (index, expected) in burst.iter().enumerate() {
-            let length = service.recv(&mut buffer).unwrap();
+            let length = retry_interrupted(|| service.recv(&mut buffer)).unwrap();
             assert!(
                 buffer[..length] == *expected,
                 "datagram {index} of {lengths:?}"

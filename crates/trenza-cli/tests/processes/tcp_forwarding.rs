@@ -53,7 +53,7 @@ fn write_until_blocked(mut socket: &TcpStream) -> Vec<u8> {
     let mut written = Vec::new();
     loop {
         let chunk = generate_bytes(64 << 10);
-        let Ok(length) = socket.write(&chunk) else {
+        let Ok(length) = retry_interrupted(|| socket.write(&chunk)) else {
             return written;
         };
         written.extend(&chunk[..length]);

@@ -53,7 +53,7 @@ pub fn bind_socket(address: SocketAddr) -> UdpSocket {
 
 pub fn receive_datagram(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
     let mut buffer = vec![0; 1 << 16];
-    let (length, source) = socket.recv_from(&mut buffer).unwrap();
+    let (length, source) = retry_interrupted(|| socket.recv_from(&mut buffer)).unwrap();
     (buffer[..length].to_vec(), source)
 }
 

@@ -103,7 +103,7 @@ fn assert_feeds_survive(inject_faults: impl FnOnce(&mut Testbed)) {
     client.connect(forward).unwrap();
     client.send(&[]).unwrap();
     service
-        .connect(service.recv_from(&mut []).unwrap().1)
+        .connect(retry_interrupted(|| service.recv_from(&mut [])).unwrap().1)
         .unwrap();
     let feeds = start_tcp_feeds(&testbed);
     let video = Feed::start(&camera.client, &camera.server, FeedRate::VIDEO).unwrap();
