@@ -30,7 +30,7 @@ mod pause_guard;
 // Its items are documented at the crate's root.
 #[doc(hidden)]
 pub mod qlog;
-mod receipt;
+pub mod receipt;
 pub mod resumable;
 mod secret;
 mod stream;

@@ -202,9 +202,22 @@ impl FlowChecker<'_, '_, '_> {
             } else {
                 self.vehicle_crash
             };
+            // A video's receipt is cumulative, and so also passes the frames that were abandoned.
+            let is_abandoned = |gap: &std::ops::Range<u64>| {
+                let age = event
+                    .time
+                    .saturating_sub(history.find_generation_time(gap.end - 1));
+                history
+                    .flow
+                    .deadline()
+                    .is_some_and(|deadline| age >= deadline)
+                    && history.flow.route == Route::Library
+                    && received.contains(&(range.end - 1))
+            };
             let unread: Vec<_> = saved
                 .gaps(range)
                 .flat_map(|new| received.gaps(&new).collect::<Vec<_>>())
+                .filter(|gap| !is_abandoned(gap))
                 .collect();
             for gap in unread {
                 let metric =

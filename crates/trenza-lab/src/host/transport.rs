@@ -1,20 +1,10 @@
 //! The workload's [`Transport`] on a connection of the protocol endpoint.
 
-use trenza_proto::{Class, ConnectionRef, Direction, Instant, ReadError, StreamId, WriteError};
+use trenza_proto::{Class, ConnectionRef, Direction, Instant, StreamId, WriteError};
 
 use super::FRAME_ABANDONED;
 use crate::time::Time;
-use crate::workload::{StreamError, Transport};
-
-impl From<ReadError> for StreamError {
-    fn from(error: ReadError) -> Self {
-        match error {
-            ReadError::Blocked => Self::Blocked,
-            ReadError::Connection(error) => error.into(),
-            _ => Self::Reset,
-        }
-    }
-}
+use crate::workload::{StreamError, Transport, compute_abort_code};
 
 impl From<WriteError> for StreamError {
     fn from(error: WriteError) -> Self {
@@ -71,7 +61,7 @@ impl Transport<StreamId, StreamId> for ConnectionRef<'_> {
     }
 
     fn abort(&mut self, send: StreamId, receive: StreamId) {
-        self.reset(send, 0);
+        self.reset(send, compute_abort_code(send));
         self.stop(receive, 0);
     }
 
@@ -80,7 +70,8 @@ impl Transport<StreamId, StreamId> for ConnectionRef<'_> {
         stream: &mut StreamId,
         buffer: &mut [u8],
     ) -> Result<Option<usize>, StreamError> {
-        Ok(ConnectionRef::read(self, *stream, buffer)?)
+        ConnectionRef::read(self, *stream, buffer)
+            .map_err(|error| StreamError::from_read_error(error, *stream))
     }
 
     fn set_class(&mut self, stream: &mut StreamId, class: Class) {

@@ -51,14 +51,17 @@ where
 }
 
 /// `E` is the typed error that the library puts inside an I/O error.
-fn convert_poll<T, E>(poll: Poll<io::Result<T>>) -> Result<T, StreamError>
+fn convert_poll<T, E>(
+    poll: Poll<io::Result<T>>,
+    convert: impl FnOnce(E) -> StreamError,
+) -> Result<T, StreamError>
 where
-    E: std::error::Error + Into<StreamError> + Send + Sync + 'static,
+    E: std::error::Error + Send + Sync + 'static,
 {
     match poll {
         Poll::Pending => Err(StreamError::Blocked),
         Poll::Ready(result) => {
-            result.map_err(|error| error.downcast::<E>().map_or(StreamError::Reset, E::into))
+            result.map_err(|error| error.downcast::<E>().map_or(StreamError::Reset, convert))
         }
     }
 }
@@ -101,7 +104,7 @@ impl Transport<SendStream, RecvStream> for LibraryTransport<'_, '_> {
     }
 
     fn write(&mut self, stream: &mut SendStream, data: &[u8]) -> Result<usize, StreamError> {
-        convert_poll::<_, WriteError>(Pin::new(stream).poll_write(self.context, data))
+        convert_poll::<_, WriteError>(Pin::new(stream).poll_write(self.context, data), Into::into)
     }
 
     fn finish(&mut self, mut stream: SendStream) -> Result<(), StreamError> {
@@ -116,7 +119,10 @@ impl Transport<SendStream, RecvStream> for LibraryTransport<'_, '_> {
         buffer: &mut [u8],
     ) -> Result<Option<usize>, StreamError> {
         let mut buffer = ReadBuf::new(buffer);
-        convert_poll::<_, ReadError>(Pin::new(stream).poll_read(self.context, &mut buffer))?;
+        let poll = Pin::new(&mut *stream).poll_read(self.context, &mut buffer);
+        convert_poll::<_, ReadError>(poll, |error| {
+            StreamError::from_read_error(error, stream.id())
+        })?;
         Ok(Some(buffer.filled().len()).filter(|length| *length > 0))
     }
 

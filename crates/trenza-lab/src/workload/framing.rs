@@ -1,12 +1,10 @@
-//! The two fixed-size records that frame the payload: stream headers and receipts.
-
-use std::ops::Range;
+//! The header of each stream.
 
 use super::feed::UNKNOWN_ATTEMPT;
 use super::{StreamError, Transport};
 use crate::plan::FlowId;
 
-/// Both records are one big-endian integer of this type.
+/// A header is one big-endian integer of this type.
 type Record = u128;
 
 /// Starts every stream that the vehicle opens, and every stream of a frame or file. Through the shipped
@@ -49,15 +47,7 @@ impl Header {
     }
 }
 
-pub fn encode_receipt(range: Range<u64>) -> Record {
-    Record::from(range.start) << 64 | Record::from(range.end)
-}
-
-pub fn decode_receipt(record: Record) -> Range<u64> {
-    (record >> 64) as u64..record as u64
-}
-
-/// A sending half with the records that flow control has not accepted yet.
+/// A sending half with the header or receipts that flow control has not accepted yet.
 pub struct Output<S> {
     pub stream: S,
     pending: Vec<u8>,
@@ -71,8 +61,12 @@ impl<S> Output<S> {
         }
     }
 
-    pub fn queue_record(&mut self, record: Record) {
-        self.pending.extend(record.to_be_bytes());
+    pub fn queue_header(&mut self, header: Header) {
+        self.queue_bytes(&header.encode().to_be_bytes());
+    }
+
+    pub fn queue_bytes(&mut self, bytes: &[u8]) {
+        self.pending.extend(bytes);
     }
 
     pub fn flush<R>(&mut self, transport: &mut impl Transport<S, R>) -> Result<(), StreamError> {

@@ -1,13 +1,14 @@
 //! The applications at both ends of a connection, the same in virtual and in real time.
 //!
 //! The vehicle opens one bidirectional control stream for each flow and writes a header on it. The
-//! control stream carries a flow's messages one way and its receipts the other way. Each video
+//! control stream carries a flow's messages one way and the library's receipts the other way. Each video
 //! frame and each file has a unidirectional stream of its own, which also starts with a header.
 //! The messages of a `realtime` flow, a *feed*, travel on the attachments of a resumable stream instead.
 
 pub(crate) mod content;
 mod feed;
 mod framing;
+pub(crate) mod receipts;
 mod receiver;
 mod sender;
 mod session;
@@ -16,14 +17,12 @@ mod vehicle_feeds;
 
 use std::net::SocketAddr;
 
-use rangemap::RangeSet;
-
 pub(crate) use framing::Header;
 pub use session::Session;
-pub use transport::{StreamError, Transport};
+pub use transport::{StreamError, Transport, compute_abort_code};
 pub(crate) use vehicle_feeds::Feeds;
 
-use self::framing::{Input, Output};
+use self::framing::Output;
 use self::receiver::Receiver;
 use self::sender::{Sender, find_next_generation};
 use crate::plan::{Flow, FlowId, Plan, find_sink_owner};
@@ -87,16 +86,10 @@ struct Scope<'a> {
 /// What a vehicle remembers of a flow from one connection to the next.
 #[derive(Clone, Default)]
 pub struct Progress {
-    /// The bytes that are saved, if the vehicle sends, or that it has read, if it receives.
-    confirmed: RangeSet<u64>,
+    /// The offset of the latest receipt, if the vehicle sends, or of its next one, if it receives.
+    saved_offset: u64,
     /// The end of what an upload without a rate limit has written.
     written: u64,
-}
-
-impl Progress {
-    fn find_resume_offset(&self) -> u64 {
-        self.confirmed.get(&0).map_or(0, |prefix| prefix.end)
-    }
 }
 
 enum Role<S, R> {
@@ -110,7 +103,7 @@ enum Role<S, R> {
 struct FlowEnd<S, R> {
     flow: Flow,
     output: Output<S>,
-    input: Input<R>,
+    input: R,
     role: Role<S, R>,
     /// A stream that must stay open has ended, which is reported once.
     has_failed: bool,
@@ -142,7 +135,7 @@ impl<S, R> FlowEnd<S, R> {
                 if let Some(pause) = pause.filter(|pause| pause.start <= context.now) {
                     return Ok(pause.end);
                 }
-                let read = receiver.read_payload(context, scope, transport, &mut self.input.stream);
+                let read = receiver.read_payload(context, scope, transport, &mut self.input);
                 let timeout = receiver.queue_receipts(context.now, &mut self.output);
                 (read, self.output.flush(transport), timeout)
             }
@@ -150,7 +143,9 @@ impl<S, R> FlowEnd<S, R> {
         for result in [read, written] {
             match result {
                 Err(StreamError::Closed(reason)) => return Err(reason),
-                Err(StreamError::Reset) if !std::mem::replace(&mut self.has_failed, true) => {
+                Err(StreamError::Reset | StreamError::Aborted)
+                    if !std::mem::replace(&mut self.has_failed, true) =>
+                {
                     context.record(
                         scope,
                         EventKind::IntegrityError(

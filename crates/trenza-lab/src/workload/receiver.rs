@@ -2,32 +2,27 @@
 
 use std::ops::Range;
 
-use smallvec::SmallVec;
+use rangemap::RangeSet;
 
 use super::content::find_mismatch;
-use super::framing::{Output, encode_receipt};
-use super::{Context, Progress, Scope, StreamError, Transport};
+use super::framing::Output;
+use super::receipts::ReceiptSchedule;
+use super::{Context, Scope, StreamError, Transport};
 use crate::plan::{Flow, Plan};
 use crate::recording::EventKind;
-use crate::time::{NEVER, SECOND, Time};
-
-/// A receipt follows the first read after this time or after this many reads, so that it shares a
-/// packet with an acknowledgment and needs no timer.
-const RECEIPT_INTERVAL: Time = 3 * SECOND;
-const READS_PER_RECEIPT: u32 = 64;
-/// Before the run ends, every read gets a receipt for at least this long.
-const MIN_FINAL_PERIOD: Time = 3 * SECOND;
+use crate::time::Time;
 
 pub struct Receiver<R> {
-    /// What the vehicle has read of a downlink flow. The backend keeps nothing between connections.
-    pub progress: Progress,
+    /// Every byte before this offset has been read, or belongs to a frame that its sender abandoned.
+    pub saved_offset: u64,
+    /// Whether the connection has a stream whose header has not arrived. It may be an earlier frame.
+    pub awaits_header: bool,
+    /// What has been read beyond `saved_offset`.
+    later_reads: RangeSet<u64>,
     control: Cursor,
     /// The streams of frames or files.
     items: Vec<(R, Cursor)>,
-    unconfirmed: SmallVec<[Range<u64>; 1]>,
-    read_count: u32,
-    next_receipt: Time,
-    final_period_start: Time,
+    schedule: ReceiptSchedule,
 }
 
 /// The bytes of the flow that a stream has yet to deliver.
@@ -83,13 +78,11 @@ impl Cursor {
 }
 
 impl<R> Receiver<R> {
-    pub fn new(plan: &Plan, flow: &Flow, offset: u64, progress: Progress) -> Self {
-        let final_period_start = plan
-            .duration
-            .saturating_sub(MIN_FINAL_PERIOD)
-            .min(plan.steady_period.end);
+    pub fn new(plan: &Plan, flow: &Flow, offset: u64) -> Self {
         Self {
-            progress,
+            saved_offset: offset,
+            awaits_header: false,
+            later_reads: RangeSet::new(),
             control: Cursor::new(
                 offset..if flow.has_messages() {
                     u64::MAX
@@ -98,11 +91,7 @@ impl<R> Receiver<R> {
                 },
             ),
             items: Vec::new(),
-            unconfirmed: SmallVec::new(),
-            read_count: 0,
-            next_receipt: 0,
-            // The spread keeps the fleet's last receipts from leaving at one instant.
-            final_period_start: final_period_start + flow.seed % SECOND,
+            schedule: ReceiptSchedule::new(plan, flow, offset),
         }
     }
 
@@ -123,7 +112,7 @@ impl<R> Receiver<R> {
         while let Some((stream, cursor)) = self.items.get_mut(index) {
             let start = cursor.remaining.start;
             let result = cursor.read(context, scope, transport, stream);
-            if result == Err(StreamError::Reset) {
+            if matches!(result, Err(StreamError::Reset | StreamError::Aborted)) {
                 match scope.flow.deadline() {
                     Some(_) => context.record(scope, EventKind::FrameReset),
                     None => cursor.report_error(context, scope, "reset of a file's stream".into()),
@@ -131,19 +120,21 @@ impl<R> Receiver<R> {
             }
             let range = start..cursor.remaining.start;
             self.record_read(context, scope, range);
-            if result == Err(StreamError::Blocked) {
+            // The connection's failure abandons no frame, so its stream still holds back the receipt.
+            if matches!(result, Err(StreamError::Blocked | StreamError::Closed(_))) {
                 index += 1;
             } else {
                 self.items.remove(index);
                 // The sender may be waiting for the receipt of a complete file.
                 if scope.flow.deadline().is_none() {
-                    self.next_receipt = 0;
+                    self.schedule.request_receipt();
                 }
             }
         }
         let start = self.control.remaining.start;
         let result = self.control.read(context, scope, transport, control);
         self.record_read(context, scope, start..self.control.remaining.start);
+        self.advance_saved_offset(scope.flow);
         result
     }
 
@@ -152,35 +143,32 @@ impl<R> Receiver<R> {
             return;
         }
         context.record(scope, EventKind::Read(range.clone()));
-        if !scope.flow.is_uplink() {
-            self.progress.confirmed.insert(range.clone());
+        self.schedule.record_read();
+        match range.start == self.saved_offset {
+            true => self.saved_offset = range.end,
+            false => self.later_reads.insert(range),
         }
-        match self
-            .unconfirmed
-            .iter_mut()
-            .rfind(|earlier| earlier.end == range.start)
-        {
-            Some(earlier) => earlier.end = range.end,
-            None => self.unconfirmed.push(range),
-        }
-        self.read_count += 1;
     }
 
-    /// Queues the receipts that are due, and returns when to call again.
-    pub fn queue_receipts<S>(&mut self, now: Time, control: &mut Output<S>) -> Time {
-        let is_due = self.read_count >= READS_PER_RECEIPT
-            || now >= self.next_receipt.min(self.final_period_start);
-        if is_due && self.read_count > 0 {
-            for range in self.unconfirmed.drain(..) {
-                control.queue_record(encode_receipt(range));
+    /// Joins the later reads. Only video passes a gap, once no stream can fill it.
+    fn advance_saved_offset(&mut self, flow: &Flow) {
+        while let Some(range) = self.later_reads.first().cloned() {
+            let is_abandoned = flow.deadline().is_some()
+                && !self.awaits_header
+                && (self.items.iter()).all(|(_, cursor)| cursor.remaining.start > range.start);
+            if range.start > self.saved_offset && !is_abandoned {
+                return;
             }
-            self.read_count = 0;
-            self.next_receipt = now + RECEIPT_INTERVAL;
+            self.saved_offset = self.saved_offset.max(range.end);
+            self.later_reads.remove(range);
         }
-        if now < self.final_period_start {
-            self.final_period_start
-        } else {
-            NEVER
+    }
+
+    /// Queues a receipt if one is due, and returns when to call again.
+    pub fn queue_receipts<S>(&mut self, now: Time, control: &mut Output<S>) -> Time {
+        if let Some(receipt) = self.schedule.take_receipt(now, self.saved_offset) {
+            control.queue_bytes(&receipt);
         }
+        self.schedule.next_timeout(now)
     }
 }

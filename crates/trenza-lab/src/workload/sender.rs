@@ -1,7 +1,9 @@
 //! The sending end of a flow on one connection.
 
+use trenza::receipt::ReceiptDecoder;
+
 use super::content::fill_content;
-use super::framing::{Header, Input, Output, decode_receipt};
+use super::framing::{Header, Output};
 use super::{Context, Progress, Scope, StreamError, Transport};
 use crate::plan::Flow;
 use crate::recording::EventKind;
@@ -18,6 +20,7 @@ const MIN_UNACKNOWLEDGED_BYTES: u64 = 64 << 10;
 
 pub struct Sender<S> {
     pub progress: Progress,
+    receipts: ReceiptDecoder,
     /// The next byte to write.
     offset: u64,
     /// The stream of the frame or file that is being written.
@@ -27,7 +30,8 @@ pub struct Sender<S> {
 impl<S> Sender<S> {
     pub fn new(progress: Progress) -> Self {
         Self {
-            offset: progress.find_resume_offset(),
+            offset: progress.saved_offset,
+            receipts: ReceiptDecoder::default(),
             progress,
             item: None,
         }
@@ -39,12 +43,15 @@ impl<S> Sender<S> {
         context: &mut Context,
         scope: Scope,
         transport: &mut impl Transport<S, R>,
-        control: &mut Input<R>,
+        control: &mut R,
     ) -> Result<(), StreamError> {
-        while let Some(record) = control.read_record(transport)? {
-            let range = decode_receipt(record);
+        while let Some(length) = transport.read(control, context.buffer)? {
+            if let Err(error) = self.receipts.push(&context.buffer[..length]) {
+                context.record(scope, EventKind::IntegrityError(error.to_string().into()));
+            }
+            let range = self.progress.saved_offset..self.receipts.saved_offset();
             if !range.is_empty() {
-                self.progress.confirmed.insert(range.clone());
+                self.progress.saved_offset = range.end;
                 context.record(scope, EventKind::Saved(range));
             }
         }
@@ -136,9 +143,7 @@ impl<S> Sender<S> {
             return Err(StreamError::Reset);
         }
         if let Pattern::Upload(upload) = flow.profile.pattern
-            && self
-                .offset
-                .saturating_sub(self.progress.find_resume_offset())
+            && self.offset.saturating_sub(self.progress.saved_offset)
                 > MAX_UNSAVED_BYTES.max(upload.file_bytes)
             && transport.count_unacknowledged_bytes() > MIN_UNACKNOWLEDGED_BYTES
         {
@@ -154,9 +159,7 @@ impl<S> Sender<S> {
             attempt: scope.attempt,
             offset: self.offset,
         };
-        self.item
-            .insert(Output::new(stream))
-            .queue_record(header.encode());
+        self.item.insert(Output::new(stream)).queue_header(header);
         Ok(())
     }
 }

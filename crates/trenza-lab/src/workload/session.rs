@@ -62,16 +62,10 @@ impl<S, R> Session<S, R> {
             let header = Header {
                 flow,
                 attempt,
-                offset: progress.find_resume_offset(),
+                offset: progress.saved_offset,
             };
-            let end = session.add_flow(
-                plan,
-                transport,
-                header,
-                (send, Input::new(receive)),
-                progress,
-            );
-            end.output.queue_record(header.encode());
+            let end = session.add_flow(plan, transport, header, (send, receive), progress);
+            end.output.queue_header(header);
         }
         Ok(session)
     }
@@ -81,7 +75,7 @@ impl<S, R> Session<S, R> {
         plan: &Plan,
         transport: &mut impl Transport<S, R>,
         header: Header,
-        (mut send, input): (S, Input<R>),
+        (mut send, input): (S, R),
         progress: Progress,
     ) -> &mut FlowEnd<S, R> {
         let flow = plan.get_flow(header.flow);
@@ -94,7 +88,7 @@ impl<S, R> Session<S, R> {
         transport.set_class(&mut send, flow.transport_class().min(lowest_class));
         let role = match flow.is_uplink() == self.is_backend {
             _ if flow.is_feed() => Role::Feed,
-            true => Role::Receiver(Receiver::new(plan, &flow, header.offset, progress)),
+            true => Role::Receiver(Receiver::new(plan, &flow, header.offset)),
             false => Role::Sender(Box::new(Sender::new(progress))),
         };
         let (index, flow_count) = (
@@ -119,7 +113,10 @@ impl<S, R> Session<S, R> {
     pub fn into_progress(self) -> Vec<Progress> {
         let take_progress = |end: FlowEnd<S, R>| match end.role {
             Role::Sender(sender) => sender.progress,
-            Role::Receiver(receiver) => receiver.progress,
+            Role::Receiver(receiver) => Progress {
+                saved_offset: receiver.saved_offset,
+                written: 0,
+            },
             Role::Feed => Progress::default(),
         };
         self.flows.into_iter().map(take_progress).collect()
@@ -213,13 +210,12 @@ impl<S, R> Session<S, R> {
                     ));
                 }
                 Ok(Some(header)) => {
-                    let streams = self.new_controls.remove(index);
-                    self.attach_flow(context, transport, header, streams);
+                    let (send, input) = self.new_controls.remove(index);
+                    self.attach_flow(context, transport, header, (send, input.stream));
                 }
-                // A feed that moves may abort an attachment before its header arrives. If this was a
-                // flow's own stream, the flow stalls, and its messages are undelivered.
-                Err(StreamError::Reset) => drop(self.new_controls.remove(index)),
-                Ok(None) => {
+                // A feed that moves may abort an attachment before its header arrives.
+                Err(StreamError::Aborted) => drop(self.new_controls.remove(index)),
+                Ok(None) | Err(StreamError::Reset) => {
                     self.new_controls.remove(index);
                     self.report_invalid_header(context);
                 }
@@ -234,13 +230,13 @@ impl<S, R> Session<S, R> {
         context: &mut Context,
         transport: &mut impl Transport<S, R>,
         header: Header,
-        streams: (S, Input<R>),
+        streams: (S, R),
     ) {
         let mut progress = Progress::default();
         let is_uplink = context.plan.get_flow(header.flow).is_uplink();
         if !is_uplink && header.offset > 0 {
             // The header of a downlink flow is a receipt for all that came on earlier connections.
-            progress.confirmed.insert(0..header.offset);
+            progress.saved_offset = header.offset;
             progress.written = header.offset;
             context.record_event(
                 header.flow,
@@ -282,25 +278,42 @@ impl<S, R> Session<S, R> {
                 ) => {
                     receiver.add_item(flow, self.new_items.remove(index).0.stream, header.offset);
                 }
-                (Ok(Some(_)), None) | (Err(StreamError::Blocked), _) => index += 1,
+                (Ok(Some(_)), None) | (Err(StreamError::Blocked | StreamError::Closed(_)), _) => {
+                    index += 1
+                }
                 (result, _) => {
                     self.new_items.remove(index);
                     match result {
-                        Ok(_) => self.report_invalid_header(context),
+                        Ok(_) | Err(StreamError::Aborted) => self.report_invalid_header(context),
                         Err(StreamError::Reset) => self.record_frame_reset(context),
                         Err(_) => {}
                     }
                 }
             }
         }
-    }
-
-    fn record_frame_reset(&self, context: &mut Context) {
-        for end in &self.flows {
-            if matches!(end.role, Role::Receiver(_)) && end.flow.deadline().is_some() {
-                context.record_event(end.flow.id, self.attempt, EventKind::FrameReset);
+        for end in &mut self.flows {
+            if let Role::Receiver(receiver) = &mut end.role {
+                receiver.awaits_header = !self.new_items.is_empty();
             }
         }
+    }
+
+    /// Only a frame's stream may be reset, so this is an error on a connection without video.
+    fn record_frame_reset(&self, context: &mut Context) {
+        let receives_video = |end: &&FlowEnd<S, R>| {
+            matches!(end.role, Role::Receiver(_)) && end.flow.deadline().is_some()
+        };
+        let mut ends = self.flows.iter().filter(receives_video).peekable();
+        let has_all_flows = self.flows.first().is_some_and(|end| {
+            self.flows.len()
+                == context
+                    .plan
+                    .count_connection_flows(end.flow.vehicle as usize)
+        });
+        if has_all_flows && ends.peek().is_none() {
+            self.report_invalid_header(context);
+        }
+        ends.for_each(|end| context.record_event(end.flow.id, self.attempt, EventKind::FrameReset));
     }
 
     /// Before the first valid header the flow is unknown, and the error counts for flow 0.

@@ -4,18 +4,25 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use trenza_proto::Class;
+use trenza::receipt::encode_receipt;
 use trenza_proto::resumable::{Attach, Frame, Hedging, ResumableId, SessionId, StreamKind};
+use trenza_proto::{Class, ReadError, StreamId};
 
 use super::*;
 use crate::time::SECOND;
 use crate::workload::content::fill_content;
-use crate::workload::{BUFFER_BYTES, Context, Progress, Session, StreamError, Transport};
+use crate::workload::{
+    BUFFER_BYTES, Context, Progress, Session, StreamError, Transport, compute_abort_code,
+};
+
+/// The ID that every stream has for [`StreamError::from_read_error`].
+const STREAM_ID: StreamId = StreamId(4);
 
 #[derive(Default)]
 struct Stream {
     bytes: VecDeque<u8>,
     is_finished: bool,
+    reset_code: Option<u64>,
 }
 
 type Half = Rc<RefCell<Stream>>;
@@ -63,6 +70,12 @@ impl Transport<Half, Half> for Pipe {
 
     fn read(&mut self, stream: &mut Half, buffer: &mut [u8]) -> Result<Option<usize>, StreamError> {
         let mut stream = stream.borrow_mut();
+        if let Some(code) = stream.reset_code.filter(|_| stream.bytes.is_empty()) {
+            return Err(StreamError::from_read_error(
+                ReadError::Reset(code),
+                STREAM_ID,
+            ));
+        }
         match std::io::Read::read(&mut stream.bytes, buffer).unwrap() {
             0 if stream.is_finished => Ok(None),
             0 => Err(StreamError::Blocked),
@@ -192,7 +205,7 @@ fn receipt_for_bytes_that_never_arrived_is_reported() {
     let recording = transfer_flow(&plan, MONITOR, |pipe| {
         let (downlink, uplink) = &pipe.bidirectional[0];
         uplink.borrow_mut().bytes.truncate(16 + 1000);
-        downlink.borrow_mut().bytes.extend(1300u128.to_be_bytes());
+        downlink.borrow_mut().bytes.extend(encode_receipt(1300));
     });
     assert_eq!(
         measure_metric(&plan, &recording, Metric::FalseSavedBytes),
@@ -201,6 +214,88 @@ fn receipt_for_bytes_that_never_arrived_is_reported() {
     assert_eq!(
         measure_metric(&plan, &recording, Metric::SavedUnreadBytes),
         0.0
+    );
+}
+
+#[test]
+fn decreasing_receipt_is_reported() {
+    let plan = create_plan_without_feeds();
+    let recording = transfer_flow(&plan, MONITOR, |pipe| {
+        let downlink = &mut pipe.bidirectional[0].0.borrow_mut().bytes;
+        downlink.extend([encode_receipt(400), encode_receipt(200)].concat());
+    });
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::IntegrityErrorCount),
+        1.0
+    );
+}
+
+#[test]
+fn reset_before_the_header_is_reported_unless_the_sender_aborted_that_stream() {
+    let plan = create_plan_without_feeds();
+    let [own_code, other_code] = [STREAM_ID, StreamId(8)].map(compute_abort_code);
+    for (code, expected) in [(0, 1.0), (1, 1.0), (other_code, 1.0), (own_code, 0.0)] {
+        for length in [0, 15] {
+            let recording = transfer_flow(&plan, MONITOR, |pipe| {
+                reset_stream(&pipe.bidirectional[0].1, length, code);
+            });
+            let count = measure_metric(&plan, &recording, Metric::IntegrityErrorCount);
+            assert_eq!(count, expected, "code {code} after {length} bytes");
+        }
+        let recording = transfer_flow(&plan, UPLOAD, |pipe| {
+            reset_stream(&pipe.unidirectional[0], 0, code)
+        });
+        assert_eq!(
+            measure_metric(&plan, &recording, Metric::IntegrityErrorCount),
+            1.0
+        );
+    }
+}
+
+/// Leaves only the first `length` bytes readable.
+fn delay_stream(stream: &Half, length: usize) {
+    stream.borrow_mut().bytes.truncate(length);
+    stream.borrow_mut().is_finished = false;
+}
+
+fn reset_stream(stream: &Half, length: usize, code: u64) {
+    delay_stream(stream, length);
+    stream.borrow_mut().reset_code = Some(code);
+}
+
+#[test]
+fn receipt_passes_only_frames_that_were_abandoned_after_their_deadline() {
+    let plan = create_plan_without_feeds();
+    let measure = |damage: fn(&mut Pipe)| {
+        let recording = transfer_flow(&plan, VIDEO, damage);
+        [Metric::FalseSavedBytes, Metric::SavedPercent]
+            .map(|metric| measure_metric(&plan, &recording, metric))
+    };
+    // The sender has skipped its first frames, which had expired.
+    assert_eq!(measure(|_| {}), [0.0, 100.0]);
+    assert_eq!(
+        measure(|pipe| delay_stream(&pipe.unidirectional[0], 0)),
+        [0.0, 0.0]
+    );
+    assert_eq!(
+        measure(|pipe| delay_stream(&pipe.unidirectional[0], 16)),
+        [0.0, 0.0]
+    );
+    let reset_recent_frame =
+        |pipe: &mut Pipe| reset_stream(&pipe.unidirectional[pipe.unidirectional.len() - 2], 0, 1);
+    assert!(measure(reset_recent_frame)[0] > 0.0);
+    // These bytes have expired, but no later one was read.
+    let recording = transfer_flow(&plan, VIDEO, |pipe| {
+        pipe.unidirectional.clear();
+        pipe.bidirectional[0]
+            .0
+            .borrow_mut()
+            .bytes
+            .extend(encode_receipt(300));
+    });
+    assert_eq!(
+        measure_metric(&plan, &recording, Metric::FalseSavedBytes),
+        300.0
     );
 }
 

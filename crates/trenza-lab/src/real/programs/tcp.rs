@@ -1,7 +1,7 @@
 //! A flow on forwarded TCP connections.
 //!
-//! The vehicle connects and writes a header. The payload then goes one way, and receipts, each the
-//! 64-bit offset up to which the flow was read, go the other way. No application ends a connection.
+//! The vehicle connects and writes a header. The payload then goes one way, and the library's
+//! receipts go the other way. No application ends a connection.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -12,22 +12,21 @@ use std::pin::{Pin, pin};
 use std::task::{Poll, ready};
 
 use anyhow::{Context, Result};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use trenza::receipt::{RECEIPT_LENGTH, ReceiptDecoder};
 
 use super::application::Application;
 use crate::plan::Flow;
 use crate::recording::EventKind;
-use crate::time::{MILLISECOND, SECOND, Time, find_current_or_next};
+use crate::time::{MILLISECOND, Time, find_current_or_next};
 use crate::workload::Header;
 use crate::workload::content::fill_content;
+use crate::workload::receipts::ReceiptSchedule;
 
 /// The least time between two connections of one flow.
 const REDIAL_DELAY: Time = 100 * MILLISECOND;
 const CHUNK_BYTES: usize = 64 << 10;
-/// A receipt follows the first read after this time, or after this many reads.
-const RECEIPT_INTERVAL: Time = 3 * SECOND;
-const READS_PER_RECEIPT: u32 = 64;
 
 /// One end of a flow. The vehicle keeps its end from one connection to the next.
 struct FlowEnd {
@@ -138,15 +137,22 @@ impl FlowEnd {
 
     async fn send_payload(&mut self, socket: &mut TcpStream) -> io::Result<Infallible> {
         let (application, flow, attempt) = (self.application, &self.flow, self.attempt);
-        let (reader, mut writer) = socket.split();
+        let (mut reader, mut writer) = socket.split();
         let mut offset = self.offset;
         let read_receipts = async {
             // A read that does not fill this buffer saves the call that would find the socket empty.
-            let mut reader = BufReader::with_capacity(2 * size_of::<u64>(), reader);
-            loop {
-                self.offset = reader.read_u64().await?;
-                application.record_event(flow.id, attempt, EventKind::Saved(0..self.offset));
+            let mut buffer = [0; 2 * RECEIPT_LENGTH];
+            let mut receipts = ReceiptDecoder::default();
+            while let length @ 1.. = reader.read(&mut buffer).await? {
+                if let Err(error) = receipts.push(&buffer[..length]) {
+                    application.record_integrity_error(flow.id, error.to_string());
+                }
+                if receipts.saved_offset() > 0 {
+                    self.offset = receipts.saved_offset();
+                    application.record_event(flow.id, attempt, EventKind::Saved(0..self.offset));
+                }
             }
+            Err(ErrorKind::UnexpectedEof.into())
         };
         let write_payload = async {
             loop {
@@ -167,14 +173,10 @@ impl FlowEnd {
 
     async fn receive_payload(&mut self, socket: &mut TcpStream) -> io::Result<Infallible> {
         let (application, plan) = (self.application, &self.application.plan);
-        // From this time every read gets a receipt. The spread keeps the last ones from leaving at once.
-        let final_period_start = (plan.duration.saturating_sub(RECEIPT_INTERVAL))
-            .min(plan.steady_period.end)
-            + self.flow.seed % SECOND;
-        let mut final_period = pin!(application.sleep_until(final_period_start));
-        let (mut is_final_period, mut is_intact, mut next_receipt) = (false, true, 0);
         // The sender may lack the receipt for what the previous connection delivered.
-        let mut read_count = u32::from(self.offset > 0);
+        let mut schedule = ReceiptSchedule::new(plan, &self.flow, 0);
+        let mut final_period = pin!(application.sleep_until(schedule.final_period_start));
+        let (mut is_final_period, mut is_intact) = (false, true);
         loop {
             tokio::select! {
                 result = socket.readable() => result?,
@@ -185,11 +187,11 @@ impl FlowEnd {
             if let Some(pause) = pause.filter(|pause| pause.start <= now) {
                 application.sleep_until(pause.end).await;
             }
-            read_count += u32::from(self.read_available(socket, &mut is_intact).await?);
-            let is_due = is_final_period || now >= next_receipt || read_count >= READS_PER_RECEIPT;
-            if is_due && read_count > 0 {
-                socket.write_u64(self.offset).await?;
-                (read_count, next_receipt) = (0, now + RECEIPT_INTERVAL);
+            if self.read_available(socket, &mut is_intact).await? {
+                schedule.record_read();
+            }
+            if let Some(receipt) = schedule.take_receipt(now, self.offset) {
+                socket.write_all(&receipt).await?;
             }
         }
     }
