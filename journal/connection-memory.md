@@ -32,3 +32,23 @@ Only a step to a lower size class saves anything:
 | Eight path IDs | 1,344 | 1,024 | 1,536 | 1,024 |
 
 The last two fill their classes exactly, so one more field in either costs 256 bytes for each connection.
+
+## A vehicle with one connection
+
+The simulated heap of `nat_reboot` at `--scale 0.05` rose from 29 MiB in the first release to 73, and a leak was the suspect. It is none: the heap
+grows by 0.6 MB after the warm-up, against 0.5 before. A histogram of live blocks by size, with a backtrace for each, gave these bytes for each vehicle:
+
+| Blocks | Count | Bytes |
+| --- | --- | --- |
+| Links | 3.2 | 7,000 |
+| Resumable streams and their buffers, with the lab's state | 3.7 | 7,400 |
+| Path IDs and the peer's connection IDs | 16 | 3,800 |
+| Tables of four paths, of which 1.6 are used | 2 | 3,600 |
+| Streams | 5.5 | 3,100 |
+| Connections | 2 | 3,100 |
+
+The standby doubles the connections and links of such a vehicle, and each feed has a stream on both nodes. A table of paths now grows to 1, 2 and 4 entries, an idle
+connection frees its send queue's tree node and its list of stall probes, and the lab boxes a feed's first state. Together they gave 67 MiB; they were not measured apart. With one
+node, and so no standby, it is 36 MiB against the release's 27. A stream then shrank from 560 to 512 bytes, which is one size class.
+
+A standby without link state would halve the rest, but it could not send at once, which is its purpose.

@@ -43,10 +43,10 @@ was invalid, because the host was busy.
 | First release | 2.14, 1.70, 1.80 | 10.1 to 12.7 | 238 to 260 |
 | Now, with the new upload store | 1.30, 1.15, 1.21 | 6.8 to 7.7 | 119 to 123 |
 
-That extrapolates to 16 to 19 cores and 1.7 GiB for the fleet, so **the goal of 12 cores is missed**. A forwarded connection takes
+That extrapolated to 16 to 19 cores and 1.7 GiB for the fleet, against a goal of 12 cores. A forwarded connection takes
 about 4.5 KiB, up from 3.6.
 
-## What is left
+## What was left then
 
 | Part of a saturated gateway | Share | Floor |
 | --- | --- | --- |
@@ -67,4 +67,52 @@ Longer rounds should have let one wake-up serve more writes, and we guessed 10%.
 | 512 | 320, 3 ms | 1.10, 1.12, 1.08 | 24.6 |
 | 512 | 448, 7 ms | 1.07, 1.08, 1.07 | 27.4 |
 
-None was kept: 3 to 6% is not worth the age. `io_uring` was not tried.
+None was kept: 3 to 6% is not worth the age.
+
+## The floor
+
+The `cost_floor` example makes only the system calls, the cipher's and the hash's, in a worker's rhythm. It gives 2.9 to 4.1 thousandths of a
+core for each vehicle, by machine ([the table](../docs/gateway-cost.md#the-floor)), so the goal of 5 leaves 1 to 2 for everything else. We had assumed
+5 µs for a TCP write. It takes 12 to 16, and 19 to 29 on a socket that was last used 4 s ago. In the gateway's profile, 60% of a write is the
+service's receive path and its wake-up, which a service on another host would not cause.
+
+## Other designs
+
+Two variants ran at the same time on one 8-vCPU machine, each a gateway with one worker and 85 vehicles. Figures are its cores over 12 s.
+
+| Design | Without | With | Monitor's median age | Kept |
+| --- | --- | --- | --- | --- |
+| The worker writes to services in its own round (worker's thread) | 0.396, 0.389 | 0.362, 0.350 | 0.1 ms lower; p99.9 1 ms lower | Yes |
+| [Direct writes of 256 KiB](upload-store.md#past-the-page-cache) (store's threads) | 0.069, 0.072 | 0.056, 0.056 | | Yes |
+| Four receive batches before any other work | 0.452, 0.458 | 0.440, 0.444 | 0.3 ms higher | No |
+| Six, and pauses that aim at 320 packets | 0.513 | 0.503 | 0.5 ms higher | No |
+| Writes wait until the socket is drained | 0.515 | 0.512 | 0.4 ms higher | No |
+| Writes other than `realtime` wait up to 10 ms, to share the service's wake-up | 0.460 | 0.452 | The same; p99.9 1.3 ms higher | No |
+| The last two together | 0.369 | 0.358 | 0.2 ms higher | No |
+
+- **Writing in the round.** A message used to wake its stream's task, which polled both directions and the socket's error, and locked the worker
+  four times. Tasks took 15% of a worker in user space. A `StreamSink` now takes the bytes while the task waits, and what it refuses stays in the stream.
+  So the task still handles a full socket, pacing, a pause and a burst. The first version read to the stream's end, which the protocol
+  reports only once, and so turned clean ends into resets; the forwarding tests caught it.
+- **io_uring** would submit a round's writes in one call. In a C program it took 10.9 µs for a monitor's write against 12.2, 23.9 for a status write against 23.8, and
+  17.5 for a frame against 13.8. Entering the kernel is not the cost, so it was not built into the gateway.
+- **Fewer wake-ups.** Linux reports a UDP socket as writable after every send, so these sockets are now registered only for reading. The exchange of the fleet's
+  table ran on four threads that woke each other, which took 0.21 cores on 12 nearly idle gateways; it now has one. On two gateways, the background threads fell from 0.022 to
+  0.013 cores. The first change was about 1% of the profile, and was not timed alone.
+- **Fewer packets from vehicles** was not built. Headers, copies and retransmissions together add 12% to the payload, so packets are full. A modem sends them about 1 ms apart,
+  which leaves GRO nothing to merge.
+- **Fewer acknowledgments** would save 8%, and [doubled the stalls](acknowledgment-delay.md) after a fall of the rate.
+
+A build without link-time optimization showed 1.4% in the `aes` crate's broadcast of round keys, which a release build does not have. In the release
+build's profile the kernel has 53%, and no source line of ours reaches 1%.
+
+## The library against the first release
+
+With 121 vehicles on two nodes, at the same time on one machine, the library took 0.496, 0.513 and 0.532 cores against 0.434, 0.451 and 0.468. We
+expected the standby connections to be the cause, but with one node, and so no standby, it was 0.472 against 0.420. The lab's feeds now use resumable
+streams, whose reports add 6 to 9 packets a second to the 99 that a node sends for each vehicle. Unlike an ACK, each is scheduled, tracked, timed and acknowledged. In the
+profile, sending takes a sixth of the difference, the streams' own logic a fifth, and the rest is spread over the protocol. Four receive batches in a round gained
+nothing here (0.408 against 0.405). Rarer reports would lengthen what a hedge repeats, and so the feed's age in a failover; that was not tried. **The library stays 14% dearer.**
+
+After a crash, the surviving workers are saturated for 2 s, so the time until all flows are back follows their spare CPU time. With 300, 300 and 360
+vehicles on three workers it was 6.4, 7.1 and 6.9 s, against 6.4, 6.7 and 6.5. In simulation, where CPU time is free, it is 4.0 s against 4.3.

@@ -228,6 +228,19 @@ machine, with a development build on the new side. The small files had a new jou
 | 500 MB by `trenza send` | 9.3, 6.9, 6.0 | 2.5, 2.3, 2.6 |
 | 500 MB through the spool | 8.8, 10.4, 6.8 | 4.3, 3.6, 4.6 |
 
+## Past the page cache
+
+With 145 vehicles, the store's threads took 0.15 cores, of which the hash was 0.04. Reading the finished files back filled the page cache, and took another 0.4 cores
+while it lasted. A second C program, with preallocated files and a sync for each MiB, gave these CPU ms for each MiB on a quiet machine:
+
+| | Buffered, 128 KiB | Direct, 128 KiB | **256 KiB** | 512 KiB | 1 MiB |
+| --- | --- | --- | --- | --- | --- |
+| Write | 0.49 | 0.47 | 0.27 | 0.16 | 0.11 |
+| Read back | 0.13 | 0.04 | 0.04 | 0.04 | 0.04 |
+
+Each chunk also costs a wake-up, an `open` and a lock. 512 KiB would save another 1% of the gateway, for up to 475 MiB more in the fleet. Blocks are copied
+to an aligned buffer, since pinning 32 separate blocks would presumably cost as much. [gateway-cost.md](gateway-cost.md#other-designs) has the gain.
+
 ## A small store
 
 Twenty 30 MB uploads filled a 300 MB store with parts, and none could complete. A limit on concurrent uploads would need the store's size
@@ -241,3 +254,17 @@ One request at a time gave 5.7 MiB/s at 100 ms of latency. Writing once would ne
 requires a new multipart upload after a 409, which the vehicle would then have to send again. The parts therefore stay, and both phases overlap their requests.
 A 128 MiB file went from 5.8 MiB/s (one run) to 34.3 and 35.0, with an unoptimized S3 client.
 The first measurements showed no gain, because SeaweedFS stalls writes for 15 s after it starts.
+
+## Why S3 still gets each byte twice
+
+A byte is written once only if it goes straight into a multipart upload of the final key. Every segment but the last then needs 5 MiB, and so does the source
+of an UploadPartCopy, so S3 cannot join the 1 MiB parts itself. None of these was built:
+
+| Design | What it loses |
+| --- | --- |
+| Collect each segment in memory | The peak's 1,900 uploads would hold 4.6 GiB on average, and the gateways may use 3. An upload would resume up to 26 s back at 1.6 Mbit/s, and 160 s at 256 kbit/s |
+| Collect it on the gateway's disk | The same on another node, and each byte is still written twice |
+| Only fast uploads, within the node's present 192 MiB | That holds 38 segments, so on three nodes under a quarter of the peak's bytes would be written once. It needs a second stored format beside the parts |
+
+In all three, the upload is bound to its key. If another file takes the name meanwhile, or S3 answers the completion with 409, the vehicle must send the whole file again, because
+the segments of an unfinished multipart upload cannot be read. The second write stays within the data center, and a vehicle's bytes cost more.
