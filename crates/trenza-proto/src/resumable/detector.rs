@@ -11,6 +11,9 @@ use crate::Instant;
 
 /// A feed is acknowledged every 40 ms. The rest covers jitter. A needless suspicion costs one request.
 const MIN_HOP_MARGIN: Duration = Duration::from_millis(60);
+/// A busy gateway acknowledges a write that no other follows after up to 75 ms. Without this further
+/// margin, each sample of a sparse feed would cause a request on the standby.
+const LONE_WRITE_MARGIN: Duration = Duration::from_millis(40);
 /// A slow link's packets are further apart, so its margin is this fraction of its RTT.
 const HOP_MARGIN_DIVISOR: u32 = 5;
 /// A stream without hedging has no attachment on which to ask, so it waits for stronger evidence anyway.
@@ -280,8 +283,9 @@ impl Detector {
     }
 
     fn compute_hop_deadline(&self) -> Instant {
+        let lone_margin = LONE_WRITE_MARGIN * u32::from(self.is_hedged && self.writes.len() == 1);
         self.writes.front().map_or(Instant::NEVER, |(time, _)| {
-            (*time + self.compute_hop_timeout())
+            (*time + self.compute_hop_timeout() + lone_margin)
                 .max(self.last_hop_progress + self.compute_hop_margin())
         })
     }
@@ -294,5 +298,28 @@ impl Detector {
                 + self.hop.map_or(Duration::ZERO, |_| HOP_REPORT_MARGIN);
             request.wait_start.max(self.last_peer_progress) + timeout
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lone_write_may_wait_for_a_busy_gateways_acknowledgment() {
+        let to_instant = |time_ms| Instant::ZERO + Duration::from_millis(time_ms);
+        let hop = HopStatus {
+            acknowledged_offset: 0,
+            silence: Duration::ZERO,
+            rtt: Duration::from_millis(30),
+            min_rtt: Duration::from_millis(30),
+            is_suspected: false,
+            is_metered: false,
+        };
+        let mut detector = Detector::new(Some(hop), true);
+        detector.record_write(to_instant(1000), 200);
+        assert_eq!(detector.compute_deadline(), to_instant(1130));
+        detector.record_write(to_instant(1020), 400);
+        assert_eq!(detector.compute_deadline(), to_instant(1090));
     }
 }
