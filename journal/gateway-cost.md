@@ -71,8 +71,8 @@ None was kept: 3 to 6% is not worth the age.
 
 ## The floor
 
-The `cost_floor` example makes only the system calls, the cipher's and the hash's, in a worker's rhythm. It gives 2.9 to 4.1 thousandths of a
-core for each vehicle, by machine ([the table](../docs/gateway-cost.md#the-floor)), so the goal of 5 leaves 1 to 2 for everything else. We had assumed
+The `cost_floor` example makes only the system calls, the cipher's and the hash's, in a worker's rhythm. It gives 2.4 to 4.1 thousandths of a
+core for each vehicle, by machine ([the table](../docs/gateway-cost.md#the-floor)), so the goal of 5 leaves 0.9 to 2.6 for everything else. We had assumed
 5 µs for a TCP write. It takes 12 to 16, and 19 to 29 on a socket that was last used 4 s ago. In the gateway's profile, 60% of a write is the
 service's receive path and its wake-up, which a service on another host would not cause.
 
@@ -106,13 +106,22 @@ Two variants ran at the same time on one 8-vCPU machine, each a gateway with one
 A build without link-time optimization showed 1.4% in the `aes` crate's broadcast of round keys, which a release build does not have. In the release
 build's profile the kernel has 53%, and no source line of ours reaches 1%.
 
+The gateway now takes 5.6 to 6.5 thousandths, and **the goal of 5 is still missed**. On one machine, the kept changes together took two gateways from 1.18 to 1.02 cores.
+
 ## The library against the first release
 
 With 121 vehicles on two nodes, at the same time on one machine, the library took 0.496, 0.513 and 0.532 cores against 0.434, 0.451 and 0.468. We
 expected the standby connections to be the cause, but with one node, and so no standby, it was 0.472 against 0.420. The lab's feeds now use resumable
 streams, whose reports add 6 to 9 packets a second to the 99 that a node sends for each vehicle. Unlike an ACK, each is scheduled, tracked, timed and acknowledged. In the
 profile, sending takes a sixth of the difference, the streams' own logic a fifth, and the rest is spread over the protocol. Four receive batches in a round gained
-nothing here (0.408 against 0.405). Rarer reports would lengthen what a hedge repeats, and so the feed's age in a failover; that was not tried. **The library stays 14% dearer.**
+nothing here (0.408 against 0.405). Rarer reports would lengthen what a hedge repeats, and so the feed's age in a failover; that was not tried. **The library stays 14% more expensive.**
 
 After a crash, the surviving workers are saturated for 2 s, so the time until all flows are back follows their spare CPU time. With 300, 300 and 360
 vehicles on three workers it was 6.4, 7.1 and 6.9 s, against 6.4, 6.7 and 6.5. In simulation, where CPU time is free, it is 4.0 s against 4.3.
+
+## Sparse feeds on a busy gateway
+
+In `nat_reboot` at `--scale 0.05` on real sockets, vehicles sent 23,300 packets a second against the release's 15,100, but only 18,000 in simulation. With four workers for each node it was 18,000 too, and 17,000
+without hedging. A busy worker acknowledges a lone sample after up to 75 ms, and the client suspected its gateway after an RTT and 60 ms, so it asked the standby each time. A simulation's
+shards are too small to be busy. A lone write now has 40 ms more. In one busy shard of 1,200 vehicles, packets fell from 14,040 to 11,336 a second. The worst ages in `g1_gateway_crash` and its
+busy variant did not change; a feed whose samples are over 100 ms apart fails over 40 ms later.

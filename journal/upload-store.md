@@ -241,6 +241,16 @@ while it lasted. A second C program, with preallocated files and a sync for each
 Each chunk also costs a wake-up, an `open` and a lock. 512 KiB would save another 1% of the gateway, for up to 475 MiB more in the fleet. Blocks are copied
 to an aligned buffer, since pinning 32 separate blocks would presumably cost as much. [gateway-cost.md](gateway-cost.md#other-designs) has the gain.
 
+It has a cost. On four machines, 800 slow uploads took 190 to 196 MiB instead of 118 to 129, and 2.4 to 3.0 ms of the store's time for each MiB instead of 3.1 to 3.9. The feeds' p99.9 age on the
+shared cores was 22, 24, 28 and 18 ms against 19, 14, 35 and 17, which these runs, with 200 agents on six cores, cannot tell apart.
+
+## Small files again
+
+On a machine's own disk, 10,000 small files still took 6.6 and 7.3 s against the first release's 3.2 to 3.5, and later, under a profiler, 11.2 against 12.5. In a profile, the store's threads spun on the staging
+directory's lock, whose holder was in ext4's `recently_deleted`: without a journal, ext4 examines every inode that an earlier run has freed. With a new file system for each
+run, the times are 3.4 to 4.0 s against 4.9 to 7.0. In memory, the spool remains 0.9 to 1.4 s slower than the release's, presumably for its second hash and its further steps on blocking threads.
+The agent had grown to 30 to 34 MiB with those files; a scan now builds one table fewer, which gives 28 to 30.
+
 ## A small store
 
 Twenty 30 MB uploads filled a 300 MB store with parts, and none could complete. A limit on concurrent uploads would need the store's size
