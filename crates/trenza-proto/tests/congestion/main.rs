@@ -138,7 +138,7 @@ fn shares_a_link_with_cubic_and_with_itself() {
 #[test]
 fn yields_to_cubic_without_holding_back_the_feed() {
     check_group("cubic", |outcome| {
-        outcome.utilization > 0.07 && outcome.feed_share > 0.95
+        outcome.utilization > 0.1 && outcome.feed_share > 0.95
     });
     // Only a queue of a second delays the feedback enough for a share that low.
     for group in [
