@@ -271,7 +271,11 @@ impl<P> Attachment<P> {
     }
 
     pub fn has_received_since_request(&self) -> bool {
-        self.last_received_data >= self.last_request
+        self.has_received_since(self.last_request)
+    }
+
+    pub fn has_received_since(&self, time: Instant) -> bool {
+        self.last_received_data >= time
     }
 
     pub fn record_received_data(&mut self, now: Instant) {

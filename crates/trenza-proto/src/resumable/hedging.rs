@@ -91,6 +91,13 @@ impl Hedger {
                 {
                     // Both use the same links, but a standby's samples may date from others.
                     other.detector.inherit_rtt(&active.detector);
+                    // If the standby is late too while the peer's data arrives, the queue is the links',
+                    // and the active attachment's answer also waits behind that data.
+                    let since =
+                        (other.detector.compute_deadline()).max(now - other.detector.get_rtt());
+                    if active.detector.hop().is_none() && active.has_received_since(since) {
+                        other.detector.mark_request_inconclusive(now);
+                    }
                     if self.verify_standby(now, other) {
                         tracing::debug!(other.sequence, ?other.route, "a standby replaces the primary");
                         replacement = Some(index);
