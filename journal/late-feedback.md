@@ -60,6 +60,7 @@ The steep slope of the floor looked deletable in the medians, but without it the
 
 ## The limit
 
+Of the 50 reduced schedules, 20 still fail, with the stricter evidence for hedging that was built at the same time.
 In 16 of the 50 schedules, the rate of a busy link falls steeply. One round trip of data is then in the queue before any feedback exists, and a new message or a repair waits behind it.
 Limiting the flight to what 200 kbit/s drains within the bound took the corpus from 42 failures to 27, and those with a `realtime` flow from 11 to 5. It also limits every link to 6 Mbit/s at 30 ms and
 0.85 Mbit/s at 650 ms, which misses every throughput target, so it was not kept.
