@@ -15,6 +15,7 @@ use trenza_proto::{Endpoint, Families, FourTuple, Instant, InterfaceId, WorkerMe
 use super::moderation::Moderator;
 use super::sinks::ReadySink;
 use super::sockets::Sockets;
+use super::timer_budget::TimerBudget;
 use super::{Delivery, Phase, State, Worker};
 use crate::Connection;
 use crate::io::{Backend, ReceiveBatch};
@@ -48,6 +49,7 @@ pub(crate) struct Driver {
     deliveries: Vec<Delivery>,
     ready_sinks: Vec<ReadySink>,
     timer: Pin<Box<Sleep>>,
+    timer_budget: TimerBudget,
     server: Option<Server>,
     /// Only a server pauses.
     moderator: Moderator,
@@ -78,6 +80,7 @@ impl Driver {
             deliveries: Vec::new(),
             ready_sinks: Vec::new(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            timer_budget: TimerBudget::default(),
             server: None,
             moderator: Moderator::default(),
             poll_time: None,
@@ -130,14 +133,16 @@ impl Driver {
         if state.phase == Phase::Detached && state.entry_count == 0 {
             state.stop(now, 0, "");
         }
-        if state
-            .endpoint
-            .next_timeout()
-            .is_some_and(|deadline| deadline <= now)
-        {
+        let is_timer_due = self.timer_budget.is_available(now, has_input_backlog)
+            && (state.endpoint.next_timeout()).is_some_and(|deadline| deadline <= now);
+        if is_timer_due {
             state.endpoint.handle_timeout(now);
         }
         is_busy |= self.sockets.fill_batches(now, &mut state.endpoint);
+        // Sending updates the connections whose timers have expired, which is most of their cost.
+        if is_timer_due && has_input_backlog {
+            self.timer_budget.record_run(now, worker.read_clock());
+        }
         state.dispatch_events(&worker, &mut self.deliveries, &mut self.ready_sinks);
         self.forward_worker_messages(&mut state);
         let timeout = state.endpoint.next_timeout().unwrap_or(Instant::NEVER);

@@ -7,6 +7,7 @@ mod pause;
 mod sinks;
 mod sockets;
 mod table;
+mod timer_budget;
 
 use std::collections::HashMap;
 use std::sync::Arc;
