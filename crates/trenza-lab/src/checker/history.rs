@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
-use crate::plan::Flow;
+use crate::plan::{Flow, PART_BYTES};
 use crate::recording::{Event, EventKind};
 use crate::time::{NEVER, Period, Time, intersect, measure, merge_periods};
 
@@ -86,15 +86,17 @@ impl<'a> History<'a> {
     }
 
     /// The bytes that first arrived in `window`. A store reports only whole parts, so the bytes of a
-    /// stored upload count from their acknowledgment.
+    /// stored upload count from their acknowledgment, up to one part beyond the store's last report.
     pub fn count_arrived_bytes(&self, window: &Period) -> u64 {
-        let (mut arrived, mut byte_count) = (RangeSet::new(), 0);
+        let limit = self.read.last().map_or(0, |range| range.end) + PART_BYTES;
+        let (mut excluded, mut byte_count) = (RangeSet::new(), 0);
+        excluded.insert(limit..u64::MAX);
         for event in self.events {
             if let EventKind::Read(range) | EventKind::UploadAcknowledged(range) = &event.kind {
                 if window.contains(&event.time) {
-                    byte_count += arrived.gaps(range).map(|gap| measure(&gap)).sum::<u64>();
+                    byte_count += excluded.gaps(range).map(|gap| measure(&gap)).sum::<u64>();
                 }
-                arrived.insert(range.clone());
+                excluded.insert(range.clone());
             }
         }
         byte_count

@@ -192,3 +192,16 @@ fn stored_upload_stalls_when_neither_the_store_nor_the_transport_advances() {
         );
     }
 }
+
+#[test]
+fn acknowledged_bytes_are_goodput_only_up_to_the_part_that_the_store_has_not_reported() {
+    let mut plan = create_long_plan(1, 0, "");
+    plan.connector_classes = Some(Vec::new());
+    let [zero, one, three] = [0, 1, 3].map(|part_count| {
+        let mut recording = Recording::new(&plan);
+        let kind = EventKind::UploadAcknowledged(0..1 + part_count * crate::plan::PART_BYTES);
+        add_event(&mut recording, CRASH, UPLOAD, kind);
+        measure_metric(&plan, &recording, Metric::GoodputKbitS)
+    });
+    assert!(zero < one && one == three, "{zero}, {one}, {three}");
+}
