@@ -1,9 +1,10 @@
 //! Serves the streams of one agent connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tracing::{debug, warn};
 use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection, ConnectionError};
 
@@ -18,6 +19,9 @@ use crate::relay::poll_budget::PollBudget;
 use crate::service::{Origin, PlainStreams, VehicleStreamId};
 use crate::status::{MAX_REPORT_LENGTH, VehicleReport};
 use crate::upload::Manifest;
+
+/// How soon after a pause of this process a standby connection's vehicle is asked to confirm it.
+const STANDBY_CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Session {
     node: Arc<Node>,
@@ -52,7 +56,12 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
     });
     let accept_streams = async {
         let budget = PollBudget::default();
+        let mut confirmation_task = None;
         while let Ok((send, receive)) = session.connection.accept_bi().await {
+            if confirmation_task.is_none() && session.connection.is_standby() {
+                let task = tokio::spawn(confirm_after_pauses(session.connection.clone()));
+                confirmation_task = Some(AbortOnDropHandle::new(task));
+            }
             let stream = Stream { send, receive };
             let task = Arc::clone(&session).serve_stream(stream);
             session.streams.spawn(budget.limit_future(task));
@@ -71,6 +80,14 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         .node
         .fleet
         .unregister_connection(name.as_str(), has_stopped);
+}
+
+/// A standby connection is idle, so its confirmation would otherwise start with the first hedge after a
+/// pause, however much later, and delay that by two round trips.
+async fn confirm_after_pauses(connection: Connection) {
+    while connection.confirm_peer().await.is_ok() {
+        tokio::time::sleep(STANDBY_CONFIRMATION_INTERVAL).await;
+    }
 }
 
 impl Session {

@@ -14,7 +14,7 @@ use crate::feed::get_recovery_bound;
 use crate::network::{Setup, build_link, get_node_address, milliseconds};
 use crate::standby::{SATELLITE, block_node, build_cluster};
 
-const NODE_COUNT: usize = 4;
+const GATEWAY_COUNT: usize = 4;
 const SECOND: Duration = Duration::from_secs(1);
 const MESSAGE_INTERVAL: Duration = milliseconds(20);
 const FEED_LENGTHS: [u64; 2] = [200, 200];
@@ -35,7 +35,7 @@ fn start_testbed(seed: u64, class: Class) -> Testbed {
                 .map(|(kbit_s, rtt_ms)| build_link(kbit_s, rtt_ms, 1.0)),
         ),
         seed: seed as u8,
-        ..build_cluster(NODE_COUNT as u8)
+        ..build_cluster(GATEWAY_COUNT as u8)
     };
     setup.client.interfaces[SATELLITE].classes = ClassSet::from_iter(Class::ALL);
     let mut testbed = Testbed::new(setup.start(), class);
@@ -100,7 +100,7 @@ fn fail_two_gateways(seed: u64, class: Class, faults: [Fault; 2]) -> [Flow; 2] {
 fn restore_one_gateway(seed: u64) -> [Flow; 2] {
     let mut testbed = start_testbed(seed, Class::Realtime);
     start_stream(&mut testbed, seed, FEED_LENGTHS);
-    for node in 0..NODE_COUNT {
+    for node in 0..GATEWAY_COUNT {
         block_node(
             testbed.network(),
             node,
@@ -110,7 +110,7 @@ fn restore_one_gateway(seed: u64) -> [Flow; 2] {
         testbed.run_for(milliseconds(seed * 730 % 2501));
     }
     testbed.run_for(milliseconds(2000 + seed * 3820 % 10_001));
-    let address = get_node_address(seed as usize % NODE_COUNT);
+    let address = get_node_address(seed as usize % GATEWAY_COUNT);
     (testbed.network().blocked_routes).retain(|(_, other, _)| *other != address);
     testbed.reset_measurements();
     testbed.run_for(8 * SECOND);
@@ -123,7 +123,7 @@ fn restart_third_gateway(seed: u64) -> [Flow; 2] {
     let mut testbed = start_testbed(seed, Class::Realtime);
     start_stream(&mut testbed, seed, FEED_LENGTHS);
     let used = [0, 1].map(|index| testbed.find_node(index));
-    let others = Vec::from_iter((0..NODE_COUNT).filter(|node| !used.contains(node)));
+    let others = Vec::from_iter((0..GATEWAY_COUNT).filter(|node| !used.contains(node)));
     for (nodes, fault) in [(&used[..], Fault::Isolation), (&others, Fault::Crash)] {
         nodes
             .iter()
