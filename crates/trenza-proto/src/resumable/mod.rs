@@ -17,6 +17,7 @@ mod routing;
 mod send_buffer;
 mod sessions;
 mod stream;
+mod suspicion_limit;
 mod types;
 mod write_times;
 

@@ -20,6 +20,7 @@ use super::hedging::Hedger;
 use super::receive_buffer::{DATAGRAM_HEADER_LENGTH, INITIAL_WINDOW, ReceiveBuffer};
 use super::routing::Router;
 use super::send_buffer::SendBuffer;
+use super::suspicion_limit::SuspicionLimit;
 use super::write_times::WriteTimes;
 use super::{
     Attach, Budget, Frame, Hedging, MAX_DATAGRAM_LENGTH, ResumableId, StreamError, StreamKind,
@@ -45,6 +46,7 @@ pub struct Stream<P> {
     /// Only at the client.
     router: Option<Router>,
     hedger: Hedger,
+    suspicion_limit: SuspicionLimit,
     /// Whether the client is on a metered link.
     is_metered: bool,
     /// Node of a distributed stream: the end offset and the time of each unconfirmed write.
@@ -136,6 +138,7 @@ impl<P> Stream<P> {
             attachments: Vec::new(),
             router: None,
             hedger: Hedger::new(hedging),
+            suspicion_limit: SuspicionLimit::default(),
             is_metered: false,
             node_writes: VecDeque::new(),
             write_times: WriteTimes::default(),

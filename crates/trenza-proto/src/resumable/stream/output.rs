@@ -107,8 +107,18 @@ impl<P> Stream<P> {
             attachment.update_detector(now, pipes);
         }
         self.update_metered();
-        let is_waiting = self.send.has_unconfirmed() || self.router.is_some();
-        match self.compute_standby_deadline() {
+        let is_waiting = (self.send.has_unconfirmed() || self.router.is_some())
+            && self
+                .compute_limited_deadline()
+                .is_none_or(|time| time <= now);
+        let standby_deadline = self.compute_standby_deadline();
+        let is_overdue = |index: usize| self.attachments[index].detector.is_overdue();
+        let is_suspecting = match standby_deadline {
+            Some(deadline) => deadline <= now,
+            None => is_waiting && find_primary(&self.attachments).is_some_and(is_overdue),
+        };
+        (self.suspicion_limit).update_state(self.send.end(), is_suspecting);
+        match standby_deadline {
             Some(deadline) => self.hedger.select_on_standby_node(
                 now,
                 &mut self.attachments[0],
@@ -122,6 +132,13 @@ impl<P> Stream<P> {
                 is_waiting,
             ),
         }
+    }
+
+    /// When the primary is suspected, if the limit on suspicions postpones that.
+    fn compute_limited_deadline(&self) -> Option<Instant> {
+        let delay = Some(self.suspicion_limit.get_delay()).filter(|delay| !delay.is_zero())?;
+        let primary = &self.attachments[find_primary(&self.attachments)?];
+        Some(primary.detector.compute_deadline() + delay)
     }
 
     /// Client: follows the link of the attachment that was acknowledged last, since an idle one's is stale.
@@ -150,7 +167,9 @@ impl<P> Stream<P> {
             .node_writes
             .front()
             .filter(|_| self.hedger.mode() == Hedging::Delayed);
-        let delay = STANDBY_REPORT_INTERVAL + attachment.detector.get_rtt() * 3 / 2;
+        let delay = STANDBY_REPORT_INTERVAL
+            + attachment.detector.get_rtt() * 3 / 2
+            + self.suspicion_limit.get_delay();
         Some(oldest_write.map_or(Instant::NEVER, |(_, time)| *time + delay))
     }
 
@@ -344,6 +363,7 @@ impl<P> Stream<P> {
         let hedge_times = [
             waiting_hedge.map(|_| self.budget.get_hedge_time()),
             self.compute_standby_deadline(),
+            self.compute_limited_deadline(),
         ];
         let answer_times =
             (self.attachments.iter()).filter_map(|each| self.hedger.compute_replacement_time(each));
