@@ -71,6 +71,13 @@ another handshake is the same evidence, so that extends the old connection. Writ
   has no path to probe, so a redial waited for its gateway for 27 s. One inflated RTT sample also delayed a verdict by 20 s.
 - The notice of a vehicle's restart stopped after 15 s, so a gateway that was partitioned for longer never learned of it.
 
+## Finding a gateway that returns
+
+A search sends handshakes for 3 s in every 7, because a modem without coverage queues them. After all gateways had failed, a feed therefore waited up to 5.5 s beside one that was back.
+Rounds without a pause put 17 Initial packets into a stalled modem, where its test allows 10. Version Negotiation needs 1,200 bytes too, and a stateless reset needs a connection that the gateway has forgotten.
+An echo request has 22 bytes, and its reply only triggers a handshake. The feed now resumes 0.41 s after the return at the median, and 0.98 s at p99. The reply also gives the handshake its RTT,
+without which it gave up after 3 s. Of 100,000 random schedules, 1 instead of 3 lacks a gateway for over 20 s: its only link has an RTT of 5.6 s for 14 s.
+
 ## What is left
 
 `explore --fault-kinds node_partition,node_state_change` ran 1,500 to 20,000 new schedules after each fix. Outages of just over 20 s remain where an only link's RTT is several seconds,
