@@ -70,6 +70,7 @@ pub use ids::{
 pub use link::LinkHealth;
 pub use qlog::QlogSink;
 pub use route::{Families, FourTuple, Transmit};
+pub use stall::compute_recovery_bound;
 pub use stats::{ConnectionStats, EndpointStats, LinkStats, PathStats, RealtimeStatus};
 pub use stream::{ReadError, StreamEvent, WriteError};
 pub use time::Instant;

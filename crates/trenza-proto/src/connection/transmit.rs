@@ -62,11 +62,6 @@ impl Connection {
             length,
             "data sent"
         );
-        context
-            .links
-            .get_mut(link)?
-            .reservation
-            .on_data_sent(class, length);
         (length > 0).then_some(Transmit {
             route,
             length,

@@ -166,7 +166,7 @@ impl Core {
         let stall_probe_time = link.next_stall_probe_time(now);
         if may_send
             && stall_probe_time <= now
-            && let Some(request) = link.stall_probes.pop(now)
+            && let Some(request) = link.stall_probes.pop()
         {
             context.links.mark_ready(id);
             let connection = connections.modify(request.connection)?;

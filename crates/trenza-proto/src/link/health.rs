@@ -104,10 +104,6 @@ impl Health {
         self.latest_round_trip
     }
 
-    pub(super) fn latest_delivered(&self) -> Instant {
-        self.latest_delivered
-    }
-
     pub(crate) fn last_probe(&self) -> Instant {
         self.last_probe
     }

@@ -89,7 +89,7 @@ pub(crate) struct Link {
     pub(crate) queue: SendQueue,
     pub(crate) stall_probes: ProbeQueue,
     pub(crate) restart_limiter: RestartRateLimiter,
-    pub(crate) reservation: reservation::Reservation,
+    reservation: reservation::Reservation,
     pub(crate) members: Members,
     pub(crate) validation: LinkValidation,
     pub(crate) challenges: ChallengePacer,
@@ -296,14 +296,9 @@ impl Link {
 
     /// When the link may next send data other than stall probes, of which `class` is the highest.
     pub(crate) fn next_send_time(&self, now: Instant, class: Class) -> Instant {
-        if class == Class::Realtime && self.may_feed_follow_probes(now) {
-            return now;
-        }
         let time = self.congestion.next_send_time(now, class);
-        time.max(
-            self.restart_limiter
-                .next_send_time(class, self.is_measured()),
-        )
+        let measured_rate = self.is_measured().then(|| self.congestion.rate());
+        time.max(self.restart_limiter.next_send_time(class, measured_rate))
     }
 
     /// Whether the link has carried enough for a rate estimate.
@@ -327,7 +322,8 @@ impl Link {
             self.least_rtt = self.least_rtt.min(self.rtt.min());
         }
         self.update_reservation(now, packet.size.into(), now - packet.time);
-        self.stall_probes.on_packet_acknowledged(now, queue);
+        self.stall_probes
+            .on_packet_acknowledged(now, packet.time, queue);
         self.restart_limiter
             .on_packet_acknowledged(now, packet.size, queue, self.rtt.min());
     }

@@ -3,8 +3,6 @@
 //! The regular links continue as if they were alone. The feed itself therefore tests them, and their
 //! acknowledgments show when the backup can be released.
 
-use std::time::Duration;
-
 use tracing::debug;
 
 use super::redundancy::has_room_for_repetition;
@@ -62,7 +60,7 @@ impl Mirror {
             .min();
         RealtimeStatus {
             age: now - write_time.unwrap_or(now),
-            bound: Duration::from_secs(1) + 3 * best_rtt.unwrap_or_default(),
+            bound: crate::compute_recovery_bound(best_rtt.unwrap_or_default()),
             uses_backup: self
                 .0
                 .as_ref()

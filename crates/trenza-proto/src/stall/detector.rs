@@ -6,7 +6,7 @@ use super::policy::{STALL_TIMEOUT, compute_late_stall, compute_unsent_timeout};
 use super::{Attempt, ProbeTarget};
 use crate::{Instant, PathId};
 
-const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(25);
 /// The probes of frames that concern no stream, such as connection IDs, wait this long for the streams'
 /// probes.
 const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
@@ -58,7 +58,8 @@ impl StallDetector {
 
     /// The earlier probes could not have ended the stall, so the next one is sent without delay.
     pub(crate) fn restart_attempts(&mut self, now: Instant) {
-        self.repeat_time = Instant::ZERO;
+        // A link that keeps failing must not serve the same connections each time it recovers.
+        self.repeat_time = self.repeat_time.min(now);
         self.schedule_scan(now);
     }
 
@@ -218,6 +219,8 @@ mod tests {
         repeating.on_probe_sent(to_instant(4900), now);
         let deadline = repeating.compute_deadline(now, outage_start, RTT);
         assert!(first.compute_deadline(now, outage_start, RTT) < deadline);
+        repeating.restart_attempts(now);
+        assert_eq!(repeating.compute_deadline(now, outage_start, RTT), deadline);
         assert!(deadline < first.compute_deadline(now, now - compute_late_stall(RTT), RTT));
     }
 

@@ -9,7 +9,7 @@
 //! | Part | Job |
 //! | --- | --- |
 //! | [`StallDetector`] | One connection's timers, and the targets that wait for a probe |
-//! | [`ProbeQueue`] | The connections that wait for one link, and that link's budget for probes |
+//! | [`ProbeQueue`] | The connections that wait for one link, and that link's budget and window for probes |
 //! | [`RestartRateLimiter`] | Limits other data on a link that resumes with a backlog |
 //! | `policy` | Timeouts, deadlines and lengths, as pure functions |
 //! | [`StallRecovery`] | Applies the others to a connection's streams and paths; it has no state |
@@ -23,6 +23,7 @@ mod recovery;
 mod restart_limiter;
 
 pub(crate) use detector::StallDetector;
+pub use policy::compute_recovery_bound;
 pub(crate) use policy::{HEADER_LENGTH, IP_OVERHEAD, PROBE_PACKET_SIZE};
 pub(crate) use queue::ProbeQueue;
 pub(crate) use recovery::{ProbeTurn, StallRecovery};
@@ -44,7 +45,7 @@ enum Attempt {
     First,
     /// The target has made no progress since its latest probe.
     Repetition,
-    /// The part that did not fit into the previous packet.
+    /// The part of a forwarded datagram that did not fit into the previous packet.
     Remainder,
 }
 

@@ -20,12 +20,15 @@ pub(super) const BASE_RATE: u64 = 28_000;
 const RATE_PER_STREAM: u64 = 370;
 pub(crate) const IP_OVERHEAD: u64 = 28;
 /// IP, UDP, packet and frame headers, and the authentication tag.
-const PACKET_OVERHEAD: u64 = 72;
+pub(super) const PACKET_OVERHEAD: u64 = 72;
 pub(crate) const PROBE_PACKET_SIZE: usize = 600;
 /// Stream bytes in the smallest probe. More would lengthen a round of 75 streams noticeably.
-pub(super) const MIN_LENGTH: u64 = 24;
+pub(super) const MIN_LENGTH: u64 = 16;
 /// A stream often starts with a header of up to this length, which its reader needs whole.
 pub(crate) const HEADER_LENGTH: u64 = 128;
+/// A probe that delays no other carries this many bytes of a short backlog, so that the stream soon needs
+/// no more probes. At `MIN_LENGTH`, the probes of 75 streams would fill a slow link without end.
+pub(super) const BACKLOG_LENGTH: u64 = 500;
 /// A reader may deliver nothing until a record, such as a forwarded datagram, is complete.
 const MAX_LENGTH: u64 = 1500;
 /// Stream data may lengthen one round of all stalled streams to this fraction of the recovery bound.
@@ -34,22 +37,12 @@ const ROUND_DIVISOR: u32 = 12;
 const REPEAT_DIVISOR: u32 = 16;
 /// Repetitions before the acknowledgment is due would fill a slow link with this many streams.
 const SATURATING_COUNT: u32 = 16;
-/// The longest time between repetitions is this plus a quarter of the RTT with its queue.
-const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_COUNTED_QUEUE: Duration = Duration::from_millis(800);
+/// The longest time between repetitions is this plus a quarter of the RTT. A queue does not lengthen it,
+/// because the link's probe window limits the copies in that queue.
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(130);
 
-/// The round trips that a link's probes are timed against.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct LinkDelays {
-    pub(super) min_rtt: Duration,
-    pub(super) stall_rtt: Duration,
-    pub(super) probe_timeout: Duration,
-    /// The latest round trip with its queues.
-    pub(super) loaded_rtt: Duration,
-}
-
-/// Promise 3's bound, if the fastest link has `rtt`.
-fn compute_recovery_bound(rtt: Duration) -> Duration {
+/// The time within which delivery resumes (promise 3), if the fastest working link has the unloaded `rtt`.
+pub fn compute_recovery_bound(rtt: Duration) -> Duration {
     Duration::from_secs(1) + 3 * rtt
 }
 
@@ -93,20 +86,14 @@ pub(super) fn compute_share(budget: u64, rtt: Duration, stalled_count: usize) ->
 }
 
 /// Few streams repeat a probe before they can know of its loss, and many wait for its acknowledgment.
-pub(super) fn compute_repeat_interval(delays: LinkDelays, stalled_count: usize) -> Duration {
-    let LinkDelays {
-        min_rtt,
-        loaded_rtt,
-        ..
-    } = delays;
-    let counted_rtt = loaded_rtt.clamp(min_rtt, min_rtt + MAX_COUNTED_QUEUE);
-    let timeout = delays
-        .probe_timeout
-        .max(loaded_rtt)
-        .min(MAX_REPEAT_INTERVAL + counted_rtt / 4);
+pub(super) fn compute_repeat_interval(
+    rtt: Duration,
+    probe_timeout: Duration,
+    stalled_count: usize,
+) -> Duration {
+    let timeout = probe_timeout.min(MAX_REPEAT_INTERVAL + rtt / 4);
     let weight = stalled_count.min(SATURATING_COUNT as usize) as u32;
-    (timeout * weight / SATURATING_COUNT)
-        .max(compute_recovery_bound(delays.stall_rtt) / REPEAT_DIVISOR)
+    (timeout * weight / SATURATING_COUNT).max(compute_recovery_bound(rtt) / REPEAT_DIVISOR)
 }
 
 /// What a stream's reader needs before it can deliver anything.
@@ -133,16 +120,16 @@ pub(super) fn select_range(
         StreamContent::Unstructured => share.clamp(min_length, HEADER_LENGTH),
         _ => share.clamp(min_length, MAX_LENGTH),
     };
-    let resent_length = match attempt {
-        Attempt::First => length,
+    let (head_length, continued_length) = match attempt {
+        Attempt::First => (length, None),
         // Any packet of a forwarded datagram may have been the lost one.
-        Attempt::Repetition if has_datagrams => length,
-        Attempt::Repetition => min_length,
-        Attempt::Remainder => 0,
+        Attempt::Repetition if has_datagrams => (length, None),
+        Attempt::Repetition => (min_length, Some(min_length)),
+        Attempt::Remainder => (0, Some(length)),
     };
     ProbeRange {
-        resent_length,
-        length,
+        head_length,
+        continued_length,
         record_length: if has_datagrams { MAX_LENGTH } else { 0 },
     }
 }
@@ -157,29 +144,21 @@ mod tests {
         Duration::from_millis(650),
     ];
 
-    fn create_delays(rtt: Duration) -> LinkDelays {
-        LinkDelays {
-            min_rtt: rtt,
-            stall_rtt: rtt,
-            probe_timeout: rtt,
-            loaded_rtt: rtt,
-        }
-    }
-
     #[test]
     fn six_probes_of_one_stream_arrive_within_the_bound() {
         for rtt in RTTS {
             let first = compute_path_timeout(true, true, rtt, STALL_TIMEOUT);
-            let sixth = first + 5 * compute_repeat_interval(create_delays(rtt), 1);
+            let sixth = first + 5 * compute_repeat_interval(rtt, rtt, 1);
             assert!(sixth + rtt / 2 < compute_recovery_bound(rtt), "{rtt:?}");
         }
     }
 
     #[test]
     fn many_streams_wait_for_the_acknowledgment_before_they_repeat() {
-        let delays = create_delays(RTTS[1]);
-        assert!(compute_repeat_interval(delays, 1) < delays.probe_timeout);
-        assert_eq!(compute_repeat_interval(delays, 75), delays.probe_timeout);
+        let (rtt, timeout) = (RTTS[0], 4 * RTTS[0]);
+        assert!(compute_repeat_interval(rtt, timeout, 1) < timeout);
+        assert_eq!(compute_repeat_interval(rtt, timeout, 75), timeout);
+        assert!(compute_repeat_interval(rtt, 10 * timeout, 75) < 2 * timeout);
     }
 
     #[test]
@@ -193,7 +172,7 @@ mod tests {
     fn datagram_is_repeated_whole_unless_many_streams_share_the_budget() {
         let select_length = |content, stalled_count| {
             let share = compute_share(BASE_RATE, RTTS[0], stalled_count);
-            select_range(content, Attempt::Repetition, share, MIN_LENGTH).resent_length
+            select_range(content, Attempt::Repetition, share, MIN_LENGTH).head_length
         };
         assert_eq!(select_length(StreamContent::Datagrams, 2), MAX_LENGTH);
         assert_eq!(select_length(StreamContent::Datagrams, 75), MIN_LENGTH);

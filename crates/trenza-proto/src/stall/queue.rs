@@ -1,18 +1,23 @@
 //! The connections with a stalled stream that wait for a link, earliest deadline first.
 //!
 //! They bypass its send queue and its congestion window, whose estimates an outage or a change of rate
-//! may have made wrong. Their budget is instead a fixed rate that any usable link carries.
+//! may have made wrong. Their budget is instead a fixed rate that any usable link carries. A slower
+//! link would collect seconds of duplicates at that rate, so a window also limits the probes in flight.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::policy::{BASE_RATE, IP_OVERHEAD};
+use super::policy::{BASE_RATE, IP_OVERHEAD, MIN_LENGTH, PACKET_OVERHEAD};
 use crate::rate_limit::RateLimit;
 use crate::{ConnectionHandle, Instant};
 
 const LONG_BUDGET_DIVISOR: u64 = 4;
+/// The window holds one RTT of the budget, plus this much for the queue and for delayed acknowledgments.
+const WINDOW_MARGIN: Duration = Duration::from_millis(200);
+/// Bytes per second that probes get on any working link, even with a full window or beside a feed.
+const GUARANTEED_RATE: u64 = 1000;
 const PROMPT_ACK_INTERVAL: Duration = Duration::from_millis(30);
 /// This many requests are served within one burst of the budget.
 const MAX_PROMPT_COUNT: usize = 4;
@@ -35,6 +40,10 @@ pub(crate) struct ProbeQueue {
     budget: RateLimit<50>,
     /// The part of `budget` for probes above the minimum length, which bypass higher classes too.
     long_budget: RateLimit<1000>,
+    guaranteed_budget: RateLimit<50>,
+    /// The send time and size of each probe that was sent after the link's latest acknowledged packet.
+    flight: VecDeque<(Instant, u32)>,
+    flight_bytes: u32,
     /// The rate of `budget`, once a stall has set it.
     rate: Option<NonZeroU64>,
     last_probe_time: Instant,
@@ -48,8 +57,19 @@ impl ProbeQueue {
         self.requests.len()
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
     pub(super) fn has_backlog(&self) -> bool {
         self.requests.len() > MAX_PROMPT_COUNT
+    }
+
+    /// Whether the budget serves every request before its deadline, with the shortest probes.
+    pub(super) fn has_slack(&self, now: Instant) -> bool {
+        let interval = Duration::from_secs(PACKET_OVERHEAD + MIN_LENGTH) / self.budget() as u32;
+        (self.requests.iter().zip(0..))
+            .all(|(request, index)| now + index * interval < request.deadline)
     }
 
     /// The budget, in bytes per second with IP headers.
@@ -88,8 +108,8 @@ impl ProbeQueue {
             .is_some()
     }
 
-    pub(crate) fn pop(&mut self, now: Instant) -> Option<ProbeRequest> {
-        (self.next_probe_time() <= now).then(|| self.requests.pop_front())?
+    pub(crate) fn pop(&mut self) -> Option<ProbeRequest> {
+        self.requests.pop_front()
     }
 
     /// Whether an acknowledgment bypasses the queue. Some do, so that the peer can measure the link.
@@ -101,11 +121,15 @@ impl ProbeQueue {
         is_permitted
     }
 
-    /// When `pop` next has a request.
-    pub(crate) fn next_probe_time(&self) -> Instant {
-        self.requests
-            .front()
-            .map_or(Instant::NEVER, |_| self.budget.available_time())
+    /// When the first request may be served on a link with the unloaded `rtt`. Beyond `GUARANTEED_RATE`,
+    /// probes wait until `spare_time`.
+    pub(crate) fn next_probe_time(&self, rtt: Duration, spare_time: Instant) -> Instant {
+        let window = self.budget() as f32 * (rtt + WINDOW_MARGIN).as_secs_f32();
+        let spare_time = match self.flight_bytes as f32 > window {
+            true => Instant::NEVER,
+            false => spare_time,
+        };
+        (spare_time.min(self.guaranteed_budget.available_time())).max(self.budget.available_time())
     }
 
     pub(super) fn set_budget(&mut self, rate: u64) {
@@ -113,8 +137,14 @@ impl ProbeQueue {
     }
 
     pub(super) fn on_probe_sent(&mut self, now: Instant, length: usize) {
+        let size = length as u64 + IP_OVERHEAD;
         self.last_probe_time = now;
-        self.charge_budget(now, length as u64 + IP_OVERHEAD);
+        self.charge_budget(now, size);
+        if self.guaranteed_budget.is_available(now) {
+            self.guaranteed_budget.spend(now, size, GUARANTEED_RATE);
+        }
+        self.flight.push_back((now, size as u32));
+        self.flight_bytes += size as u32;
     }
 
     pub(super) fn has_long_budget(&self, now: Instant) -> bool {
@@ -139,7 +169,16 @@ impl ProbeQueue {
         }
     }
 
-    pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, queue: Duration) {
+    /// A packet sent at `sent_time` has met a delay of `queue`. Earlier probes have left the link too.
+    pub(crate) fn on_packet_acknowledged(
+        &mut self,
+        now: Instant,
+        sent_time: Instant,
+        queue: Duration,
+    ) {
+        while let Some((_, size)) = self.flight.pop_front_if(|(time, _)| *time <= sent_time) {
+            self.flight_bytes -= size;
+        }
         self.delayed_period = match queue < MAX_QUEUE {
             true => Instant::NEVER..now,
             false => self.delayed_period.start.min(now)..now,
@@ -165,9 +204,31 @@ mod tests {
         for (slot, deadline_ms) in [(0, 30), (1, 10), (2, 30), (3, 40), (1, 50), (3, 20)] {
             queue.push(create_handle(slot), to_instant(deadline_ms));
         }
-        let order = std::iter::from_fn(|| queue.pop(to_instant(100)))
-            .map(|request| request.connection.slot);
+        let order = std::iter::from_fn(|| queue.pop()).map(|request| request.connection.slot);
         assert_eq!(order.collect::<Vec<_>>(), [1, 3, 0, 2]);
+    }
+
+    #[test]
+    fn full_window_leaves_the_guaranteed_rate_until_a_later_packet_is_acknowledged() {
+        let mut queue = ProbeQueue::default();
+        let count_probes = |queue: &mut ProbeQueue, period_ms: Range<u64>| {
+            let send_probe = |now: &Instant| {
+                let is_due = queue.next_probe_time(Duration::from_millis(50), *now) <= *now;
+                is_due.then(|| queue.on_probe_sent(*now, 72)).is_some()
+            };
+            period_ms.map(to_instant).filter(send_probe).count()
+        };
+        assert!((70..85).contains(&count_probes(&mut queue, 0..1000)));
+        assert_eq!(count_probes(&mut queue, 1000..2000), 10);
+        queue.on_packet_acknowledged(to_instant(2000), to_instant(2000), Duration::ZERO);
+        assert!(count_probes(&mut queue, 2000..3000) >= 70);
+    }
+
+    #[test]
+    fn slack_counts_the_requests_ahead() {
+        let mut queue = ProbeQueue::default();
+        (0..20).for_each(|slot| queue.push(create_handle(slot), to_instant(100)));
+        assert!(queue.has_slack(to_instant(0)) && !queue.has_slack(to_instant(50)));
     }
 
     #[test]
@@ -175,8 +236,7 @@ mod tests {
         for (ack_count, expected_count) in [(0, 280), (1, 140)] {
             let (mut queue, mut probe_count) = (ProbeQueue::default(), 0_u32);
             for now in (0..10_000).map(to_instant) {
-                queue.push(create_handle(0), to_instant(0));
-                if queue.pop(now).is_some() {
+                if queue.next_probe_time(Duration::from_secs(10), now) <= now {
                     probe_count += 1;
                     queue.on_probe_sent(now, 72);
                     (0..ack_count).for_each(|_| queue.on_uncontrolled_packet_sent(now, 72));

@@ -46,13 +46,13 @@ impl RestartRateLimiter {
         self.rate().is_some_and(|rate| rate < RELEASE_RATE)
     }
 
-    /// When the link may next send data, of which `class` is the highest. A feed's backlog is left to
-    /// the congestion controller if that `is_measured`, even if only before the outage.
-    pub(crate) fn next_send_time(&self, class: Class, is_measured: bool) -> Instant {
+    /// When the link may next send data, of which `class` is the highest. A feed's backlog is left to the
+    /// congestion controller if the link's `measured_rate` is high, even if that dates from before the outage.
+    pub(crate) fn next_send_time(&self, class: Class, measured_rate: Option<u64>) -> Instant {
         let restart = self.restart.as_ref().filter(|_| self.is_active());
         let time = restart.map_or(Instant::ZERO, |restart| restart.limit.available_time());
         match class {
-            Class::Realtime if is_measured => Instant::ZERO,
+            Class::Realtime if measured_rate >= Some(RELEASE_RATE) => Instant::ZERO,
             Class::Realtime => time - REALTIME_LEAD,
             _ => time,
         }
@@ -137,16 +137,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_feed_on_a_measured_link_passes_the_limit() {
+    fn feed_leads_the_limit_by_one_packet_unless_the_link_was_fast() {
         let (mut limiter, now) = (
             RestartRateLimiter::default(),
             Instant::ZERO + RESTART_DURATION,
         );
         limiter.start_or_extend(now, 0);
-        limiter.on_packet_sent(now, BASE_RATE as usize);
-        let may_send = |class, is_measured| limiter.next_send_time(class, is_measured) <= now;
-        assert!(may_send(Class::Realtime, true));
-        assert!(!may_send(Class::Realtime, false) && !may_send(Class::Standard, true));
+        for expected in [[true, false], [false, false]] {
+            limiter.on_packet_sent(now, 1200);
+            let classes = [Class::Realtime, Class::Standard];
+            assert_eq!(
+                classes.map(|class| limiter.next_send_time(class, Some(BASE_RATE)) <= now),
+                expected
+            );
+        }
+        let may_send = |class| limiter.next_send_time(class, Some(RELEASE_RATE)) <= now;
+        assert!(may_send(Class::Realtime) && !may_send(Class::Standard));
     }
 
     #[test]

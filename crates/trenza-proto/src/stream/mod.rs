@@ -16,6 +16,7 @@ mod receive_buffer;
 mod receive_half;
 mod send_buffer;
 mod send_half;
+mod stalls;
 mod table;
 #[cfg(test)]
 mod tests;

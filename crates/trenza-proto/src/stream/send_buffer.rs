@@ -78,11 +78,6 @@ impl SendBuffer {
         }
     }
 
-    /// Makes the first `count` unacknowledged offsets pending.
-    pub(super) fn resend_first(&mut self, count: u64) {
-        self.on_lost(0..self.end().min(self.acknowledged_end + count));
-    }
-
     /// Makes everything that is unacknowledged pending.
     pub fn resend_all(&mut self) {
         self.on_lost(0..self.end());

@@ -75,6 +75,8 @@ pub(super) struct SendHalf {
     pub progress_time: Instant,
     /// When a stall probe may be repeated; `ZERO` if none was sent since the acknowledged offset advanced.
     pub repeat_time: Instant,
+    /// How far the latest stall probe reached beyond the acknowledged offset.
+    pub probed_length: u16,
     /// Bytes below this offset may not end the latest stall: the reader may have them already, or
     /// need the rest of their datagram.
     pub stall_end: u64,
@@ -167,15 +169,15 @@ impl SendHalf {
         })
     }
 
-    /// Writes the unacknowledged part of `range` as far as it fits, whether it is pending or not.
-    pub fn write_out_of_turn(
+    /// Writes `range` as far as it fits, without changing which bytes are pending.
+    pub fn copy_range(
         &mut self,
         id: StreamId,
         range: Range<u64>,
         writer: &mut Writer<'_>,
     ) -> Option<WrittenChunk> {
-        let chunk = self.write_range(id, self.buffer.trim_acknowledged(range)?, writer)?;
-        let new_bytes = (self.buffer.mark_sent(chunk.range()) as u16).min(chunk.length);
+        let chunk = self.write_range(id, range, writer)?;
+        let new_bytes = (self.buffer.mark_mirrored(chunk.range()) as u16).min(chunk.length);
         Some(WrittenChunk {
             chunk,
             new_bytes,

@@ -3,18 +3,13 @@
 use std::ops::Range;
 
 use super::control::Control;
-use super::send_half::{SendHalf, SendState};
-use super::{Chunk, ChunkRequest, ProbeRange, SentStreamFrame, StreamEvent, Streams, WrittenChunk};
+use super::send_half::SendState;
+use super::{Chunk, ChunkRequest, SentStreamFrame, StreamEvent, Streams, WrittenChunk};
 use crate::wire::Writer;
 use crate::{Class, ClassSet, Instant, StreamId};
 
 /// Most streams examined to skip bytes, which keeps the work for each packet constant.
 const MAX_SKIPPED_STREAMS: usize = 8;
-/// A stall probe's new byte follows those of this many earlier stall probes, which may have been lost.
-const REPEATED_TAIL_LENGTH: u64 = 5;
-/// Any progress ends the stall of a stream that buffers no more than this. Sending its few messages in
-/// further stall probes would multiply the packets of an overloaded gateway.
-const MAX_MESSAGE_BACKLOG: u64 = 4096;
 
 impl Streams {
     /// The classes that have data to send.
@@ -57,111 +52,6 @@ impl Streams {
 
     pub fn unacknowledged_bytes(&self) -> u64 {
         self.budget.buffered_bytes
-    }
-
-    /// The streams with unacknowledged bytes, and when their acknowledged offset last advanced. Those with
-    /// a deadline are frames of one flow: the oldest represents them, and makes progress when any does.
-    pub fn list_waiting(&self) -> impl Iterator<Item = (Instant, StreamId, Class)> {
-        let waiting = || {
-            self.table
-                .streams
-                .iter()
-                .map(|(id, stream)| (*id, &stream.send))
-                .filter(|(_, half)| half.is_waiting())
-        };
-        let describe = |(id, half): (StreamId, &SendHalf)| (half.progress_time, id, half.class);
-        let frames = || waiting().filter(|(_, half)| half.deadline().is_some());
-        let started = frames().filter(|(_, half)| half.buffer.acknowledged_offset() > 0);
-        let progress_time = started.map(|(_, half)| half.progress_time).max();
-        let oldest_frame = frames().map(describe).min();
-        waiting()
-            .filter(|(_, half)| half.deadline().is_none())
-            .map(describe)
-            .chain(
-                oldest_frame.map(|(since, id, class)| (progress_time.unwrap_or(since), id, class)),
-            )
-    }
-
-    /// When the stream's acknowledged offset last advanced, if it has unacknowledged bytes.
-    pub fn get_progress_time(&self, id: StreamId) -> Option<Instant> {
-        let half = &self.table.streams.get(&id)?.send;
-        half.is_waiting().then_some(half.progress_time)
-    }
-
-    /// When the stream's stall probe may be repeated; `ZERO` if it has had none since its last progress.
-    pub fn get_repeat_time(&self, id: StreamId) -> Instant {
-        self.table
-            .streams
-            .get(&id)
-            .map_or(Instant::ZERO, |stream| stream.send.repeat_time)
-    }
-
-    pub fn set_repeat_time(&mut self, id: StreamId, time: Instant) {
-        if let Some(half) = self.table.get_open_sender(id) {
-            half.repeat_time = time;
-        }
-    }
-
-    /// Whether the reader may still be stalled after it has received `frame`.
-    pub fn is_within_stall(&self, frame: SentStreamFrame) -> bool {
-        let SentStreamFrame::Data(chunk) = frame else {
-            return false;
-        };
-        let stream = self.table.streams.get(&chunk.id);
-        stream.is_some_and(|stream| chunk.offset < stream.send.stall_end)
-    }
-
-    /// Whether the stream's first unacknowledged byte waits to be sent.
-    pub fn is_head_pending(&self, id: StreamId) -> bool {
-        self.table.streams.get(&id).is_some_and(|stream| {
-            let buffer = &stream.send.buffer;
-            buffer
-                .first_pending()
-                .is_some_and(|pending| pending.start == buffer.acknowledged_offset())
-                && !self.is_mirrored(id, buffer.acknowledged_offset())
-        })
-    }
-
-    /// Writes the bytes of a stalled stream at which its reader may be waiting, and passes each frame to
-    /// `record`. Returns false if part of `range` did not fit.
-    pub fn write_stall_probe(
-        &mut self,
-        id: StreamId,
-        range: ProbeRange,
-        writer: &mut Writer<'_>,
-        mut record: impl FnMut(WrittenChunk),
-    ) -> bool {
-        let Some(half) = self.table.get_open_sender(id) else {
-            return true;
-        };
-        let (start, unsent) = (
-            half.buffer.acknowledged_offset(),
-            half.buffer.first_unsent(),
-        );
-        let end = start + range.length;
-        let has_backlog = half.buffered_bytes() > MAX_MESSAGE_BACKLOG || range.record_length > 0;
-        if half.stall_end <= start && has_backlog {
-            let sent_end = unsent.unwrap_or(half.buffer.length());
-            half.stall_end = sent_end.max(start + range.record_length);
-        }
-        half.buffer.resend_first(range.resent_length);
-        let find_next =
-            |half: &SendHalf| half.buffer.first_pending().filter(|next| next.start < end);
-        while let Some(written) = find_next(half)
-            .and_then(|next| half.write_out_of_turn(id, next.start..next.end.min(end), writer))
-        {
-            record(written);
-        }
-        // If only the acknowledgments are held up, the reader waits for the first unsent byte.
-        if let Some(unsent) = unsent.filter(|unsent| *unsent >= end && range.resent_length > 0) {
-            let tail = unsent.saturating_sub(REPEATED_TAIL_LENGTH)..unsent + 1;
-            half.write_out_of_turn(id, tail, writer).map(record);
-        }
-        self.queue.update(id, half);
-        if self.budget.resume_stream_writer(half) {
-            self.events.push_back(StreamEvent::Writable(id));
-        }
-        find_next(half).is_none()
     }
 
     /// Writes the unacknowledged part of `chunk` again, as far as it fits. That replaces a pending
@@ -266,6 +156,7 @@ impl Streams {
         if freed_bytes > 0 {
             half.progress_time = half.progress_time.max(progress_time);
             half.repeat_time = Instant::ZERO;
+            half.probed_length = u64::from(half.probed_length).saturating_sub(freed_bytes) as u16;
             self.budget.buffered_bytes -= freed_bytes;
             if self.budget.resume_stream_writer(half) {
                 self.events.push_back(StreamEvent::Writable(id));

@@ -86,10 +86,11 @@ pub enum Accepted {
 /// The part of a stalled stream to send, from its acknowledged offset.
 #[derive(Clone, Copy, Debug)]
 pub struct ProbeRange {
-    /// This many bytes are sent even if they are in flight.
-    pub resent_length: u64,
-    /// Of this many, the pending ones are sent.
-    pub length: u64,
+    /// The bytes to copy from the acknowledged offset.
+    pub head_length: u64,
+    /// If set, the probe also continues the previous one: by one byte, or up to this length beyond the
+    /// acknowledged offset.
+    pub continued_length: Option<u64>,
     /// The reader may need this many bytes before it delivers any.
     pub record_length: u64,
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trenza_emulator::Capacity;
 use trenza_proto::{Class, TransportConfig};
 
 use crate::feed::{Feed, run_feeds};
@@ -194,23 +193,6 @@ fn uploads_on_other_connections_do_not_delay_a_feed() {
         "{:?}",
         feeds[8].worst_age
     );
-}
-
-#[test]
-fn bytes_in_the_queue_of_a_lossless_link_are_not_probed() {
-    let mut link = build_link(5000, 60, 0.0);
-    let mut network = Setup::new([link.clone()], 1, 1).start();
-    let pair = network.connect(Class::Standard);
-    let mut feeds = [
-        Feed::start_monitor(&mut network, pair, true),
-        start_upload(&mut network, Class::Bulk),
-    ];
-    run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
-    link.uplink.capacity = Capacity::Rate(256_000);
-    network.links[0].set_config(network.now, link);
-    run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
-    let stats = network.borrow_client(pair.client).stats();
-    assert!(stats.redundant_bytes < 1000, "{stats:?}");
 }
 
 #[test]

@@ -34,7 +34,7 @@ impl FeedHistory {
         sent_bytes: u64,
         rtt: Option<Duration>,
     ) {
-        let bound = Duration::from_secs(1) + 3 * rtt.unwrap_or_default();
+        let bound = trenza_proto::compute_recovery_bound(rtt.unwrap_or_default());
         self.samples.retain(|(time, ..)| now - *time < AGE_WINDOW);
         self.samples.push_back((now, age, age > bound));
         if std::mem::replace(&mut self.sent_bytes, sent_bytes) != sent_bytes || !age.is_zero() {

@@ -160,7 +160,10 @@ impl StallRecovery<'_> {
 
     fn is_in_flight(&self, target: ProbeTarget) -> bool {
         match target {
-            ProbeTarget::Stream(id) => !self.streams.is_head_pending(id),
+            ProbeTarget::Stream(id) => {
+                !self.streams.is_head_pending(id)
+                    || self.streams.get_repeat_time(id) != Instant::ZERO
+            }
             ProbeTarget::Control => !self.has_control_frames(),
         }
     }

@@ -243,14 +243,14 @@ fn lasting_delay_is_taken_for_a_longer_route() {
     fixture
         .get_link(0)
         .stall_probes
-        .on_packet_acknowledged(start, Duration::ZERO);
+        .on_packet_acknowledged(start, start, Duration::ZERO);
     for (elapsed_s, is_longer) in [(0, false), (1, false), (2, true)] {
         let (now, link) = (
             fixture.now + Duration::from_secs(elapsed_s),
             fixture.get_link(0),
         );
         link.rtt.update(now, 10 * RTT, Duration::ZERO);
-        link.stall_probes.on_packet_acknowledged(now, 9 * RTT);
+        link.stall_probes.on_packet_acknowledged(now, now, 9 * RTT);
         assert_eq!(link.get_stall_rtt() > link.rtt.min(), is_longer);
     }
 }

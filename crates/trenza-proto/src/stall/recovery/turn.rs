@@ -2,18 +2,16 @@
 
 use std::time::Duration;
 
-use smallvec::SmallVec;
-
 use super::StallRecovery;
 use crate::link::{Link, LinkId};
 use crate::path::PathState;
 use crate::stall::detector::PendingProbe;
 use crate::stall::policy::{
-    self, BASE_RATE, FEW_STALLED_COUNT, HEADER_LENGTH, LinkDelays, MIN_LENGTH, STALL_TIMEOUT,
+    self, BACKLOG_LENGTH, BASE_RATE, FEW_STALLED_COUNT, HEADER_LENGTH, MIN_LENGTH, STALL_TIMEOUT,
     StreamContent,
 };
 use crate::stall::{Attempt, ProbeTarget};
-use crate::stream::{ProbeRange, SentStreamFrame, WrittenChunk};
+use crate::stream::{ProbeRange, WrittenChunk};
 use crate::wire::Writer;
 use crate::{Class, ClassSet, Instant, StreamId};
 
@@ -35,6 +33,8 @@ pub(crate) struct ProbeTurn {
     /// `HEADER_LENGTH`, since all streams of a new connection are at their start.
     header_length: u64,
     is_late: bool,
+    /// Whether every request in the link's queue will be served before its deadline.
+    has_slack: bool,
     /// The streams and announcements that share the link's budget.
     stalled_count: usize,
 }
@@ -77,6 +77,7 @@ impl StallRecovery<'_> {
             share: 0,
             header_length: HEADER_LENGTH,
             is_late,
+            has_slack: false,
             stalled_count: self.count_stalled(self.links.get(link)?),
         })
     }
@@ -88,7 +89,11 @@ impl StallRecovery<'_> {
             .iter_mut()
             .position(|path| path.take_probe_turn(link_id))?;
         let (mut turn, link) = (self.create_turn(index, is_late)?, self.links.get(link_id)?);
-        if !link.is_reserved(self.now) && link.stall_probes.has_long_budget(self.now) {
+        if link.is_reserved(self.now) {
+            return Some(turn);
+        }
+        turn.has_slack = !is_late && link.stall_probes.has_slack(self.now);
+        if link.stall_probes.has_long_budget(self.now) {
             turn.share = policy::compute_share(
                 link.stall_probes.budget(),
                 link.get_stall_rtt(),
@@ -190,13 +195,12 @@ impl StallRecovery<'_> {
             && self.detector.has_stalled_targets()
             && self.streams.unacknowledged_bytes() > MAX_SAFE_BACKLOG;
         prepare_link(now, link, stalled_count, has_late_backlog);
-        let delays = LinkDelays {
-            min_rtt: link.rtt.min(),
-            stall_rtt: link.get_stall_rtt(),
-            probe_timeout: link.probe_timeout(),
-            loaded_rtt: link.health.latest_delivery_delay(),
-        };
-        let repeat_time = now + policy::compute_repeat_interval(delays, stalled_count);
+        let repeat_time = now
+            + policy::compute_repeat_interval(
+                link.get_stall_rtt(),
+                link.probe_timeout(),
+                stalled_count,
+            );
         self.detector.on_probe_sent(now, repeat_time);
         true
     }
@@ -208,7 +212,7 @@ impl StallRecovery<'_> {
         probe: PendingProbe,
         id: StreamId,
         writer: &mut Writer<'_>,
-        mut record: impl FnMut(WrittenChunk),
+        record: impl FnMut(WrittenChunk),
     ) {
         let min_length = match self.streams.acknowledged_offset(id) {
             Some(0) => std::mem::replace(&mut turn.header_length, MIN_LENGTH),
@@ -220,37 +224,17 @@ impl StallRecovery<'_> {
             Some(Class::Video) => StreamContent::Datagrams,
             _ => StreamContent::Messages,
         };
-        let range = policy::select_range(content, probe.attempt, turn.share, min_length);
+        let may_finish =
+            turn.has_slack && probe.deadline > self.now && !self.streams.has_long_backlog(id);
+        let share = match content {
+            StreamContent::Messages if may_finish => turn.share.max(BACKLOG_LENGTH),
+            _ => turn.share,
+        };
+        let range = policy::select_range(content, probe.attempt, share, min_length);
         self.streams
             .set_repeat_time(id, self.detector.repeat_time());
-        let mut chunks = SmallVec::<[_; 4]>::new();
-        let is_complete = self
-            .streams
-            .write_stall_probe(id, range, writer, |written| {
-                chunks.push(written.chunk);
-                record(written);
-            });
-        // A probe on a slow link must not replace the transmission on a much faster one. A feed is
-        // excepted, because it is scheduled by age, and the link with the shorter RTT may be the weak one.
-        let rtt = self
-            .links
-            .get(turn.link)
-            .map_or(Duration::ZERO, |link| link.rtt.min());
-        let class = self
-            .streams
-            .get_class(id)
-            .filter(|class| *class != Class::Realtime);
-        let paths = self
-            .paths
-            .iter()
-            .filter(|path| class.is_some_and(|class| path.policy().classes.contains(class)));
-        let mut links = paths.filter_map(|path| path.get_working_link(self.links));
-        if links.any(|link| !link.policy().backup && link.rtt.min() + STALL_TIMEOUT < rtt) {
-            // The chunks are pending again, so a remainder would repeat them without end.
-            for chunk in chunks {
-                self.streams.on_lost(SentStreamFrame::Data(chunk));
-            }
-        } else if !is_complete {
+        let is_complete = self.streams.write_stall_probe(id, range, writer, record);
+        if !is_complete && content == StreamContent::Datagrams {
             self.detector.insert_pending(PendingProbe {
                 deadline: probe.deadline.max(self.now + STALL_TIMEOUT),
                 attempt: Attempt::Remainder,
@@ -264,7 +248,6 @@ impl StallRecovery<'_> {
         let Some(link) = self.links.get_mut(turn.link) else {
             return;
         };
-        link.reservation.on_probe_sent(self.now, length);
         let probes = &mut link.stall_probes;
         probes.on_probe_sent(self.now, length);
         if turn.share > MIN_LENGTH {
@@ -285,7 +268,7 @@ impl StallRecovery<'_> {
     }
 
     /// Writes a few bytes of each stalled stream of `classes` into a packet that is not tracked, and
-    /// returns the frames. The bytes stay pending.
+    /// returns the frames.
     pub(crate) fn write_untracked_copies(
         &mut self,
         classes: ClassSet,
@@ -298,9 +281,9 @@ impl StallRecovery<'_> {
         let length =
             (writer.remaining() as u64 / (2 * stalled.len() as u64 + 1)).clamp(1, MIN_LENGTH);
         let range = ProbeRange {
+            head_length: length,
+            continued_length: None,
             record_length: 0,
-            resent_length: length,
-            length,
         };
         let mut chunks = Vec::new();
         for (_, id, class) in stalled {
@@ -308,9 +291,6 @@ impl StallRecovery<'_> {
                 self.streams
                     .write_stall_probe(id, range, writer, |written| chunks.push(written));
             }
-        }
-        for written in &chunks {
-            self.streams.on_lost(SentStreamFrame::Data(written.chunk));
         }
         chunks
     }

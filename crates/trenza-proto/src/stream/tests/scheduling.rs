@@ -214,8 +214,8 @@ fn stall_covers_the_bytes_sent_before_its_stall_probe_and_a_whole_record() {
             |client: &Peer, chunk| client.streams.is_within_stall(SentStreamFrame::Data(chunk));
         assert!(!is_covered(&client, sent));
         let range = ProbeRange {
-            resent_length: 24,
-            length: 24,
+            head_length: 24,
+            continued_length: None,
             record_length,
         };
         client
