@@ -193,7 +193,10 @@ impl OverloadController {
         } else {
             self.raise_bulk_rate(round);
         }
-        self.reduce_handshake_rate(round, min_rate);
+        // A crowded cell delays quiet links by this much too, and fewer handshakes would not shorten its queues.
+        if is_saturated || round.queue_delay > MAX_BUSY_LINK_DELAY {
+            self.reduce_handshake_rate(round, min_rate);
+        }
     }
 
     /// Raises the limits in a round without a queue. Waiting handshakes come before `bulk` data.

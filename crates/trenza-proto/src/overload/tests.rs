@@ -181,3 +181,14 @@ fn links_that_begin_in_the_queue_do_not_hide_it() {
     worker.run_rounds(ROUNDS_PER_SECOND, |_| false);
     assert_eq!(worker.overload.report.queue_delay, Duration::ZERO);
 }
+
+#[test]
+fn short_queue_on_all_links_limits_handshakes_only_on_a_saturated_worker() {
+    for is_saturated in [false, true] {
+        let mut worker = Worker::start(false);
+        (worker.has_storm, worker.is_saturated) = (true, is_saturated);
+        worker.run_rounds(ROUNDS_PER_SECOND, |_| true);
+        let is_limited = worker.overload.handshake_rate < CLIENT_COUNT as u64;
+        assert_eq!(is_limited, is_saturated);
+    }
+}
