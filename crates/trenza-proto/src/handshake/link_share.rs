@@ -30,7 +30,7 @@ impl Handshake {
 
     /// Counts a datagram of `length` bytes against the congestion window of `link`.
     pub(crate) fn charge_link(&mut self, now: Instant, link: &mut Link, length: usize) {
-        link.on_packet_sent(now, length, false);
+        link.on_handshake_sent(now, length);
         let size = length as u16;
         self.link_flight.push(SentInfo {
             time: now,

@@ -106,6 +106,8 @@ pub(crate) struct Link {
     busy_since: Instant,
     least_rtt: Duration,
     working_since: Instant,
+    /// When the link last carried a packet of a handshake.
+    last_handshake_time: Option<Instant>,
     sent_bytes: u64,
     received_bytes: u64,
     is_ready: bool,
@@ -148,6 +150,7 @@ impl Link {
             least_rtt: Duration::MAX,
             reservation: Default::default(),
             working_since: Instant::ZERO,
+            last_handshake_time: None,
             sent_bytes: 0,
             received_bytes: 0,
             timer: TimerState::default(),
@@ -314,6 +317,17 @@ impl Link {
             self.stall_probes.on_uncontrolled_packet_sent(now, length);
         }
         self.restart_limiter.on_packet_sent(now, length);
+    }
+
+    pub(crate) fn on_handshake_sent(&mut self, now: Instant, length: usize) {
+        self.last_handshake_time = Some(now);
+        self.on_packet_sent(now, length, false);
+    }
+
+    /// Whether a handshake has used the link within about the last round trip.
+    pub(crate) fn has_handshakes(&self) -> bool {
+        self.last_handshake_time
+            .is_some_and(|time| self.health.last_progress() - time < self.rtt.smoothed())
     }
 
     pub(crate) fn on_packet_acknowledged(&mut self, now: Instant, packet: SentInfo) {

@@ -11,7 +11,7 @@ use crate::congestion::SentInfo;
 use crate::control::Control;
 use crate::stream::{Chunk, SentStreamFrame};
 use crate::wire::{Ack, packet_number_length};
-use crate::{ErrorCode, Instant, StreamId, TransportError};
+use crate::{ErrorCode, Instant, TransportError};
 
 /// Bounds the memory of a path that is never acknowledged again.
 const MAX_RETAINED_CHUNKS: usize = 1024;
@@ -219,14 +219,6 @@ impl SentPackets {
             .into_iter()
             .filter(|(number, _)| ack.ranges().any(|range| range.contains(number)))
             .map(|(_, chunk)| chunk)
-    }
-
-    /// The latest packet that carries the byte at `offset` of the stream.
-    pub(crate) fn find_latest_with(&self, id: StreamId, offset: u64) -> Option<&SentPacket> {
-        let is_match = |chunk: Chunk| chunk.id == id && chunk.range().contains(&offset);
-        self.packets
-            .iter()
-            .rfind(|packet| packet.list_chunks().any(is_match))
     }
 
     pub(crate) fn list_frames(&self) -> impl Iterator<Item = &SentFrame> {

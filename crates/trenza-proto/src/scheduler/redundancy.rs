@@ -79,7 +79,7 @@ pub(super) fn has_room_for_repetition(link: &Link) -> bool {
         congestion.loss_rate() < LOSSY_LINK_LOSS && queue.waiter_count(Class::Video) > 0;
     // The repetition would take a quarter of a slow link from the handshakes and messages that wait.
     let displaces_messages = congestion.rate() < DOUBLE_REPEAT_RATE
-        && queue.waiter_count(Class::Standard) >= CROWDED_WAITER_COUNT;
+        && (queue.waiter_count(Class::Standard) >= CROWDED_WAITER_COUNT || link.has_handshakes());
     !displaces_video && !displaces_messages
 }
 

@@ -6,7 +6,7 @@ use super::policy::{STALL_TIMEOUT, compute_late_stall, compute_unsent_timeout};
 use super::{Attempt, ProbeTarget};
 use crate::{Instant, PathId};
 
-const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(25);
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// The probes of frames that concern no stream, such as connection IDs, wait this long for the streams'
 /// probes.
 const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);

@@ -254,3 +254,30 @@ fn lasting_delay_is_taken_for_a_longer_route() {
         assert_eq!(link.get_stall_rtt() > link.rtt.min(), is_longer);
     }
 }
+
+#[test]
+fn probed_bytes_stay_pending_only_beside_another_link() {
+    for link_count in [1, 2] {
+        let mut fixture = Fixture::new(Class::Standard, link_count);
+        let ids = fixture.write_streams(1, 100);
+        fixture.advance_time(STALL_TIMEOUT);
+        assert_eq!(fixture.write_probe(), [100]);
+        assert_eq!(fixture.streams.is_head_pending(ids[0]), link_count > 1);
+    }
+}
+
+#[test]
+fn short_backlog_is_probed_whole_unless_the_probe_is_late() {
+    let cases = [
+        (1, 400, 400),
+        (2, 400, HEADER_LENGTH),
+        (1, 5000, HEADER_LENGTH),
+    ];
+    for (timeout_count, length, expected_length) in cases {
+        let mut fixture = Fixture::new(Class::Standard, 1);
+        fixture.detector.on_first_backlog(Instant::ZERO);
+        fixture.write_streams(20, length);
+        fixture.advance_time(timeout_count * STALL_TIMEOUT);
+        assert_eq!(fixture.write_probe()[0], expected_length);
+    }
+}

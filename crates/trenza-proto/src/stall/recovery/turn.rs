@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::StallRecovery;
 use crate::link::{Link, LinkId};
 use crate::path::PathState;
@@ -212,7 +214,7 @@ impl StallRecovery<'_> {
         probe: PendingProbe,
         id: StreamId,
         writer: &mut Writer<'_>,
-        record: impl FnMut(WrittenChunk),
+        mut record: impl FnMut(WrittenChunk),
     ) {
         let min_length = match self.streams.acknowledged_offset(id) {
             Some(0) => std::mem::replace(&mut turn.header_length, MIN_LENGTH),
@@ -233,7 +235,19 @@ impl StallRecovery<'_> {
         let range = policy::select_range(content, probe.attempt, share, min_length);
         self.streams
             .set_repeat_time(id, self.detector.repeat_time());
-        let is_complete = self.streams.write_stall_probe(id, range, writer, record);
+        let mut chunks = SmallVec::<[_; 3]>::new();
+        let is_complete = self
+            .streams
+            .write_stall_probe(id, range, writer, |written| {
+                chunks.push(written.chunk);
+                record(written);
+            });
+        // No other link could deliver the bytes sooner, so the probe replaces their transmission.
+        if self.list_working_links().count() == 1 {
+            chunks
+                .into_iter()
+                .for_each(|chunk| self.streams.cancel_retransmission(chunk));
+        }
         if !is_complete && content == StreamContent::Datagrams {
             self.detector.insert_pending(PendingProbe {
                 deadline: probe.deadline.max(self.now + STALL_TIMEOUT),

@@ -226,3 +226,24 @@ fn stall_covers_the_bytes_sent_before_its_stall_probe_and_a_whole_record() {
         assert_eq!(is_covered(&client, next), is_next_covered);
     }
 }
+
+#[test]
+fn repeated_stall_probe_adds_a_byte_after_the_previous_one_and_an_unsent_byte() {
+    let mut client = create_sender(1, 5000);
+    let sent = write_chunk(&mut client, 0, 0).chunk;
+    let mut list_ends = |head_length, continued_length| {
+        let range = ProbeRange {
+            head_length,
+            continued_length,
+            record_length: 0,
+        };
+        let (mut ends, mut buffer) = (Vec::new(), [0; 600]);
+        let writer = &mut Writer::new(&mut buffer);
+        (client.streams).write_stall_probe(sent.id, range, writer, |written| {
+            ends.push(written.chunk.range().end)
+        });
+        ends
+    };
+    assert_eq!(list_ends(50, None), [50, sent.range().end + 1]);
+    assert_eq!(list_ends(16, Some(16)), [16, 51, sent.range().end + 2]);
+}
