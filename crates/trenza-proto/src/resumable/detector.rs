@@ -159,6 +159,11 @@ impl Detector {
         if self.hop.is_none() {
             return;
         }
+        if self.writes.len() == 1 && !self.is_overdue {
+            // The first write loses `LONE_WRITE_MARGIN`, which must not move the deadline into the past.
+            let time = now + Duration::from_millis(1) - self.compute_hop_margin();
+            self.last_hop_progress = self.last_hop_progress.max(time);
+        }
         let is_full = self.writes.len() == MAX_TRACKED_WRITES;
         match self.writes.back_mut() {
             Some((time, offset)) if is_full || *time == now => *offset = end_offset,
