@@ -62,8 +62,8 @@ The counts come from a text search, which finds slightly fewer methods than the 
 | Paths hold a counted reference to their link | Rejected without building it: connections move between threads, so each access would need a lock |
 | `get` and `get_mut` return `Option`, and `Links` and `PathTable` have no `Index` | Chosen. The compiler then keeps it so |
 
-Most call sites already handled a path without a link, so `path.get_link(links)` replaced them without a new branch. Peers are still looked up by an index that panics.
-They are removed only after their last connection has left.
+Most call sites already handled a path without a link, so `path.get_link(links)` replaced them without a new branch. `Peers` has no `Index` either.
+A client's gateway candidates and dials are still indexed: the first are never removed, and the index of a dial is not stored.
 
 ## Equivalence and cost
 
@@ -94,5 +94,5 @@ The guess was that optional lookups would cost the most. They cost almost nothin
 
 ## What is left
 
-- Closing, and the glue between the handshake and TLS, are still methods of `Connection`. Both act on nearly all of its parts.
+- `Closing` owns the close frame and its repetition. Entering that phase, and the glue between the handshake and TLS, are still methods of `Connection`. Both act on nearly all of its parts.
 - `Scheduler`, `StallRecovery` and `SendQueues` have crate-visible fields, so that `Connection` can build them. Those fields are only references.

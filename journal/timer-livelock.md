@@ -9,13 +9,13 @@ I expected hedged sends to be the cause. Counts for each second showed workers t
 connection updates and loss timers. A worker ran every expired timer for each batch of 64 datagrams. Stalled connections have the most frequent timers,
 so 5,000 of them left almost no time for the acknowledgments that would have ended the stalls.
 
-The first release has the same fault, and collapses at scale 0.32. The standby connections of the lab's feeds only lowered that threshold.
+The first release has the same loop, and collapsed on one of the slower machines at scale 0.32, which gives it as many packets. The standby connections and reports of the lab's feeds lowered that threshold.
 
 ## Options
 
 | Option | Decision |
 | --- | --- |
-| Timers wait until the socket is empty | [Tried earlier](gateway-overload.md): it withholds acknowledgments without a bound |
+| Timers wait until the socket is empty | [Tried earlier](overload.md): it withholds acknowledgments without a bound |
 | Slower timers for a long stall | Not built. Each kind of timer would need it, and enough connections would still starve the input |
 | During a backlog, a run of the timers is followed by three times its duration of input | Chosen. A short run delays the next by microseconds |
 
