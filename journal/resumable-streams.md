@@ -64,6 +64,9 @@ Two other ways to smooth a move were removed: a copy until the new primary's fir
 
 ## Open
 
+- Hedging prolongs an overload of all nodes. `nat_reboot` at scale 0.015 behind 2,300 packets a second has 40 stalls without hedging, 2,833 with the earlier speculation, 5,872 with unlimited requests,
+  and 1,632 with their limit. Tried alone on two seeds, against 1,632 and 2,346: a delay of 4 s beyond the limit gave 631 and 1,000; never closing the primary 913 and 965; never replacing the standby 1,651 and 1,690.
+  A delay of eight RTTs, with a gateway's queue not counting as a slow link, gave 948 to 1,122 on three seeds. None of these is in the code. Not hedging to a gateway that reports overload is untried.
 - A fleet of nearly idle vehicles pays for a second connection each. In `nat_reboot` at scale 0.05, the nodes' simulated heap grew from 31 to 73 MiB,
   and their input from 14,100 to 17,900 packets a second. It was 20,500 before slow streams' requests waited for a write.
 
