@@ -163,4 +163,27 @@ mod tests {
             assert!(!reservation.is_slow);
         }
     }
+
+    #[test]
+    fn feed_holds_probes_back_on_a_slow_link_until_only_the_transmission_time_remains() {
+        let mut fixture = crate::fixture::Fixture::with_paths(crate::Side::Client, &[1000]);
+        let (mut now, connection) = (
+            fixture.context.now,
+            crate::ConnectionHandle { slot: 0, serial: 0 },
+        );
+        let link = fixture.get_link(0);
+        link.congestion.on_ack_end(now, &link.rtt, true);
+        link.least_rtt = link.rtt.min();
+        link.queue.push(Class::Realtime, connection, 1);
+        for (delay_ms, is_reserved) in [(400, true), (50, false)] {
+            let delay = link.least_rtt + Duration::from_millis(delay_ms);
+            for _ in 0..20 {
+                now = now + 5 * STEP;
+                link.rtt.update(now, delay, Duration::ZERO);
+                link.health.on_delivered(now, now);
+                link.update_reservation(now, 1200, delay);
+            }
+            assert_eq!(link.is_reserved(now), is_reserved, "{delay_ms} ms");
+        }
+    }
 }

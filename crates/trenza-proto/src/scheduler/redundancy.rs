@@ -282,4 +282,15 @@ mod tests {
         let ranges = redundancy.copies.iter().map(|(_, chunk)| chunk.range());
         assert_eq!(Vec::from_iter(ranges), [0..400, 500..600]);
     }
+
+    #[test]
+    fn slow_link_repeats_nothing_for_a_round_trip_after_a_handshake_packet() {
+        let mut fixture = crate::fixture::Fixture::with_paths(crate::Side::Client, &[650]);
+        let (now, link) = (fixture.context.now, fixture.get_link(0));
+        link.congestion.on_ack_end(now, &link.rtt, true);
+        link.on_handshake_sent(now, 1200);
+        assert!(!has_room_for_repetition(link));
+        link.health.on_delivered(now + Duration::from_secs(1), now);
+        assert!(has_room_for_repetition(link));
+    }
 }

@@ -46,6 +46,7 @@ impl Fixture {
         let mut streams = Streams::new(Side::Client, &config, class);
         let mut parameters = TransportParameters::default();
         Streams::advertise_limits(&config, &mut parameters);
+        parameters.initial_max_streams_uni = 2 * MAX_FLOW_COUNT as u64;
         streams.set_peer_limits(&parameters);
         Self {
             now,
@@ -98,14 +99,17 @@ impl Fixture {
         self.borrow_recovery().detect_stalls();
     }
 
+    /// Starts a probe packet on the first link.
+    fn start_turn(&mut self, is_late: bool) -> ProbeTurn {
+        let link = self.paths.get(0).unwrap().link_id().unwrap();
+        let turn = self.borrow_recovery().take_turn(link, is_late).unwrap();
+        assert!(self.borrow_recovery().start_packet(&turn));
+        turn
+    }
+
     /// The length of each stream's first frame in the next probe on the first link.
     fn write_probe(&mut self) -> Vec<u64> {
-        let (link, mut recovery) = (
-            self.paths.get_mut(0).unwrap().link_id().unwrap(),
-            self.borrow_recovery(),
-        );
-        let mut turn = recovery.take_turn(link, false).unwrap();
-        assert!(recovery.start_packet(&turn));
+        let (mut turn, mut recovery) = (self.start_turn(false), self.borrow_recovery());
         let (mut buffer, mut lengths) = ([0; 4000], Vec::new());
         let mut writer = Writer::new(&mut buffer);
         while let Some(probe) = recovery.detector.pop_pending(PathId(0))
@@ -279,5 +283,51 @@ fn short_backlog_is_probed_whole_unless_the_probe_is_late() {
         fixture.write_streams(20, length);
         fixture.advance_time(timeout_count * STALL_TIMEOUT);
         assert_eq!(fixture.write_probe()[0], expected_length);
+    }
+}
+
+#[test]
+fn one_late_stream_starts_the_limiter_only_with_a_long_backlog() {
+    for (length, is_limited) in [(5000, false), (15_000, true)] {
+        let mut fixture = Fixture::new(Class::Standard, 1);
+        fixture.write_streams(1, length);
+        fixture.advance_time(2 * STALL_TIMEOUT);
+        fixture.start_turn(true);
+        assert_eq!(fixture.get_link(0).restart_limiter.is_active(), is_limited);
+    }
+}
+
+#[test]
+fn only_a_datagram_continues_in_the_next_packet() {
+    for (class, has_remainder) in [(Class::Video, true), (Class::Standard, false)] {
+        let mut fixture = Fixture::new(class, 1);
+        let id = fixture.write_streams(1, 1400)[0];
+        fixture.advance_time(STALL_TIMEOUT);
+        let mut turn = fixture.start_turn(false);
+        let probe = fixture.detector.pop_pending(PathId(0)).unwrap();
+        fixture.borrow_recovery().write_stream(
+            &mut turn,
+            probe,
+            id,
+            &mut Writer::new(&mut [0; 600]),
+            drop,
+        );
+        assert_eq!(
+            fixture.detector.pop_pending(PathId(0)).is_some(),
+            has_remainder
+        );
+    }
+}
+
+#[test]
+fn overloaded_connection_probes_only_its_oldest_streams() {
+    for (count, expected_count) in [
+        (MAX_FLOW_COUNT, MAX_FLOW_COUNT),
+        (MAX_FLOW_COUNT + 1, OVERLOAD_PROBE_COUNT),
+    ] {
+        let mut fixture = Fixture::new(Class::Standard, 1);
+        fixture.write_streams(count, 1);
+        fixture.advance_time(STALL_TIMEOUT);
+        assert_eq!(fixture.detector.list_pending().count(), expected_count);
     }
 }
