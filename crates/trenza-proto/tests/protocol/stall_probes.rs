@@ -1,5 +1,6 @@
 //! Streams that higher classes starve on a slow link.
 
+use trenza_emulator::Capacity;
 use trenza_proto::{Class, Direction};
 
 use crate::feed::{Feed, get_recovery_bound, run_feeds};
@@ -48,4 +49,22 @@ fn fin_without_data_is_delivered_within_the_bound() {
         let offset = network.borrow_client(pair.client).acknowledged_offset(id);
         assert_eq!(offset, None, "the FIN is unacknowledged");
     }
+}
+
+#[test]
+fn window_limits_the_probes_of_bytes_in_a_long_queue() {
+    let mut link = build_link(5000, 60, 0.0);
+    let mut network = Setup::new([link.clone()], 1, 1).start();
+    let [pair, upload] = [Class::Standard, Class::Bulk].map(|class| network.connect(class));
+    let mut feeds = [
+        Feed::start_monitor(&mut network, pair, true),
+        Feed::start_transfer(&mut network, upload, true),
+    ];
+    run_feeds(&mut network, &mut feeds, milliseconds(5000));
+    link.uplink.capacity = Capacity::Rate(256_000);
+    network.links[0].set_config(network.now, link);
+    run_feeds(&mut network, &mut feeds, milliseconds(5000));
+    // One window is 260 ms of 28,000 bytes per second.
+    let stats = network.borrow_client(pair.client).stats();
+    assert!(stats.redundant_bytes < 7280, "{stats:?}");
 }
