@@ -31,3 +31,20 @@ two thirds of the downlink's bytes, pass the gateway's pacer.
 | Resumption saves many bytes | Both first flights are padded to 1,200 bytes anyway. It saves about 450 bytes, and 14 of the first 60 handshakes after a restart are full. Making dials wait for tickets would cost round trips, and was not built |
 | More concurrent dials reconnect a fleet sooner | Handshakes now grew the window that limited them. Behind a packet limit, reconnecting took 6.6 s instead of 6.0, and 7.2 s with a window that grew while they were prompt. Six at a time stays |
 | A probe timeout may double without other changes | 15 Initial packets in a stalled queue instead of 12, and 11 of 12 runs of `resets_after_outage` failed. Later gateways now get one each |
+
+## Sixty vehicles in two slow cells
+
+`crowded_cell.toml` without its faults, with 60 vehicles and cells of 15 and 18 Mbit/s, had 664 to 1,063 stalls while the vehicles connected. Commit 6558d14 had 2.
+The pacer was the first guess, and wrong. One run each, on builds that differ in their stall probes:
+
+| Variant | Stalls | The same build without it |
+| --- | --- | --- |
+| Handshakes bypass the link's queue | 713 | 715 |
+| They wait in the `realtime` class | 641 | 715 |
+| Dials spread over both cells | 496 | 1,063 |
+| That, and four more dials at a time | 1,320 | 715 |
+| The gateway never cuts its handshake rate | 0 | 263 with some of the cuts |
+
+A packet trace showed an Initial packet that waited for 1.1 s in the gateway's queue, and was sent three times meanwhile. The cells delayed quiet links by 20 to 35 ms, which the
+[overload controller](overload.md) took for the worker's own queue. It admitted as few as four handshakes a second. It now cuts that rate for a queue on all links
+only if the worker is saturated, or the queue passes the 50 ms that a crowded cell explains. Five seeds then had 0 to 58 stalls. None of the client's variants was kept.

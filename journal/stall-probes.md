@@ -31,7 +31,7 @@ links, and some have sequences of gateway faults. Failures are too rare to compa
 | Connection-level frames wait 2 s | 119 (1.7) | 349 (1.5) | 0.0% | kept |
 | A repetition precedes new stalls | 103 (-0.6) | 343 (1.6) | 0.0% | kept |
 | A lasting delay counts as a longer route | 106 (0.0) | 334 (1.5) | 0.1% | kept |
-| No probe of bytes in a lossless queue | 105 (-0.4) | 331 (1.5) | 0.0% | kept |
+| No probe of bytes in a lossless queue | 105 (-0.4) | 331 (1.5) | 0.0% | kept, and [later deleted](probe-collapse.md) |
 | A separate budget for long probes | 108 (1.4) | 330 (1.5) | 0.0% | kept |
 | A stall triggers a liveness probe of a failed backup | 108 (1.4) | 325 (0.8) | 0.0% | deleted |
 | Probes spread over links by their queues | 108 (1.0) | 319 (-1.0) | 0.0% | deleted |
@@ -97,4 +97,4 @@ baseline RTT included the full queue (233 ms instead of 58), and the vehicle off
 | Both | 15.3 to 17.3 | 11.4 to 12.8 | 9.8 to 11.5 |
 | Both, but only above 25% loss | unchanged | unchanged | unchanged |
 
-The two exemptions thus cost the feed on such a link, although each helps on average, and they do not explain the first schedule. That is unresolved; the baseline is the next thing to examine.
+The two exemptions thus cost the feed on such a link, although each helps on average, and they do not explain the first schedule. [A later entry](probe-collapse.md) found the cause, and changed several of these rules.
