@@ -1,5 +1,7 @@
 # Independent check of the promises
 
+There have been three checks. [The third](#third-check-after-the-faster-failover) is of the current programs, and the first follows here.
+
 The lab's checker and the process tests share authors and code with the product. This check was made by
 a model that wrote none of it, with programs that share no code with it and are not in the repository.
 The results are from 96 runs of a release build of commit e0f8395, with new seeds.
@@ -235,3 +237,77 @@ The clean end came from an agent of 6558d14 at its SIGTERM. A blocked write on t
 | The throttle's, the resolver's and the assembly's unit tests | Removed with their mechanisms |
 | Crash exclusions end after 30 s; `faults_3` and `faults_12` are the originals again; `idle_day` has three nodes | Stricter |
 | The monitor's integrity tests use priority 1, beside a new test for feeds; the other store, S3, namespace, congestion and frame tests | As strict |
+
+## Third check: after the faster failover
+
+The checker was a model that had written none of the product. It wrote the fixes below, and a new recorder and judge, which are not in the repository.
+
+**In 297 runs of a release build of 973b07a, promises 1 and 2 held, and so did promise 4 in three more. The check is not clean: 89 runs had a miss, nearly all a stall past its limit.**
+[The manual](../docs/promises.md#known-violations) lists them. The runs had 7,499 link faults, 4,586 process faults and partitions, 555,470 TCP connections, 24 GB, 4.6 million datagrams and 17,592 files.
+440 runs of seven earlier builds, on other seeds, preceded them.
+
+### Method
+
+Four agents, three gateways and one or two connectors ran in a network namespace behind `trenza emulate`, with the second check's RTTs and loss, and uplinks of 4, 3 and 1.5 Mbit/s. Every load ran directly and through a connector,
+in both directions: 50 Hz feeds, short half-closed or aborted connections, services that speak first, 168 idle connections, slow and paused readers, `bulk` transfers and UDP. Files of up to 24 MiB went through
+`trenza send` and the spool. Odd seeds had small TCP buffers and an MTU of 1,500. One thread made all socket calls and logged each read's CRC-32; the judge generated the expected bytes.
+
+Each of 24 schedules ran on 12 seeds, most with 60 s of faults. They have the fault kinds of the second check, plus pauses and kills around 1 s, permanent hedging, certificate renewals and 30 Mbit/s links.
+Nine runs had 60 to 280 s without coverage. Eight runs at a time shared an 8-core virtual machine, at 60 to 85% load. The recorder lagged by 0.36 s at worst, and no stall was excused for that.
+
+| A stall near | Is reported after this time with one link, one gateway and both ends working |
+| --- | --- |
+| No process fault, or any gateway fault under an open resumable `realtime` flow | 1 s + 3 RTT. A weak link does not count as working |
+| Any other fault of a process | 5 s more |
+
+The judge reported each of 13 defects planted in a record: altered, missing and repeated bytes, a truncation, a repeated connection, a lost and a repeated datagram, a false receipt, a lost file, a needless and
+an unreported reset, a stale delivery, and a stall of 1.13 s but not one of 1.05 s. It also found the known stale delivery of a paused gateway of 6558d14, in 5 of 12 runs.
+
+| Promise | Verdict |
+| --- | --- |
+| 1. Bytes arrive in order, once and unaltered, and a clean end follows all of them | Held |
+| 2. A receipt or a removal from the spool means an identical stored file. Every upload completes | Held |
+| 2. A crash resets both programs, and a process that was paused delivers nothing stale | Held. In one run a service kept 11 connections of a restarted agent to the end, within the documented 10 minutes. Five connections read bytes up to 7 s after their sender's reset, all behind stalled or slow links |
+| 3. No link fault resets a connection, and no gateway fault resets a resumable one | Held, except for five that opened in a 280 s outage and were still waiting after 300 s |
+| 3. Delivery resumes within the bound | **Missed.** An open feed passed it only near a gateway fault or after a long outage |
+| 4. Amplification and spoofing | Held. A relay raced copies from 312 addresses that never answered: the ratio was at most 3.000, and the longest gap 0.16 s |
+| UDP datagrams are whole, once and in order for each source port, which a connector keeps | Held |
+| A drain exits with 0; no panic; renewals close nothing; no TCP stream remains in a final status (251 runs) | Held, apart from those 11 |
+| Agents of 6558d14 with new gateways, and the reverse | Work. The old programs keep their known faults |
+| A rolling upgrade from 6558d14 under load, which then adds a connector and kills two gateways | No miss in 12 runs |
+
+With one gateway fault at a time on sound links, the resumable feed's p99.9 age was 270 ms and its worst 450 ms, partitions included. Not checked: S3, power loss, revocation, limits, overload and capacity.
+
+The fleet page ran in Chromium at widths of 1,280, 360 and 320 pixels, beside `trenza status`, on three gateways with 12 vehicles. It showed each vehicle once, with the right state and reason for a dead, unplugged or throttled
+modem, lost coverage, a power loss and a clean shutdown, through kills and pauses of each node. Monthly bytes never fell, and the selection and focus survived a row's move. A restarted node calls its peers absent for the first seconds.
+A feed that was 238 s old showed as 45 s, since its age omits the monitor's own socket.
+
+### Found and fixed
+
+| Symptom | Cause and fix |
+| --- | --- |
+| 102 of 117 requests that their program aborted during an outage reached the service after it, through a connector; 0 of 114 directly | RESET waited behind the data. After 1 s without an answer it now closes those attachments. Closing them at once was rejected unbuilt: it costs a service's reset a round trip |
+| A program that reconnected at once after a connector's crash got a second reset, which also made a test flaky | The standby had reported the end first, and the session stayed in use |
+| After two restarts of a connector, a returning vehicle's streams hung for 16 s | A gateway remembered one ended process, and now 64 |
+| A vehicle with a feed over a minute old was `healthy` after a failover | See [the fleet view](fleet-view.md#which-status-wins) |
+| Two silent vehicles swapped rows; a 24 kbit/s link was told to raise its MTU | Sorting by whole seconds; the text now names a full queue too |
+
+The second check's clean end was its recorder's error. At 50 SIGTERMs of an agent of 6558d14, nftables counted 500 resets and no FIN. Yet 69 reads returned 0, and as many concurrent writes had taken the error.
+This check's own false alarm was four altered datagrams. They had the form of QUIC Initial packets and followed a connector's resumption, so the recorder had probably reused a gateway's port. It now has its own address, and none recurred.
+
+### Changed checks since 56b639c
+
+Each changed line of an existing test, scenario, the emulator or the lab's checker was read. New tests were not reviewed, unless they replace one.
+
+| Change | Verdict |
+| --- | --- |
+| Probes of bytes in a lossless queue may cost 7,280 bytes, not 1,000 (f219ffa, d0ea9e2) | **Weaker.** Its rule was deleted, and the old test fails with 6,095 |
+| A video's cumulative receipt may pass expired frames that precede a read byte (9532300) | **Weaker** than the definition of `false_saved_bytes`, for the library's video only. A receipt past the last read byte or an unexpired frame still fails |
+| A stored upload's goodput counts acknowledged bytes (4029a0b) | **Weaker.** Now limited to 1 MiB beyond the store's report |
+| The resumable model acknowledges every 40 ms, not 75 (a0e3e79) | An easier model, which follows the product's new interval |
+| A tenth of the file size in `node_faults_24` (f36f9bd) | Weaker, and reverted |
+| The tests of the window's restart after loss, the feed's credit and its exemption from the restart limiter (7844d6f, f219ffa) | Removed or replaced with their rules |
+| A stored upload may be silent for 5 s, not 42, while it has bytes to send; a reset before a header is an error again; 10% beside CUBIC, not 3%; the sweep's tolerance; the queue after an outage; the unhedged age of 500 to 1,000 ms | Stricter |
+| The datagram expiry test also pauses the standby | Stricter: it now requires that some expire |
+| The crash check uses the measured time of the kill (98d320b) | As strict for one crash. With several, all get the longest delay, as in the library's runs |
+| Power loss tests mount in their own namespace (3167171); the refusal of `node_upgrade` (f6aa5f4); the wait for the 12th PATH_ABANDON; loss recovery's unit tests; `is_due`; `pwrite64` in the sync test; a sink's opening byte; retries after EINTR; renames | As strict |
