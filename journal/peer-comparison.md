@@ -71,6 +71,12 @@ cores. With four workers it fell behind in S1 (83,000 of 100,000 records a secon
 memory (139 KiB a connection against 101), so both stacks get six. That costs Trenza too: the fewer packets
 a worker gets, the more of its time goes to waking up.
 
+## Outliers in F1
+
+With seed 2, commit 64ee3de exceeded F1's 65 ms in 23 of 48 runs, and the first release in none of 48. That looked like a regression, and is none.
+On 1,000 other seeds, counting only runs without a late packet in the emulator, 41 of 709 runs exceeded it, and 41 of 752 on the release. The worst ages were 153 and 221 ms.
+Probably a few more packets move one of that seed's losses to the moment of the failure, so one seed does not compare two builds.
+
 ## Mistakes in the harness
 
 - The search first used 15 s pieces of the traces, which often held no outage. tquic's p99 age in C1 was 1,113 ms after
