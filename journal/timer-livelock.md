@@ -37,3 +37,6 @@ All flows were back after 6.0 to 12.3 s, and after 5.4 to 10.9 s.
 
 In the last two rows the generator and the nodes together saturate the machine. The vehicles then send over twice their usual packets, which is more than the workers can read, and the overload lasts.
 Whether it would last with a generator on another machine is not measured.
+
+The full size collapses in the same way on 32 Zen 3 vCPUs, and that run also reported an amplification ratio of 3.8. The ratio stayed at or below 3 in eight simulations
+of 400 vehicles behind a `node_limit`, and in a real run of 4,800 whose single generator thread fell 53 s behind. Its cause is unknown.
