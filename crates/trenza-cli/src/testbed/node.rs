@@ -1,5 +1,6 @@
 //! A gateway, connector or agent process with its files.
 
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -10,28 +11,36 @@ use toml::{Table, Value, toml};
 
 use super::wait_for;
 
-/// A child process that is killed on drop, or when the thread that spawned it ends in any way.
+/// A child process that is killed on drop, or by a watchdog shell when this process ends in any way.
 #[derive(Debug)]
-pub struct Process(pub Child);
+pub struct Process(pub Child, Child);
 
 impl Process {
     /// Spawns `command` in its own process group, so that Ctrl-C reaches only the parent.
     pub fn spawn(command: &mut Command) -> Result<Self> {
-        let parent = process::getpid();
-        let request_kill = move || {
-            process::set_parent_process_death_signal(Some(Signal::KILL))?;
-            // The parent may have died before the request took effect.
-            if process::getppid() != Some(parent) {
-                return Err(rustix::io::Errno::SRCH.into());
-            }
-            Ok(())
-        };
-        // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
-        unsafe { command.pre_exec(request_kill) };
-        let child = command.process_group(0).stdin(Stdio::null()).spawn();
-        Ok(Self(
-            child.with_context(|| format!("cannot run {command:?}"))?,
-        ))
+        Self::spawn_with_stdin(command, Stdio::null())
+    }
+
+    /// Like [`spawn`](Self::spawn), with `stdin` as the standard input.
+    pub fn spawn_with_stdin(command: &mut Command, stdin: Stdio) -> Result<Self> {
+        // A parent death signal would need `pre_exec`, and so a `fork`. That stops this process's
+        // emulated links while it copies the page tables (journal/unstable-tests.md).
+        let mut watchdog = Command::new("sh")
+            .args(["-c", r#"read pid && ! read _ && kill -KILL "$pid""#])
+            .process_group(0)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .context("cannot run sh")?;
+        let child = command.process_group(0).stdin(stdin).spawn();
+        let child = child
+            .inspect_err(|_| drop(watchdog.wait()))
+            .with_context(|| format!("cannot run {command:?}"))?;
+        let process = Self(child, watchdog);
+        let mut input = process.1.stdin.as_ref().expect("stdin is piped");
+        writeln!(input, "{}", process.0.id())?;
+        Ok(process)
     }
 
     /// Sends `signal` to the process.
@@ -41,15 +50,20 @@ impl Process {
 
     /// Waits for the process to exit.
     pub fn wait_for_exit(&mut self) -> Result<ExitStatus> {
-        wait_for("a process to exit", || Ok(self.0.try_wait()?))
+        let status = wait_for("a process to exit", || Ok(self.0.try_wait()?))?;
+        // The process ID may now be reused.
+        self.1.kill()?;
+        Ok(status)
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        // Both fail only if the process no longer exists.
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        for child in [&mut self.1, &mut self.0] {
+            // Both fail only if the process no longer exists.
+            let _ = child.kill();
+            let _ = child.wait();
+        }
     }
 }
 

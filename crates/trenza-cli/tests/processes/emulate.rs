@@ -26,14 +26,8 @@ fn commands_on_standard_input_change_a_running_link() {
     let mut command = create_command(&format!(
         "--listen 127.0.0.1:0 --target {target} rtt_ms=2 --script - --duration-s 60"
     ));
-    let mut process = Process(
-        command
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
-            .spawn()
-            .unwrap(),
-    );
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut process = Process::spawn_with_stdin(&mut command, Stdio::piped()).unwrap();
     let mut input = process.0.stdin.take().unwrap();
     let mut lines = BufReader::new(process.0.stdout.take().unwrap())
         .lines()
