@@ -49,3 +49,29 @@ On separate hosts, 8 workers on 8 vCPUs gave 2.1 s in `node_faults`. Their load 
 - A 30-minute run on separate hosts left an empty record of a generator. Each rebinding left a socket open, about 50 for each vehicle, beside the 170 descriptors that were budgeted. Sockets are now closed once they have been idle for the NAT's timeout, and the run completes.
 - That let the kernel give a crashed vehicle's port to another, while a gateway still probed it: ten packets in 30 minutes counted as amplification with nothing received. A run now never uses a port twice.
 - Uploads took 21 to 94 s to reconnect on separate hosts. Each host has a store of its own, so a file starts again on the next gateway, and `reconnect_ms` ends only when it has caught up. With one store, on one machine, it is 5.5 s. The check is unchanged.
+
+## Where the old samples come from on separate hosts
+
+I logged one sample in 500 at each stage of a full-size `node_faults_24`, with gateways of 4 vCPUs and two connectors. Its p99 was 144 ms and its p99.9 245 ms.
+
+| Stage, in ms | Median | p99 | p99.9 |
+| --- | --- | --- | --- |
+| Application to agent | 0.3 | 2.6 | 6.4 |
+| Agent to gateway, of which the emulated link takes about 20 | 27.7 | 123 | 186 |
+| Gateway to connector | 4.2 | 20 | 37 |
+| In the connector | 0.0 | 0.4 | 2.1 |
+| Connector to service | 0.4 | 10 | 18 |
+
+I then ran 200 vehicles on two gateways without a fault, to find what limits the second stage.
+
+| Change | p99 | p99.9 |
+| --- | --- | --- |
+| None, two runs | 71, 124 ms | 179, 192 ms |
+| The store in memory | 88 | 228 |
+| Gateways of 8 vCPUs | 108 | 211 |
+
+Neither guess helped. Plain UDP datagrams beside the load showed the same delay: from one generator they took 77 to 93 ms at p99 to every gateway, and from the other 3 to 8 ms. It is the tunnels and their hosts, and it varies from host to host.
+More and smaller hosts, of 3 and 4 vCPUs, made the runs invalid.
+
+One cause was the product's. At each fault but the first, up to half of a gateway's feeds were 450 to 900 ms old. Their standby's gateway had been paused earlier, and confirmed the idle connection only at the first hedge;
+the answer was then late, which cost another 300 ms. Both are fixed.
