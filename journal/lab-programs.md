@@ -75,3 +75,5 @@ More and smaller hosts, of 3 and 4 vCPUs, made the runs invalid.
 
 One cause was the product's. At each fault but the first, up to half of a gateway's feeds were 450 to 900 ms old. Their standby's gateway had been paused earlier, and confirmed the idle connection only at the first hedge;
 the answer was then late, which cost another 300 ms. Both are fixed.
+
+Files of a tenth of the size would remove most of the traffic that separate stores add after a crash. I tried that on 199 vehicles, and kept the full size, because it lightens the scenario.
