@@ -83,7 +83,7 @@ fn run_udp_feed(sender: &UdpSocket, receiver: &UdpSocket, is_stopping: &AtomicBo
         });
         let (mut worst_age, mut fields) = (Duration::ZERO, [[0; 8]; 2]);
         let mut expected_index = 0;
-        while receiver.recv(fields.as_flattened_mut()).unwrap() > 0 {
+        while retry_interrupted(|| receiver.recv(fields.as_flattened_mut())).unwrap() > 0 {
             let [index, time_us] = fields.map(u64::from_be_bytes);
             assert_eq!(index, expected_index);
             expected_index += 1;
