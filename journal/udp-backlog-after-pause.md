@@ -8,6 +8,6 @@
 That also covers a long wait for the peer's answer after a pause, and a socket that stays full.
 
 Computing each age from the intervals in the frames was rejected. They saturate at 65 ms, and those of expired datagrams are missing, so fresh ones would be dropped.
-A timestamp in each frame would change the format. A pause shorter than the deadline therefore still adds to the age of a backlog. An independent check, by a model, measured 6.5 s with a deadline of 4 s and a pause of 3.5 s.
+A timestamp in each frame would change the format. A pause shorter than the deadline has [its own fix](udp-backlog-after-a-short-pause.md).
 
 **Test.** `a_backlog_whose_deadline_passes_during_a_pause_of_its_receiver_is_dropped`.

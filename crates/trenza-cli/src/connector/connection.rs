@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
 use tracing::{debug, warn};
-use trenza::resumable::{Accepted, Receiver, Sender, StreamKind};
+use trenza::resumable::{Accepted, Expiry, Receiver, Sender, StreamKind};
 use trenza::{Class, Connection};
 
 use super::ConnectorContext;
@@ -193,13 +192,8 @@ impl ResumableRequest {
             }
             // Boxed to keep the task of a TCP connection small.
             StreamKind::Datagrams(expiry) => {
-                Box::pin(self.relay_udp(
-                    &find_service(Protocol::Udp)?,
-                    expiry.deadline,
-                    sender,
-                    receiver,
-                ))
-                .await
+                Box::pin(self.relay_udp(&find_service(Protocol::Udp)?, expiry, sender, receiver))
+                    .await
             }
             StreamKind::Distributed => bail!(Refusal::InvalidRequest),
         }
@@ -208,7 +202,7 @@ impl ResumableRequest {
     async fn relay_udp(
         &self,
         service: &Arc<Service>,
-        deadline: Duration,
+        expiry: Expiry,
         sender: &mut Sender,
         receiver: &mut Receiver,
     ) -> Result<()> {
@@ -218,13 +212,13 @@ impl ResumableRequest {
         let flow = ResumableFlow {
             socket: &FlowSocket::Service(Arc::clone(&socket)),
             class: self.class,
-            deadline,
+            expiry,
             counters: &service.counters,
             is_active: &AtomicBool::default(),
         };
         let replies = stream::repeat(()).then(|()| async {
             (
-                socket.receive(deadline, &service.counters).await,
+                socket.receive(expiry.deadline, &service.counters).await,
                 read_clock(),
             )
         });

@@ -4,6 +4,7 @@
 mod backlog;
 mod decoder;
 mod hold_timer;
+mod read_ahead;
 mod resumable;
 mod service_socket;
 mod socket;
@@ -20,10 +21,11 @@ use tokio_util::sync::CancellationToken;
 use trenza::{Connection, RecvStream, SendStream};
 
 pub use self::backlog::{
-    Backlog, QueueBudget, QueueReceiver, QueueSender, estimate_rtt, read_clock,
+    Backlog, QueueBudget, QueueReceiver, QueueSender, convert_expiry, estimate_rtt, read_clock,
 };
 use self::decoder::StreamDelivery;
 use self::hold_timer::HoldTimer;
+use self::read_ahead::ReadAheadBudget;
 pub use self::resumable::ResumableFlow;
 pub use self::service_socket::ServiceSocket;
 pub use self::socket::{DatagramSocket, Peer, create_socket};
@@ -152,7 +154,7 @@ impl Flow<'_> {
     ) -> Result<()> {
         let writer = DatagramWriter::new(&self.socket, self.request.class, self.counters);
         let delivery = StreamDelivery::new(writer, &self.is_active, first_index, next_index);
-        let timer = HoldTimer::new(Duration::from_millis(self.request.deadline_ms.into()));
+        let timer = HoldTimer::new(convert_expiry(self.request));
         delivery.run(receive, &self.socket, timer).await
     }
 }

@@ -12,7 +12,7 @@ use futures_util::StreamExt;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
-use trenza::resumable::{Expiry, Session, StreamKind};
+use trenza::resumable::{Session, StreamKind};
 use trenza::{Connection, StreamId};
 
 use self::flow_table::{FlowTable, MAX_FLOW_COUNT, NewFlow, TICK_INTERVAL};
@@ -198,16 +198,13 @@ impl Forward {
         flow: &Flow<'_>,
         backlog: &mut Backlog,
     ) -> Result<()> {
-        let expiry = Expiry {
-            deadline: Duration::from_millis(self.config.deadline_ms.into()),
-            max_extension: Duration::from_millis(self.config.max_extension_ms.into()),
-        };
+        let expiry = udp::convert_expiry(flow.request);
         let (mut sender, mut receiver) =
             self.open_resumable_stream(session, StreamKind::Datagrams(expiry))?;
         let flow = ResumableFlow {
             socket: &flow.socket,
             class: self.config.class,
-            deadline: expiry.deadline,
+            expiry,
             counters: &self.counters,
             is_active: &flow.is_active,
         };

@@ -88,13 +88,7 @@ impl Backlog {
             datagrams: VecDeque::new(),
             first_index: 0,
             written_count: 0,
-            deadline: Deadline::new(
-                read_clock(),
-                Expiry {
-                    deadline: Duration::from_millis(request.deadline_ms.into()),
-                    max_extension: Duration::from_millis(request.max_extension_ms.into()),
-                },
-            ),
+            deadline: Deadline::new(read_clock(), convert_expiry(request)),
         }
     }
 
@@ -198,6 +192,13 @@ impl Backlog {
         self.written_count = self.written_count.saturating_sub(count);
         self.deadline
             .record_progress(read_clock(), arrival, self.get_oldest_arrival());
+    }
+}
+
+pub fn convert_expiry(request: &UdpRequest) -> Expiry {
+    Expiry {
+        deadline: Duration::from_millis(request.deadline_ms.into()),
+        max_extension: Duration::from_millis(request.max_extension_ms.into()),
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use trenza::{RecvStream, StreamSink};
 
 use super::writer::WriteBlock;
-use super::{DatagramWriter, FlowSocket, HEADER_LENGTH, HoldTimer};
+use super::{DatagramWriter, FlowSocket, HEADER_LENGTH, HoldTimer, ReadAheadBudget};
 use crate::relay::stream::{ByteReceiver, confirm_stream};
 
 /// The timeout of a flush timer that is not in use.
@@ -42,6 +42,8 @@ struct Decoder {
     /// Expires when the task has to flush `writer`, if `is_flush_scheduled`.
     flush_timer: Pin<Box<Sleep>>,
     is_flush_scheduled: bool,
+    /// Whether the task has read ahead, so that the worker must not pass on later bytes.
+    has_read_ahead: bool,
     task: Waker,
 }
 
@@ -61,6 +63,7 @@ impl<'a> StreamDelivery<'a> {
             is_active: Arc::clone(is_active),
             flush_timer: Box::pin(sleep(IDLE_TIMEOUT)),
             is_flush_scheduled: false,
+            has_read_ahead: false,
             task: Waker::noop().clone(),
         };
         Self {
@@ -82,7 +85,7 @@ impl<'a> StreamDelivery<'a> {
             let flush_time = poll_fn(|context| self.access(|decoder| decoder.poll_timer(context)));
             // Without input, the decoder only flushes.
             let mut has_waited = false;
-            let (input, has_ended) = tokio::select! {
+            let (mut buffer, has_ended) = tokio::select! {
                 biased;
                 result = receive.read_with(<[u8]>::to_vec) => match result? {
                     Some(input) => (input, false),
@@ -93,13 +96,16 @@ impl<'a> StreamDelivery<'a> {
             if has_waited {
                 timer.restart();
             }
-            let mut input = &input[..];
+            timer.record_read();
+            let (mut offset, mut budget) = (0, ReadAheadBudget::default());
             loop {
+                let mut input = &buffer[offset..];
                 if timer.check_expiry() {
                     self.discard_received(input, receive)?;
                     timer.restart();
                     break;
                 }
+                self.access(|decoder| decoder.skip_late_frames(input, &timer));
                 if !input.is_empty() && !guard.is_peer_confirmed() {
                     timer
                         .run_until_expiry(confirm_stream(receive, &guard))
@@ -111,11 +117,22 @@ impl<'a> StreamDelivery<'a> {
                 if input.len() < length {
                     timer.record_progress();
                 }
-                match result {
-                    Ok(()) => break,
-                    Err(block) => timer.run_until_expiry(block.wait_for_end(socket)).await?,
+                offset += length - input.len();
+                let Err(block) = result else { break };
+                if matches!(block, WriteBlock::Paced(_)) {
+                    self.access(|decoder| decoder.has_read_ahead = true);
+                    // The next read repeats an error.
+                    while budget.has_room()
+                        && let Ok(Some(input)) = read_ready(receive)
+                    {
+                        budget.add_length(input.len());
+                        buffer.extend(input);
+                        timer.record_read();
+                    }
                 }
+                timer.run_until_expiry(block.wait_for_end(socket)).await?;
             }
+            self.access(|decoder| decoder.has_read_ahead = false);
             if has_ended {
                 let is_complete = self.access(|decoder| decoder.partial_frame.is_empty());
                 ensure!(is_complete, "the stream ended inside a datagram");
@@ -128,9 +145,7 @@ impl<'a> StreamDelivery<'a> {
     /// Drops the datagrams of `input`, and those that `receive` has ready.
     fn discard_received(&self, input: &[u8], receive: &mut RecvStream) -> Result<()> {
         self.access(|decoder| decoder.discard_frames(input));
-        while let Some(result) = unconstrained(receive.read_with(<[u8]>::to_vec)).now_or_never()
-            && let Some(input) = result?
-        {
+        while let Some(input) = read_ready(receive)? {
             self.access(|decoder| decoder.discard_frames(&input));
         }
         Ok(())
@@ -140,6 +155,19 @@ impl<'a> StreamDelivery<'a> {
         let mut decoder = self.decoder.0.lock().unwrap();
         call(decoder.as_mut().expect("only drop takes the decoder"))
     }
+}
+
+fn read_ready(receive: &mut RecvStream) -> Result<Option<Vec<u8>>> {
+    let result = unconstrained(receive.read_with(<[u8]>::to_vec)).now_or_never();
+    Ok(result.transpose()?.flatten())
+}
+
+/// Returns the payload's length and the interval, if `frames` has a whole header.
+fn read_header(frames: &mut impl Buf) -> Option<(usize, Duration)> {
+    (frames.remaining() >= HEADER_LENGTH).then(|| {
+        let length = frames.get_u16().into();
+        (length, Duration::from_micros(frames.get_u16().into()))
+    })
 }
 
 impl Drop for StreamDelivery<'_> {
@@ -154,6 +182,7 @@ impl StreamSink for SharedDecoder {
     fn try_write(&self, bytes: &[u8]) -> usize {
         let mut input = bytes;
         if let Some(decoder) = &mut *self.0.lock().unwrap()
+            && !decoder.has_read_ahead
             && decoder.decode_frames(&mut input).is_err()
             && input.is_empty()
         {
@@ -172,11 +201,9 @@ impl Decoder {
         self.is_active.store(true, Relaxed);
         let flush_deadline = loop {
             let mut frame = Buf::chain(&self.partial_frame[..], *input);
-            if frame.remaining() < HEADER_LENGTH {
+            let Some((length, interval)) = read_header(&mut frame) else {
                 break None;
-            }
-            let length = usize::from(frame.get_u16());
-            let interval = Duration::from_micros(frame.get_u16().into());
+            };
             if frame.remaining() < length {
                 break self.writer.find_flush_deadline(interval, length);
             }
@@ -197,6 +224,23 @@ impl Decoder {
             self.flush_timer.as_mut().reset(now + IDLE_TIMEOUT);
         }
         self.writer.try_flush()
+    }
+
+    /// Marks the datagrams of `input` that a pause has made late, so that they are not written.
+    fn skip_late_frames(&mut self, input: &[u8], timer: &HoldTimer) {
+        let mut frames = Buf::chain(&self.partial_frame[..], input);
+        let intervals = std::iter::from_fn(|| {
+            let (length, interval) = read_header(&mut frames)?;
+            frames.advance(length.min(frames.remaining()));
+            Some(interval)
+        });
+        let late_count = timer.count_late_datagrams(intervals) as u64;
+        let first_index = self.frame_index.max(self.first_new_index);
+        let end_index = self.frame_index.saturating_add(late_count);
+        if end_index > first_index {
+            self.first_new_index = end_index;
+            (self.writer).discard_datagrams((end_index - first_index) as usize);
+        }
     }
 
     /// Drops the queued datagrams, and every one that begins in `input`.

@@ -3,23 +3,33 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use trenza::resumable::Expiry;
 
 use super::MIN_EXPIRY_AGE;
 use crate::relay::read_boot_time;
+
+/// A longer time without progress is a pause. Pacing takes at most 17 ms.
+const MIN_PAUSE: Duration = Duration::from_millis(100);
 
 /// Measures for how long the delivery of received datagrams has made no progress, as in a pause.
 /// Once that exceeds the deadline, all that have been received are late.
 pub struct HoldTimer {
     deadline: Duration,
+    /// The deadline with its longest extension.
+    max_age: Duration,
+    /// When the newest of the waiting datagrams was read.
+    read_time: Duration,
     start_time: Duration,
     check_time: Duration,
 }
 
 impl HoldTimer {
-    pub fn new(deadline: Duration) -> Self {
+    pub fn new(expiry: Expiry) -> Self {
         let now = read_boot_time();
         Self {
-            deadline: deadline.max(MIN_EXPIRY_AGE),
+            deadline: expiry.deadline.max(MIN_EXPIRY_AGE),
+            max_age: (expiry.deadline.saturating_add(expiry.max_extension)).max(MIN_EXPIRY_AGE),
+            read_time: now,
             start_time: now,
             check_time: now,
         }
@@ -28,6 +38,27 @@ impl HoldTimer {
     /// No datagram is waiting, or those that are have just arrived.
     pub fn restart(&mut self) {
         self.start_time = read_boot_time();
+    }
+
+    pub fn record_read(&mut self) {
+        self.read_time = read_boot_time();
+    }
+
+    /// After a pause, returns how many of the waiting datagrams are certainly late. `intervals` has
+    /// the time before each, oldest first. A datagram is older than the newest one by at least the
+    /// intervals that follow it, which saturate, and omit expired datagrams.
+    pub fn count_late_datagrams(&self, intervals: impl Iterator<Item = Duration>) -> usize {
+        if self.check_time.saturating_sub(self.start_time) < MIN_PAUSE {
+            return 0;
+        }
+        let mut intervals = Vec::from_iter(intervals);
+        let mut age = self.check_time.saturating_sub(self.read_time);
+        while age <= self.max_age
+            && let Some(interval) = intervals.pop()
+        {
+            age += interval;
+        }
+        intervals.len()
     }
 
     pub fn check_expiry(&mut self) -> bool {

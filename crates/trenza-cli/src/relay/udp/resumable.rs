@@ -1,5 +1,6 @@
 //! A UDP flow on a resumable stream, which does the numbering, expiry and merging itself.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -9,10 +10,11 @@ use anyhow::{Context, Result};
 use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt};
 use tokio::task::unconstrained;
 use tokio::time::sleep;
-use trenza::resumable::{Receiver, Sender};
+use trenza::resumable::{Expiry, Receiver, Sender};
 use trenza_proto::Instant;
 
-use super::{DatagramWriter, FlowSocket, HoldTimer, read_clock};
+use super::writer::WriteBlock;
+use super::{DatagramWriter, FlowSocket, HoldTimer, ReadAheadBudget, read_clock};
 use crate::config::ClassName;
 use crate::relay::TrafficCounters;
 
@@ -23,10 +25,28 @@ const DROP_COUNT_INTERVAL: Duration = Duration::from_secs(1);
 pub struct ResumableFlow<'a> {
     pub socket: &'a FlowSocket,
     pub class: ClassName,
-    pub deadline: Duration,
+    pub expiry: Expiry,
     pub counters: &'a Arc<TrafficCounters>,
     /// Set at each datagram from the peer; the owner clears it to detect an idle flow.
     pub is_active: &'a AtomicBool,
+}
+
+/// A datagram that was read from the stream.
+struct Datagram {
+    interval: Duration,
+    bytes: Vec<u8>,
+}
+
+impl Datagram {
+    fn parse(bytes: Vec<u8>) -> Result<Self> {
+        let interval = (bytes.first_chunk()).context("a datagram is shorter than its header")?;
+        let interval = Duration::from_micros(u16::from_be_bytes(*interval).into());
+        Ok(Self { interval, bytes })
+    }
+
+    fn get_payload(&self) -> &[u8] {
+        &self.bytes[size_of::<u16>()..]
+    }
 }
 
 impl ResumableFlow<'_> {
@@ -73,47 +93,64 @@ impl ResumableFlow<'_> {
     async fn deliver_datagrams(&self, receiver: &mut Receiver) -> Result<()> {
         let guard = receiver.create_pause_guard();
         let mut writer = DatagramWriter::new(self.socket, self.class, self.counters);
-        let mut timer = HoldTimer::new(self.deadline);
+        let mut timer = HoldTimer::new(self.expiry);
+        let (mut waiting, mut budget) = (VecDeque::new(), ReadAheadBudget::default());
         loop {
-            let result = match receiver.read_datagram().now_or_never() {
-                Some(result) => result,
-                None => {
-                    self.flush_writer(&mut writer, &mut timer).await?;
-                    let result = receiver.read_datagram().await;
-                    timer.restart();
-                    result
+            if waiting.is_empty() {
+                if std::mem::take(&mut budget).has_length() {
+                    waiting.shrink_to_fit();
                 }
-            };
-            let Some(datagram) = result? else {
-                return self.flush_writer(&mut writer, &mut timer).await;
-            };
-            let (interval, payload) = datagram
-                .split_first_chunk()
-                .context("a datagram is shorter than its header")?;
-            let interval = Duration::from_micros(u16::from_be_bytes(*interval).into());
-            self.is_active.store(true, Relaxed);
-            loop {
+                let result = match receiver.read_datagram().now_or_never() {
+                    Some(result) => result,
+                    None => {
+                        self.flush_writer(&mut writer, &mut timer).await?;
+                        let result = receiver.read_datagram().await;
+                        timer.restart();
+                        result
+                    }
+                };
+                let Some(datagram) = result? else {
+                    return self.flush_writer(&mut writer, &mut timer).await;
+                };
+                waiting.push_back(Datagram::parse(datagram)?);
+                timer.record_read();
+                self.is_active.store(true, Relaxed);
+            }
+            let mut read_ready = || unconstrained(receiver.read_datagram()).now_or_never();
+            while let Some(datagram) = waiting.front() {
                 if timer.check_expiry() {
-                    let read_ready = || {
-                        unconstrained(receiver.read_datagram())
-                            .now_or_never()?
-                            .ok()?
-                    };
-                    writer.discard_datagrams(1 + std::iter::from_fn(read_ready).count());
+                    let unread_count = std::iter::from_fn(|| read_ready()?.ok()?).count();
+                    writer.discard_datagrams(waiting.drain(..).count() + unread_count);
                     break;
-                } else if !guard.is_peer_confirmed() {
+                }
+                let intervals = waiting.iter().map(|datagram| datagram.interval);
+                if let late_count @ 1.. = timer.count_late_datagrams(intervals) {
+                    writer.discard_datagrams(waiting.drain(..late_count).count());
+                    continue;
+                }
+                if !guard.is_peer_confirmed() {
                     timer
                         .run_until_expiry(guard.confirm_peer().err_into())
                         .await?;
-                } else if let Err(block) =
-                    writer.try_write(tokio::time::Instant::now(), interval, payload)
-                {
-                    timer
-                        .run_until_expiry(block.wait_for_end(self.socket))
-                        .await?;
-                } else {
-                    break;
+                    continue;
                 }
+                let now = tokio::time::Instant::now();
+                let Err(block) = writer.try_write(now, datagram.interval, datagram.get_payload())
+                else {
+                    waiting.pop_front();
+                    break;
+                };
+                while matches!(block, WriteBlock::Paced(_))
+                    && budget.has_room()
+                    && let Some(datagram) = read_ready().transpose()?.flatten()
+                {
+                    budget.add_length(size_of::<Datagram>() + datagram.len());
+                    waiting.push_back(Datagram::parse(datagram)?);
+                    timer.record_read();
+                }
+                timer
+                    .run_until_expiry(block.wait_for_end(self.socket))
+                    .await?;
             }
             timer.record_progress();
             tokio::task::consume_budget().await;

@@ -101,3 +101,61 @@ fn assert_expiry_in_suspend(start_flow: fn(&mut Testbed, Option<u32>) -> (UdpSoc
     wait_for_status(&testbed.agents[0], "/links/0/state", "healthy");
     assert_next_datagram(&client, &service, "new");
 }
+
+#[test]
+fn a_pause_shorter_than_the_deadline_makes_no_plain_datagram_late() {
+    assert_deadline_after_short_pause(start_udp_flow);
+}
+
+#[test]
+fn a_pause_shorter_than_the_deadline_makes_no_resumable_datagram_late() {
+    assert_deadline_after_short_pause(start_resumable_udp_flow);
+}
+
+/// The backlog spans 5 s, and takes 1.25 s to deliver. Its receiver is paused for 6 s meanwhile.
+fn assert_deadline_after_short_pause(
+    start_flow: fn(&mut Testbed, Option<u32>) -> (UdpSocket, UdpSocket),
+) {
+    const DEADLINE: Duration = Duration::from_secs(8);
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let (client, service) = start_flow(&mut testbed, Some(DEADLINE.as_millis() as u32));
+    let mut send_times = Vec::new();
+    let mut send_datagram = || {
+        client.send(&[send_times.len() as u8]).unwrap();
+        send_times.push(std::time::Instant::now());
+    };
+    testbed.network.set_outage(0, 0, &Direction::BOTH);
+    for _ in 0..250 {
+        send_datagram();
+        sleep(Duration::from_millis(20));
+    }
+    testbed.network.set_outage(0, 0, &[]);
+    let mut buffer = [0; 8];
+    retry_interrupted(|| service.recv(&mut buffer)).unwrap();
+    // The receiver cannot know for how long the newest one has waited for the link's return.
+    let max_age = DEADLINE + send_times.last().unwrap().elapsed() + Duration::from_secs(1);
+    // The acknowledgment has to precede the pause.
+    sleep(Duration::from_millis(300));
+    let receiver = testbed.connectors.first().unwrap_or(&testbed.gateways[0]);
+    pause_node(receiver);
+    service.set_nonblocking(true).unwrap();
+    while service.recv(&mut buffer).is_ok() {}
+    sleep(Duration::from_secs(6));
+
+    let resume_time = std::time::Instant::now();
+    receiver.send_signal(Signal::CONT).unwrap();
+    let mut late_count = 0;
+    wait_until("a new datagram", || {
+        client.send(b"new").unwrap();
+        let mut ages = std::iter::from_fn(|| match service.recv(&mut buffer).ok()? {
+            1 => Some(Some(resume_time - send_times[usize::from(buffer[0])])),
+            _ => Some(None),
+        });
+        ages.any(|age| {
+            late_count += usize::from(age > Some(max_age));
+            age.is_none()
+        })
+    });
+    // One write may have begun.
+    assert!(late_count <= 1, "{late_count} late datagrams");
+}
