@@ -56,7 +56,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let verifier = PeerVerifier::new(&files.load_with_state(&config.state_directory)?);
     let context = Arc::new(ConnectorContext {
         instance: InstanceId(rand::random()),
-        services: Services::new(&config.state_directory),
+        services: Services::new(&config.state_directory, config.listen.port()),
         acceptor: Acceptor::new(AcceptorConfig::default()),
         authorizer: Authorizer::new(verifier.map_err(EndpointError::Credentials)?),
         gateways: TaskTracker::new(),

@@ -96,7 +96,7 @@ async fn serve(
     let credentials = CredentialSource::Channel(receiver);
     let (expiring_peers, connector_channels) = mpsc::unbounded_channel();
     let node = Arc::new(Node {
-        services: Services::new(&config.state_directory),
+        services: Services::new(&config.state_directory, config.node_id),
         connector_services: ConnectorServices::new(
             DialSettings {
                 credentials: credentials.clone(),

@@ -161,11 +161,11 @@ pub struct Services {
 }
 
 impl Services {
-    /// An empty list.
-    pub fn new(state_directory: &Path) -> Arc<Self> {
+    /// An empty list. See [`PortTable::open`] for `port_partition`.
+    pub fn new(state_directory: &Path, port_partition: u16) -> Arc<Self> {
         Arc::new(Self {
             list: RwLock::default(),
-            udp_ports: PortTable::open(state_directory),
+            udp_ports: PortTable::open(state_directory, port_partition),
         })
     }
 

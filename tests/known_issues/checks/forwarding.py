@@ -8,7 +8,6 @@ import time
 from pathlib import Path
 
 from flows import (
-    DatagramFlow,
     Flow,
     bind_udp_socket,
     start_flows,
@@ -107,21 +106,21 @@ def check_udp_flow_on_silent_address(has_trigger):
     assert wait_until(lambda: send_request(0.1), 30), "no request was answered in 30 s"
 
 
-def check_udp_port_reuse_across_containers(has_trigger):
-    """A vehicle gets no datagram for another vehicle whose gateway had the same address and another /dev/shm."""
-    service, source_count = Service(7000, protocol="udp"), 10
-    testbed = Testbed([service], gateway_count=2, is_started=False)
-    listener, port_range = (
-        testbed.listeners[service],
-        Path("/proc/sys/net/ipv4/ip_local_port_range"),
-    )
+def check_udp_port_reuse_after_silence(has_trigger):
+    """A vehicle gets no datagram for another vehicle whose flows had every port over 120 s earlier."""
+    service, source_count = Service(7000, protocol="udp"), 4
+    testbed = Testbed([service], is_started=False)
+    testbed.gateways[0].config["services"][0]["source_addresses"] = ["127.0.0.1"]
+    testbed.gateways[0].start_process()
+    listener = testbed.listeners[service]
     listener.settimeout(SETUP_TIMEOUT_S)
+    port_range = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
-    def start_sources(gateway):
+    def start_sources():
         port_range.write_text("40000 50000")
-        gateway.start_process()
-        agent = testbed.start_agent(gateways=[gateway.config["listen"]])
-        port_range.write_text(f"20000 {20000 + 2 * source_count - 1}")
+        agent = testbed.start_agent()
+        port_count = source_count if has_trigger else 4 * source_count
+        port_range.write_text(f"20000 {20000 + port_count - 1}")
         sources = [
             bind_udp_socket((f"127.7.0.{agent.index + 1}", 10_000 + index))
             for index in range(source_count)
@@ -130,12 +129,10 @@ def check_udp_port_reuse_across_containers(has_trigger):
             source.sendto(b"subscribe", (f"127.3.0.{agent.index + 1}", service.port))
         return sources, [listener.recvfrom(100)[1] for _ in sources]
 
-    _, first_addresses = start_sources(testbed.gateways[0])
+    _, first_addresses = start_sources()
     testbed.agents[0].stop_process()
-    testbed.gateways[0].stop_process()
-    if has_trigger:
-        run_shell("mount -t tmpfs shm /dev/shm")
-    second_sources, _ = start_sources(testbed.gateways[1])
+    time.sleep(125)
+    second_sources, _ = start_sources()
     for address in first_addresses:
         listener.sendto(b"for the first vehicle", address)
     assert not select.select(second_sources, [], [], 5)[0], (
@@ -200,27 +197,3 @@ def check_connections_over_the_limit(has_trigger):
     assert poller.poll(30_000), (
         f"connection {len(connections) + 1} is neither accepted nor reset after 30 s"
     )
-
-
-def check_datagram_age_after_short_pause(has_trigger):
-    """A gateway that is paused for less than the deadline delivers no datagram after its deadline."""
-    service, deadline_s = Service(7000, "video", protocol="udp"), 4
-    testbed, modem = Testbed([service]), Link(60)
-    agent = testbed.create_agent([modem])
-    agent.config["forwards"][0]["deadline_ms"] = 1000 * deadline_s
-    agent.start_process()
-    require_condition(agent.is_connected, f"connection of {agent.name}")
-    video = DatagramFlow(*testbed.open_udp_flow(service), 0.02, 8)
-    time.sleep(2)
-    modem.is_blocked = True
-    time.sleep(3)
-    modem.is_blocked = False
-    wait_until(lambda: sum(age_s > 1 for age_s in video.ages_s) > 20, 5, 0.005)
-    if has_trigger:
-        testbed.gateways[0].pause_process(3.5)
-    time.sleep(4)
-    late_count = sum(
-        age_s > deadline_s + 3 * modem.rtt_ms / 1000 for age_s in video.ages_s
-    )
-    # One write that had begun may still arrive.
-    assert late_count <= 1, f"{late_count} datagrams arrived after their deadline"

@@ -5,6 +5,7 @@ mod destinations;
 mod host_ports;
 mod ports;
 mod sources;
+mod udp_sources;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind};
@@ -24,6 +25,7 @@ use self::addresses::AddressCache;
 pub use self::destinations::{Destinations, SocketHistory, Verdict};
 pub use self::ports::{PortLease, PortTable};
 use self::sources::Sources;
+use self::udp_sources::UdpSource;
 use crate::config::HostPort;
 use crate::daemon::descriptors::{Priority, check_descriptor};
 
@@ -93,16 +95,16 @@ impl ServiceDialer {
         vehicle_name: &str,
     ) -> io::Result<(Socket, SocketAddr, PortLease)> {
         let addresses = self.resolve_addresses().await?;
+        self.sources.udp.retain_destinations(&addresses);
         let mut last_error = ErrorKind::AddrNotAvailable.into();
         for address in self.destinations.rank_addresses(Instant::now(), &addresses) {
-            let open = move |sources: &Sources, hash| sources.connect_udp(hash, address);
-            let result = match self.open_socket(vehicle_name, open).await {
+            let result = match self.attempt_udp(vehicle_name, address).await {
                 Err(error) if is_local_limit(&error) => return Err(error),
                 result => result,
             };
             (self.destinations).record_open_result(Instant::now(), address, result.is_err());
             match result {
-                Ok((socket, port)) => return Ok((socket, address, port)),
+                Ok(source) => return Ok((source.socket, address, source.port)),
                 Err(error) => last_error = error,
             }
         }
@@ -111,6 +113,17 @@ impl ServiceDialer {
 
     async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
         timeout(CONNECT_TIMEOUT, self.addresses.resolve()).await?
+    }
+
+    async fn attempt_udp(&self, vehicle_name: &str, address: SocketAddr) -> io::Result<UdpSource> {
+        loop {
+            let open = move |sources: &Sources, hash| sources.connect_udp(hash, address);
+            let mut source = self.open_socket(vehicle_name, open).await?;
+            if source.confirm_silence().await {
+                return Ok(source);
+            }
+            source.port.record_activity();
+        }
     }
 
     async fn attempt_tcp(

@@ -1,6 +1,7 @@
 //! The addresses and ports that forwards reply from, and that gateways reach services on.
 
 mod absent_peers;
+mod port_reuse;
 mod rejected_connector;
 
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};

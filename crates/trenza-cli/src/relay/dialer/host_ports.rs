@@ -5,15 +5,17 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::time::Duration;
 
 use rustix::process::geteuid;
 
-use super::ports::{PortKey, compute_free_time_s};
+use super::ports::{Pool, PortKey, compute_free_time_s};
 
-/// The entry of an open port. Others are the end of a hold-down in seconds since boot.
-const OPEN: u64 = u64::MAX;
+/// The entry of an open port. Others are the end of a hold-down in seconds since boot, or 0
+/// for a port that no flow has had.
+pub const OPEN: u64 = u64::MAX;
 
 pub struct HostPorts {
     path_prefix: String,
@@ -31,34 +33,33 @@ impl HostPorts {
         }
     }
 
-    /// Marks a port to which the caller is bound as open, unless it is held. Returns whether it has.
-    pub fn claim_port(&self, key: PortKey, now: Duration) -> io::Result<bool> {
-        let (file, offset) = self.open_entry(key)?;
-        // Past the end of the file, the entry stays 0.
-        let mut bytes = [0; 8];
-        file.read_at(&mut bytes, offset)?;
-        let entry = match u64::from_le_bytes(bytes) {
+    /// Marks a port to which the caller is bound as open, unless it is held. Returns its previous
+    /// entry if it has.
+    pub fn claim_port(&self, key: PortKey, now: Duration) -> io::Result<Option<u64>> {
+        let port = key.source.port();
+        match self.read_entries(key.get_pool(), port..=port)?[0] {
             // Its process has crashed, possibly just now.
-            OPEN => compute_free_time_s(now),
-            free_time_s if free_time_s > now.as_secs() => return Ok(false),
-            _ => OPEN,
-        };
-        file.write_all_at(&entry.to_le_bytes(), offset)?;
-        Ok(entry == OPEN)
+            OPEN => (self.write_entry(key, compute_free_time_s(now))).map(|()| None),
+            free_time_s if free_time_s > now.as_secs() => Ok(None),
+            free_time_s => self.write_entry(key, OPEN).map(|()| Some(free_time_s)),
+        }
     }
 
-    pub fn release_port(&self, key: PortKey, free_time_s: u64) -> io::Result<()> {
-        let (file, offset) = self.open_entry(key)?;
-        file.write_all_at(&free_time_s.to_le_bytes(), offset)
+    pub fn read_entries(&self, pool: Pool, ports: RangeInclusive<u16>) -> io::Result<Vec<u64>> {
+        // Past the end of the file, the entries stay 0.
+        let mut entries = vec![[0; size_of::<u64>()]; ports.len()];
+        let offset = compute_offset(*ports.start());
+        (self.open_file(pool)?).read_at(entries.as_flattened_mut(), offset)?;
+        Ok(entries.into_iter().map(u64::from_le_bytes).collect())
     }
 
-    fn open_entry(&self, key: PortKey) -> io::Result<(File, u64)> {
-        let path = format!(
-            "{}-{}-{}",
-            self.path_prefix,
-            key.source.ip(),
-            key.service_port
-        );
+    pub fn write_entry(&self, key: PortKey, entry: u64) -> io::Result<()> {
+        let file = self.open_file(key.get_pool())?;
+        file.write_all_at(&entry.to_le_bytes(), compute_offset(key.source.port()))
+    }
+
+    fn open_file(&self, (source, service_port): Pool) -> io::Result<File> {
+        let path = format!("{}-{source}-{service_port}", self.path_prefix);
         // Every user can create names in the directory.
         let file = (File::options().read(true).write(true).create(true))
             .mode(0o600)
@@ -69,6 +70,10 @@ impl HostPorts {
             let message = format!("{path} belongs to another user, or has another name");
             return Err(io::Error::new(ErrorKind::PermissionDenied, message));
         }
-        Ok((file, u64::from(key.source.port()) * size_of::<u64>() as u64))
+        Ok(file)
     }
+}
+
+fn compute_offset(port: u16) -> u64 {
+    u64::from(port) * size_of::<u64>() as u64
 }

@@ -1,7 +1,7 @@
 //! Keeps the source port of a UDP flow from other flows while the service may still send to it
 //! (journal/udp-source-port-reuse.md).
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::Hash;
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr};
@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::host_ports::HostPorts;
-use super::sources::count_ephemeral_ports;
+use super::host_ports::{HostPorts, OPEN};
 use crate::relay::read_boot_time;
 
 /// How long a released port stays unused (RFC 6888 REQ-8).
@@ -22,6 +22,10 @@ const HOLD_DOWN_TIME: Duration = Duration::from_secs(120);
 /// so that several busy vehicles leave some too. That limit stays between these two.
 const MIN_HELD_COUNT: usize = 64;
 const MAX_HELD_COUNT: usize = 8192;
+/// A process prefers the ports whose lowest bits, up to this many, are those of its `partition`.
+const PARTITION_BITS: u32 = 2;
+/// The `free_time_s` of a port whose hold-down has ended at an unknown time.
+const PAST_TIME_S: u64 = 1;
 /// The file is rewritten after this many appended lines more than its last rewrite had.
 const MIN_REWRITE_LINE_COUNT: usize = 4096;
 
@@ -33,13 +37,15 @@ pub(super) struct PortKey {
 }
 
 impl PortKey {
-    fn get_pool(self) -> (IpAddr, u16) {
+    pub fn get_pool(self) -> Pool {
         (self.source.ip(), self.service_port)
     }
 }
 
-/// A vehicle's hash, and the source address and service port of a pool.
-type Owner = (u64, IpAddr, u16);
+/// A source address and a service port.
+pub(super) type Pool = (IpAddr, u16);
+/// A vehicle's hash, and a pool.
+type Owner = (u64, Pool);
 
 /// One line of the file. The last line of a port counts.
 #[derive(Deserialize, Serialize)]
@@ -55,7 +61,7 @@ pub struct PortTable {
     state: Arc<Mutex<State>>,
     records: mpsc::Sender<Record>,
     host_ports: HostPorts,
-    pool_size: usize,
+    partition: u16,
 }
 
 #[derive(Default)]
@@ -66,29 +72,25 @@ struct State {
     held: VecDeque<(u64, PortKey, Option<Owner>)>,
     held_counts: HashMap<Owner, usize>,
     /// The entries of `ports` by pool.
-    pool_counts: HashMap<(IpAddr, u16), usize>,
+    pool_counts: HashMap<Pool, usize>,
+    /// The ports that have been in hold-down.
+    used: HashSet<PortKey>,
 }
 
-/// Why a socket may not keep its port.
-#[derive(Debug, PartialEq)]
-pub enum PortConflict {
-    Held,
-    /// See [`MAX_HELD_COUNT`].
-    VehicleLimit,
-}
-
-/// Dropping it starts the port's hold-down. Drop it before its socket.
+/// Dropping it starts the port's hold-down if it had activity. Drop it before its socket.
 pub struct PortLease {
     table: Arc<PortTable>,
     key: PortKey,
-    owner: Owner,
-    needs_hold_down: bool,
+    owner: Option<Owner>,
+    /// The end of the port's previous hold-down, or 0 without one.
+    previous_time_s: u64,
+    has_activity: bool,
 }
 
 impl PortTable {
     /// Continues the table of the previous process. A thread writes the file, so that no flow
-    /// depends on the disk.
-    pub fn open(state_directory: &Path) -> Arc<Self> {
+    /// depends on the disk. `partition` tells the processes of a host apart if they share no table.
+    pub fn open(state_directory: &Path, partition: u16) -> Arc<Self> {
         let path = state_directory.join("udp-ports");
         let content = std::fs::read(&path).unwrap_or_default();
         let state = Arc::new(Mutex::new(State::load(&content, read_boot_time())));
@@ -99,38 +101,80 @@ impl PortTable {
             state,
             records,
             host_ports: HostPorts::new(),
-            pool_size: count_ephemeral_ports(),
+            partition,
         })
     }
 
-    /// Records that a socket of the vehicle with `vehicle_hash` is bound to `source`.
-    pub fn claim_port(
-        self: &Arc<Self>,
+    /// See [`MAX_HELD_COUNT`].
+    pub(super) fn is_vehicle_limited(
+        &self,
         vehicle_hash: u64,
+        pool: Pool,
+        pool_size: usize,
+    ) -> bool {
+        let mut state = self.state.lock().unwrap();
+        state.is_owner_limited((vehicle_hash, pool), pool_size, read_boot_time())
+    }
+
+    /// Returns those of the ascending `ports` that may be free: unused ones first, then by
+    /// partition, then the longest idle first.
+    pub(super) fn rank_ports(&self, pool: Pool, ports: &[u16]) -> Vec<u16> {
+        let (Some(&first), Some(&last)) = (ports.first(), ports.last()) else {
+            return Vec::new();
+        };
+        let entries = (self.host_ports.read_entries(pool, first..=last)).unwrap_or_default();
+        let (state, now) = (self.state.lock().unwrap(), read_boot_time());
+        let mut ranked = Vec::from_iter(ports.iter().filter_map(|&port| {
+            let key = PortKey {
+                source: (pool.0, port).into(),
+                service_port: pool.1,
+            };
+            // Only a claim starts the hold-down of a port that was open at another process's crash.
+            let entry = (entries.get(usize::from(port - first))).filter(|entry| **entry != OPEN);
+            let time_s = state.get_past_time_s(key).max(*entry.unwrap_or(&0));
+            let rank = (time_s > 0, self.measure_distance(port), time_s);
+            (time_s <= now.as_secs() && !state.ports.contains_key(&key)).then_some((rank, port))
+        }));
+        drop(state);
+        ranked.shuffle(&mut rand::rng());
+        ranked.sort_by_key(|(rank, _)| *rank);
+        ranked.into_iter().map(|(_, port)| port).collect()
+    }
+
+    /// 0 for a port of this process's partition.
+    fn measure_distance(&self, port: u16) -> u16 {
+        (port ^ self.partition).reverse_bits() >> (u16::BITS - PARTITION_BITS)
+    }
+
+    /// Records that a socket is bound to `source`. Returns `None` if the port is in hold-down.
+    pub(super) fn claim_port(
+        self: &Arc<Self>,
         source: SocketAddr,
         service_port: u16,
-    ) -> Result<PortLease, PortConflict> {
+    ) -> Option<PortLease> {
         let key = PortKey {
-            source,
+            source: (source.ip(), source.port()).into(),
             service_port,
         };
-        let owner = (vehicle_hash, source.ip(), service_port);
         let (mut state, now) = (self.state.lock().unwrap(), read_boot_time());
-        state.insert_port(key, owner, self.pool_size, now)?;
-        match self.host_ports.claim_port(key, now) {
-            Ok(true) => {}
-            Ok(false) => {
-                state.remove_port(key);
-                return Err(PortConflict::Held);
-            }
-            Err(error) => warn!(%error, "cannot share the UDP source ports with other processes"),
+        if state.is_port_taken(key, now) {
+            return None;
         }
+        let entry = self
+            .host_ports
+            .claim_port(key, now)
+            .unwrap_or_else(|error| {
+                warn!(%error, "cannot share the UDP source ports with other processes");
+                Some(0)
+            })?;
+        state.set_port(key, None);
         self.queue_record(key, None);
-        Ok(PortLease {
+        Some(PortLease {
             table: Arc::clone(self),
             key,
-            owner,
-            needs_hold_down: true,
+            owner: None,
+            previous_time_s: state.get_past_time_s(key).max(entry),
+            has_activity: false,
         })
     }
 
@@ -141,26 +185,37 @@ impl PortTable {
 }
 
 impl PortLease {
-    /// For a port from which the service has received nothing.
-    pub fn skip_hold_down(&mut self) {
-        self.needs_hold_down = false;
+    /// The service may have received a datagram from the port, or has sent one to it.
+    pub fn record_activity(&mut self) {
+        self.has_activity = true;
+    }
+
+    pub(super) fn assign_vehicle(&mut self, vehicle_hash: u64) {
+        self.owner = Some((vehicle_hash, self.key.get_pool()));
+    }
+
+    /// Whether an earlier flow has had the port, or one of another process may have.
+    pub(super) fn may_be_reused(&self) -> bool {
+        self.previous_time_s > 0 || self.table.measure_distance(self.key.source.port()) > 0
     }
 }
 
 impl Drop for PortLease {
     fn drop(&mut self) {
         let mut state = self.table.state.lock().unwrap();
-        let mut free_time_s = 0;
-        if self.needs_hold_down {
+        let mut free_time_s = self.previous_time_s;
+        if self.has_activity {
             free_time_s = compute_free_time_s(read_boot_time());
-            state.hold_port(self.key, Some(self.owner), free_time_s);
+            state.hold_port(self.key, self.owner, free_time_s);
+            self.table.queue_record(self.key, Some(free_time_s));
         } else {
             state.remove_port(self.key);
+            // After a reboot, the exact time would hold the port again.
+            (self.table).queue_record(self.key, Some(free_time_s.min(PAST_TIME_S)));
         }
-        self.table.queue_record(self.key, Some(free_time_s));
         drop(state);
         // After a failure the port stays marked as open, which holds it too.
-        let _ = self.table.host_ports.release_port(self.key, free_time_s);
+        let _ = self.table.host_ports.write_entry(self.key, free_time_s);
     }
 }
 
@@ -178,30 +233,29 @@ impl State {
         times.sort_by_key(|(_, time_s)| *time_s);
         let mut state = Self::default();
         for (key, time_s) in times {
-            state.hold_port(key, None, time_s.min(latest_time_s));
+            if time_s > 0 {
+                state.hold_port(key, None, time_s.min(latest_time_s));
+            }
         }
         state.remove_free_ports(now);
         state
     }
 
-    fn insert_port(
-        &mut self,
-        key: PortKey,
-        owner: Owner,
-        pool_size: usize,
-        now: Duration,
-    ) -> Result<(), PortConflict> {
+    fn is_owner_limited(&mut self, owner: Owner, pool_size: usize, now: Duration) -> bool {
         self.remove_free_ports(now);
-        let used_count = self.pool_counts.get(&key.get_pool()).copied().unwrap_or(0);
+        let used_count = self.pool_counts.get(&owner.1).copied().unwrap_or(0);
         let limit = (pool_size.saturating_sub(used_count)).clamp(MIN_HELD_COUNT, MAX_HELD_COUNT);
-        if self.held_counts.get(&owner) >= Some(&limit) {
-            return Err(PortConflict::VehicleLimit);
-        }
-        if self.ports.contains_key(&key) {
-            return Err(PortConflict::Held);
-        }
-        self.set_port(key, None);
-        Ok(())
+        self.held_counts.get(&owner) >= Some(&limit)
+    }
+
+    fn is_port_taken(&mut self, key: PortKey, now: Duration) -> bool {
+        self.remove_free_ports(now);
+        self.ports.contains_key(&key)
+    }
+
+    /// The `free_time_s` of a port that is neither open nor in hold-down.
+    fn get_past_time_s(&self, key: PortKey) -> u64 {
+        PAST_TIME_S * u64::from(self.used.contains(&key))
     }
 
     fn set_port(&mut self, key: PortKey, free_time_s: Option<u64>) {
@@ -218,6 +272,7 @@ impl State {
 
     fn hold_port(&mut self, key: PortKey, owner: Option<Owner>, free_time_s: u64) {
         self.set_port(key, Some(free_time_s));
+        self.used.insert(key);
         self.held.push_back((free_time_s, key, owner));
         if let Some(owner) = owner {
             *self.held_counts.entry(owner).or_default() += 1;
@@ -273,15 +328,16 @@ fn rewrite_file(
     state: &Mutex<State>,
     records: &mpsc::Receiver<Record>,
 ) -> io::Result<(fs_err::File, usize)> {
-    let ports = {
+    let (ports, mut used) = {
         let state = state.lock().unwrap();
         records.try_iter().for_each(drop);
-        state.ports.clone()
+        (state.ports.clone(), state.used.clone())
     };
+    used.retain(|key| !ports.contains_key(key));
     let remaining_count = ports.len() + MIN_REWRITE_LINE_COUNT;
     let temporary_path = path.with_extension("new");
     let mut file = fs_err::File::create(&temporary_path)?;
-    let records = ports.into_iter();
+    let records = (used.into_iter().map(|key| (key, Some(PAST_TIME_S)))).chain(ports);
     append_records(
         &mut file,
         records.map(|(key, free_time_s)| Record { key, free_time_s }),
@@ -307,12 +363,13 @@ mod tests {
     use super::*;
 
     const POOL_SIZE: usize = 28_232;
-    const OWNER: Owner = (1, IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 53);
+    const POOL: Pool = (IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 53);
+    const OWNER: Owner = (1, POOL);
 
     fn create_key(port: u16) -> PortKey {
         PortKey {
-            source: (OWNER.1, port).into(),
-            service_port: OWNER.2,
+            source: (POOL.0, port).into(),
+            service_port: POOL.1,
         }
     }
 
@@ -325,16 +382,11 @@ mod tests {
             {"source":"127.0"#;
         for (port, free_time_s) in [(1, 1121), (2, 1050), (3, 1121)] {
             let mut state = State::load(content, Duration::from_secs(1000));
-            let mut insert_at = |time_s| {
-                state.insert_port(
-                    create_key(port),
-                    OWNER,
-                    POOL_SIZE,
-                    Duration::from_secs(time_s),
-                )
-            };
-            assert_eq!(insert_at(free_time_s - 1), Err(PortConflict::Held));
-            assert_eq!(insert_at(free_time_s), Ok(()));
+            let mut is_taken_at =
+                |time_s| state.is_port_taken(create_key(port), Duration::from_secs(time_s));
+            assert!(is_taken_at(free_time_s - 1));
+            assert!(!is_taken_at(free_time_s));
+            assert!(state.used.contains(&create_key(port)));
         }
     }
 
@@ -344,18 +396,12 @@ mod tests {
         for port in 0..MAX_HELD_COUNT as u16 {
             state.hold_port(create_key(port), Some(OWNER), 120);
         }
-        let mut insert_at = |port, vehicle_hash, time_s| {
-            let owner = (vehicle_hash, OWNER.1, OWNER.2);
-            state.insert_port(
-                create_key(port),
-                owner,
-                POOL_SIZE,
-                Duration::from_secs(time_s),
-            )
+        let mut is_limited_at = |vehicle_hash, time_s| {
+            state.is_owner_limited((vehicle_hash, POOL), POOL_SIZE, Duration::from_secs(time_s))
         };
-        assert_eq!(insert_at(9000, 1, 0), Err(PortConflict::VehicleLimit));
-        assert_eq!(insert_at(9000, 2, 0), Ok(()));
-        assert_eq!(insert_at(9001, 1, 120), Ok(()));
+        assert!(is_limited_at(1, 0));
+        assert!(!is_limited_at(2, 0));
+        assert!(!is_limited_at(1, 120));
         assert!(state.held_counts.is_empty());
     }
 
@@ -363,8 +409,8 @@ mod tests {
     fn twenty_busy_vehicles_leave_ports_for_another() {
         let mut state = State::default();
         for port in 0..u16::MAX {
-            let (key, owner) = (create_key(port), (u64::from(port % 20), OWNER.1, OWNER.2));
-            if (state.insert_port(key, owner, POOL_SIZE, Duration::ZERO)).is_ok() {
+            let (key, owner) = (create_key(port), (u64::from(port % 20), POOL));
+            if !state.is_owner_limited(owner, POOL_SIZE, Duration::ZERO) {
                 state.hold_port(key, Some(owner), 120);
             }
         }

@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
-use super::ports::{PortConflict, PortLease, PortTable};
-use crate::config::Protocol;
-use crate::relay::{tcp, udp};
+use super::ports::PortTable;
+use super::udp_sources::{UdpSource, UdpSources};
+use crate::relay::tcp;
 
 /// A search that fails is the most expensive one, so a full pool is skipped for this long.
 const FULL_POOL_DELAY: Duration = Duration::from_secs(1);
@@ -29,6 +29,8 @@ const FIRST_SPARE_PORT: u16 = 10_000;
 const MAX_SPARE_PORT_ATTEMPTS: usize = 1024;
 /// How often one connection lets the kernel choose another ephemeral port of a source address.
 const MAX_EPHEMERAL_PORT_ATTEMPTS: usize = 128;
+/// Linux's default for `ip_local_port_range`.
+const DEFAULT_PORT_RANGE: RangeInclusive<u16> = 32_768..=60_999;
 /// From linux/in.h.
 const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
 
@@ -39,7 +41,7 @@ pub struct Sources {
     /// The ports that are neither ephemeral nor reserved.
     spare_ports: OnceLock<Vec<u16>>,
     next_spare_index: AtomicUsize,
-    udp_ports: Arc<PortTable>,
+    pub udp: UdpSources,
 }
 
 impl Sources {
@@ -49,72 +51,50 @@ impl Sources {
             full_pools: Mutex::default(),
             spare_ports: OnceLock::new(),
             next_spare_index: AtomicUsize::new(0),
-            udp_ports: Arc::clone(udp_ports),
+            udp: UdpSources::new(udp_ports),
         }
     }
 
     /// Returns a non-blocking socket that is connected or connecting to `destination`.
     pub fn start_tcp_connection(&self, destination: SocketAddr) -> io::Result<Socket> {
-        let result = self.start_connection(Protocol::Tcp, destination, |_| Ok(()));
-        result.map(|(socket, ())| socket)
-    }
-
-    /// Returns a non-blocking socket whose port no other flow to the service has had lately.
-    /// Fails with [`ErrorKind::QuotaExceeded`] if the vehicle has released too many.
-    pub fn connect_udp(
-        &self,
-        vehicle_hash: u64,
-        destination: SocketAddr,
-    ) -> io::Result<(Socket, PortLease)> {
-        self.start_connection(Protocol::Udp, destination, |source| {
-            (self.udp_ports).claim_port(vehicle_hash, source, destination.port())
+        self.start_connection(destination, MAX_SPARE_PORT_ATTEMPTS, |source| {
+            connect_tcp_from(source, destination)
         })
     }
 
+    /// Returns a socket whose port no other flow to the service has had lately.
+    /// Fails with [`ErrorKind::QuotaExceeded`] if the vehicle has released too many.
+    pub fn connect_udp(&self, vehicle_hash: u64, destination: SocketAddr) -> io::Result<UdpSource> {
+        // A UDP socket on a spare port would keep a server from binding that port.
+        self.start_connection(destination, 0, |source| {
+            (self.udp).connect_from(vehicle_hash, source.ip(), destination)
+        })
+    }
+
+    /// `connect` returns `None` if the port of its source is in use, or for port 0, if every
+    /// ephemeral port is.
     fn start_connection<T>(
         &self,
-        protocol: Protocol,
         destination: SocketAddr,
-        claim_port: impl Fn(SocketAddr) -> Result<T, PortConflict>,
-    ) -> io::Result<(Socket, T)> {
+        spare_attempt_count: usize,
+        connect: impl Fn(SocketAddr) -> io::Result<Option<T>>,
+    ) -> io::Result<T> {
         let sources = self.list_addresses(destination);
         let (full, available): (Vec<_>, Vec<_>) = (sources.iter())
             .map(|&source| SocketAddr::new(source, 0))
             .partition(|source| self.is_pool_full(source.ip(), destination));
-        // A UDP socket on a spare port would keep a server from binding that port.
-        let spare = (0..MAX_SPARE_PORT_ATTEMPTS)
-            .take_while(|_| protocol == Protocol::Tcp)
-            .map_while(|_| self.select_spare_source(&sources));
-        let mut is_vehicle_limited = false;
-        'sources: for source in available.into_iter().chain(spare).chain(full) {
-            for _ in 0..MAX_EPHEMERAL_PORT_ATTEMPTS {
-                let Some(socket) = connect_from(protocol, source, destination)? else {
-                    break;
-                };
-                let local = (socket.local_addr()?.as_socket()).ok_or(ErrorKind::InvalidData)?;
-                // The kernel can choose the port of a stopped service on this host. The socket is
-                // then connected to itself, and closing it leaves no TIME_WAIT (linger 0).
-                if local.port() == destination.port() {
-                    continue;
-                }
-                match claim_port(local) {
-                    Ok(lease) => return Ok((socket, lease)),
-                    Err(PortConflict::Held) => {}
-                    Err(PortConflict::VehicleLimit) => {
-                        is_vehicle_limited = true;
-                        continue 'sources;
-                    }
-                }
-            }
-            if source.port() == 0 {
-                self.record_full_pool(source.ip(), destination);
+        let spare = (0..spare_attempt_count).map_while(|_| self.select_spare_source(&sources));
+        let mut kind = ErrorKind::AddrNotAvailable;
+        for source in available.into_iter().chain(spare).chain(full) {
+            match connect(source) {
+                Ok(Some(socket)) => return Ok(socket),
+                Ok(None) if source.port() == 0 => self.record_full_pool(source.ip(), destination),
+                Ok(None) => {}
+                Err(error) if error.kind() == ErrorKind::QuotaExceeded => kind = error.kind(),
+                Err(error) => return Err(error),
             }
         }
         let message = format!("no free source port for {destination}; add source_addresses");
-        let kind = match is_vehicle_limited {
-            true => ErrorKind::QuotaExceeded,
-            false => ErrorKind::AddrNotAvailable,
-        };
         Err(io::Error::new(kind, message))
     }
 
@@ -152,33 +132,40 @@ impl Sources {
     }
 }
 
-/// Returns `None` if the port of `source` is in use, or for port 0, if every ephemeral port is.
-fn connect_from(
-    protocol: Protocol,
-    source: SocketAddr,
-    destination: SocketAddr,
-) -> io::Result<Option<Socket>> {
+fn connect_tcp_from(source: SocketAddr, destination: SocketAddr) -> io::Result<Option<Socket>> {
     // On the service's own host, such a socket could connect to itself.
     if source.port() == destination.port() {
         return Ok(None);
     }
-    let socket = match protocol {
-        Protocol::Udp => udp::create_socket(destination)?,
-        Protocol::Tcp => create_tcp_socket(source)?,
-    };
-    match socket.bind(&source.into()) {
-        Err(error) if error.kind() == ErrorKind::AddrInUse => return Ok(None),
-        result => result.map_err(|error| {
-            io::Error::new(
-                error.kind(),
-                format!("source address {}: {error}", source.ip()),
-            )
-        })?,
+    for _ in 0..MAX_EPHEMERAL_PORT_ATTEMPTS {
+        let socket = create_tcp_socket(source)?;
+        if !bind_source(&socket, source)? {
+            break;
+        }
+        match socket.connect(&destination.into()) {
+            Err(error) if error.kind() == ErrorKind::AddrNotAvailable => break,
+            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
+            _ => {}
+        }
+        let local = (socket.local_addr()?.as_socket()).ok_or(ErrorKind::InvalidData)?;
+        // The kernel can choose the port of a stopped service on this host. The socket is then
+        // connected to itself, and closing it leaves no TIME_WAIT (linger 0).
+        if local.port() != destination.port() {
+            return Ok(Some(socket));
+        }
     }
-    match socket.connect(&destination.into()) {
-        Err(error) if error.kind() == ErrorKind::AddrNotAvailable => Ok(None),
-        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-        _ => Ok(Some(socket)),
+    Ok(None)
+}
+
+/// Returns false if the port of `source` is in use.
+pub fn bind_source(socket: &Socket, source: SocketAddr) -> io::Result<bool> {
+    match socket.bind(&source.into()) {
+        Ok(()) => Ok(true),
+        Err(error) if error.kind() == ErrorKind::AddrInUse => Ok(false),
+        Err(error) => {
+            let message = format!("source address {}: {error}", source.ip());
+            Err(io::Error::new(error.kind(), message))
+        }
     }
 }
 
@@ -214,10 +201,12 @@ fn request_sequential_port_search(socket: &Socket) {
     };
 }
 
-/// The number of ephemeral ports, or `usize::MAX` if it is unknown.
-pub fn count_ephemeral_ports() -> usize {
-    let ranges = read_port_ranges("ip_local_port_range");
-    ranges.map_or(usize::MAX, |ranges| ranges.into_iter().flatten().count())
+/// The ephemeral ports that are not reserved, in ascending order.
+pub fn list_ephemeral_ports() -> Vec<u16> {
+    let ranges = read_port_ranges("ip_local_port_range").unwrap_or(vec![DEFAULT_PORT_RANGE]);
+    let reserved = read_port_ranges("ip_local_reserved_ports").unwrap_or_default();
+    let is_free = |port: &u16| !reserved.iter().any(|range| range.contains(port));
+    ranges.into_iter().flatten().filter(is_free).collect()
 }
 
 fn read_port_ranges(setting_name: &str) -> Option<Vec<RangeInclusive<u16>>> {

@@ -190,11 +190,11 @@ impl Drop for ConnectedSocket {
     fn drop(&mut self) {
         // The retries of all flows to a stopped service would otherwise use up the ports.
         if let Ok(history) = self.history.get_mut()
-            && !self
+            && self
                 .destinations
                 .may_have_delivered(Instant::now(), history)
         {
-            self.port.skip_hold_down();
+            self.port.record_activity();
         }
     }
 }
