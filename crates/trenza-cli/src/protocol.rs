@@ -22,6 +22,11 @@ pub const EXPIRY_CODE: u64 = 5;
 /// The reason with which an agent that shuts down closes its connections.
 pub const AGENT_STOP_REASON: &str = "the agent is stopping";
 
+/// Whether `error` is the close of an agent that stops.
+pub fn is_agent_stop(error: &trenza::ConnectionError) -> bool {
+    matches!(error, trenza::ConnectionError::PeerApplication { reason, .. } if reason == AGENT_STOP_REASON)
+}
+
 /// How long a new stream waits for the peer to allow it.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 

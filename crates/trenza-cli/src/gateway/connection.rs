@@ -6,16 +6,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tracing::{debug, warn};
-use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection, ConnectionError};
+use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection};
 
 use super::Node;
 use super::connectors::UdpFlowRoutes;
 use super::fleet::{VehicleLimits, is_plausible_gateway};
 use crate::config::{ClassName, Name};
 use crate::connector::protocol::{Certificate, RelayHeader};
-use crate::protocol::{
-    AGENT_STOP_REASON, MAX_MESSAGE_LENGTH, Refusal, Request, Stream, read_message,
-};
+use crate::protocol::{MAX_MESSAGE_LENGTH, Refusal, Request, Stream, is_agent_stop, read_message};
 use crate::relay::poll_budget::PollBudget;
 use crate::service::{Origin, PlainStreams, VehicleStreamId};
 use crate::status::{MAX_REPORT_LENGTH, VehicleReport};
@@ -76,7 +74,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         () = session.streams.wait() => session.connection.close(0, "retired"),
     }
     let error = session.connection.close_reason();
-    let has_stopped = matches!(&error, Some(ConnectionError::PeerApplication { reason, .. }) if reason == AGENT_STOP_REASON);
+    let has_stopped = error.as_ref().is_some_and(is_agent_stop);
     let reason = error.map(|error| error.to_string());
     debug!(vehicle = %name, reason, "connection closed");
     session

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow};
 use trenza::resumable::CODE_PEER_GONE;
 use trenza::{ConnectionError, RecvStream, SendStream, StreamSink};
+use trenza_proto::resumable::STREAM_RESET_CODES;
 
 use super::plain_udp::ReplyExpiry;
-use crate::protocol::{Stream, find_error_code};
+use crate::protocol::{Stream, find_error_code, is_agent_stop};
 use crate::relay::TrafficCounters;
 use crate::relay::stream::{ByteReceiver, confirm_stream};
 
@@ -52,6 +53,8 @@ pub async fn join_streams(
         let code = match vehicle.receive.connection().close_reason() {
             // The connector would otherwise wait for another attachment for as long again.
             Some(ConnectionError::IdleTimeout) => CODE_PEER_GONE,
+            // The agent's own reset may have had no link that permits its class.
+            Some(reason) if is_agent_stop(&reason) => STREAM_RESET_CODES.start,
             _ => find_error_code(error).unwrap_or(0),
         };
         vehicle.abort(code);

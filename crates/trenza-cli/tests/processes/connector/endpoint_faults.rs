@@ -6,10 +6,13 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use toml::toml;
 use trenza_cli::testbed::{Connection, Service, Testbed};
+use trenza_emulator::Direction;
 
 use super::start_connector_testbed;
 use crate::operations::*;
+use crate::support::{create_testbed, set_outages};
 
 /// One connection with two attachments, and one with a single attachment.
 fn open_connections(testbed: &Testbed) -> [Connection; 2] {
@@ -84,6 +87,24 @@ fn an_agent_that_restarts_or_stops_resets_both_programs() {
     assert_resets(&connections);
     assert_successful_exit(&mut testbed.agents[0]);
     wait_for_status(&testbed.connectors[0], "/resumable/stream_count", 0);
+}
+
+#[test]
+fn an_agent_that_stops_on_a_link_that_bars_a_class_resets_its_service() {
+    let mut testbed = create_testbed(1, 0.0);
+    testbed.add_connectors(1).unwrap();
+    let agent = &mut testbed.agents[0];
+    let text = std::fs::read_to_string(agent.config_path()).unwrap();
+    let mut links = text.parse::<toml::Table>().unwrap()["links"].clone();
+    (links[1].as_table_mut().unwrap()).extend(toml! { classes = ["realtime"] });
+    agent.remove_config_key("links").unwrap();
+    agent.merge_config(toml! { links = links }).unwrap();
+    testbed.start().unwrap();
+    let connection = testbed.connect(0, Service::Records).unwrap();
+    sleep(Duration::from_secs(3));
+    set_outages(&mut testbed, &[0, 2, 3], &Direction::BOTH);
+    testbed.agents[0].send_signal(Signal::TERM).unwrap();
+    assert_read_reset(&connection.server);
 }
 
 #[test]
