@@ -74,6 +74,7 @@ impl Endpoint {
             ranking_key: config.rank_gateways.then(|| identity.name().to_owned()),
             addresses: addresses.clone(),
             list_changes: Arc::default(),
+            links: config.links.as_slice().into(),
         };
         resolver.set_list(gateways);
         let monitor = Monitor::new(config.links, addresses, inbox).map_err(|error| {

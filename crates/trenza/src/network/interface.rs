@@ -270,7 +270,7 @@ fn describe_error(subject: fmt::Arguments, error: io::Error) -> io::Error {
 }
 
 /// A socket of the link with a new port, and the source address that the routing table gives for `gateway`.
-fn connect_socket(source: &LinkSource, gateway: SocketAddr) -> io::Result<UdpSocket> {
+pub(super) fn connect_socket(source: &LinkSource, gateway: SocketAddr) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(gateway), Type::DGRAM, None)?;
     match source {
         LinkSource::Any => {}

@@ -2,6 +2,7 @@
 
 mod custom;
 mod interface;
+mod link_lookup;
 mod lookup;
 mod resolver;
 mod source_port;

@@ -1,6 +1,8 @@
 //! Gives a client the addresses of its configured gateways.
 
+use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +11,16 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use trenza_proto::rank_gateways;
 
+use super::link_lookup::resolve_on_links;
 use super::{is_working, resolve_host};
-use crate::EndpointError;
 use crate::worker::Worker;
+use crate::{EndpointError, LinkConfig, LinkSource};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// Applies after a failure, and while no gateway answers, since the DNS answer may have been wrong.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// How long the system's resolver has before each link is tried.
+const LINK_LOOKUP_DELAY: Duration = Duration::from_secs(1);
 
 /// One entry of [`ClientConfig::gateways`](crate::ClientConfig::gateways).
 #[derive(Clone, Eq, PartialEq)]
@@ -76,6 +81,7 @@ pub(crate) struct Resolver {
     /// Every address that the endpoint may send to. A link that reaches none is down.
     pub addresses: watch::Sender<Vec<SocketAddr>>,
     pub list_changes: Arc<Notify>,
+    pub links: Arc<[LinkConfig]>,
 }
 
 impl Resolver {
@@ -132,30 +138,12 @@ impl Resolver {
         let name = &entry.name;
         let (mut previous, mut has_failed) = (Vec::new(), false);
         loop {
-            let result = resolve_host(name).await;
-            match (std::mem::replace(&mut has_failed, result.is_err()), result) {
-                (_, Ok(answer)) => {
-                    let mut addresses: Vec<_> =
-                        answer.into_iter().map(canonicalize_address).collect();
-                    // A rotating answer must not change the ranks.
-                    addresses.sort_unstable();
-                    addresses.dedup();
-                    let addresses = self.sort_by_rank(addresses, SocketAddr::to_string);
-                    if addresses != std::mem::replace(&mut previous, addresses.clone()) {
-                        tracing::info!(gateway = name, ?addresses, "resolved a gateway");
-                    }
-                    self.worker.update(|state, now| {
-                        // The list may have been replaced during the lookup.
-                        if let Some(rank) = state.gateways.iter().position(|each| *each == entry) {
-                            state.endpoint.set_gateway_addresses(now, rank, addresses);
-                            self.publish_addresses(&state.endpoint);
-                        }
-                    });
-                }
-                (false, Err(error)) => {
-                    tracing::warn!(gateway = name, %error, "cannot resolve a gateway")
-                }
-                (true, Err(_)) => {}
+            let apply_answer = |answer| self.apply_answer(&entry, answer, &mut previous);
+            let result = self.resolve_name(name, apply_answer).await;
+            if let (false, Err(error)) =
+                (std::mem::replace(&mut has_failed, result.is_err()), result)
+            {
+                tracing::warn!(gateway = name, %error, "cannot resolve a gateway");
             }
             let start = Instant::now();
             sleep(RETRY_INTERVAL).await;
@@ -163,6 +151,71 @@ impl Resolver {
                 sleep(RETRY_INTERVAL).await;
             }
         }
+    }
+
+    /// Passes each answer for `name` to `apply_answer`. Returns only once the system's lookup has ended,
+    /// so that its threads do not accumulate.
+    async fn resolve_name(
+        &self,
+        name: &str,
+        mut apply_answer: impl FnMut(Vec<SocketAddr>),
+    ) -> io::Result<()> {
+        let mut system_lookup = pin!(resolve_host(name));
+        let link_lookups = async {
+            sleep(LINK_LOOKUP_DELAY).await;
+            loop {
+                if let Some(answer) = self.query_links(name).await {
+                    return answer;
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        let result = tokio::select! {
+            result = &mut system_lookup => result,
+            answer = link_lookups => {
+                apply_answer(answer.clone());
+                system_lookup.await.or(Ok(answer))
+            }
+        };
+        apply_answer(match result {
+            // An ICMP error from the best route ends the system's lookup at once.
+            Err(error) if !self.has_working_link() => self.query_links(name).await.ok_or(error)?,
+            result => result?,
+        });
+        Ok(())
+    }
+
+    /// A backup link may be metered, so it is used only while no gateway answers.
+    async fn query_links(&self, name: &str) -> Option<Vec<SocketAddr>> {
+        let is_connected = self.has_working_link();
+        let links = (self.links.iter()).filter(|link| !(link.backup && is_connected));
+        let sources = links.map(|link| &link.source);
+        let sources = Vec::from_iter(sources.filter(|source| !matches!(source, LinkSource::Any)));
+        resolve_on_links(name, &sources).await
+    }
+
+    /// `previous` holds the addresses of the previous answer.
+    fn apply_answer(
+        &self,
+        entry: &GatewayEntry,
+        answer: Vec<SocketAddr>,
+        previous: &mut Vec<SocketAddr>,
+    ) {
+        let mut addresses: Vec<_> = answer.into_iter().map(canonicalize_address).collect();
+        // A rotating answer must not change the ranks.
+        addresses.sort_unstable();
+        addresses.dedup();
+        let addresses = self.sort_by_rank(addresses, SocketAddr::to_string);
+        if addresses != std::mem::replace(previous, addresses.clone()) {
+            tracing::info!(gateway = entry.name, ?addresses, "resolved a gateway");
+        }
+        self.worker.update(|state, now| {
+            // The list may have been replaced during the lookup.
+            if let Some(rank) = state.gateways.iter().position(|each| each == entry) {
+                state.endpoint.set_gateway_addresses(now, rank, addresses);
+                self.publish_addresses(&state.endpoint);
+            }
+        });
     }
 
     fn has_working_link(&self) -> bool {

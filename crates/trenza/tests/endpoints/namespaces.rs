@@ -1,6 +1,8 @@
 //! A vehicle with two modems behind a kernel NAT, in network namespaces that end with the test.
 //! Needs root, and the commands `ip`, `nft` and `conntrack`.
 
+mod lookups;
+
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
