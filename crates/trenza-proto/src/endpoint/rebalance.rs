@@ -73,6 +73,7 @@ impl Client {
                     && self.directory.get_rank(standby) < self.directory.get_rank(primary)
                     && !self.directory.is_avoided(now, standby)
                     && core.has_regular_link(standby)
+                    && self.can_replace_gateway(core, primary, standby)
                     && has_headroom(core, standby)
                     && has_movable_connections(core)
                 {
@@ -130,17 +131,24 @@ impl Client {
 
     /// Asks the application to replace the connection, if it is movable and a new one would be better.
     pub(super) fn request_move(&self, core: &mut Core, handle: ConnectionHandle) {
+        let Some(connection) = core.connections.get(handle) else {
+            return;
+        };
+        let (peer, class) = (connection.registration.peer, connection.default_class());
+        let (Some((gateway, _)), Some(primary)) = (peer, self.directory.primary()) else {
+            return;
+        };
+        // The next dial would only return to `gateway`.
+        let is_served_only_here = core.has_regular_link(primary)
+            && !core.serves_class(primary, class)
+            && core.serves_class(gateway, class);
         let Some(connection) = core.connections.get_mut(handle) else {
             return;
         };
         let registration = &mut connection.registration;
-        let (Some((gateway, _)), Some(primary)) = (registration.peer, self.directory.primary())
-        else {
-            return;
-        };
         let is_listed = self.directory.find_entry_index(gateway).is_some();
         let is_misplaced = self.directory.get_rank(primary) < self.directory.get_rank(gateway)
-            && !(registration.avoids_gateways && is_listed);
+            && !(is_listed && (registration.avoids_gateways || is_served_only_here));
         registration.should_move =
             !registration.is_standby && (is_misplaced || registration.is_outdated);
         connection.report_pending_move(&mut core.context);

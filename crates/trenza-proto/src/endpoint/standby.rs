@@ -104,8 +104,9 @@ impl Client {
             return Instant::NEVER;
         }
         // The application's own `realtime` handshakes go first.
-        let may_dial =
-            is_required && self.standby.dial.is_none() && !self.dials.has_realtime_dials();
+        let may_dial = is_required
+            && self.standby.dial.is_none()
+            && !self.dials.has_dials_to_primary(Class::Realtime);
         let Some(primary) = self.find_answering_primary(core).filter(|_| may_dial) else {
             return Instant::NEVER;
         };
@@ -167,27 +168,31 @@ impl Client {
             .filter(|_| self.standby.is_demanded(now));
         let start = demand.map_or(now, |(start, _)| start);
         self.standby.demand = Some((start, now));
-        let mut connected = self
-            .directory
-            .primary()
-            .into_iter()
-            .chain(self.standby.gateway());
         if self.standby.dial.is_some()
             || now - self.standby.last_dial_end < *REDIAL_DELAY.start()
-            || !connected.any(|id| core.has_regular_link(id))
+            || !(self.directory.list_ids()).any(|id| core.has_regular_link(id))
         {
             return;
         }
-        let Some(current) = self.standby.current else {
-            return self.dial_standby(now, self.list_standby_candidates(now));
-        };
-        let min_age = ((now - start) / 2).clamp(*REPLACED_AGE.start(), *REPLACED_AGE.end());
-        if now - current.start_time >= min_age {
+        let mut gateways = self.list_standby_candidates(now);
+        if let Some(current) = self.standby.current {
+            let min_age = ((now - start) / 2).clamp(*REPLACED_AGE.start(), *REPLACED_AGE.end());
+            if now - current.start_time < min_age {
+                return;
+            }
             self.directory.avoid_node(now, current.gateway);
-            let mut gateways = self.list_standby_candidates(now);
             gateways.retain(|id| !self.directory.is_same_node(*id, current.gateway));
-            self.dial_standby(now, gateways);
         }
+        // Each gateway is tried once before any is tried again, and those that answer come first.
+        gateways.sort_by_key(|id| {
+            let avoidance_time = self.directory.get_avoidance_time(*id);
+            (
+                Some(avoidance_time).filter(|time| *time >= start),
+                self.directory.is_avoided(now, *id),
+                !core.has_regular_link(*id),
+            )
+        });
+        self.dial_standby(now, gateways);
     }
 
     pub(super) fn install_standby(

@@ -256,6 +256,13 @@ impl Links {
         self.mark_reranked(id);
     }
 
+    /// Reports a link that has become undersized, for which a client may choose another gateway.
+    pub(crate) fn report_if_undersized(&mut self, id: LinkId, was_undersized: bool) {
+        if !was_undersized && self.get(id).is_some_and(|link| link.mtu.is_undersized()) {
+            self.mark_reranked(id);
+        }
+    }
+
     /// The members that wait to send may prefer another link now.
     fn mark_reranked(&mut self, id: LinkId) {
         if let Some(link) = self.get_mut(id)

@@ -191,6 +191,7 @@ impl<'a> PathRecovery<'a> {
             is_signal,
             "packet lost"
         );
+        let was_undersized = link.mtu.is_undersized();
         match (packet.is_mtu_probe, is_signal) {
             (true, true) => link.mtu.on_probe_lost(now, packet.info.size),
             (true, false) => link.mtu.on_probe_discarded(),
@@ -212,6 +213,7 @@ impl<'a> PathRecovery<'a> {
             (true, false) => link.congestion.on_discarded(packet.info),
             (false, _) => {}
         }
+        (context.links).report_if_undersized(self.link_id, was_undersized);
         // The frames of an overdue packet have been queued again already.
         Some(if was_overdue {
             SentFrames::new()
@@ -241,10 +243,12 @@ impl<'a> PathRecovery<'a> {
         }
         queues.requeue_frames(path, &frames);
         let link = context.links.get_mut(self.link_id)?;
+        let was_undersized = link.mtu.is_undersized();
         link.mtu.on_missing(now, sent_time, size);
         if link.health.has_delivered_since(sent_time) {
             path.record_timeout(now, sent_time);
         }
+        (context.links).report_if_undersized(self.link_id, was_undersized);
         context.links.update_health(now, self.link_id, |health| {
             health.on_overdue(now, sent_time)
         });

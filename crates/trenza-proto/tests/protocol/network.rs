@@ -115,6 +115,7 @@ impl Setup {
                     config: Arc::new(config),
                     workers: Vec::new(),
                     is_paused: false,
+                    max_datagram_size: usize::MAX,
                 })
                 .collect(),
             client_events: Vec::new(),
@@ -150,6 +151,8 @@ pub struct Node {
     pub workers: Vec<Endpoint>,
     /// A paused node loses the datagrams that arrive.
     pub is_paused: bool,
+    /// Larger datagrams to the node are lost.
+    pub max_datagram_size: usize,
 }
 
 /// A connection at a server.
@@ -374,7 +377,8 @@ impl Network {
             .find(|node| {
                 [get_node_address(*node), get_node_ipv6_address(*node)].contains(&destination)
             })
-            .map(|node| &mut self.nodes[node]);
+            .map(|node| &mut self.nodes[node])
+            .filter(|node| datagram.len() <= node.max_datagram_size);
         if let Some(node) = node.filter(|node| !node.is_paused && !node.workers.is_empty()) {
             let worker = node.config.steering().select_worker(datagram).unwrap_or(0);
             let route = FourTuple {

@@ -21,7 +21,7 @@ use super::{Core, Endpoint, Role};
 use crate::link::{LinkHealth, PeerId};
 use crate::{
     Class, ConnectionError, ConnectionHandle, DialId, ErrorCode, Event, FourTuple, GatewayId,
-    Instant, InterfaceId,
+    Instant, InterfaceConfig, InterfaceId,
 };
 
 /// How long regular links are tried alone, and then one gateway, without any answer.
@@ -90,13 +90,10 @@ impl Dials {
         self.active.iter().any(|dial| dial.id == id)
     }
 
-    /// Whether the application waits for a `realtime` connection to the primary gateway.
-    pub(super) fn has_realtime_dials(&self) -> bool {
-        let mut dials = self
-            .active
-            .iter()
-            .chain(&self.waiting[Class::Realtime.index()]);
-        dials.any(|dial| dial.follows_primary() && dial.class == Class::Realtime)
+    /// Whether the application waits for a connection of `class` to the primary gateway.
+    pub(super) fn has_dials_to_primary(&self, class: Class) -> bool {
+        let mut dials = self.active.iter().chain(&self.waiting[class.index()]);
+        dials.any(|dial| dial.follows_primary() && dial.class == class)
     }
 
     pub(super) fn has_application_dials(&self) -> bool {
@@ -305,13 +302,12 @@ impl Client {
             if self.dials.waiting[class.index()].is_empty() {
                 continue;
             }
-            // A dial competes only with those of its class and above, which may use links that it may not.
             let limit = self.get_dial_limit(core, class);
             let mut count = self
                 .dials
                 .active
                 .iter()
-                .filter(|dial| dial.follows_primary() && dial.class <= class)
+                .filter(|dial| dial.follows_primary() && self.has_precedence(dial.class, class))
                 .count();
             while count < limit
                 && let Some(dial) = self.dials.waiting[class.index()].pop_front()
@@ -338,6 +334,22 @@ impl Client {
             deadline = deadline.min(dial.deadline).min(dial.next_attempt_time);
         }
         deadline
+    }
+
+    /// Whether dials of `class` wait for those of `other`, which must be able to test all of their links.
+    fn has_precedence(&self, other: Class, class: Class) -> bool {
+        let mut permitted = self
+            .list_active_interfaces()
+            .map(|(_, policy)| policy.classes);
+        other <= class
+            && permitted.all(|classes| classes.contains(other) || !classes.contains(class))
+    }
+
+    pub(super) fn list_active_interfaces(
+        &self,
+    ) -> impl Iterator<Item = (InterfaceId, InterfaceConfig)> {
+        let interfaces = self.list_interfaces().zip(&self.interfaces);
+        interfaces.filter_map(|(entry, interface)| interface.families.and(Some(entry)))
     }
 
     fn get_dial_limit(&self, core: &Core, class: Class) -> usize {

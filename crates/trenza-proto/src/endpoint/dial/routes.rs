@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::{Attempt, Dial, PROGRESS_MARGIN, Purpose, STAGE_DELAY};
+use super::{Attempt, Dial, PROGRESS_MARGIN, Purpose, STAGE_DELAY, Targets};
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::directory::Gateways;
@@ -49,6 +49,9 @@ impl Client {
             dial.may_try(&self.directory, *gateway)
                 && (!is_connected(*gateway) || self.search.includes_connected_gateways(now))
         });
+        if let (Purpose::Standby, Targets::Only(order)) = (dial.purpose, &dial.targets) {
+            gateways.sort_by_key(|gateway| order.iter().position(|other| other == gateway));
+        }
         gateways.sort_by_key(|gateway| is_connected(*gateway));
         gateways
     }
@@ -62,8 +65,11 @@ impl Client {
             gateways.map(|gateway| (gateway, self.list_routes(core, dial, gateway)));
         // One lost Initial packet does not move the dial to another gateway, because connections to one
         // gateway share the state of their links.
-        let is_answering =
-            |gateway: PeerId| dial.purpose == Purpose::Application && core.is_answering(gateway);
+        let is_answering = |gateway: PeerId| {
+            dial.purpose == Purpose::Application
+                && core.is_answering(gateway)
+                && !self.is_class_unserved(core, gateway, dial.class)
+        };
         let next =
             candidates.find(|(gateway, routes)| !routes.is_empty() || is_answering(*gateway));
         let Some((gateway, routes)) = next.filter(|(_, routes)| !routes.is_empty()) else {
@@ -125,6 +131,7 @@ impl Client {
         rtt: Duration,
     ) {
         let now = core.context.now;
+        let classes = self.config.interfaces[usize::from(request.route.interface.0)].classes;
         for position in 0..self.dials.active.len() {
             let dial = &mut self.dials.active[position];
             let is_retry =
@@ -135,9 +142,7 @@ impl Client {
             ) && dial.may_try(&self.directory, request.gateway)
                 && dial.get_progress_deadline(core) <= now
                 && !dial.attempts.iter().any(is_retry)
-                && self.config.interfaces[usize::from(request.route.interface.0)]
-                    .classes
-                    .contains(dial.class)
+                && (dial.purpose != Purpose::Application || classes.contains(dial.class))
             {
                 dial.next_attempt_time = now + 2 * rtt + PROGRESS_MARGIN;
                 if dial.purpose != Purpose::Application {
@@ -177,13 +182,14 @@ impl Client {
     ) -> SmallVec<[(Stage, FourTuple); 4]> {
         let links = &core.context.links;
         // A dial in the background takes the state of each interface from the primary gateway's link,
-        // or from the standby's if only that has a regular one.
+        // or from another gateway's if only that has a regular one.
         let is_background = matches!(dial.purpose, Purpose::Standby | Purpose::Notification);
         let mut connected = self
             .directory
             .primary()
             .into_iter()
-            .chain(self.standby.gateway());
+            .chain(self.standby.gateway())
+            .chain(self.directory.list_ids());
         let measured = (connected.find(|id| core.has_regular_link(*id)))
             .or(self.directory.primary())
             .filter(|_| is_background)

@@ -244,6 +244,12 @@ impl Directory {
                 .any(|alias| alias.avoid_until > now)
     }
 
+    /// When the node of `gateway` last began to be avoided.
+    pub(super) fn get_avoidance_time(&self, gateway: PeerId) -> Instant {
+        let ends = self.list_aliases(gateway).map(|alias| alias.avoid_until);
+        ends.max().unwrap_or_default() - AVOIDANCE_PERIOD
+    }
+
     pub(super) fn mark_unanswered(&mut self, gateways: impl Iterator<Item = PeerId>) {
         gateways.for_each(|gateway| self.candidates[gateway].is_unanswered = true);
     }
@@ -281,6 +287,14 @@ impl Directory {
             handshakes.retain(|(interface, _)| *interface != route.interface);
             handshakes.push((route.interface, now));
         }
+    }
+
+    /// Whether a handshake over `route` has completed at or after `time`.
+    pub(super) fn has_handshake_since(&self, route: FourTuple, time: Instant) -> bool {
+        self.find_candidate(route.remote).is_some_and(|gateway| {
+            let mut handshakes = self.candidates[gateway].handshakes.iter();
+            handshakes.any(|(interface, latest)| *interface == route.interface && *latest >= time)
+        })
     }
 
     pub(super) fn get_instance(&self, gateway: PeerId) -> Option<u64> {

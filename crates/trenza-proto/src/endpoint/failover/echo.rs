@@ -48,12 +48,11 @@ impl Client {
     /// Returns when it is next needed.
     pub(in crate::endpoint) fn advance_echo_prober(&mut self, core: &mut Core) -> Instant {
         let now = core.context.now;
-        let is_needed = self.search.is_needed()
-            || self.standby.is_demanded(now)
+        let has_waiting_dial = self.standby.is_demanded(now)
             || self.dials.has_application_dials()
                 && !self.directory.list_ids().any(|id| core.is_answering(id));
         let prober = self.echo_prober.take();
-        if !is_needed {
+        if !has_waiting_dial && !self.search.is_needed() {
             return Instant::NEVER;
         }
         let mut prober = prober.unwrap_or_else(|| EchoProber {
@@ -63,11 +62,11 @@ impl Client {
             reply: None,
         });
         if prober.next_request_time <= now {
-            self.send_echo_requests(core, &mut prober);
+            self.send_echo_requests(core, &mut prober, has_waiting_dial);
         }
         let delay = DIAL_DELAY * u32::from(self.search.is_needed());
         if let Some((request, time)) = prober.reply.take_if(|(_, time)| *time + delay <= now) {
-            self.resume_search(now, request.gateway);
+            self.resume_search(now, request.gateway, request.route.interface);
             self.retry_route(core, request, time - request.time);
         }
         let dial_time = prober
@@ -76,8 +75,9 @@ impl Client {
         dial_time.min(self.echo_prober.insert(prober).next_request_time)
     }
 
-    /// Asks the next gateway on each regular interface. The links to a connected one are probed anyway.
-    fn send_echo_requests(&self, core: &mut Core, prober: &mut EchoProber) {
+    /// Asks the next gateway on each regular interface that a dial or the search needs. The links to a
+    /// connected one are probed anyway.
+    fn send_echo_requests(&self, core: &mut Core, prober: &mut EchoProber, has_waiting_dial: bool) {
         let now = core.context.now;
         let mut gateways = self.directory.order_gateways(now, None);
         gateways.retain(|gateway| !core.has_established_member(*gateway));
@@ -88,7 +88,10 @@ impl Client {
         let Some(&gateway) = gateways.get(prober.request_count % count) else {
             return;
         };
-        for (interface, _) in self.list_interfaces().filter(|(_, policy)| !policy.backup) {
+        let interfaces = self.list_interfaces().filter(|(interface, policy)| {
+            !policy.backup && (has_waiting_dial || self.search.includes_interface(*interface))
+        });
+        for (interface, _) in interfaces {
             let Some(route) = self.find_route(&core.context.links, gateway, interface) else {
                 continue;
             };

@@ -2,13 +2,16 @@
 //!
 //! Both look like silence on every link. A gateway has failed only if another one keeps answering on
 //! an interface on which it does not. The standby connection gives that evidence about the primary
-//! gateway, and the primary gateway gives it about the standby.
+//! gateway, and the primary gateway gives it about the standby. The same comparison moves a class that
+//! no working link to its gateway serves.
 
 mod echo;
 mod evidence;
 mod inflow;
 mod search;
+mod shortfall;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -18,11 +21,12 @@ pub(super) use self::echo::{EchoProber, EchoRequest};
 use self::evidence::{Evidence, SLOT_DURATION};
 use self::inflow::InflowMeter;
 pub(super) use self::search::Search;
+use self::shortfall::Shortfall;
 use super::Core;
 use super::client::Client;
 use super::directory::Gateways;
 use crate::link::{Link, LinkId, Links, PeerId};
-use crate::{ConnectionError, Instant, InterfaceId};
+use crate::{Class, ConnectionError, Instant, InterfaceId};
 
 /// How long the other gateway must answer. It is longer than any pause that a live node may make.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,14 +36,18 @@ const MAX_ANSWER_AGE: Duration = Duration::from_millis(700);
 const OUTAGE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// For another gateway's backup link while a feed uses that interface, and so needs a live standby.
 const FEED_STANDBY_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// The delay between two dials beside an undersized link is the time for which it has been, within this range.
+const SIZE_CHECK_DELAY: RangeInclusive<Duration> = Duration::from_secs(4)..=Duration::from_secs(60);
 
-/// Watches a gateway to which no regular link works.
+/// Watches a gateway that has a shortfall.
 pub(super) struct FailoverMonitor {
+    shortfall: Shortfall,
     start_time: Instant,
     /// For each interface on which the gateway is compared with the others.
     evidence: Vec<Option<Evidence>>,
     inflow: InflowMeter,
     has_checked_addresses: bool,
+    next_size_check: Instant,
 }
 
 /// What one comparison of a gateway with the others has found.
@@ -49,6 +57,8 @@ struct Comparison {
     is_probing: bool,
     has_answer: bool,
     is_suspected: bool,
+    /// An undersized link answers, and no handshake has shown yet that full packets reach another gateway.
+    needs_handshake: bool,
     /// The gateway whose answers are conclusive.
     successor: Option<PeerId>,
 }
@@ -79,18 +89,23 @@ pub(super) fn compute_silence_deadline(link: &Link) -> Instant {
     }
 }
 
-/// From when no regular link to `gateway` counts as working.
-fn get_suspicion_time(links: &Links, gateway: PeerId) -> Instant {
-    let regular = (links.list_peer_links(gateway)).filter(|link| !link.policy().backup);
-    let times = regular.map(compute_silence_deadline);
-    times.max().unwrap_or(Instant::ZERO)
-}
-
 impl Client {
+    /// Whether `gateway` does not serve `class`, while another gateway answers on an interface that could.
+    pub(super) fn is_class_unserved(&self, core: &Core, gateway: PeerId, class: Class) -> bool {
+        let monitor = self
+            .gateways
+            .get(gateway)
+            .and_then(|state| state.monitor.as_ref());
+        monitor.is_some_and(|monitor| {
+            matches!(monitor.shortfall, Shortfall::Classes(classes) if classes.contains(class))
+        }) && (core.context.links.peers.get(gateway)).is_some_and(|peer| peer.is_suspected)
+    }
+
     /// Returns when it is next needed.
     pub(super) fn advance_monitors(&mut self, core: &mut Core) -> Instant {
         let now = core.context.now;
         let (mut deadline, mut needs_search) = (Instant::NEVER, false);
+        let mut echo_interfaces = Vec::new();
         for gateway in self.directory.list_ids() {
             let monitor = self.gateways[gateway].monitor.take();
             (core.context.links.peers).update_peer(gateway, |peer| peer.is_suspected = false);
@@ -100,12 +115,15 @@ impl Client {
             if !is_in_use {
                 continue;
             }
-            let suspicion_time = get_suspicion_time(&core.context.links, gateway);
-            if suspicion_time > now {
-                deadline = deadline.min(suspicion_time);
+            let (shortfall, change_time) = self.find_shortfall(core, gateway);
+            deadline = deadline.min(change_time);
+            let Some(shortfall) = shortfall else {
                 continue;
-            }
+            };
+            let monitor = monitor.filter(|monitor| monitor.shortfall == shortfall);
             let mut monitor = monitor.unwrap_or_else(|| FailoverMonitor {
+                shortfall,
+                next_size_check: now,
                 start_time: now,
                 evidence: self.config.interfaces.iter().map(|_| None).collect(),
                 inflow: InflowMeter::default(),
@@ -125,15 +143,48 @@ impl Client {
                 self.leave_gateway(core, gateway, successor, &monitor);
                 monitor.evidence.fill_with(|| None);
             }
-            needs_search |=
-                !comparison.has_answer && monitor.is_silent(&core.context.links, gateway);
+            if comparison.needs_handshake && monitor.next_size_check <= now {
+                let delay = (now - monitor.start_time)
+                    .clamp(*SIZE_CHECK_DELAY.start(), *SIZE_CHECK_DELAY.end());
+                monitor.next_size_check = now + delay;
+                self.dial_standby(now, self.list_standby_candidates(now));
+            }
+            if !comparison.has_answer {
+                let links = &core.context.links;
+                needs_search |=
+                    shortfall == Shortfall::AllLinks && monitor.is_silent(links, gateway);
+                echo_interfaces.extend(self.list_failed_interfaces(core, gateway, shortfall));
+            }
             deadline = deadline.min(match comparison.is_probing {
                 true => now + SLOT_DURATION / 4,
                 false => now + OUTAGE_PROBE_INTERVAL / 2,
             });
             self.gateways[gateway].monitor = Some(monitor);
         }
-        deadline.min(self.advance_search(core, needs_search))
+        deadline.min(self.advance_search(core, needs_search, echo_interfaces))
+    }
+
+    /// The regular interfaces that could end `shortfall` by reaching another gateway. There are none if
+    /// `gateway` reports an overload, which explains its silence, and which handshakes would spread.
+    fn list_failed_interfaces(
+        &self,
+        core: &Core,
+        gateway: PeerId,
+        shortfall: Shortfall,
+    ) -> impl Iterator<Item = InterfaceId> {
+        let (now, links) = (core.context.now, &core.context.links);
+        let is_overloaded =
+            (links.list_peer_links(gateway)).any(|link| link.overload.was_recently_severe(now));
+        self.list_active_interfaces()
+            .filter(move |(_, policy)| {
+                !is_overloaded && !policy.backup && shortfall.is_relevant(*policy)
+            })
+            .map(|(interface, _)| interface)
+            .filter(move |interface| {
+                (links.find_on_interface(gateway, *interface))
+                    .and_then(|link| links.get(link))
+                    .is_none_or(|link| compute_silence_deadline(link) <= now)
+            })
     }
 
     /// Probes `gateway` and the others on each interface on which it does not work, and records the answers.
@@ -154,8 +205,12 @@ impl Client {
         let mut comparison = Comparison::default();
         for (index, evidence) in monitor.evidence.iter_mut().enumerate() {
             let interface = InterfaceId(index as u16);
+            let policy = self.config.interfaces[index];
+            if !monitor.shortfall.is_relevant(policy) {
+                continue;
+            }
             let own = links.find_on_interface(gateway, interface);
-            let others: SmallVec<[LinkId; 2]> = (connected.iter())
+            let mut others: SmallVec<[LinkId; 2]> = (connected.iter())
                 .filter_map(|other| links.find_on_interface(*other, interface))
                 .filter(|other| {
                     links
@@ -163,7 +218,7 @@ impl Client {
                         .is_some_and(|link| !link.members.is_empty())
                 })
                 .collect();
-            if has_backup && self.config.interfaces[index].backup {
+            if policy.backup && (has_backup || monitor.shortfall != Shortfall::AllLinks) {
                 own.inspect(|own| links.request_probe(*own, monitor.start_time));
                 let own = own.and_then(|own| links.get(own));
                 if own.is_some_and(|link| link.queue.carries_realtime(now)) {
@@ -173,6 +228,19 @@ impl Client {
                 }
                 *evidence = None;
                 continue;
+            }
+            // Small probes cannot tell an undersized route from an undersized interface. A handshake can.
+            if monitor.shortfall != Shortfall::AllLinks
+                && (own.and_then(|own| links.get(own)))
+                    .is_some_and(|own| own.is_working() && own.is_undersized())
+            {
+                others.retain(|other| {
+                    links.get(*other).is_some_and(|other| {
+                        let (route, time) = (other.route(), monitor.start_time);
+                        !other.is_undersized() && self.directory.has_handshake_since(route, time)
+                    })
+                });
+                comparison.needs_handshake |= others.is_empty();
             }
             let evidence = evidence.get_or_insert_with(|| Evidence::new(now));
             for other in others {
@@ -203,8 +271,8 @@ impl Client {
         comparison
     }
 
-    /// Fails the connections to `gateway`. One is asked to move instead if a backup link for its class has
-    /// answered since the start of `monitor`, or if the gateway's data keeps arriving.
+    /// Fails the connections to `gateway` that its shortfall affects. One is asked to move instead if a link
+    /// for its class has answered since the start of `monitor`, or if the gateway's data keeps arriving.
     fn leave_gateway(
         &mut self,
         core: &mut Core,
@@ -214,16 +282,24 @@ impl Client {
     ) {
         debug!(gateway, successor, "gateway failed");
         let now = core.context.now;
-        self.directory.avoid_node(now, gateway);
-        if self.directory.is_primary_node(gateway) {
-            self.change_primary(core, successor);
+        let has_failed = monitor.shortfall == Shortfall::AllLinks;
+        if has_failed || self.can_replace_gateway(core, gateway, successor) {
+            self.directory.avoid_node(now, gateway);
+            if self.directory.is_primary_node(gateway) {
+                self.change_primary(core, successor);
+            }
         }
         let mut abandoned = Vec::new();
         for handle in core.list_member_handles(gateway) {
-            let Some(connection) = core.connections.modify(handle) else {
+            let is_affected = |class: &Class| {
+                has_failed
+                    || monitor.shortfall.contains(*class) && core.serves_class(successor, *class)
+            };
+            let class = (core.connections.get(handle)).map(|connection| connection.default_class());
+            let class = class.filter(is_affected);
+            let Some((class, connection)) = class.zip(core.connections.modify(handle)) else {
                 continue;
             };
-            let class = connection.default_class();
             let is_carried = (core.context.links.list_peer_links(gateway)).any(|link| {
                 link.is_working()
                     && link.policy().classes.contains(class)

@@ -1,7 +1,8 @@
 //! Looking for any gateway while none answers.
 //!
 //! The cause is nearly always a loss of coverage, and a modem without coverage may queue the Initial
-//! packets in front of the data. The search therefore sends few, in rounds.
+//! packets in front of the data. The search therefore sends few, in rounds. While a gateway still answers
+//! on a backup or restricted link, the search dials only gateways that have answered an echo request.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::dial::{Purpose, Targets};
 use crate::link::PeerId;
-use crate::{Class, DialId, Instant};
+use crate::{Class, DialId, Instant, InterfaceId};
 
 /// How long the standby connection has to answer before the first round.
 const STANDBY_TIMEOUT: Duration = Duration::from_millis(400);
@@ -20,6 +21,8 @@ const RESTART_DELAY: Duration = Duration::from_millis(200);
 /// A gateway that has lost its secret cannot send stateless resets, and only a new connection to it
 /// reveals that. Shorter outages cost the connected gateways no handshakes.
 const CONNECTED_GATEWAY_DELAY: Duration = Duration::from_secs(2);
+/// Between the rounds of a search beside a gateway that answers, whose candidates may refuse each dial.
+const ECHO_ROUND_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(in crate::endpoint) struct Search {
@@ -27,11 +30,18 @@ pub(in crate::endpoint) struct Search {
     start_time: Option<Instant>,
     dial: Option<DialId>,
     next_round_time: Instant,
+    /// The interfaces that reach no connected gateway, although a class needs them.
+    echo_interfaces: Vec<InterfaceId>,
+    next_echo_round_time: Instant,
 }
 
 impl Search {
     pub(super) fn is_needed(&self) -> bool {
-        self.start_time.is_some()
+        self.start_time.is_some() || !self.echo_interfaces.is_empty()
+    }
+
+    pub(super) fn includes_interface(&self, interface: InterfaceId) -> bool {
+        self.start_time.is_some() || self.echo_interfaces.contains(&interface)
     }
 
     /// Whether the gateways that have connections are dialled too.
@@ -42,9 +52,13 @@ impl Search {
 }
 
 impl Client {
-    /// Starts a round for `gateway` alone, if the search is between two rounds.
-    pub(super) fn resume_search(&mut self, now: Instant, gateway: PeerId) {
-        if self.search.is_needed() && self.search.dial.is_none() {
+    /// Starts a round for `gateway` alone, which has answered on `interface`, if the search is between
+    /// two rounds.
+    pub(super) fn resume_search(&mut self, now: Instant, gateway: PeerId, interface: InterfaceId) {
+        let search = &mut self.search;
+        let is_due = search.start_time.is_some() || search.next_echo_round_time <= now;
+        if is_due && search.includes_interface(interface) && search.dial.is_none() {
+            search.next_echo_round_time = now + ECHO_ROUND_DELAY;
             self.start_search_round(now, Targets::Only([gateway].into_iter().collect()));
         }
     }
@@ -59,12 +73,19 @@ impl Client {
         self.search.dial = Some(dial);
     }
 
-    /// Returns when it is next needed.
-    pub(super) fn advance_search(&mut self, core: &mut Core, is_needed: bool) -> Instant {
+    /// `is_needed` is whether no gateway answers. Returns when it is next needed.
+    pub(super) fn advance_search(
+        &mut self,
+        core: &mut Core,
+        is_needed: bool,
+        echo_interfaces: Vec<InterfaceId>,
+    ) -> Instant {
         let (now, search) = (core.context.now, &mut self.search);
+        search.echo_interfaces = echo_interfaces;
         search.dial.take_if(|dial| !self.dials.is_active(*dial));
         if !is_needed {
-            if let Some(dial) = search.dial {
+            let is_echo_round = search.start_time.is_none() && search.is_needed();
+            if let Some(dial) = search.dial.filter(|_| !is_echo_round) {
                 // The answer may have been a handshake with the gateway's replacement.
                 if search.includes_connected_gateways(now) && self.dials.is_answered(core, dial) {
                     return now + RESTART_DELAY;

@@ -1,5 +1,6 @@
 //! Resumable streams over whole endpoints, while gateways fail.
 
+mod choice;
 mod pipes;
 mod testbed;
 

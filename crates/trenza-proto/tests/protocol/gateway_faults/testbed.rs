@@ -117,6 +117,18 @@ impl Testbed {
         connection.gateway_index().unwrap()
     }
 
+    /// Opens an idle connection to another gateway than those of the two routes.
+    pub fn connect_to_further_gateway(&mut self) {
+        let network = &mut self.pipes.network;
+        let avoided = self.routes.map(|route| {
+            let handle = self.pipes.connections[route.unwrap().0 as usize];
+            network.borrow_client(handle).gateway().unwrap()
+        });
+        let dial = (network.client).connect_avoiding(network.instant(), Class::Standard, &avoided);
+        network.wait_for_dial(dial, Class::Standard).unwrap();
+        (network.client_events).retain(|event| !matches!(event, Event::Connected { .. }));
+    }
+
     pub fn open_stream(&mut self, hedging: Hedging) {
         let id = ResumableId {
             session: SessionId([7; 16]),

@@ -1,0 +1,103 @@
+//! The classes for which a gateway has no regular link, although the client needs one.
+
+use super::compute_silence_deadline;
+use crate::endpoint::Core;
+use crate::endpoint::client::Client;
+use crate::link::{Link, Links, PeerId};
+use crate::{Class, ClassSet, Instant, InterfaceConfig};
+
+/// Why a gateway is compared with the others.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) enum Shortfall {
+    /// No regular link to it works.
+    AllLinks,
+    /// One works, but none that serves these classes.
+    Classes(ClassSet),
+}
+
+impl Shortfall {
+    pub(super) fn contains(self, class: Class) -> bool {
+        match self {
+            Self::AllLinks => true,
+            Self::Classes(classes) => classes.contains(class),
+        }
+    }
+
+    /// Whether an interface with `policy` could end the shortfall.
+    pub(super) fn is_relevant(self, policy: InterfaceConfig) -> bool {
+        self == Self::AllLinks || policy.classes.iter().any(|class| self.contains(class))
+    }
+}
+
+/// Whether `link` serves `class` while it works. Small packets are enough for `realtime` data.
+fn is_suitable(link: &Link, class: Class) -> bool {
+    !link.policy().backup
+        && link.policy().classes.contains(class)
+        && (class == Class::Realtime || !link.is_undersized())
+}
+
+/// From when no link to `gateway` that passes `filter` counts as working.
+fn get_suspicion_time(links: &Links, gateway: PeerId, filter: impl Fn(&Link) -> bool) -> Instant {
+    let selected = links.list_peer_links(gateway).filter(|link| filter(link));
+    let times = selected.map(compute_silence_deadline);
+    times.max().unwrap_or(Instant::ZERO)
+}
+
+impl Core {
+    /// Whether a regular link to `gateway` works and is suitable for `class`.
+    pub(in crate::endpoint) fn serves_class(&self, gateway: PeerId, class: Class) -> bool {
+        let mut links = self.context.links.list_peer_links(gateway);
+        links.any(|link| link.is_working() && is_suitable(link, class))
+    }
+}
+
+impl Client {
+    /// The classes of the application's connections to `gateway`, and of the dials that go to it first.
+    fn list_used_classes(&self, core: &Core, gateway: PeerId) -> ClassSet {
+        let members = core.list_members(gateway).filter(|connection| {
+            connection.registration.is_in_service() && connection.is_established()
+        });
+        let is_primary = self.directory.primary() == Some(gateway);
+        let dialled = (Class::ALL.into_iter())
+            .filter(|class| is_primary && self.dials.has_dials_to_primary(*class));
+        let classes = members.map(|connection| connection.default_class());
+        classes.chain(dialled).collect()
+    }
+
+    /// Whether `successor` serves each class that `gateway` serves and is used for.
+    pub(in crate::endpoint) fn can_replace_gateway(
+        &self,
+        core: &Core,
+        gateway: PeerId,
+        successor: PeerId,
+    ) -> bool {
+        (self.list_used_classes(core, gateway).iter())
+            .all(|class| core.serves_class(successor, class) || !core.serves_class(gateway, class))
+    }
+
+    /// The shortfall of `gateway`, and when it may next change without an event.
+    pub(super) fn find_shortfall(
+        &self,
+        core: &Core,
+        gateway: PeerId,
+    ) -> (Option<Shortfall>, Instant) {
+        let (now, links) = (core.context.now, &core.context.links);
+        let mut deadline = get_suspicion_time(links, gateway, |link| !link.policy().backup);
+        if deadline <= now {
+            return (Some(Shortfall::AllLinks), Instant::NEVER);
+        }
+        let mut unserved = ClassSet::EMPTY;
+        for class in self.list_used_classes(core, gateway).iter() {
+            let time = get_suspicion_time(links, gateway, |link| is_suitable(link, class));
+            if time > now {
+                deadline = deadline.min(time);
+            } else if (self.list_active_interfaces())
+                .any(|(_, policy)| !policy.backup && policy.classes.contains(class))
+            {
+                unserved.insert(class);
+            }
+        }
+        let shortfall = (!unserved.is_empty()).then_some(Shortfall::Classes(unserved));
+        (shortfall, deadline)
+    }
+}
