@@ -11,6 +11,9 @@ const MIN_TURNS_PER_SECOND: u32 = 2000;
 /// Turns are shorter if all streams would otherwise not get this many.
 const MIN_ROUNDS_PER_SECOND: u32 = 4;
 const MAX_TURN_LENGTH: u32 = 16 << 10;
+/// A stream that has once sent all its bytes waits for at most this many turns of streams that have
+/// not, so that hundreds of new streams do not stall an open feed.
+const MAX_NEW_STREAM_TURNS: u64 = 8;
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 enum Group {
@@ -39,6 +42,8 @@ pub(super) struct QueueEntry {
     turn_length: u32,
     /// The stream was predicted to miss its deadline.
     pub is_late: bool,
+    /// The stream has once sent all that it had.
+    has_drained: bool,
 }
 
 /// The streams that have something to send.
@@ -150,6 +155,7 @@ impl SendQueue {
                 self.streams.clear();
             }
         }
+        half.queue_entry.has_drained |= previous.is_some() && position.is_none();
         half.queue_entry.position = position;
         half.queue_entry.pending_count = pending_count;
     }
@@ -166,12 +172,27 @@ impl SendQueue {
             (Some(deadline), _) if is_late => u64::MAX - deadline.as_nanos(),
             (Some(deadline), _) if group == Group::Deadline => deadline.as_nanos(),
             (_, Some(previous)) if previous.group == group => previous.rank,
-            _ => {
-                self.turn_count += 1;
-                self.turn_count
-            }
+            _ => self.assign_turn(half, group),
         };
         let class = half.class;
         Position { class, group, rank }
+    }
+
+    fn assign_turn(&mut self, half: &SendHalf, group: Group) -> u64 {
+        let (class, mut rank) = (half.class, self.turn_count + 1);
+        if self.streams.len() as u64 > MAX_NEW_STREAM_TURNS {
+            // Turns are counted in each group, so that those of another leave no gaps in this one.
+            let bound = |rank| (Position { class, group, rank }, StreamId(rank));
+            let entries = self.streams.range(bound(0)..=bound(u64::MAX));
+            let mut ranks = entries.map(|(position, _)| position.rank);
+            if let Some(first_rank) = ranks.next() {
+                rank = ranks.next_back().unwrap_or(first_rank) + 1;
+                if half.queue_entry.has_drained {
+                    rank = rank.min(first_rank + MAX_NEW_STREAM_TURNS);
+                }
+            }
+        }
+        self.turn_count = self.turn_count.max(rank);
+        rank
     }
 }

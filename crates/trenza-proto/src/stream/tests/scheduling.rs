@@ -247,3 +247,22 @@ fn repeated_stall_probe_adds_a_byte_after_the_previous_one_and_an_unsent_byte() 
     assert_eq!(list_ends(50, None), [50, sent.range().end + 1]);
     assert_eq!(list_ends(16, Some(16)), [16, 51, sent.range().end + 2]);
 }
+
+#[test]
+fn an_open_stream_passes_hundreds_of_new_ones_and_starves_none() {
+    let mut client = create_sender(1, 100);
+    write_chunk(&mut client, 0, 0);
+    let mut ids = Vec::from_iter((0..400).map(|_| client.open(Class::Video)));
+    ids.push(get_id(0));
+    for id in ids {
+        let length = if id == get_id(0) { 16_000 } else { 2000 };
+        (client.streams.write(Instant::ZERO, id, &vec![0; length])).unwrap();
+    }
+    let senders: [u64; 100] = list_senders(&mut client);
+    assert!(senders.windows(10).all(|turns| turns.contains(&0)));
+    let new_senders = Vec::from_iter(senders.into_iter().filter(|index| *index != 0));
+    assert!(
+        new_senders.len() >= 80 && new_senders.is_sorted(),
+        "{senders:?}"
+    );
+}
