@@ -43,6 +43,11 @@ pub struct TransportConfig {
     pub max_stream_receive_window: u64,
     /// Size up to which the receive window of all of a connection's streams grows.
     pub max_connection_receive_window: u64,
+    /// Bytes by which a Trenza peer may exceed the connection's window, with about 16 KiB unread on
+    /// each stream, so that paused readers block no other stream. It is 0 by default because it adds
+    /// to a connection's memory. Set it where streams have independent readers
+    /// (`journal/paused-readers-block-a-forward.md`).
+    pub connection_window_reserve: u64,
     /// Most bytes that a connection's streams hold for sending, unacknowledged ones included.
     pub max_send_buffer: u64,
     /// Bidirectional streams that the peer may have open at once.
@@ -69,6 +74,7 @@ impl Default for TransportConfig {
             initial_stream_receive_window: 512 << 10,
             max_stream_receive_window: 16 << 20,
             max_connection_receive_window: 32 << 20,
+            connection_window_reserve: 0,
             max_send_buffer: 32 << 20,
             max_bidirectional_streams: 8192,
             max_unidirectional_streams: 1024,

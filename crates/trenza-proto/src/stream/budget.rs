@@ -15,6 +15,17 @@ const MIN_SEND_WINDOW: u64 = 64 << 10;
 /// files would have hundreds of them taking turns, and none finishing.
 const SHARED_SEND_WINDOW: u64 = 16 << 10;
 
+/// Most unread bytes of a stream that uses the peer's reserve, apart from its window's growth.
+const RESERVE_STREAM_WINDOW: u64 = 16 << 10;
+/// Marks the position of a writer that has used its part of the reserve, behind the others of its class.
+const RESERVE_WAITER: u64 = 1 << 63;
+/// Reserves are stored in these units, which keeps a connection within its size class.
+pub(super) const RESERVE_UNIT: u64 = 64 << 10;
+
+pub(super) fn count_reserve_units(bytes: u64) -> u16 {
+    (bytes / RESERVE_UNIT).try_into().unwrap_or(u16::MAX)
+}
+
 /// Credit is taken when the application writes, so everything that is buffered may be sent.
 #[derive(Debug)]
 pub(super) struct SendBudget {
@@ -23,6 +34,8 @@ pub(super) struct SendBudget {
     /// Streams that are finished and not fully acknowledged.
     pub fin_count: u32,
     pub has_memory_pressure: bool,
+    /// The units by which the peer lets the limit of `credit` be exceeded.
+    pub reserve_unit_count: u16,
     /// Most unsent bytes of one stream.
     send_window: u64,
     /// Bit `n` is set while the streams of `Class::ALL[n]` together fill twice the send window.
@@ -41,6 +54,7 @@ impl SendBudget {
             buffered_bytes: 0,
             fin_count: 0,
             has_memory_pressure: false,
+            reserve_unit_count: 0,
             send_window: MIN_SEND_WINDOW,
             full_classes: 0,
             buffer_limit,
@@ -93,6 +107,18 @@ impl SendBudget {
         self.credit.available().saturating_sub(reserve)
     }
 
+    /// Bytes of the peer's reserve that a stream may use. The peer keeps the stream's limit at least
+    /// `initial_window` ahead of its reader, so the rest of that limit bounds the unread bytes.
+    pub fn get_reserve_room(&self, half: &SendHalf, initial_window: u64) -> u64 {
+        if self.reserve_unit_count == 0 {
+            return 0;
+        }
+        let limit = self.credit.limit + u64::from(self.reserve_unit_count) * RESERVE_UNIT;
+        let used = self.credit.used + self.credit_reserve * half.class.index() as u64;
+        let withheld = initial_window.saturating_sub(RESERVE_STREAM_WINDOW);
+        (half.credit.available().saturating_sub(withheld)).min(limit.saturating_sub(used))
+    }
+
     /// Bytes of the send buffer that `class` may use.
     pub fn buffer_room(&self, class: Class) -> u64 {
         let reserve = self.buffer_limit / RESERVE_DIVISOR * class.index() as u64;
@@ -108,12 +134,26 @@ impl SendBudget {
         half.waiting.take_if(|_| can_resume).is_some()
     }
 
+    /// Ends the wait of a writer that had used its part of the reserve, and returns whether it did.
+    pub fn resume_reserve_writer(&mut self, id: StreamId, half: &mut SendHalf) -> bool {
+        matches!(half.waiting, Some(Waiting::Connection(RESERVE_WAITER..)))
+            && self.remove_waiter(id, half)
+    }
+
     /// Makes the stream's writer wait for the connection. One that already does keeps its turn.
-    pub fn add_waiter(&mut self, id: StreamId, half: &mut SendHalf) {
-        if !matches!(half.waiting, Some(Waiting::Connection(_))) {
+    pub fn add_waiter(&mut self, id: StreamId, half: &mut SendHalf, lacks_credit: bool) {
+        // Only the stream's or the connection's limit ends such a wait, so it must not block the others.
+        let flag = match lacks_credit && self.reserve_unit_count > 0 {
+            true => RESERVE_WAITER,
+            false => 0,
+        };
+        if !matches!(half.waiting, Some(Waiting::Connection(arrival)) if arrival & RESERVE_WAITER == flag)
+        {
+            self.remove_waiter(id, half);
             self.arrival_count += 1;
-            half.waiting = Some(Waiting::Connection(self.arrival_count));
-            self.waiting.insert((half.class, self.arrival_count, id));
+            let arrival = self.arrival_count | flag;
+            half.waiting = Some(Waiting::Connection(arrival));
+            self.waiting.insert((half.class, arrival, id));
         }
     }
 
@@ -130,13 +170,18 @@ impl SendBudget {
     /// Several writers resume together, since any one might not use the room. The buffer must
     /// first have room for many packets, so that this is rare.
     pub fn pop_resumable_waiter(&mut self) -> Option<StreamId> {
-        let &(class, _, id) = self.waiting.first()?;
+        let mut entry = *self.waiting.first()?;
         let min_room = (self.buffer_limit / RESERVE_DIVISOR).max(1);
-        if self.buffer_room(class) < min_room || self.credit_room(class) == 0 {
-            return None;
+        while self.buffer_room(entry.0) >= min_room {
+            let (class, arrival, id) = entry;
+            let may_use_reserve = self.reserve_unit_count > 0 && arrival < RESERVE_WAITER;
+            if may_use_reserve || self.credit_room(class) > 0 {
+                self.waiting.remove(&entry);
+                return Some(id);
+            }
+            entry = *self.waiting.range((class, u64::MAX, id)..).next()?;
         }
-        self.waiting.pop_first();
-        Some(id)
+        None
     }
 
     /// Whether a waiting writer lacks connection credit.

@@ -31,7 +31,7 @@ impl ReceiveCredit {
     /// of the window, and the others then depend on the rest.
     pub fn raise_limit(&mut self) -> bool {
         let gain = (self.released + self.window).saturating_sub(self.limit);
-        let threshold = (self.window / UPDATE_DIVISOR).min(self.limit - self.used);
+        let threshold = (self.window / UPDATE_DIVISOR).min(self.limit.saturating_sub(self.used));
         if gain == 0 || (gain < threshold && !self.is_peer_blocked) {
             return false;
         }
@@ -70,7 +70,7 @@ pub(super) struct SendCredit {
 
 impl SendCredit {
     pub fn available(&self) -> u64 {
-        self.limit - self.used
+        self.limit.saturating_sub(self.used)
     }
 
     /// Applies a limit from the peer, and returns whether it is higher than the current one.

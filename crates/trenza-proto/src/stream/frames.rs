@@ -115,7 +115,8 @@ impl Streams {
     fn raise_send_limit(&mut self, id: StreamId, limit: u64) {
         if let Some(half) = self.table.get_open_sender(id)
             && half.credit.raise_limit(limit)
-            && self.budget.resume_stream_writer(half)
+            && (self.budget.resume_stream_writer(half)
+                || self.budget.resume_reserve_writer(id, half))
         {
             self.events.push_back(StreamEvent::Writable(id));
         }

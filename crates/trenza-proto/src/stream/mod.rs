@@ -36,7 +36,7 @@ pub use types::{
 
 use crate::wire::TransportParameters;
 use crate::{Class, Direction, Instant, Side, StreamId, TransportConfig};
-use budget::SendBudget;
+use budget::{RESERVE_UNIT, SendBudget, count_reserve_units};
 use control::Control;
 use credit::ReceiveCredit;
 use queue::SendQueue;
@@ -67,6 +67,8 @@ pub struct Streams {
     /// The reset code of each stream that has a deadline.
     deadlines: BTreeMap<(Instant, StreamId), u64>,
     receive_credit: ReceiveCredit,
+    /// The 64 KiB units by which the peer may exceed the limit of `receive_credit`.
+    reserve_unit_count: u16,
     window_pool: WindowPool,
     controls: BTreeSet<Control>,
     events: VecDeque<StreamEvent>,
@@ -86,6 +88,7 @@ impl Streams {
             write_log: None,
             deadlines: BTreeMap::new(),
             receive_credit: ReceiveCredit::new(limits.initial_max_data),
+            reserve_unit_count: count_reserve_units(config.connection_window_reserve),
             window_pool: WindowPool::new(config),
             controls: BTreeSet::new(),
             events: VecDeque::with_capacity(RETAINED_EVENT_CAPACITY),
@@ -101,6 +104,8 @@ impl Streams {
     pub fn advertise_limits(config: &TransportConfig, parameters: &mut TransportParameters) {
         let stream_window = limit_window(config.initial_stream_receive_window);
         parameters.initial_max_data = limit_window(config.max_connection_receive_window);
+        let unit_count = count_reserve_units(config.connection_window_reserve);
+        parameters.data_reserve = (unit_count > 0).then(|| u64::from(unit_count) * RESERVE_UNIT);
         parameters.initial_max_stream_data_bidi_local = stream_window;
         parameters.initial_max_stream_data_bidi_remote = stream_window;
         parameters.initial_max_stream_data_uni = stream_window;
@@ -112,6 +117,7 @@ impl Streams {
     pub fn set_peer_limits(&mut self, parameters: &TransportParameters) {
         self.table.set_send_limits(parameters);
         self.budget.set_initial_credit(parameters.initial_max_data);
+        self.budget.reserve_unit_count = count_reserve_units(parameters.data_reserve.unwrap_or(0));
         self.raise_open_limit(
             Direction::Bidirectional,
             parameters.initial_max_streams_bidi,

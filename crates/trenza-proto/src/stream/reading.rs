@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::budget::RESERVE_UNIT;
 use super::control::Control;
 use super::credit::ReceiveCredit;
 use super::receive_half::{ReceiveHalf, ReceiveState};
@@ -119,7 +120,7 @@ impl Streams {
             Some(_) if !data.is_empty() => Accepted::Duplicate,
             _ => Accepted::Yes,
         };
-        check_connection_limit(&self.receive_credit, new_bytes)?;
+        check_connection_limit(&self.receive_credit, self.reserve_unit_count, new_bytes)?;
         let exceeds_memory = self.budget.has_memory_pressure
             && new_bytes > 0
             && half.credit.used + new_bytes - half.credit.released > PRESSURE_STREAM_BYTES;
@@ -154,7 +155,7 @@ impl Streams {
         };
         let half = &mut stream.receive;
         let new_bytes = half.check_end(id, final_size, true)?;
-        check_connection_limit(&self.receive_credit, new_bytes)?;
+        check_connection_limit(&self.receive_credit, self.reserve_unit_count, new_bytes)?;
         // A stream that has arrived completely is delivered (RFC 9000 section 3.2).
         let was_complete = half.is_complete();
         use_credit(half, &mut self.receive_credit, new_bytes, true);
@@ -194,8 +195,13 @@ impl Streams {
     }
 }
 
-fn check_connection_limit(credit: &ReceiveCredit, new_bytes: u64) -> Result<(), TransportError> {
-    let (total, limit) = (credit.used + new_bytes, credit.limit);
+fn check_connection_limit(
+    credit: &ReceiveCredit,
+    reserve_unit_count: u16,
+    new_bytes: u64,
+) -> Result<(), TransportError> {
+    let total = credit.used + new_bytes;
+    let limit = credit.limit + u64::from(reserve_unit_count) * RESERVE_UNIT;
     if total > limit {
         return Err(ErrorCode::FLOW_CONTROL_ERROR.with_reason(format!(
             "{total} bytes of stream data exceed the connection's limit of {limit}"

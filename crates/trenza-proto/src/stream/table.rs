@@ -98,13 +98,21 @@ impl StreamTable {
         half.is_open().then_some(half)
     }
 
+    /// The peer's initial limit on the sending part of stream `id`.
+    pub fn get_initial_send_limit(&self, id: StreamId) -> u64 {
+        match (self.is_local(id), id.direction()) {
+            (true, Direction::Bidirectional) => self.send_limits[0],
+            (true, Direction::Unidirectional) => self.send_limits[1],
+            (false, _) => self.send_limits[2],
+        }
+    }
+
     pub fn insert(&mut self, id: StreamId) {
-        let create_sender = |kind: usize| SendHalf::new(self.default_class, self.send_limits[kind]);
+        let create_sender = || SendHalf::new(self.default_class, self.get_initial_send_limit(id));
         let receiver = ReceiveHalf::new(self.receive_window);
         let (send, receive) = match (self.is_local(id), id.direction()) {
-            (true, Direction::Bidirectional) => (create_sender(0), receiver),
-            (true, Direction::Unidirectional) => (create_sender(1), ReceiveHalf::default()),
-            (false, Direction::Bidirectional) => (create_sender(2), receiver),
+            (_, Direction::Bidirectional) => (create_sender(), receiver),
+            (true, Direction::Unidirectional) => (create_sender(), ReceiveHalf::default()),
             (false, Direction::Unidirectional) => (SendHalf::default(), receiver),
         };
         self.streams.insert(id, Stream { send, receive });

@@ -8,6 +8,7 @@ use crate::{Class, Direction, Instant, StreamId};
 impl Streams {
     /// Buffers as much of `data` as flow control and the send buffer allow, and returns how much.
     pub fn write(&mut self, now: Instant, id: StreamId, data: &[u8]) -> Result<usize, WriteError> {
+        let initial_window = self.table.get_initial_send_limit(id);
         let half = &mut self.table.get_mut(id).ok_or(WriteError::ClosedStream)?.send;
         half.check_writable()?;
         if data.is_empty() {
@@ -24,12 +25,18 @@ impl Streams {
             }
             return Err(WriteError::Blocked);
         }
+        let credit_room =
+            (budget.credit_room(half.class)).max(budget.get_reserve_room(half, initial_window));
         let length = (data.len() as u64)
             .min(stream_room)
-            .min(budget.credit_room(half.class))
+            .min(credit_room)
             .min(budget.buffer_room(half.class));
         if length == 0 {
-            budget.add_waiter(id, half);
+            // The peer then reports even a little progress of the reader.
+            if credit_room == 0 && budget.reserve_unit_count > 0 && half.credit.mark_blocked() {
+                self.controls.insert(Control::StreamDataBlocked(id));
+            }
+            budget.add_waiter(id, half, credit_room == 0);
             self.report_data_blocked();
             return Err(WriteError::Blocked);
         }

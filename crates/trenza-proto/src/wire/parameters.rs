@@ -19,6 +19,7 @@ const INITIAL_MAX_PATH_ID: u64 = 0x3e;
 const FLEET_EXTENSION: u64 = 0x2a7e_5a00;
 const OVERLOAD_FRAME: u64 = 0x2a7e_5a06;
 const UNIX_TIME: u64 = 0x2a7e_5a20;
+const DATA_RESERVE: u64 = 0x2a7e_5a21;
 const ADDRESS_DISCOVERY: u64 = 0x9f81_a176;
 const MIN_ACK_DELAY: u64 = 0xff04_de1b;
 
@@ -57,6 +58,8 @@ macro_rules! define_parameters {
             pub overload_frame: bool,
             /// The server's time in seconds since 1970, for a client whose clock is wrong.
             pub unix_time: Option<u64>,
+            /// The bytes by which the sender lets its MAX_DATA limit be exceeded.
+            pub data_reserve: Option<u64>,
         }
 
         impl Default for TransportParameters {
@@ -76,6 +79,7 @@ macro_rules! define_parameters {
                     fleet_extension: false,
                     overload_frame: false,
                     unix_time: None,
+                    data_reserve: None,
                 }
             }
         }
@@ -89,6 +93,7 @@ macro_rules! define_parameters {
                     (INITIAL_MAX_PATH_ID, self.initial_max_path_id.map(u64::from)),
                     (ADDRESS_DISCOVERY, self.address_discovery),
                     (UNIX_TIME, self.unix_time),
+                    (DATA_RESERVE, self.data_reserve),
                 ]
                 .into_iter()
             }
@@ -106,6 +111,7 @@ macro_rules! define_parameters {
                     }
                     ADDRESS_DISCOVERY => self.address_discovery = Some(parse_integer(value, 0..=2)?),
                     UNIX_TIME => self.unix_time = Some(parse_integer(value, ANY)?),
+                    DATA_RESERVE => self.data_reserve = Some(parse_integer(value, ANY)?),
                     _ => {}
                 }
                 Some(())
@@ -131,8 +137,8 @@ define_parameters! {
 impl TransportParameters {
     /// The content of the TLS extension.
     pub fn encode(&self) -> Vec<u8> {
-        // 16 integers of at most 17 bytes, and 6 other parameters of at most 22.
-        let mut buffer = [0; 16 * 17 + 6 * 22];
+        // 17 integers of at most 17 bytes, and 6 other parameters of at most 22.
+        let mut buffer = [0; 17 * 17 + 6 * 22];
         let mut writer = Writer::new(&mut buffer);
         for (id, value) in self.list_integers() {
             if let Some(value) = value {

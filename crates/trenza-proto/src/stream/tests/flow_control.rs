@@ -172,3 +172,30 @@ fn streams_that_pause_after_their_window_shrinks_leave_credit_for_others() {
         assert!(client.streams.budget.credit_room(Class::Bulk) > 0);
     }
 }
+
+#[test]
+fn paused_streams_at_the_stream_limit_block_no_other_with_a_reserve() {
+    let config = TransportConfig {
+        connection_window_reserve: 48 << 20,
+        ..TransportConfig::default()
+    };
+    let [mut client, mut server] = create_peers(&config);
+    let id = client.open(Class::Standard);
+    let paused_ids = [(); 1023].map(|()| client.open(Class::Standard));
+    let byte_counts = paused_ids.map(|id| transfer_until_blocked(&mut client, &mut server, id));
+    assert!(byte_counts.iter().sum::<usize>() <= 48 << 20);
+    for _ in 0..100 {
+        assert!(client.fill(id) > 0);
+        client.take_events();
+        exchange_until_idle(&mut client, &mut server);
+        assert!(server.drain(id) > 0);
+        exchange_until_idle(&mut client, &mut server);
+        assert!(client.take_events().contains(&StreamEvent::Writable(id)));
+    }
+    for (id, byte_count) in paused_ids.into_iter().zip(byte_counts) {
+        assert_eq!(server.drain(id), byte_count);
+    }
+    exchange_until_idle(&mut client, &mut server);
+    let events = client.take_events();
+    assert!((paused_ids.iter()).all(|id| events.contains(&StreamEvent::Writable(*id))));
+}

@@ -74,6 +74,7 @@ proptest! {
             fleet_extension: flag,
             overload_frame: !flag,
             unix_time: flag.then_some(values[3]),
+            data_reserve: flag.then_some(values[3]),
         };
         prop_assert_eq!(TransportParameters::decode(&parameters.encode(), Side::Server), Ok(parameters));
     }
