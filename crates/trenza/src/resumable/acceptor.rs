@@ -231,12 +231,11 @@ impl Acceptor {
         };
         drop(table);
         driver.lock().pause_timer = self.pause_timer.get().cloned();
-        let (table, owner, task_driver) =
-            (Arc::clone(&self.table), owner.to_owned(), driver.clone());
+        let (table, owner, run_stream) = (Arc::clone(&self.table), owner.to_owned(), driver.run());
         let registration =
             scopeguard::guard((), move |()| drop(table.lock().remove_stream(&owner, id)));
         tokio::spawn(async move {
-            task_driver.run().await;
+            run_stream.await;
             drop(registration);
         });
         let (sender, receiver) = create_halves(&driver);
@@ -291,7 +290,7 @@ pub async fn accept_distributed(
     let driver = Driver::new(Stream::accept(read_clock(), &attach, Arc::default()));
     driver.attach(&attach, pipe);
     let halves = create_halves(&driver);
-    tokio::spawn(async move { driver.run().await });
+    tokio::spawn(driver.run());
     Ok(halves)
 }
 

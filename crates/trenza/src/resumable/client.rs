@@ -143,6 +143,12 @@ impl Client {
         matches!(*self.0.session.borrow(), SessionState::Issued(_))
     }
 
+    /// Sends the session request again on the present connection, as when its gateway no longer
+    /// refuses it.
+    pub fn repeat_session_request(&self) {
+        self.0.session_demand.notify_one();
+    }
+
     /// Gets the [`Connection::id`] each time that a gateway resets a session request with
     /// [`CODE_PEER_UNREACHABLE`](super::CODE_PEER_UNREACHABLE), so that the application can try another.
     pub fn watch_unreachable(&self) -> watch::Receiver<Option<u64>> {
@@ -200,6 +206,7 @@ impl Client {
         driver.set_connections(connections.borrow_and_update().clone());
         let halves = create_halves(&driver);
         shared.drivers.lock().insert(id, driver.clone());
+        let run_stream = driver.run();
         tokio::spawn(async move {
             // It ends once the endpoint has stopped, which fails the stream.
             let follow_connections = async {
@@ -210,7 +217,7 @@ impl Client {
             tokio::select! {
                 biased;
                 () = follow_connections => {}
-                () = driver.run() => {}
+                () = run_stream => {}
             }
             shared.drivers.lock().remove(&id);
             // The standby gateway may report the peer's end before the primary closes the session's pipe.

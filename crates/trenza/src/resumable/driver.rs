@@ -120,12 +120,17 @@ impl Driver {
         state.task.wake_by_ref();
     }
 
-    /// Runs the stream until it is drained. If the task is dropped first, the stream fails.
-    pub(super) async fn run(&self) {
-        let _guard = scopeguard::guard((), |()| {
-            self.update(|stream, _| stream.detach());
-            self.lock().connections = Connections::default();
+    /// Runs the stream until it is drained. If the future is dropped first, even before its first
+    /// poll, the stream fails.
+    pub(super) fn run(&self) -> impl Future<Output = ()> + use<> {
+        let driver = scopeguard::guard(self.clone(), |driver| {
+            driver.update(|stream, _| stream.detach());
+            driver.lock().connections = Connections::default();
         });
+        async move { driver.run_until_drained().await }
+    }
+
+    async fn run_until_drained(&self) {
         let mut timer = pin!(tokio::time::sleep_until(*EPOCH));
         poll_fn(|context| {
             let mut state = self.lock();

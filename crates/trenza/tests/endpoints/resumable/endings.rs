@@ -70,6 +70,20 @@ fn sessions_and_streams_fail_after_a_shutdown() {
 }
 
 #[test]
+fn a_stream_that_is_opened_after_a_shutdown_fails() {
+    run_test(async {
+        let backend = Backend::new();
+        let client = backend.create_client(Class::Standard, MERGED_PREFIX);
+        backend.vehicle.shutdown(0, "").await;
+        while client.session().await.is_ok() {
+            tokio::task::yield_now().await;
+        }
+        let (_sender, receiver) = client.open_distributed_stream(Bytes::new());
+        assert_eq!(receiver.failed().await, StreamError::Detached);
+    });
+}
+
+#[test]
 fn a_session_fails_after_the_end_of_the_runtime() {
     let mut client = None;
     run_test(async { client = Some(Backend::new().create_client(Class::Standard, MERGED_PREFIX)) });
