@@ -158,8 +158,14 @@ impl ConnectionTable {
             connection.check_peer_alive(context);
         }
         let identity = connection.get_open_identity().cloned();
-        let is_new =
-            (context.links.peers.get_mut(peer)).is_some_and(|peer| peer.add_instance(instance));
+        let find_live_instance = |member| {
+            let other = self.get(member)?;
+            (other.registration.instance).filter(|_| {
+                other.is_established() && other.is_peer_alive_since(crate::Instant::ZERO)
+            })
+        };
+        let is_new = (context.links.peers.get_mut(peer))
+            .is_some_and(|peer| peer.add_instance(instance, find_live_instance));
         // A server has one peer for each certificate, and a client one for each address.
         if let Some(presented) = &mut self.presented_identities
             && (is_new || context.side == Side::Client)

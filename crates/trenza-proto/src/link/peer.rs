@@ -10,7 +10,9 @@ use super::LinkId;
 use crate::{ConnectionHandle, FourTuple, Instant, PeerIdentity};
 
 /// With more live processes than this under one identity, a new one is not taken for a restart.
-const MAX_TRACKED_INSTANCES: usize = 8;
+const MAX_LIVE_INSTANCES: usize = 8;
+/// The same limit with the processes whose liveness check is pending, as after a loop of crashes.
+const MAX_TRACKED_INSTANCES: usize = 512;
 pub(super) const CROWDED_MEMBER_COUNT: usize = 8;
 /// Challenges that one address may get at once. Two survive most random loss.
 const CHALLENGE_BURST: u8 = 2;
@@ -71,7 +73,12 @@ impl Peer {
     }
 
     /// Counts a connection of the process `instance`. Returns true if that process is new.
-    pub(crate) fn add_instance(&mut self, instance: u64) -> bool {
+    /// `find_live_instance` gives a member's process, unless its liveness check is pending.
+    pub(crate) fn add_instance(
+        &mut self,
+        instance: u64,
+        find_live_instance: impl Fn(ConnectionHandle) -> Option<u64>,
+    ) -> bool {
         if let Some((_, count)) = self
             .instances
             .iter_mut()
@@ -80,7 +87,18 @@ impl Peer {
             *count += 1;
             return false;
         }
-        let is_tracked = self.instances.len() < MAX_TRACKED_INSTANCES;
+        let mut live_instances = SmallVec::<[u64; MAX_LIVE_INSTANCES]>::new();
+        let members = self
+            .members
+            .iter()
+            .filter_map(|(_, member)| find_live_instance(*member));
+        let is_crowded = members.filter(|other| *other != instance).any(|other| {
+            if !live_instances.contains(&other) {
+                live_instances.push(other);
+            }
+            live_instances.len() == MAX_LIVE_INSTANCES
+        });
+        let is_tracked = !is_crowded && self.instances.len() < MAX_TRACKED_INSTANCES;
         if is_tracked {
             self.instances.push((instance, 1));
         }

@@ -284,3 +284,19 @@ fn stateless_resets_reach_their_worker_during_a_flood() {
         );
     }
 }
+
+#[test]
+fn each_process_of_a_crash_loop_loses_its_connection() {
+    let (mut network, first) = connect_to_cluster(1);
+    let mut pairs = vec![first];
+    for index in 0..30 {
+        network.client_config.secret = [index; 32];
+        network.restart_client();
+        (0..3).for_each(|link| network.links[link].rebind(network.now, RebindMode::AddressAndPort));
+        pairs.push(network.connect(Class::Realtime));
+    }
+    network.run_for(Duration::from_secs(6));
+    let is_open = |pair: &Pair| network.borrow_server(pair.server).close_reason().is_none();
+    let open_flags = Vec::from_iter(pairs.iter().map(is_open));
+    assert_eq!(open_flags.iter().position(|is_open| *is_open), Some(30));
+}
