@@ -10,7 +10,8 @@ The client now opens its attachment for reports when it waits for a confirmation
 pause, so it also does that when it has a backlog and gets any request but the first. Opening one for every large transfer would have been
 simpler, but doubles the attachments that count towards a gateway's limit. A hedged stream has its standby attachment instead, if there is a second gateway.
 
-With only one gateway, a hedged stream still waits behind its backlog: 11 to 13 s in an independent check, by a model. That part is open. An accepting end
-cannot tell an attachment for reports from a standby, and would copy data to it.
+With only one gateway, a hedged stream still waited behind its backlog: 11 to 13 s in an independent check, by a model. It now gets the attachment for
+reports too, until it has a standby. An accepting end takes that for a standby, but copies data to it only if the primary has stopped delivering.
+`Permanent` hedging would copy every byte to it, so that mode has none.
 
 Test: `the_confirmation_after_a_pause_does_not_wait_behind_the_backlog`.

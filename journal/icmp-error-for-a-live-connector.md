@@ -18,3 +18,15 @@ the fast reset and those streams. A released connector sends no heartbeats.
 
 An independent check, by a model, agrees with the remainder, and saw no reset under a `reject` rule of 0.3 to 12 s (with a released connector, from 1.5 s on).
 It found one more cost: a crash during such a rule resets the vehicle after 20 s, as with a silent host.
+
+## Later changes
+
+**The 0.5 s are gone.** The evidence is 0.5 s of silence, so that time now runs from the connector's last packet, not from the ICMP error. In five crashes on a 60 ms
+link, the vehicle's reset took 0.74 to 1.23 s, against 1.06 to 1.53 s before and 0.65 to 1.08 s on commit 6fe6360.
+
+**A filter in front of one gateway** reset every stream without hedging, although the standby gateway reached the connector. A stream now asks the other gateway
+before it believes the report, for at most 300 ms and two round trips. After a real crash, that costs it one attachment and one round trip.
+Test: `a_report_of_the_acceptors_end_fails_a_stream_unless_the_standby_reaches_it`.
+
+A filter in front of both gateways still looks like a crash. A TCP connection to the connector could tell them apart, since only a crash ends it with a FIN. It was
+not built: it needs a further open port without authentication.

@@ -5,7 +5,6 @@ TRENZA and TRENZA_LAB name other executables than those in target/debug.
 """
 
 import os
-import resource
 import subprocess
 import sys
 from pathlib import Path
@@ -24,10 +23,6 @@ HAS_NAMESPACES = (
 NEEDS_ROOT = pytest.mark.skipif(not HAS_NAMESPACES, reason="needs root")
 NEEDS_LOOP_DEVICE = pytest.mark.skipif(
     not os.access("/dev/loop-control", os.W_OK), reason="needs a loop device"
-)
-NEEDS_DESCRIPTORS = pytest.mark.skipif(
-    resource.getrlimit(resource.RLIMIT_NOFILE)[1] < 20_000,
-    reason="needs 20,000 file descriptors",
 )
 NEEDS_WHOLE_MACHINE = [
     NEEDS_ROOT,
@@ -79,26 +74,19 @@ KNOWN_ISSUES = [
     create_check("forwarding.check_connector_behind_rejecting_filter", "the filter looks like a crash"),
     create_check("forwarding.check_readiness_with_hung_service", "services give no receipts"),
     create_check("forwarding.check_response_before_reset", "the reset discards the response"),
-    create_check("forwarding.check_connection_beside_paused_readers", "paused streams hold the connection's credit"),
     create_check("forwarding.check_udp_flow_on_silent_address", "the flow is taken for a one-way flow", strict=True),
-    create_check("forwarding.check_connections_over_the_limit", "the attachment is retried for minutes", marks=[NEEDS_DESCRIPTORS]),
     create_check("paths.check_former_observer", "the observer is taken for the vehicle's returning address"),
     create_check("paths.check_rebinding_of_undersized_satellite_link", "the cause is not traced"),
     create_check("link_classes.check_backup_as_only_link_of_class", "the link is probed as an idle backup"),
     create_check("link_classes.check_stale_classes_after_interface_restarts", "a delayed frame overrides a newer one"),
     create_check("gateway_choice.check_connector_behind_third_gateway", "the stream tries only two gateways"),
-    create_check("resets.check_agent_crash_with_satellite", "the old gateways learn of the crash late"),
-    create_check("resets.check_agent_crash_loop", "some dead processes' connections are never checked"),
     create_check("resets.check_restart_with_new_node_id", "an undecodable connection ID gets no stateless reset"),
     create_check("resets.check_silent_service_host", "only `realtime` has a timeout below the kernel's", strict=True),
-    create_check("stalls.check_feed_behind_new_connections", "the streams of a class take turns"),
     create_check("stalls.check_idle_stream_after_loss_of_connector", "the stream waits for the gateway's timeout"),
     create_check("stalls.check_gateway_crash_on_satellite", "the verdict and the handshake take too many round trips"),
     create_check("stalls.check_uplink_beside_backlog_of_replies", "reports wait behind the backlog"),
-    create_check("stalls.check_download_after_pause_with_one_gateway", "the confirmation waits behind the backlog"),
     create_check("stalls.check_idle_satellite_budget", "each loss on the modem causes probes of the backup"),
     create_check("stalls.check_video_with_repeated_pauses", "late acknowledgments are taken for a queue"),
-    create_check("stalls.check_gateway_crash_at_stream_limit", "attachments meet the limit of 8,192", marks=[NEEDS_DESCRIPTORS]),
     create_entry("slow_link_failure_with_noq", "run_cargo.py interop noq_tests::known_issue_feed_continues_after_the_failure_of_a_slow_link", "the dead link stays healthy for 10 s"),
     create_lab_run("weakening_link", "explore 20089054 20005102 20069338", "stalls when a link's rate or RTT changes"),
     create_lab_run("crash_or_partition", "explore 20084182 20031185", "stalls after a crash or a partition"),

@@ -22,7 +22,7 @@ use crate::check::monitor_credentials;
 use crate::config::{Config, ConnectorConfig, FixedKeys, Role};
 use crate::control::{ControlHandler, ControlListener};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
-use crate::service::Services;
+use crate::service::{Services, Vehicle};
 use crate::status::{ConnectorStatus, Status, StatusSource, http};
 use crate::upload::Manifest;
 
@@ -54,10 +54,12 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let http_listener = http::bind_listener(&mut config.metrics_listen)?;
     let files = config.tls.to_credential_files();
     let verifier = PeerVerifier::new(&files.load_with_state(&config.state_directory)?);
+    let mut acceptor_config = AcceptorConfig::default();
+    acceptor_config.max_streams = Vehicle::MAX_RESUMABLE_STREAM_COUNT;
     let context = Arc::new(ConnectorContext {
         instance: InstanceId(rand::random()),
         services: Services::new(&config.state_directory, config.listen.port()),
-        acceptor: Acceptor::new(AcceptorConfig::default()),
+        acceptor: Acceptor::new(acceptor_config),
         authorizer: Authorizer::new(verifier.map_err(EndpointError::Credentials)?),
         gateways: TaskTracker::new(),
     });

@@ -8,7 +8,6 @@ import time
 from pathlib import Path
 
 from flows import (
-    Flow,
     bind_udp_socket,
     start_flows,
     start_thread,
@@ -46,29 +45,6 @@ def check_response_before_reset(has_trigger):
         except ConnectionResetError:
             lost_count += 1
     assert lost_count == 0, f"{lost_count} of {request_count} responses were lost"
-
-
-def check_connection_beside_paused_readers(has_trigger):
-    """A connection delivers while the readers of 200 others of its forward are paused."""
-    testbed = Testbed([RECORDS])
-    testbed.listeners[RECORDS].setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-    testbed.start_agent()
-    uplink = Flow(*testbed.open_connection(RECORDS))
-    connections = [
-        testbed.open_connection(RECORDS) for _ in range(200 if has_trigger else 2)
-    ]
-    chunk, write_time = bytes(65_536), time.monotonic()
-    while time.monotonic() - write_time < 5:
-        time.sleep(0.01)
-        for vehicle_socket, _ in connections:
-            with contextlib.suppress(BlockingIOError):
-                vehicle_socket.send(chunk, socket.MSG_DONTWAIT)
-                write_time = time.monotonic()
-    for _ in range(100):
-        uplink.send_message()
-    assert wait_until(lambda: len(uplink.receive_times) == 100, 15), (
-        f"{len(uplink.receive_times)} of 100 messages arrived in 15 s"
-    )
 
 
 def check_udp_flow_on_silent_address(has_trigger):
@@ -176,24 +152,4 @@ def check_readiness_with_hung_service(has_trigger):
     end_time = time.monotonic() + 20
     assert wait_until(lambda: not is_ready() and time.monotonic() > end_time, 25), (
         "/readyz is still 200"
-    )
-
-
-def check_connections_over_the_limit(has_trigger):
-    """Each of a vehicle's connections through a connector works or is reset, also beyond the limit of 8,192."""
-    services = [Service(port, has_connector=True) for port in (7000, 7001)]
-    testbed = Testbed(services)
-    testbed.start_agent()
-    connections = [
-        testbed.open_connection(services[index % 2])
-        for index in range(8192 if has_trigger else 100)
-    ]
-    vehicle_socket = socket.create_connection(("127.3.0.1", services[0].port))
-    vehicle_socket.sendall(b"\0")
-    poller = select.poll()
-    for tcp_socket in (vehicle_socket, testbed.listeners[services[0]]):
-        poller.register(tcp_socket, select.POLLIN)
-    # A connection without a gateway or connector is reset after 15 s.
-    assert poller.poll(30_000), (
-        f"connection {len(connections) + 1} is neither accepted nor reset after 30 s"
     )

@@ -1,35 +1,12 @@
 """Stalls past promise 3's bound, and the cost of an idle backup link."""
 
-import socket
 import time
 
 from flows import DatagramFlow, Flow, assert_delivery, start_flows
 from relay import Link
-from testbed import SETUP_TIMEOUT_S, Service, Testbed, cut_connector
+from testbed import Service, Testbed, cut_connector
 
-DIRECT_FEED, DIRECT_RECORDS = Service(7000, "realtime"), Service(7001)
-FEED, RECORDS = (
-    Service(7002, "realtime", has_connector=True),
-    Service(7003, has_connector=True),
-)
-
-
-def check_feed_behind_new_connections(has_trigger):
-    """An open feed continues within the bound after an outage in which 400 connections were opened."""
-    testbed, modem = Testbed([FEED]), Link(40, 1500)
-    testbed.start_agent([modem])
-    flows = start_flows(testbed.open_connection(FEED))
-    time.sleep(4)
-    modem.is_blocked = True
-    connections = [
-        socket.create_connection(("127.3.0.1", FEED.port))
-        for _ in range(400 if has_trigger else 1)
-    ]
-    for connection in connections:
-        connection.sendall(bytes(2000))
-    time.sleep(4)
-    modem.is_blocked = False
-    assert_delivery(flows, modem.compute_bound(), 15)
+DIRECT_FEED, RECORDS = Service(7000, "realtime"), Service(7003, has_connector=True)
 
 
 def check_idle_stream_after_loss_of_connector(has_trigger):
@@ -113,48 +90,3 @@ def check_video_with_repeated_pauses(has_trigger):
     assert max(video.ages_s) <= 3, (
         f"a frame was {max(video.ages_s):.1f} s old, against a deadline of 3 s"
     )
-
-
-def check_gateway_crash_at_stream_limit(has_trigger):
-    """A round of echoes on 8,190 `realtime` streams is delayed only by the verdict when their gateway crashes."""
-    services = [Service(port, "realtime", has_connector=True) for port in (7000, 7001)]
-    testbed = Testbed(services, gateway_count=3)
-    testbed.start_agent()
-    connections = [
-        testbed.open_connection(services[index % 2])
-        for index in range(8190 if has_trigger else 1000)
-    ]
-
-    def measure_echoes():
-        start_time = time.monotonic()
-        for sender_index in (0, 1):
-            for sockets in connections:
-                sockets[sender_index].sendall(b"x")
-            for sockets in connections:
-                sockets[1 - sender_index].settimeout(SETUP_TIMEOUT_S)
-                sockets[1 - sender_index].recv(1)
-        return time.monotonic() - start_time
-
-    # The verdict on a gateway takes 2 s, and promise 3 allows 1 s more.
-    bound_s = measure_echoes() + 3
-    testbed.find_gateway(services[0]).stop_process()
-    try:
-        duration_s = max(measure_echoes(), measure_echoes())
-    except OSError as error:
-        raise AssertionError(f"an echo failed: {error}") from None
-    assert duration_s <= bound_s, (
-        f"the echoes took {duration_s:.1f} s, against {bound_s:.1f} s"
-    )
-
-
-def check_download_after_pause_with_one_gateway(has_trigger):
-    """A `realtime` download that fills its link continues within the bound after its agent's pause."""
-    testbed, modem = (
-        Testbed([FEED], gateway_count=1 if has_trigger else 2),
-        Link(60, 500),
-    )
-    agent = testbed.start_agent([modem])
-    download = Flow(*reversed(testbed.open_connection(FEED)), interval_s=0)
-    time.sleep(10)
-    agent.pause_process(1.5)
-    assert_delivery([download], modem.compute_bound(), 10)

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use trenza::ServerLimits;
 use trenza_proto::rank_gateways;
 
@@ -32,8 +32,6 @@ use crate::relay::TrafficCounters;
 use crate::service::Vehicle;
 use crate::status::{RemoteConnectorStatus, ServiceStatus};
 
-/// A removed connector is forgotten once it has been unreachable for longer than its streams wait.
-const REMOVED_CONNECTOR_TIMEOUT: Duration = Duration::from_secs(30);
 const REMOVED_CONNECTOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The current `[[services]]` that have `connectors`.
@@ -122,7 +120,10 @@ impl ConnectorServices {
                 () = self.wait_for_better_connector(&name, &connector) => Ok(()),
             };
         }
-        let _permit = vehicle.reserve_socket(class)?;
+        let _permit = match is_plain {
+            true => vehicle.reserve_socket(class)?,
+            false => vehicle.reserve_attachment(class)?,
+        };
         let record = service.counters.start_record();
         let confirms_vehicle = header.confirms_vehicle;
         let udp_request = match &header.request {
@@ -248,12 +249,8 @@ impl ConnectorService {
         for connector in removed.flat_map(|(_, name)| name.list_connectors()) {
             connectors.push(Arc::downgrade(&connector));
             tokio::spawn(async move {
-                let mut connected_time = Instant::now();
-                while connected_time.elapsed() < REMOVED_CONNECTOR_TIMEOUT {
+                while connector.is_starting() || connector.may_hold_streams() {
                     sleep(REMOVED_CONNECTOR_CHECK_INTERVAL).await;
-                    if connector.is_connected() {
-                        connected_time = Instant::now();
-                    }
                 }
             });
         }

@@ -6,6 +6,7 @@ mod classes;
 mod endpoint_faults;
 mod forwarding;
 mod gateway_faults;
+mod limits;
 mod migration;
 mod outages;
 mod programs;

@@ -24,6 +24,8 @@ pub enum PipeError {
     PeerGone,
     /// A relay reset it with [`CODE_PEER_UNREACHABLE`](super::CODE_PEER_UNREACHABLE).
     PeerUnreachable,
+    /// A relay reset it with this code of its application, which is not 0.
+    Refused(u64),
     /// The peer has [closed it for a reset](Pipes::close_for_reset) with this code.
     StreamReset(u64),
 }

@@ -20,6 +20,10 @@ pub(super) struct Router {
     pub max_retry_delay: Duration,
     /// Whether the gateway of the primary attachment is suspected.
     pub is_primary_suspected: bool,
+    /// Whether the peer has answered on any attachment that has ended.
+    pub has_reached_peer: bool,
+    /// The route whose relay has reported the peer's end, and until when the other may contradict it.
+    pub peer_end_report: Option<(RouteId, Instant)>,
     /// The primary and the standby route.
     targets: [Option<Target>; 2],
     uses_standby: bool,
@@ -42,6 +46,8 @@ impl Router {
             prefix,
             max_retry_delay: MAX_RETRY_DELAY,
             is_primary_suspected: false,
+            has_reached_peer: false,
+            peer_end_report: None,
             targets: [None; 2],
             uses_standby,
             next_sequence: 0,
@@ -81,6 +87,7 @@ impl Router {
             self.targets[0].is_none_or(|target| target.retry_delay > MIN_RETRY_DELAY);
         let needs_standby = self.uses_standby
             || self.is_primary_suspected
+            || self.peer_end_report.is_some()
             || is_primary_failing && attachments.is_empty();
         let targets = self.targets[..1 + usize::from(needs_standby)]
             .iter()
@@ -95,6 +102,23 @@ impl Router {
             .min_by_key(|(time, _)| *time)
     }
 
+    /// Whether the latest attempt on each route has failed.
+    pub fn has_only_failing_routes(&self) -> bool {
+        (self.targets.iter().flatten()).all(|target| target.retry_delay > MIN_RETRY_DELAY)
+    }
+
+    /// Records that the relay of `route` reports the peer's end. Returns whether to wait for another
+    /// relay until `deadline`, since a filter in front of one relay looks like that end.
+    pub fn record_peer_end(&mut self, route: RouteId, deadline: Instant) -> bool {
+        let (first_route, _) = *self.peer_end_report.get_or_insert((route, deadline));
+        first_route == route && (self.targets.iter().flatten()).any(|target| target.route != route)
+    }
+
+    /// Whether the stream keeps an attachment through a second gateway.
+    pub fn has_standby_attachment(&self) -> bool {
+        self.uses_standby && self.targets.iter().all(Option::is_some)
+    }
+
     /// Delays the next attempt on `route` without counting a failure.
     pub fn postpone_route(&mut self, now: Instant, route: RouteId) {
         if let Some(target) = self.find_target(route) {
@@ -104,6 +128,7 @@ impl Router {
 
     /// An attempt on `route` has ended. One that the peer had answered is repeated at once.
     pub fn record_loss(&mut self, now: Instant, route: RouteId, was_established: bool) {
+        self.has_reached_peer |= was_established;
         let max_retry_delay = self.max_retry_delay;
         match self.find_target(route) {
             Some(target) if was_established => target.retry_delay = MIN_RETRY_DELAY,

@@ -41,15 +41,20 @@ fn create_testbed(
 
 #[test]
 fn the_confirmation_after_a_pause_does_not_wait_behind_the_backlog() {
-    for paused_side in [CLIENT, ACCEPTOR] {
-        let mut testbed =
-            create_testbed(StreamKind::Bytes, Hedging::Off, 1 - paused_side, SILENCE_MS);
+    let cases = [CLIENT, ACCEPTOR].map(|side| [(side, Hedging::Off), (side, Hedging::Delayed)]);
+    for (paused_side, hedging) in cases.concat() {
+        let mut testbed = create_testbed(StreamKind::Bytes, hedging, 1 - paused_side, SILENCE_MS);
+        (testbed.routes.standby).take_if(|_| hedging == Hedging::Delayed);
         testbed.run_for(Duration::from_secs(20));
         let pause_end = testbed.network.now;
         (testbed.applications[paused_side][0].stream).request_confirmation(pause_end);
         testbed.run_for(6 * testbed.network.one_way_delay);
         let poll = (testbed.applications[paused_side][0].stream).poll_confirmation(pause_end);
-        assert_eq!(poll, Poll::Ready(Ok(())), "paused_side = {paused_side}");
+        assert_eq!(
+            poll,
+            Poll::Ready(Ok(())),
+            "paused_side = {paused_side}, {hedging:?}"
+        );
     }
 }
 

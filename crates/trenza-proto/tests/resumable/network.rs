@@ -62,6 +62,10 @@ pub struct Network {
     pub is_overloaded: bool,
     /// Whether the gateways refuse every pipe, because they cannot reach the acceptor.
     pub is_acceptor_unreachable: bool,
+    /// By gateway, the error with which it refuses every pipe.
+    pub refusals: [Option<PipeError>; GATEWAY_COUNT],
+    /// Whether no pipe can be opened.
+    pub is_at_pipe_limit: bool,
     /// By gateway and sending end.
     pub sent_bytes: [[u64; 2]; GATEWAY_COUNT],
     /// By sending end.
@@ -89,6 +93,8 @@ impl Network {
             is_metered: false,
             is_overloaded: false,
             is_acceptor_unreachable: false,
+            refusals: Default::default(),
+            is_at_pipe_limit: false,
             sent_bytes: Default::default(),
             write_counts: [0; 2],
         }
@@ -216,6 +222,9 @@ impl Pipes<PipeId> for End<'_> {
         if network.is_acceptor_unreachable && self.side == CLIENT {
             return Err(PipeError::PeerUnreachable);
         }
+        if let (Some(error), CLIENT) = (network.refusals[network.pipes[id].gateway], self.side) {
+            return Err(error);
+        }
         let directions = &network.pipes[id].directions;
         if directions[self.side]
             .failure_time
@@ -291,10 +300,9 @@ impl Pipes<PipeId> for End<'_> {
     }
 
     fn open(&mut self, route: RouteId) -> Option<PipeId> {
-        Some(
-            self.network
-                .add_pipe(get_gateway(route), crate::testbed::OWNER),
-        )
+        let network = &mut *self.network;
+        (!network.is_at_pipe_limit)
+            .then(|| network.add_pipe(get_gateway(route), crate::testbed::OWNER))
     }
 }
 

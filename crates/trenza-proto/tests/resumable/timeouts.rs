@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use trenza_proto::Instant;
 use trenza_proto::resumable::{
-    DETACHED_TIMEOUT, Hedging, HopStatus, PipeError, Pipes, Stream, StreamKind,
+    DETACHED_TIMEOUT, Hedging, HopStatus, PipeError, Pipes, Rejection, Stream, StreamError,
+    StreamKind,
 };
 
 use crate::application::Traffic;
-use crate::network::{ACCEPTOR, GATEWAY_COUNT, Network};
+use crate::network::{ACCEPTOR, CLIENT, GATEWAY_COUNT, Network};
 use crate::sessions::{build_attach, get_id};
 use crate::testbed::{Fault, Testbed};
 
@@ -65,6 +66,61 @@ fn a_client_that_answers_after_another_process_has_appeared_survives_a_loss_of_i
     testbed.run_for(10 * SECOND);
     testbed.routes = routes;
     assert_clean_ends(testbed);
+}
+
+fn get_error(testbed: &Testbed, side: usize) -> Option<StreamError> {
+    testbed.applications[side][0].stream.error()
+}
+
+#[test]
+fn only_a_new_stream_fails_after_15_seconds_beyond_a_limit() {
+    for (refusal, error) in [
+        (Some(PipeError::Refused(4)), StreamError::Reset(4)),
+        (None, Rejection::LimitReached.into()),
+    ] {
+        for is_new in [true, false] {
+            let mut testbed = create_testbed();
+            testbed.run_for(u32::from(!is_new) * SECOND);
+            testbed.apply_fault(Fault::LoseBackend(0, Duration::ZERO));
+            testbed.network.refusals = [refusal; GATEWAY_COUNT];
+            testbed.network.is_at_pipe_limit = refusal.is_none();
+            testbed.run_for(14 * SECOND);
+            assert_eq!(get_error(&testbed, CLIENT), None);
+            testbed.run_for(3 * SECOND);
+            assert_eq!(get_error(&testbed, CLIENT), is_new.then_some(error));
+        }
+    }
+}
+
+#[test]
+fn a_report_of_the_acceptors_end_fails_a_stream_unless_the_standby_reaches_it() {
+    for standby_refusal in [
+        None,
+        Some(PipeError::PeerGone),
+        Some(PipeError::PeerUnreachable),
+    ] {
+        let mut testbed = create_testbed();
+        testbed.run_for(5 * SECOND);
+        testbed.apply_fault(Fault::LoseBackend(0, Duration::ZERO));
+        testbed.network.refusals = [Some(PipeError::PeerGone), standby_refusal, None];
+        testbed.run_for(SECOND / 2);
+        let error = standby_refusal.map(|_| StreamError::PeerGone);
+        assert_eq!(get_error(&testbed, CLIENT), error);
+        if error.is_none() {
+            assert_clean_ends(testbed);
+        }
+    }
+}
+
+#[test]
+fn a_crashed_clients_stream_fails_with_its_last_attachment_if_that_ends_late() {
+    let mut testbed = create_testbed();
+    testbed.run_for(5 * SECOND);
+    testbed.applications[CLIENT].clear();
+    testbed.apply_fault(Fault::LoseBackend(0, 6 * SECOND));
+    (testbed.applications[ACCEPTOR][0].stream).mark_superseded(testbed.network.now);
+    testbed.run_for(6 * SECOND + SECOND / 10);
+    assert_eq!(get_error(&testbed, ACCEPTOR), Some(StreamError::PeerGone));
 }
 
 /// Each pipe is the error that it ends in. Those that equal the field have ended.

@@ -212,6 +212,7 @@ fn convert_poll(poll: Poll<io::Result<usize>>) -> Result<usize, PipeError> {
             Some(code) if STREAM_RESET_CODES.contains(&code) => {
                 PipeError::StreamReset(code - STREAM_RESET_CODES.start)
             }
+            Some(code @ 1..) => PipeError::Refused(code),
             _ => PipeError::Closed,
         }),
         Poll::Ready(Ok(0)) => Err(PipeError::Closed),

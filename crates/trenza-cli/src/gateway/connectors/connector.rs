@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 use trenza::{Class, Connection, ConnectionError};
@@ -30,9 +30,12 @@ use crate::status::{ConnectionState, RemoteConnectorStatus};
 
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A connector whose port seems closed has this long to show that it still runs.
+/// A connector whose port seems closed has ended if it has been silent for this long.
 /// Once its heartbeats are unacknowledged, it probes every 200 ms for 2 s.
 const LIVENESS_TIMEOUT: Duration = Duration::from_millis(500);
+/// A connector that is no longer listed is forgotten once it has been unreachable for longer than its
+/// streams wait.
+const UNLISTED_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many ended processes are remembered, for vehicles that were out of coverage during restarts.
 const MAX_ENDED_INSTANCE_COUNT: usize = 64;
 
@@ -61,6 +64,8 @@ struct Monitor {
 struct State {
     /// The latest announcement on the open connection.
     announcement: Option<Announcement>,
+    /// When the latest connection with an announcement ended.
+    disconnection_time: Option<Instant>,
     is_stalled: bool,
     /// Whether the process was heard after an ICMP error for its port, as behind a firewall's `reject`.
     has_false_icmp_errors: bool,
@@ -100,8 +105,12 @@ impl Connector {
         self.inspect_state(|state| state.announcement.is_none() && state.last_error.is_none())
     }
 
-    pub fn is_connected(&self) -> bool {
-        self.inspect_state(|state| state.announcement.is_some())
+    /// Whether streams may still need the gateway's knowledge of this address.
+    pub fn may_hold_streams(&self) -> bool {
+        self.inspect_state(|state| {
+            state.announcement.is_some()
+                || (state.disconnection_time).is_some_and(|time| time.elapsed() < UNLISTED_TIMEOUT)
+        })
     }
 
     pub fn is_running(&self, instance: InstanceId) -> bool {
@@ -173,7 +182,11 @@ impl Monitor {
             let Err(error) = self.watch_connector().await;
             let error = Some(format!("{error:#}"));
             self.update_state(|state| {
-                if state.announcement.take().is_some() || state.last_error != error {
+                let was_connected = state.announcement.take().is_some();
+                if was_connected {
+                    state.disconnection_time = Some(Instant::now());
+                }
+                if was_connected || state.last_error != error {
                     warn!(address = %self.dialer.address, error, "connector unreachable");
                 }
                 (state.is_stalled, state.last_error) = (false, error);
@@ -229,8 +242,12 @@ impl Monitor {
     }
 
     async fn detect_stalls(&self, connection: &Connection) -> Result<Infallible> {
+        let (mut receive_time, mut silence_start) = (None, Instant::now());
         loop {
             sleep(STALL_CHECK_INTERVAL).await;
+            if get_receive_time(connection) != receive_time {
+                (receive_time, silence_start) = (get_receive_time(connection), Instant::now());
+            }
             let is_stalled = connection.is_stalled();
             self.update_state(|state| {
                 state.is_stalled = is_stalled;
@@ -239,22 +256,23 @@ impl Monitor {
             // Heartbeats carry nothing.
             while let Some(Ok(_)) = connection.read_datagram().now_or_never() {}
             if is_stalled {
-                self.check_port(Some(connection)).await?;
+                self.check_port(Some((connection, silence_start))).await?;
             }
         }
     }
 
     /// Fails if the connector's host reports that no process has the port, and no packet on
-    /// `connection` contradicts that. Anyone on the path can send such a report.
-    async fn check_port(&self, connection: Option<&Connection>) -> Result<()> {
+    /// `connection`, which is silent since the given time, contradicts that. Anyone on the path can
+    /// send such a report.
+    async fn check_port(&self, connection: Option<(&Connection, Instant)>) -> Result<()> {
         let probe = timeout(STALL_CHECK_INTERVAL, is_port_closed(self.dialer.address));
         if self.state.lock().unwrap().has_false_icmp_errors || !matches!(probe.await, Ok(Ok(true)))
         {
             return Ok(());
         }
-        if let Some(connection) = connection {
+        if let Some((connection, silence_start)) = connection {
             let previous_time = get_receive_time(connection);
-            sleep(LIVENESS_TIMEOUT).await;
+            sleep_until(silence_start + LIVENESS_TIMEOUT).await;
             if get_receive_time(connection) > previous_time {
                 self.update_state(|state| state.has_false_icmp_errors = true);
                 return Ok(());

@@ -80,7 +80,7 @@ impl ConnectorName {
             .collect()
     }
 
-    /// A connector that has left the name stays while it is connected, because it may hold streams.
+    /// A connector that has left the name stays while it may hold streams.
     fn apply_lookup(&self, result: std::io::Result<Vec<SocketAddr>>) {
         let mut state = self.state.lock().unwrap();
         let had_error = state.lookup_error.is_some();
@@ -95,7 +95,7 @@ impl ConnectorName {
         state.connectors.retain(|connector| {
             let is_listed = addresses.contains(&connector.address());
             connector.set_listed(is_listed);
-            is_listed || connector.is_connected()
+            is_listed || connector.may_hold_streams()
         });
         for address in addresses {
             if state

@@ -156,6 +156,26 @@ fn every_address_of_a_name_is_a_candidate() {
 }
 
 #[test]
+fn a_connector_that_its_name_no_longer_lists_keeps_its_streams_through_a_pause() {
+    let mut testbed = create_connector_testbed(1, 1);
+    let other = create_clean_testbed(1, 1, 200);
+    write_hosts_file(&testbed, &[testbed.ip()]);
+    let name = format!("cluster.test:{}", testbed.get_connector_address(0).port());
+    testbed.connectors[0].start().unwrap();
+    set_monitor_service(&mut testbed.gateways[0], "connectors", vec![name]);
+    spawn_with_hosts_file(&mut testbed.gateways[0], "gateway");
+    testbed.agents[0].start().unwrap();
+    let open = testbed.connect(0, Service::Monitor).unwrap();
+    write_hosts_file(&testbed, &[other.ip()]);
+    testbed.connectors[0].send_signal(Signal::STOP).unwrap();
+    wait_for_status(&testbed.gateways[0], "/connectors/0/state", "connecting");
+    // A lookup follows within 5 s.
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    testbed.connectors[0].send_signal(Signal::CONT).unwrap();
+    assert_delivery(&open.client, &open.server);
+}
+
+#[test]
 fn a_stream_on_a_connector_that_a_reload_has_removed_survives_its_gateway() {
     let mut testbed = start_connector_testbed(2, 2);
     let open = testbed.connect(0, Service::Records).unwrap();

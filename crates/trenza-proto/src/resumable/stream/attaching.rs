@@ -9,9 +9,10 @@ use crate::resumable::attachment::Attachment;
 use crate::resumable::backlog::Backlog;
 use crate::resumable::detector::Detector;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
+use crate::resumable::routing::Router;
 use crate::resumable::{
-    Attach, CODE_PEER_UNREACHABLE, DETACHED_TIMEOUT, Frame, Hedging, PipeError, Pipes, RouteId,
-    Routes, StreamError,
+    Attach, CODE_PEER_UNREACHABLE, DETACHED_TIMEOUT, Frame, Hedging, PipeError, Pipes, Rejection,
+    RouteId, Routes, StreamError,
 };
 
 /// Beyond this number the oldest attachment is closed. Those through a paused gateway accumulate.
@@ -20,6 +21,10 @@ const MAX_ATTACHMENTS: usize = 8;
 const SUPERSEDED_PERIOD: Duration = Duration::from_secs(30);
 /// In that period, a process that is still alive has this long to attach again.
 const SUPERSEDED_TIMEOUT: Duration = Duration::from_secs(2);
+/// That time ends this long after the restart, since the process has had it to answer a request.
+const MAX_SUPERSEDED_SILENCE: Duration = Duration::from_secs(6);
+/// After one relay's report of the peer's end, another has this long and two RTTs to reach the peer.
+const PEER_END_TIMEOUT: Duration = Duration::from_millis(300);
 /// A stream fails if relays cannot reach its peer for this long, so that a new one can go elsewhere.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A longer gap between two such reports, as in an outage, starts that timeout again.
@@ -122,7 +127,9 @@ impl<P> Stream<P> {
         index: usize,
         error: PipeError,
     ) {
-        let was_established = self.attachments[index].is_established;
+        let attachment = &self.attachments[index];
+        let (was_established, route) = (attachment.is_established, attachment.route);
+        let rtt = attachment.detector.get_rtt();
         self.close_attachment(now, pipes, index);
         if let PipeError::StreamReset(code) = error {
             // The peer waits for an answer on another attachment.
@@ -135,26 +142,50 @@ impl<P> Stream<P> {
         if self.is_attached() {
             return;
         }
+        // A further gateway may still reach the peer.
+        if error == PipeError::PeerUnreachable
+            && self.phase == Phase::Open
+            && (self.router.as_ref()).is_some_and(Router::has_only_failing_routes)
+        {
+            pipes.replace_standby();
+        }
         match error {
-            PipeError::Closed if self.is_peer_distributed() && was_established => {
+            PipeError::Closed | PipeError::Refused(_)
+                if self.is_peer_distributed() && was_established =>
+            {
                 self.record_loss_of_nodes(now)
             }
             // The client may have left this relay long ago, and still have used the other until then.
             PipeError::PeerGone if self.last_pipe_failure.is_some() => {
                 self.detached_since = self.last_pipe_failure;
             }
-            PipeError::PeerGone => self.fail(StreamError::PeerGone, Phase::Drained),
-            PipeError::PeerUnreachable if self.record_unreachable(now) >= UNREACHABLE_TIMEOUT => {
-                // The peer may only be paused, and must then learn of the failure.
-                self.fail(
-                    StreamError::PeerGone,
-                    Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE)),
-                );
-                self.router
-                    .iter_mut()
-                    .for_each(|router| router.max_retry_delay = UNREACHABLE_RETRY_DELAY);
+            PipeError::PeerGone => {
+                let deadline = now + PEER_END_TIMEOUT + 2 * rtt;
+                let mut client = self.router.as_mut().zip(route).into_iter();
+                if !client.any(|(router, route)| router.record_peer_end(route, deadline)) {
+                    self.fail(StreamError::PeerGone, Phase::Drained);
+                }
+            }
+            PipeError::PeerUnreachable => self.record_refusal(now, StreamError::PeerGone),
+            PipeError::Refused(code) if self.is_new() => {
+                self.record_refusal(now, StreamError::Reset(code))
             }
             _ => {}
+        }
+    }
+
+    /// Client: whether the peer has never answered.
+    fn is_new(&self) -> bool {
+        !self.is_attached() && (self.router.as_ref()).is_some_and(|router| !router.has_reached_peer)
+    }
+
+    /// Fails the stream with `error` once its attachments have been refused for `UNREACHABLE_TIMEOUT`.
+    fn record_refusal(&mut self, now: Instant, error: StreamError) {
+        if self.record_unreachable(now) >= UNREACHABLE_TIMEOUT {
+            // The peer may only be paused, and must then learn of the failure.
+            self.fail(error, Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE)));
+            (self.router.iter_mut())
+                .for_each(|router| router.max_retry_delay = UNREACHABLE_RETRY_DELAY);
         }
     }
 
@@ -192,15 +223,26 @@ impl<P> Stream<P> {
         let is_reachable = is_attached && !self.is_peer_distributed();
         self.unreachable_period.take_if(|_| is_reachable);
         self.detached_since = (!is_attached).then(|| self.detached_since.unwrap_or(now));
+        let peer_end_report = self.router.as_mut().and_then(|router| {
+            router.peer_end_report.take_if(|_| is_attached);
+            router.peer_end_report
+        });
         let (deadline, error) = match (&self.phase, self.detached_since, self.superseded_time) {
             (Phase::Lingering(end), None, _) => (*end, StreamError::Detached),
             (_, None, _) => return Instant::NEVER,
             (Phase::Lingering(_), ..) => (now, StreamError::Detached),
             _ if self.is_node() => (now, StreamError::Detached),
             (_, Some(since), Some(time)) if since < time + SUPERSEDED_PERIOD => {
-                (since.max(time) + SUPERSEDED_TIMEOUT, StreamError::PeerGone)
+                let deadline = since.max(time) + SUPERSEDED_TIMEOUT;
+                (
+                    deadline.min(time + MAX_SUPERSEDED_SILENCE),
+                    StreamError::PeerGone,
+                )
             }
-            (_, Some(since), _) => (since + DETACHED_TIMEOUT, StreamError::Detached),
+            (_, Some(since), _) => match peer_end_report {
+                Some((_, deadline)) => (deadline, StreamError::PeerGone),
+                None => (since + DETACHED_TIMEOUT, StreamError::Detached),
+            },
         };
         if now >= deadline {
             self.fail(error, Phase::Drained);
@@ -228,7 +270,11 @@ impl<P> Stream<P> {
             return router.postpone_route(now, route);
         }
         let Some(pipe) = pipes.open(route) else {
-            return router.record_loss(now, route, false);
+            router.record_loss(now, route, false);
+            if self.attachments.is_empty() && self.is_new() && !pipes.is_stalled(route) {
+                self.record_refusal(now, Rejection::LimitReached.into());
+            }
+            return;
         };
         let (sequence, prefix) = (router.take_sequence(), router.prefix.clone());
         let send_offset = self.send.start();

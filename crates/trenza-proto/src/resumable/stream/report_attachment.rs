@@ -2,7 +2,7 @@
 //!
 //! On the primary, a window update waits behind the backlog of the opposite direction, so a slow
 //! uplink would stop the downlink. Both ends send updates on every attachment, and this one has no
-//! data. The standby attachment of a hedged stream has the same effect.
+//! data. The standby attachment of a hedged stream has the same effect, if there is a second gateway.
 //!
 //! The answer that confirms a stream after a pause would wait behind a backlog too.
 
@@ -15,7 +15,7 @@ use crate::resumable::{Hedging, Pipes, StreamKind};
 impl<P> Stream<P> {
     /// Client: makes one attempt for each primary, so that a refusal causes no loop.
     pub(super) fn open_report_attachment(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
-        if self.hedger.mode() == Hedging::Off
+        if self.may_have_report_attachment()
             && self.kind != StreamKind::Distributed
             && self.phase == Phase::Open
             && (self.needs_report_attachment() || self.is_confirmation_delayed())
@@ -30,15 +30,24 @@ impl<P> Stream<P> {
         }
     }
 
-    /// Client: closes it once its primary has ended or was replaced, so that it never becomes one.
+    /// Client: closes it once its primary has ended or was replaced, so that it never becomes one,
+    /// and once there is a standby.
     pub(super) fn close_unused_report_attachment(&mut self, pipes: &mut impl Pipes<P>) {
+        let is_allowed = self.may_have_report_attachment();
         let attachments = &mut self.attachments;
         if let Some(index) = attachments.iter().position(|each| each.is_report_only)
-            && find_primary(attachments)
-                .is_some_and(|primary| !attachments[primary].has_report_attachment)
+            && let Some(primary) = find_primary(attachments)
+            && !(is_allowed && attachments[primary].has_report_attachment)
         {
+            attachments[primary].has_report_attachment = false;
             pipes.close(attachments.remove(index).pipe);
         }
+    }
+
+    /// The peer takes it for a standby, so it must not compete with one or get a copy of each byte.
+    fn may_have_report_attachment(&self) -> bool {
+        self.hedger.mode() != Hedging::Permanent
+            && (self.router.as_ref()).is_some_and(|router| !router.has_standby_attachment())
     }
 
     /// Whether either end may be waiting, after its pause, for an answer that follows a backlog.
