@@ -19,7 +19,7 @@ and forges that source, can pose as it; it could already do so from the moment o
 **Tests.** `random_loss_does_not_move_the_path_to_a_forwarding_observer` (46 s of 60 before, now 0 for 12 seeds) and
 `path_returns_from_a_forwarding_observer_once_the_vehicles_address_works`.
 
-An independent check, by a model, agrees that neither end can tell such an observer from a NAT. It found that the return also serves a former observer:
+An independent check, by a model, agrees that neither end can tell such an observer from a NAT. It found that the return also served a former observer:
 see [its entry](former-observer-retakes-the-path.md).
 
 Of 10,000 schedules of `explore` from seed 752000000, one fails that passed on 6fe6360. In seed 752000569, spoofed copies precede rebindings, and an upload waits 1.19 times the bound

@@ -72,7 +72,7 @@ pub(crate) struct Path {
     /// Client: earlier OBSERVED_ADDRESS frames are obsolete. Those of other paths may overtake them.
     next_observation_sequence: u32,
     checks: Option<Box<AddressChecks>>,
-    displaced: Option<Box<displacement::DisplacedAddress>>,
+    displacement: Option<Box<displacement::Displacement>>,
 }
 
 impl Path {
@@ -98,7 +98,7 @@ impl Path {
             announcement: Announcement::default(),
             next_observation_sequence: 0,
             checks: None,
-            displaced: None,
+            displacement: None,
         }
     }
 

@@ -1,5 +1,7 @@
 //! An observer without keys copies a vehicle's packets and sends them from other addresses.
 
+mod former_observer;
+
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::time::Duration;
