@@ -54,28 +54,6 @@ def check_uplink_beside_backlog_of_replies(has_trigger):
     )
 
 
-def check_idle_satellite_budget(has_trigger):
-    """Idle vehicles use at most 30 MB of satellite a month beside a modem with 5% loss."""
-    measurement_s, month_s = 100, 30 * 86_400
-    testbed = Testbed([DIRECT_FEED], gateway_count=2)
-    modems = [Link(150) for _ in range(6)]
-    satellites = [Link(650, 256, is_backup=True, classes=["realtime"]) for _ in modems]
-    for links in zip(modems, satellites):
-        testbed.start_agent(links)
-    time.sleep(10)
-    for modem, satellite in zip(modems, satellites):
-        modem.loss_probability, satellite.byte_count = 0.05 * has_trigger, 0
-    time.sleep(measurement_s)
-    monthly_mb = (
-        sum(link.byte_count for link in satellites)
-        / len(satellites)
-        / measurement_s
-        * month_s
-        / 1e6
-    )
-    assert monthly_mb <= 30, f"a vehicle uses {monthly_mb:.0f} MB a month"
-
-
 def check_video_with_repeated_pauses(has_trigger):
     """Video keeps its rate while its gateway's host pauses the process for 300 ms again and again."""
     service = Service(7000, "video", protocol="udp")

@@ -141,7 +141,9 @@ impl Connection {
                     }
                 }
             }
-            _ => self.borrow_path_manager().handle_frame(context, frame)?,
+            _ => self
+                .borrow_path_manager()
+                .handle_frame(context, arrival.route, frame)?,
         }
         Ok(())
     }

@@ -189,14 +189,32 @@ fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
     }
 }
 
+/// Whether `backup` is a backup link, and each of its classes has a regular link that makes it unnecessary.
+fn is_spare_backup(now: Instant, links: &Links, backup: &Link) -> bool {
+    let is_substitute = |link: &Link| {
+        // The longer bound of a much slower backup leaves time to confirm a failure. Most silences are
+        // one lost probe.
+        let may_be_confirmed = 2 * link.rtt.smoothed() < backup.rtt.min();
+        !link.policy().backup
+            && link.is_working()
+            && (may_be_confirmed || !link.is_slow_and_silent(now))
+            // The minimum takes up to 20 s to follow a longer route.
+            && link.get_current_rtt() <= backup.rtt.min() + STANDBY_RTT_MARGIN
+    };
+    backup.policy().backup
+        && backup.health.state() != LinkHealth::Unproven
+        && backup.policy().classes.iter().all(|class| {
+            (links.list_peer_links(backup.peer()))
+                .any(|link| link.policy().classes.contains(class) && is_substitute(link))
+        })
+}
+
 fn assign_active_roles(core: &mut Core, gateway: PeerId) {
     let context = &mut core.context;
     let ids = context.links.list_peer_link_ids(gateway);
-    let regular = context.links.list_peer_links(gateway).filter(|link| {
+    let has_regular_link = context.links.list_peer_links(gateway).any(|link| {
         !link.policy().backup && link.is_working() && !link.is_slow_and_silent(context.now)
     });
-    // The minimum takes up to 20 s to follow a longer route.
-    let regular_rtt = regular.map(Link::get_current_rtt).min();
     let is_primary = |link: &Link| {
         link.policy() == InterfaceConfig::default() && link.health.state() == LinkHealth::Healthy
     };
@@ -209,18 +227,16 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) {
         })
         .min();
     for id in ids {
+        let is_spare = (context.links.get(id))
+            .is_some_and(|link| is_spare_backup(context.now, &context.links, link));
         let Some(link) = context.links.get_mut(id) else {
             continue;
         };
-        let is_covered = |rtt: Duration| {
-            link.health.state() != LinkHealth::Unproven
-                && rtt <= link.rtt.min() + STANDBY_RTT_MARGIN
-        };
-        let role = if link.policy().backup && regular_rtt.is_some_and(is_covered) {
+        let role = if is_spare {
             ProbeRole::Standby
         } else if primary.is_some_and(|primary| primary.1 != id && primary < (link.rtt.min(), id)) {
             ProbeRole::Secondary
-        } else if regular_rtt.is_none() {
+        } else if !has_regular_link {
             ProbeRole::Stalled
         } else {
             ProbeRole::Client

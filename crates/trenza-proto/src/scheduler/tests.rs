@@ -1,5 +1,5 @@
 use super::*;
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, create_route};
 use crate::packet::Packet;
 use crate::{ConnectionStats, Side};
 
@@ -53,7 +53,7 @@ fn backup_mirrors_realtime_bytes_only_once_they_are_late() {
         backup: true,
     };
     fixture
-        .run_manager(|manager, context| manager.handle_frame(context, status))
+        .run_manager(|manager, context| manager.handle_frame(context, create_route(0), status))
         .unwrap();
     fixture.write_stream(Class::Realtime, 100);
     assert_eq!(request_turns(&mut fixture, Class::Realtime), [1, 0]);

@@ -1,5 +1,7 @@
 //! Failing over to a slow backup link with more traffic than it can take at once.
 
+mod idle_cost;
+mod restricted_links;
 mod weak_links;
 
 use std::time::Duration;

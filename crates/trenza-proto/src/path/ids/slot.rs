@@ -100,6 +100,9 @@ pub(crate) struct IdSlot {
     next_remote: u64,
     /// One more than the sequence number of the latest PATH_STATUS frame; 0 before the first.
     pub(in crate::path) next_status_sequence: u64,
+    /// Whether the PATH_STATUS frame that arrived last was obsolete. PATH_CLASSES has no sequence number,
+    /// but follows one in its packet.
+    pub(in crate::path) is_status_obsolete: bool,
     pub(in crate::path) is_peer_backup: bool,
     pub(in crate::path) peer_classes: ClassSet,
 }
@@ -120,6 +123,7 @@ impl IdSlot {
             unacknowledged_retirements: RareSequences::default(),
             next_remote: 0,
             next_status_sequence: 0,
+            is_status_obsolete: false,
             is_peer_backup: false,
             peer_classes: ClassSet::ALL,
         }

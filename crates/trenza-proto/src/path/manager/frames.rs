@@ -5,18 +5,19 @@ use std::time::Duration;
 use super::{PacketSource, PathManager, ValidatedAddress};
 use crate::context::EndpointContext;
 use crate::error::reject_frame;
-use crate::path::RemoteId;
+use crate::path::{Candidate, RemoteId};
 use crate::wire::Frame;
-use crate::{ErrorCode, PathId, TransportError};
+use crate::{ErrorCode, FourTuple, PathId, TransportError};
 
 /// A path that the peer abandoned is replaced after this long, so that a refusal causes no busy loop.
 pub(super) const REOPEN_DELAY: Duration = Duration::from_secs(1);
 
 impl PathManager<'_> {
-    /// Handles a frame that names a path ID. It is ignored if that ID has been released.
+    /// Handles a frame that came on `route` and names a path ID. It is ignored if that ID has been released.
     pub(crate) fn handle_frame(
         &mut self,
         context: &mut EndpointContext,
+        route: FourTuple,
         frame: Frame<'_>,
     ) -> Result<(), TransportError> {
         let path = match frame {
@@ -66,18 +67,17 @@ impl PathManager<'_> {
             }
             Frame::PathStatus {
                 sequence, backup, ..
-            } if sequence >= slot.next_status_sequence => {
-                slot.next_status_sequence = sequence + 1;
-                slot.is_peer_backup = backup;
-                if let Some(index) = index {
-                    self.refresh_policy(context, index);
+            } => {
+                slot.is_status_obsolete = sequence + 1 < slot.next_status_sequence;
+                if sequence >= slot.next_status_sequence {
+                    slot.next_status_sequence = sequence + 1;
+                    slot.is_peer_backup = backup;
+                    self.apply_peer_policy(context, index, route);
                 }
             }
-            Frame::PathClasses { classes, .. } => {
+            Frame::PathClasses { classes, .. } if !slot.is_status_obsolete => {
                 slot.peer_classes = classes;
-                if let Some(index) = index {
-                    self.refresh_policy(context, index);
-                }
+                self.apply_peer_policy(context, index, route);
             }
             Frame::PathCidsBlocked { next_sequence, .. } if next_sequence > slot.next_issued() => {
                 return Err(ErrorCode::PROTOCOL_VIOLATION.with_reason(format!(
@@ -88,6 +88,24 @@ impl PathManager<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A policy that came on a `route` to which the client is migrating describes that link. It takes
+    /// effect when the path has moved, or the link that it is leaving would carry barred classes.
+    fn apply_peer_policy(
+        &mut self,
+        context: &mut EndpointContext,
+        index: Option<usize>,
+        route: FourTuple,
+    ) {
+        let is_new_link =
+            |candidate: &Candidate| candidate.route == route && candidate.needs_own_id;
+        if let Some(index) = index
+            && (self.paths.get(index))
+                .is_some_and(|path| !path.candidates().iter().any(is_new_link))
+        {
+            self.refresh_policy(context, index);
+        }
     }
 
     /// Multipath section 3.4.

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use super::PathManager;
 use super::addresses::VALIDATION_TIMEOUT;
 use super::get_challenge_spacing;
+use super::opening::is_healthy;
 use crate::FourTuple;
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL};
@@ -90,9 +91,14 @@ impl PathManager<'_> {
             .iter()
             .enumerate()
             .filter(|(_, path)| self.count_spare_ids(path) > 0);
-        let Some((index, path)) =
-            movable.max_by_key(|(_, path)| (path.membership.is_none(), self.count_spare_ids(path)))
-        else {
+        let Some((index, path)) = movable.max_by_key(|(_, path)| {
+            (
+                path.membership.is_none(),
+                !is_healthy(context, path),
+                self.is_redundant(context, path),
+                self.count_spare_ids(path),
+            )
+        }) else {
             return;
         };
         let id_count = self

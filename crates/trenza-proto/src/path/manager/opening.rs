@@ -8,7 +8,7 @@ use super::{PathManager, VALIDATION_TIMEOUT, get_challenge_spacing};
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkId, ProbeRole};
 use crate::path::{Path, PathState, Validation};
-use crate::{Class, Instant};
+use crate::{Class, ClassSet, Instant, PathId};
 
 /// How long a new path may stay unvalidated. Small probes find out when its link starts to work, so
 /// a longer time only saves path IDs and, on a metered link, 1,200 bytes for each challenge.
@@ -24,6 +24,13 @@ fn get_announcement_count(context: &EndpointContext, link: &Link) -> u8 {
     )
 }
 
+/// A slow link that is silent does not count as healthy, because its failure detection exceeds the
+/// recovery bound of a fast link.
+pub(super) fn is_healthy(context: &EndpointContext, path: &Path) -> bool {
+    (path.get_working_link(&context.links))
+        .is_some_and(|link| !link.is_slow_and_silent(context.now))
+}
+
 impl PathManager<'_> {
     /// Opens a path on each link that has none. Without a path ID for that, an existing path migrates.
     pub(super) fn open_missing_paths(
@@ -36,12 +43,7 @@ impl PathManager<'_> {
         };
         let (now, reopen_time) = (context.now, self.paths.reopen_time);
         let is_delayed = has_working_path && reopen_time != Instant::NEVER && now < reopen_time;
-        // A slow link that is silent does not count as healthy, because its failure detection exceeds
-        // the recovery bound of a fast link.
-        let has_healthy_path = self
-            .paths
-            .list_working_links(&context.links)
-            .any(|link| !link.is_slow_and_silent(now));
+        let has_healthy_path = self.paths.iter().any(|path| is_healthy(context, path));
         let mut migration_targets = SmallVec::<[LinkId; 4]>::new();
         for link_id in context.links.list_peer_link_ids(peer) {
             let Some(link) = context.links.get(link_id) else {
@@ -60,11 +62,42 @@ impl PathManager<'_> {
                     .paths
                     .iter()
                     .all(|path| path.policy.backup || path.membership.is_none());
-            if !self.open_path(context, link_id) && (!has_healthy_path || is_improvement) {
+            let classes = link.policy().classes;
+            if !self.open_path(context, link_id)
+                && (!has_healthy_path
+                    || is_improvement
+                    || (!self.has_paths_for(context, classes, None)
+                        && (self.paths.iter()).any(|path| self.is_redundant(context, path))))
+            {
                 migration_targets.push(link_id);
             }
         }
         self.set_migration_targets(context, &migration_targets);
+    }
+
+    /// Whether each of `classes` has a healthy path other than `excluded`.
+    fn has_paths_for(
+        &self,
+        context: &EndpointContext,
+        classes: ClassSet,
+        excluded: Option<PathId>,
+    ) -> bool {
+        classes.iter().all(|class| {
+            self.paths.iter().any(|path| {
+                Some(path.id) != excluded
+                    && path.policy.classes.contains(class)
+                    && is_healthy(context, path)
+            })
+        })
+    }
+
+    /// Whether every class that has a healthy path keeps one if `path` migrates.
+    pub(super) fn is_redundant(&self, context: &EndpointContext, path: &Path) -> bool {
+        match path.state {
+            PathState::Abandoned => false,
+            _ if !is_healthy(context, path) => true,
+            _ => self.has_paths_for(context, path.policy.classes, Some(path.id)),
+        }
     }
 
     /// Returns false if no path ID is usable.

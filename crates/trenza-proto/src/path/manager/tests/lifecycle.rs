@@ -7,7 +7,7 @@ use crate::{ConnectionEvent, Instant, PathEvent, PathId, Side};
 
 fn handle_frame(fixture: &mut Fixture, frame: Frame<'_>) {
     fixture
-        .run_manager(|manager, context| manager.handle_frame(context, frame))
+        .run_manager(|manager, context| manager.handle_frame(context, create_route(0), frame))
         .unwrap();
 }
 
