@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long after an address's last error flows may move back to it.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// How long the refusal of an address that the name no longer lists is kept for its open flows.
+const UNLISTED_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The addresses of a service, best first.
 #[derive(Default)]
@@ -26,6 +28,8 @@ struct Destination {
     address: SocketAddr,
     /// Whether the latest attempt to open a socket to it has failed.
     is_unusable: bool,
+    /// Whether the name had it at the latest lookup.
+    is_listed: bool,
     refusal: Option<RefusalPeriod>,
 }
 
@@ -57,6 +61,13 @@ pub enum Verdict {
     Fail,
 }
 
+impl Destination {
+    /// Whether a new socket could use it.
+    fn is_candidate(&self) -> bool {
+        self.is_listed && !self.is_unusable
+    }
+}
+
 impl SocketHistory {
     pub fn new(now: Instant, address: SocketAddr) -> Self {
         Self {
@@ -77,11 +88,16 @@ impl Destinations {
     /// Applies the current `addresses` of the service's name, and returns them in the order to try.
     pub fn rank_addresses(&self, now: Instant, addresses: &[SocketAddr]) -> Vec<SocketAddr> {
         self.update_list(now, |list| {
-            list.retain(|destination| addresses.contains(&destination.address));
             for &address in addresses {
                 find_or_insert(list, address);
             }
-            list.iter().map(|destination| destination.address).collect()
+            list.retain_mut(|destination| {
+                destination.is_listed = addresses.contains(&destination.address);
+                let is_recent = |period: RefusalPeriod| now - period.last_error < UNLISTED_TIMEOUT;
+                destination.is_listed || destination.refusal.is_some_and(is_recent)
+            });
+            let listed = list.iter().filter(|destination| destination.is_listed);
+            listed.map(|destination| destination.address).collect()
         })
     }
 
@@ -152,7 +168,7 @@ impl Destinations {
             if new_refusal.is_some_and(is_recent) && is_service_refused(list) {
                 return Verdict::Fail;
             }
-            let best = list.iter().find(|destination| !destination.is_unusable);
+            let best = list.iter().find(|destination| destination.is_candidate());
             let Some(best) = best.filter(|best| !is_own(best)) else {
                 return Verdict::Stay;
             };
@@ -216,6 +232,7 @@ fn find_or_insert(list: &mut Vec<Destination>, address: SocketAddr) -> usize {
         list.push(Destination {
             address,
             is_unusable: false,
+            is_listed: false,
             refusal: None,
         });
         list.len() - 1
@@ -225,7 +242,11 @@ fn find_or_insert(list: &mut Vec<Destination>, address: SocketAddr) -> usize {
 /// Whether [`REFUSAL_TIMEOUT`] has passed since the last address began to refuse, and each of the
 /// others has refused since then too.
 fn is_service_refused(list: &[Destination]) -> bool {
-    let usable = list.iter().filter(|destination| !destination.is_unusable);
+    let has_candidate = list.iter().any(Destination::is_candidate);
+    let usable = list.iter().filter(|destination| match has_candidate {
+        true => destination.is_candidate(),
+        false => !destination.is_unusable,
+    });
     let periods: Option<Vec<_>> = usable.map(|destination| destination.refusal).collect();
     let periods = periods.unwrap_or_default();
     let Some(start) = periods.iter().map(|period| period.start).max() else {

@@ -112,3 +112,19 @@ fn requests_leave_an_address_that_falls_silent() {
     };
     assert!(!run_flow(2, respond).0.is_empty(), "the flow has stayed");
 }
+
+#[test]
+fn new_flows_do_not_erase_the_refusal_of_an_address_that_is_no_longer_listed() {
+    let [old, new] = [0, 1].map(|index| SocketAddr::from(([127, 0, 0, 1], index)));
+    let (now, destinations) = (Instant::now(), Destinations::default());
+    let history = SocketHistory::new(now, destinations.rank_addresses(now, &[old])[0]);
+    assert_eq!(destinations.rank_addresses(now, &[new]), [new]);
+    assert_eq!(destinations.judge_socket(now, &history), Verdict::Stay);
+    destinations.record_error(now, old, Duration::from_secs(2));
+    assert_eq!(destinations.rank_addresses(now, &[new]), [new]);
+    assert_eq!(destinations.judge_socket(now, &history), Verdict::Move);
+
+    let later = now + REFUSAL_TIMEOUT;
+    destinations.record_error(now, new, Duration::from_secs(2));
+    assert!(destinations.record_error(later, new, Duration::from_secs(2)));
+}
