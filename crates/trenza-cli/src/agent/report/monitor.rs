@@ -18,6 +18,8 @@ use crate::status::{
 const RATE_PERIOD: Duration = Duration::from_secs(2);
 /// A link's RTT can rise to this without a queue, after a handover or a change of radio technology.
 const MAX_UNLOADED_RTT: Duration = Duration::from_millis(750);
+/// Below this factor, an RTT is within the bound of the unloaded one anyway.
+const RTT_RISE_FACTOR: u32 = 3;
 
 pub struct Monitor {
     pub usage: UsageMeter,
@@ -52,6 +54,14 @@ impl LinkRecord {
         } else {
             least_rtt
         }
+    }
+}
+
+/// The recent minimum takes about 11 s to follow a longer path, and the smoothed `rtt` does so at once.
+fn follow_rtt_rise(unloaded_rtt: Duration, rtt: Duration) -> Duration {
+    match (RTT_RISE_FACTOR * unloaded_rtt..=MAX_UNLOADED_RTT).contains(&rtt) {
+        true => rtt,
+        false => unloaded_rtt,
     }
 }
 
@@ -130,8 +140,8 @@ impl Monitor {
                 usize::from(stats.route.interface.0) == index
                     && matches!(stats.health, LinkHealth::Healthy | LinkHealth::Suspect)
             });
-            let rtt = working.map(|stats| stats.min_rtt).min()?;
-            let rtt = record.update_unloaded_rtt(rtt);
+            let (min_rtt, rtt) = working.map(|stats| (stats.min_rtt, stats.rtt)).min()?;
+            let rtt = follow_rtt_rise(record.update_unloaded_rtt(min_rtt), rtt);
             (carries_feed(config) || !has_feed_link).then_some(rtt)
         });
         rtts.min()
@@ -207,6 +217,14 @@ mod tests {
         let mut record = LinkRecord::default();
         for (min_rtt_ms, expected_ms) in [(30, 30), (650, 650), (2030, 30)] {
             let rtt = record.update_unloaded_rtt(Duration::from_millis(min_rtt_ms));
+            assert_eq!(rtt.as_millis(), expected_ms);
+        }
+    }
+
+    #[test]
+    fn a_steep_rise_of_the_rtt_counts_before_the_minimum_has_followed() {
+        for (rtt_ms, expected_ms) in [(60, 30), (650, 650), (2030, 30)] {
+            let rtt = follow_rtt_rise(Duration::from_millis(30), Duration::from_millis(rtt_ms));
             assert_eq!(rtt.as_millis(), expected_ms);
         }
     }
