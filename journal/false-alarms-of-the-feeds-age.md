@@ -18,4 +18,4 @@ The unit tests were written with the fixes, and not run without them.
 
 **Cost.** A feed that moves from a silent host to a working one is `late` for 11 s more.
 
-**Not covered.** The recent minimum takes about 11 s to follow a rise of the RTT, and the feed may be `late` meanwhile. A silent host is noticed only after 8 s.
+**Later fixes.** [A rise of the RTT](late-after-a-rise-of-the-rtt.md), and [a silent host](healthy-with-a-hung-service.md).

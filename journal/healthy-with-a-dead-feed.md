@@ -19,6 +19,6 @@ any other failure: with a deadline of 500 ms on a slow link, each stream ended b
 
 **Cost.** Two system calls at most for each `realtime` TCP connection, four times a second. Behind a full socket the age is an upper bound. A UDP feed is `late` for 5 s after its service has returned.
 
-**Not covered.** Bytes that a hung service's kernel or the stream's window still accepts are confirmed, and no one can tell them from bytes that were read.
+**Not covered.** A hung service has [its own fix](healthy-with-a-hung-service.md).
 
 **Tests.** `fleet::random_faults`, `fleet::causes`, and those of `agent::forward::feed`.

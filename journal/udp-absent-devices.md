@@ -8,4 +8,7 @@
 
 A socket for each device would need `SO_REUSEPORT`, and could take datagrams from the listening one. Not built.
 
-**Test.** `replies_to_a_device_that_has_left_do_not_block_other_sources`.
+Sixty devices still filled a buffer of 8 MiB, and made 303 of 1,000 other datagrams late. Every 10 ms of sending, the forward now checks whether its buffer is half full. If so, it reads the kernel's
+neighbor table, and drops the datagrams for unresolved hosts. ICMP errors would come 3 s too late. A device behind an absent router is not covered.
+
+**Tests.** `replies_to_a_device_that_has_left_do_not_block_other_sources`, `replies_to_devices_that_have_left_never_fill_the_forwards_socket`.

@@ -95,14 +95,16 @@ async fn serve(
     let (publisher, receiver) = watch::channel(files.load_with_state(&config.state_directory)?);
     let credentials = CredentialSource::Channel(receiver);
     let (expiring_peers, connector_channels) = mpsc::unbounded_channel();
+    let services = Services::new(&config.state_directory, config.node_id);
     let node = Arc::new(Node {
-        services: Services::new(&config.state_directory, config.node_id),
+        services: Arc::clone(&services),
         connector_services: ConnectorServices::new(
             DialSettings {
                 credentials: credentials.clone(),
                 transport: server_config.transport.clone(),
                 key_log,
                 expiring_peers,
+                notices: Arc::clone(&services.notices),
             },
             &server_config.limits,
         ),

@@ -1,11 +1,15 @@
 //! The end of the tunnel that holds the sockets to services: a gateway, or a connector.
 
+mod delay_notices;
 mod plain;
 mod proxy_header;
 mod reachability;
+mod read_delay;
 mod socket_limit;
 mod udp_flow;
 
+use std::collections::HashMap;
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::path::Path;
@@ -13,12 +17,16 @@ use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
+use futures_util::future::OptionFuture;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
+use self::delay_notices::NoticeHistory;
+pub use self::delay_notices::{DelayNotice, DelayNotices, NOTICE_INTERVAL, NoticeSubscription};
 pub use self::plain::{PlainStreams, VehicleStreamId};
 use self::proxy_header::encode_proxy_header;
 use self::reachability::wait_until_unreachable;
+use self::read_delay::ReadDelay;
 use self::socket_limit::{SocketLimit, SocketPermit};
 use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::daemon::descriptors::check_descriptor;
@@ -31,12 +39,16 @@ use crate::status::ServiceStatus;
 
 /// A service counts as unavailable for this long after a connection to it has failed.
 const UNAVAILABLE_DURATION: Duration = Duration::from_secs(10);
+/// A connection attempt that takes longer delays its feed.
+const MIN_CONNECT_DELAY: Duration = Duration::from_millis(250);
 
 /// The limits that all streams of one vehicle share.
 pub struct Vehicle {
     pub name: String,
     datagram_budget: QueueBudget,
     sockets: Arc<SocketLimit>,
+    /// By service.
+    notices: Mutex<HashMap<Name, NoticeHistory>>,
 }
 
 impl Vehicle {
@@ -45,7 +57,13 @@ impl Vehicle {
             name: name.to_owned(),
             datagram_budget: QueueBudget::default(),
             sockets: Arc::default(),
+            notices: Mutex::default(),
         })
+    }
+
+    fn update_notices<T>(&self, service: &Name, update: impl FnOnce(&mut NoticeHistory) -> T) -> T {
+        let mut notices = self.notices.lock().unwrap();
+        update(notices.entry(service.clone()).or_default())
     }
 
     pub fn reserve_socket(&self, class: ClassName) -> Result<SocketPermit, Refusal> {
@@ -66,6 +84,7 @@ pub struct Service {
     config: ServiceConfig,
     dialer: ServiceDialer,
     pub counters: Arc<TrafficCounters>,
+    notices: Arc<DelayNotices>,
     /// When the latest attempt to connect failed, if it did.
     failure_time: Mutex<Option<Instant>>,
 }
@@ -87,19 +106,62 @@ impl Service {
                 biased;
                 error = wait_for_failure(send, receive) => Err(error),
                 result = self.connect_tcp(origin) => result,
+                never = self.report_connect_delay(&origin.vehicle),
+                    if origin.class == ClassName::Realtime => match never {},
             }
         })
         .await?;
         // The relay closes the socket only as it completes.
         let descriptor = socket.as_raw_fd();
+        // Boxed so that the tasks of other classes keep no room for it.
+        let read_delay = (origin.class == ClassName::Realtime)
+            .then(|| ReadDelay::new(&socket).ok())
+            .flatten()
+            .map(|delay| Box::pin(self.report_read_delay(&origin.vehicle, delay)));
         let result = tokio::select! {
             biased;
             result = tcp::relay(socket, send, receive, &self.counters) => result,
-            // Boxed so that the tasks of other classes keep no room for a timer.
-            error = async { Box::pin(wait_until_unreachable(descriptor)).await },
-                if origin.class == ClassName::Realtime => self.record_attempt(Err(error)),
+            error = wait_until_unreachable(descriptor, origin.class) => {
+                self.record_attempt(Err(error))
+            }
+            Some(error) = OptionFuture::from(read_delay) => Err(error.into()),
         };
         record.finish(result)
+    }
+
+    /// A program may give up before the attempt does, and then never gets a refusal.
+    async fn report_connect_delay(&self, vehicle: &Vehicle) -> Infallible {
+        let start = Instant::now();
+        tokio::time::sleep(MIN_CONNECT_DELAY).await;
+        loop {
+            let delay = vehicle.update_notices(&self.config.name, |history| {
+                history.record_pending_attempt(Instant::now(), start)
+            });
+            self.report_delay(vehicle, delay);
+            tokio::time::sleep(NOTICE_INTERVAL).await;
+        }
+    }
+
+    async fn report_read_delay(&self, vehicle: &Vehicle, mut delay: ReadDelay) -> std::io::Error {
+        loop {
+            tokio::time::sleep(NOTICE_INTERVAL).await;
+            match delay.measure_delay(Instant::now()) {
+                Ok(Duration::ZERO) => {}
+                Ok(delay) => self.report_delay(vehicle, delay),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    fn report_delay(&self, vehicle: &Vehicle, delay: Duration) {
+        let name = &self.config.name;
+        if vehicle.update_notices(name, |history| history.admit_notice(Instant::now(), delay)) {
+            self.notices.publish_notice(&DelayNotice {
+                vehicle: vehicle.name.clone(),
+                service: name.to_string(),
+                delay_ms: delay.as_millis().try_into().unwrap_or(u32::MAX),
+            });
+        }
     }
 
     pub async fn connect_udp(self: &Arc<Self>, origin: &Origin) -> Result<ServiceSocket> {
@@ -129,6 +191,7 @@ impl Service {
     async fn connect_tcp(&self, origin: &Origin) -> Result<TcpStream> {
         let connection = (self.dialer).connect_tcp(&origin.vehicle.name, origin.class.into());
         let mut socket = self.record_attempt(connection.await)?;
+        (origin.vehicle).update_notices(&self.config.name, NoticeHistory::record_connection);
         let header = self.build_proxy_header(origin, socket.peer_addr()?)?;
         socket.write_all(&header).await?;
         Ok(socket)
@@ -158,6 +221,7 @@ impl Service {
 pub struct Services {
     list: RwLock<Vec<Arc<Service>>>,
     udp_ports: Arc<PortTable>,
+    pub notices: Arc<DelayNotices>,
 }
 
 impl Services {
@@ -166,6 +230,7 @@ impl Services {
         Arc::new(Self {
             list: RwLock::default(),
             udp_ports: PortTable::open(state_directory, port_partition),
+            notices: Arc::default(),
         })
     }
 
@@ -186,6 +251,7 @@ impl Services {
                         counters: previous
                             .map(|previous| Arc::clone(&previous.counters))
                             .unwrap_or_default(),
+                        notices: Arc::clone(&self.notices),
                         failure_time: Mutex::default(),
                     }),
                 });

@@ -133,18 +133,10 @@ def check_connector_behind_rejecting_filter(has_trigger):
     assert not any(flow.error for flow in flows), "the feed was reset"
 
 
-def check_readiness_with_hung_service(has_trigger):
-    """An agent is not ready once its feed's service has read nothing for 20 s."""
-    service = Service(7000, "realtime")
-    testbed = Testbed([service])
-    testbed.start_agent(metrics_listen="127.0.0.1:9500")
-    vehicle_socket, _service_socket = testbed.open_connection(service)
-    # The control fills the buffers, which is the only evidence that the agent has.
-    message = bytes(100 if has_trigger else 1_000_000)
-
+def assert_unready_after_20_s(send_message):
     def is_ready():
-        with contextlib.suppress(BlockingIOError):
-            vehicle_socket.send(message, socket.MSG_DONTWAIT)
+        with contextlib.suppress(OSError):
+            send_message()
         connection = http.client.HTTPConnection("127.0.0.1", 9500)
         connection.request("GET", "/readyz")
         return connection.getresponse().status == 200
@@ -153,3 +145,50 @@ def check_readiness_with_hung_service(has_trigger):
     assert wait_until(lambda: not is_ready() and time.monotonic() > end_time, 25), (
         "/readyz is still 200"
     )
+
+
+def check_readiness_with_hung_remote_service(has_trigger):
+    """An agent is not ready once its feed's service on another host has read nothing for 20 s."""
+    service = Service(
+        7000, "realtime", host="127.4.0.9" if has_trigger else SERVICE_HOST
+    )
+    # The translation hides the service's socket from the gateway, as another host would.
+    run_shell(
+        "nft 'add table ip translation; "
+        "add chain ip translation output { type nat hook output priority -100; }; "
+        f"add rule ip translation output ip daddr 127.4.0.9 dnat to {SERVICE_HOST}'"
+    )
+    testbed = Testbed([service])
+    testbed.start_agent(metrics_listen="127.0.0.1:9500")
+    vehicle_socket, _service_socket = testbed.open_connection(service)
+    assert_unready_after_20_s(lambda: vehicle_socket.send(bytes(10)))
+
+
+def check_readiness_with_hung_udp_service(has_trigger):
+    """An agent is not ready once its feed's UDP service has read nothing for 20 s."""
+    service = Service(7000, "realtime", protocol="udp")
+    testbed = Testbed([service])
+    testbed.start_agent(metrics_listen="127.0.0.1:9500")
+    source = bind_udp_socket(("127.0.0.1", 0))
+    if not has_trigger:
+        testbed.listeners[service].close()
+    assert_unready_after_20_s(
+        lambda: source.sendto(bytes(100), ("127.3.0.1", service.port))
+    )
+
+
+def check_feed_reset_by_agent_restart(has_trigger):
+    """An agent is not ready while the feed that its restart has reset does not reconnect."""
+    service = Service(7000, "realtime")
+    testbed = Testbed([service])
+    agent = testbed.start_agent(metrics_listen="127.0.0.1:9500")
+    vehicle_socket, service_socket = testbed.open_connection(service)
+    vehicle_socket.sendall(b"sample")
+    service_socket.recv(1)
+    if has_trigger:
+        agent.stop_process()
+        agent.start_process()
+        require_condition(agent.is_connected, f"connection of {agent.name}")
+    else:
+        service_socket.close()
+    assert_unready_after_20_s(lambda: None)

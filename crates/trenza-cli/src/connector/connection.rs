@@ -106,6 +106,7 @@ async fn announce_services(context: &ConnectorContext, stream: &mut Stream) -> R
     let mut previous = None;
     let connection = stream.receive.connection().clone();
     connection.set_default_class(Class::Realtime);
+    let _notices = (context.services.notices).subscribe_connection(None, &connection);
     loop {
         connection.send_datagram(Default::default())?;
         let announcement = Announcement {

@@ -1,6 +1,6 @@
 //! Serves the streams of one agent connection.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -15,7 +15,7 @@ use crate::config::{ClassName, Name};
 use crate::connector::protocol::{Certificate, RelayHeader};
 use crate::protocol::{MAX_MESSAGE_LENGTH, Refusal, Request, Stream, is_agent_stop, read_message};
 use crate::relay::poll_budget::PollBudget;
-use crate::service::{Origin, PlainStreams, VehicleStreamId};
+use crate::service::{NoticeSubscription, Origin, PlainStreams, VehicleStreamId};
 use crate::status::{MAX_REPORT_LENGTH, VehicleReport};
 use crate::upload::Manifest;
 
@@ -30,6 +30,8 @@ struct Session {
     streams: TaskTracker,
     plain_streams: PlainStreams,
     udp_routes: UdpFlowRoutes,
+    /// Set on the connection of a `realtime` forward.
+    notices: OnceLock<Box<NoticeSubscription>>,
 }
 
 /// Serves `connection` until it closes or the agent retires it.
@@ -50,6 +52,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
     let session = Arc::new(Session {
         plain_streams: PlainStreams::new(&connection, &node.services),
         udp_routes: UdpFlowRoutes::default(),
+        notices: OnceLock::new(),
         limits: node.fleet.register_connection(name.as_str()),
         node,
         connection,
@@ -163,6 +166,11 @@ impl Session {
         let (name, class) = request.get_target().context(Refusal::InvalidRequest)?;
         self.apply_class(stream, class);
         let origin = self.find_origin(class)?;
+        if class == ClassName::Realtime && !matches!(*request, Request::Attach { .. }) {
+            let (notices, vehicle) = (&self.node.services.notices, Some(&*origin.vehicle.name));
+            (self.notices)
+                .get_or_init(|| Box::new(notices.subscribe_connection(vehicle, &self.connection)));
+        }
         let id = VehicleStreamId {
             connection: self.connection.id(),
             stream: stream.send.id().0,

@@ -4,6 +4,7 @@
 mod backlog;
 mod decoder;
 mod hold_timer;
+mod neighbours;
 mod read_ahead;
 mod resumable;
 mod service_socket;

@@ -1,4 +1,4 @@
-//! Notices that a service's host no longer acknowledges a feed, which Linux reports only after 15 minutes.
+//! Notices that a service's host no longer acknowledges, which Linux reports only after 15 minutes.
 //!
 //! `TCP_USER_TIMEOUT` cannot do this, because it also ends a connection whose reader has paused (tcp(7)).
 
@@ -6,22 +6,25 @@ use std::io::{self, ErrorKind};
 use std::os::fd::RawFd;
 use std::time::Duration;
 
+use crate::config::ClassName;
 use crate::relay::tcp::read_tcp_info;
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// With the least retransmission timeout of 200 ms, these take over 6 s.
-const MIN_RETRANSMISSION_COUNT: u8 = 5;
-
-pub async fn wait_until_unreachable(descriptor: RawFd) -> io::Error {
+pub async fn wait_until_unreachable(descriptor: RawFd, class: ClassName) -> io::Error {
+    // With the least retransmission timeout of 200 ms, 5 retransmissions take over 6 s, and 7 over 25 s.
+    let (check_interval_s, min_count, min_silence_ms) = match class {
+        // The time since the last ACK would hide a host that still sends, and repeats its old one.
+        ClassName::Realtime => (2, 5, 0),
+        _ => (20, 7, 20_000),
+    };
     loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
-        // The time since the last ACK is no evidence: a host that still sends repeats its old one.
-        let count = match read_tcp_info(descriptor) {
-            // A segment without a route never leaves, so Linux counts its attempts as unanswered probes.
-            Ok(info) => info.tcpi_retransmits.max(info.tcpi_probes),
+        tokio::time::sleep(Duration::from_secs(check_interval_s)).await;
+        let info = match read_tcp_info(descriptor) {
+            Ok(info) => info,
             Err(error) => return error,
         };
-        if count >= MIN_RETRANSMISSION_COUNT {
+        // A segment without a route never leaves, so Linux counts its attempts as unanswered probes.
+        let count = info.tcpi_retransmits.max(info.tcpi_probes);
+        if count >= min_count && info.tcpi_last_ack_recv >= min_silence_ms {
             let message = format!("no acknowledgment after {count} retransmissions");
             return io::Error::new(ErrorKind::TimedOut, message);
         }

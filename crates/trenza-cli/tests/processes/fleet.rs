@@ -2,7 +2,9 @@
 
 mod browser;
 mod causes;
+mod failed_services;
 mod idle_feeds;
+mod machine_pauses;
 mod measured_feed;
 mod page;
 mod page_faults;

@@ -104,6 +104,14 @@ pub fn bind_listener(address: &str) -> TcpListener {
     listener
 }
 
+/// `field` is `sport` or `dport`.
+fn drop_tcp_packets(field: &str, port: u16) {
+    run_successfully(Command::new("nft").arg(format!(
+        "add table inet test; add chain inet test input {{ type filter hook input priority 0; }}; \
+         add rule inet test input tcp {field} {port} drop"
+    )));
+}
+
 fn run_in_namespace(script: &str, test: impl FnOnce() + Send) {
     let namespace = Namespace::new();
     namespace.run_script(&format!("ip link set lo up; {script}"));
@@ -230,10 +238,7 @@ fn a_feed_leaves_a_gateway_that_has_lost_its_route_to_the_service() {
         let testbed = start_clean_testbed(2, 1);
         let old = testbed.connect(0, Service::Monitor).unwrap();
         let port = old.server.local_addr().unwrap().port();
-        run_successfully(Command::new("nft").arg(format!(
-            "add table inet test; add chain inet test input {{ type filter hook input priority 0; }}; \
-             add rule inet test input tcp dport {port} drop"
-        )));
+        drop_tcp_packets("dport", port);
         std::io::Write::write_all(&mut &old.client, b"sample").unwrap();
         // The service's packets still arrive, and each repeats its last acknowledgment.
         let keepalive = socket2::TcpKeepalive::new()

@@ -3,6 +3,7 @@
 mod input;
 mod progress;
 mod sender;
+mod service_delay;
 
 use std::collections::HashMap;
 use std::io;
@@ -15,11 +16,13 @@ use trenza::Connection;
 use self::input::SocketInput;
 use self::progress::{FailureCause, Observation, Progress};
 use self::sender::FeedSender;
+use self::service_delay::ServiceDelay;
 use super::Forward;
 use crate::config::{ClassName, Protocol};
 use crate::protocol::Refusal;
 use crate::relay::stream::ByteSender;
 use crate::relay::udp::DeadlineExceeded;
+use crate::service::DelayNotice;
 use crate::status::SessionState;
 
 /// How long a forward has had a working connection before a delay is attributed to the backend.
@@ -29,7 +32,7 @@ const WRITE_MARGIN: Duration = Duration::from_millis(100);
 
 pub struct FeedSample {
     /// The time since the arrival of the oldest byte that the connector, or without one the
-    /// gateway, has not confirmed.
+    /// gateway, has not confirmed, or for how long the service has left one unread.
     pub age: Duration,
     pub sent_bytes: u64,
     /// Whether the gateway has been reachable for long enough to have acknowledged all that waited.
@@ -43,6 +46,7 @@ pub(super) struct FeedState {
     flows: HashMap<u64, FlowState>,
     next_flow_id: u64,
     progress: Progress,
+    service_delay: ServiceDelay,
     /// Since when the forward has had a working connection, and since when no session on one.
     connected_time: Option<Instant>,
     pending_time: Option<Instant>,
@@ -114,14 +118,14 @@ impl FeedFlow<'_> {
             (flow.start_time, flow.connection) = (now, None);
             // A socket's descriptor is closed by now.
             let input = std::mem::replace(&mut flow.input, Input::Datagrams(None));
-            let Err(error) = result else {
-                return feed.progress.record_completion(open_time);
-            };
             if matches!(input, Input::Socket(_)) {
                 // No sample may have seen the connection's bytes.
                 let sent_bytes = self.forward.counters.take_snapshot().sent_bytes;
                 feed.progress.record_tcp_input(now, sent_bytes);
             }
+            let Err(error) = result else {
+                return feed.progress.record_completion(open_time);
+            };
             let lifetime = now - open_time.unwrap_or(now);
             let cause = match (Refusal::find(error), input) {
                 (Some(refusal), _) => FailureCause::Refused(refusal),
@@ -191,6 +195,7 @@ impl Forward {
             };
             let has_waiting_flow = feed.observe_flows(now, &mut observation);
             let (age, error) = feed.progress.update(now, &observation);
+            let age = age.max(self.update_service_delay(now, feed));
 
             let is_connected = self.has_working_connection();
             let is_pending = is_connected && self.get_session_state() == SessionState::Pending;
@@ -210,6 +215,18 @@ impl Forward {
                 error: error.map(|error| format!("{}: {error}", self.config.service)),
             }
         })
+    }
+
+    fn update_service_delay(&self, now: Instant, feed: &mut FeedState) -> Duration {
+        let current = self.dialer.watch_connection().borrow().clone();
+        let plain = (feed.flows.values()).filter_map(|flow| flow.connection.as_ref());
+        let connections: HashMap<_, _> = (plain.chain(&current))
+            .map(|connection| (connection.id(), connection))
+            .collect();
+        let delays = (connections.into_values().flat_map(DelayNotice::read_all))
+            .filter(|notice| notice.service == self.config.service.as_str())
+            .map(|notice| Duration::from_millis(notice.delay_ms.into()));
+        feed.service_delay.update_delay(now, delays.max())
     }
 
     fn describe_missing_session(&self) -> String {

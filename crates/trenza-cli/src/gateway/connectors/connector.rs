@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures_util::FutureExt;
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::sync::watch;
@@ -26,6 +25,7 @@ use crate::connector::protocol::{
 };
 use crate::protocol::{Stream, read_message};
 use crate::relay::udp;
+use crate::service::DelayNotice;
 use crate::status::{ConnectionState, RemoteConnectorStatus};
 
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
@@ -253,8 +253,10 @@ impl Monitor {
                 state.is_stalled = is_stalled;
                 state.has_false_icmp_errors &= is_stalled;
             });
-            // Heartbeats carry nothing.
-            while let Some(Ok(_)) = connection.read_datagram().now_or_never() {}
+            // The other datagrams are heartbeats, which carry nothing.
+            for notice in DelayNotice::read_all(connection) {
+                self.dialer.settings.notices.publish_notice(&notice);
+            }
             if is_stalled {
                 self.check_port(Some((connection, silence_start))).await?;
             }

@@ -17,6 +17,7 @@ use trenza_proto::tls::PeerRoles;
 use super::window_budget::SMALL_STREAM_WINDOW;
 use crate::config::Name;
 use crate::connector::protocol::adapt_transport;
+use crate::service::DelayNotices;
 
 /// Covers a handshake that loses two packets.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,11 +31,13 @@ pub struct DialSettings {
     pub key_log: bool,
     /// Gets one channel for the endpoint of each connection.
     pub expiring_peers: mpsc::UnboundedSender<watch::Receiver<Vec<Arc<PeerIdentity>>>>,
+    /// Passes on those of the connectors.
+    pub notices: Arc<DelayNotices>,
 }
 
 pub struct ConnectorDialer {
     pub address: SocketAddr,
-    settings: Arc<DialSettings>,
+    pub settings: Arc<DialSettings>,
     slots: Mutex<HashMap<SlotKey, Arc<Slot>>>,
 }
 
@@ -157,6 +160,7 @@ mod tests {
             transport: TransportConfig::default(),
             key_log: false,
             expiring_peers: mpsc::unbounded_channel().0,
+            notices: Arc::default(),
         });
         let dialer = ConnectorDialer::new(server.local_address().unwrap(), &settings);
         (server, dialer)

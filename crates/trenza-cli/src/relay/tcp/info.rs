@@ -24,9 +24,18 @@ pub fn read_tcp_info(descriptor: RawFd) -> io::Result<libc::tcp_info> {
 }
 
 pub fn count_unread_bytes(descriptor: RawFd) -> io::Result<u64> {
+    read_queue_length(descriptor, libc::FIONREAD)
+}
+
+/// Includes those that are not sent yet. For UDP, it is the used part of the send buffer.
+pub fn count_unacknowledged_bytes(descriptor: RawFd) -> io::Result<u64> {
+    read_queue_length(descriptor, libc::TIOCOUTQ)
+}
+
+fn read_queue_length(descriptor: RawFd, request: libc::Ioctl) -> io::Result<u64> {
     let mut length: libc::c_int = 0;
-    // SAFETY: the kernel writes one `int`.
-    match unsafe { libc::ioctl(descriptor, libc::FIONREAD, &raw mut length) } {
+    // SAFETY: the kernel writes one `int` for both requests.
+    match unsafe { libc::ioctl(descriptor, request, &raw mut length) } {
         0 => Ok(length as u64),
         _ => Err(io::Error::last_os_error()),
     }

@@ -18,6 +18,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::io::{Interest, Ready};
 
 use super::MIN_EXPIRY_AGE;
+use super::neighbours::AbsentHosts;
 use crate::daemon::listener::bind_address;
 use crate::relay::{TrafficCounters, read_boot_time};
 
@@ -48,6 +49,7 @@ pub struct DatagramSocket {
     socket: AsyncFd<UdpSocket>,
     /// When a read last found no datagram, since boot.
     empty_time: Mutex<Duration>,
+    absent_hosts: Mutex<AbsentHosts>,
 }
 
 pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
@@ -64,6 +66,7 @@ impl DatagramSocket {
             // SAFETY: the socket owns its descriptor, and is never replaced.
             socket: unsafe { AsyncFd::register_with_interest(socket.into(), Interest::READABLE) }?,
             empty_time: Mutex::new(read_boot_time()),
+            absent_hosts: Mutex::default(),
         })
     }
 
@@ -157,6 +160,12 @@ impl DatagramSocket {
         segment_length: Option<u16>,
         peer: Option<Peer>,
     ) -> io::Result<()> {
+        if let Some(peer) = peer
+            && (self.absent_hosts.lock().unwrap())
+                .is_host_absent(self.socket.get_ref(), peer.remote.ip())
+        {
+            return Err(ErrorKind::HostUnreachable.into());
+        }
         let (ipv4_info, ipv6_info);
         let source = match peer.and_then(|peer| peer.local_ip) {
             None => None,

@@ -40,7 +40,7 @@ impl Route {
 pub struct Task(Arc<AtomicBool>, Option<JoinHandle<()>>);
 
 impl Task {
-    fn spawn(interval: Duration, mut step: impl FnMut() + Send + 'static) -> Self {
+    pub fn spawn(interval: Duration, mut step: impl FnMut() + Send + 'static) -> Self {
         let is_stopped = Arc::<AtomicBool>::default();
         let flag = Arc::clone(&is_stopped);
         let thread = thread::spawn(move || {

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 use trenza_emulator::Direction;
 
+use super::machine_pauses::MachinePauses;
 use super::measured_feed::{MeasuredFeed, Route};
 use crate::operations::*;
 
@@ -17,8 +18,8 @@ const BOUND: Duration = Duration::from_millis(1170);
 /// How long a feed may be past its bound before every node shows it.
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A round of requests that takes longer shows that the machine does not run the processes.
-const MAX_ROUND_DURATION: Duration = Duration::from_millis(700);
+/// An agent records a stall 600 ms past the bound, which shorter pauses of the machine cannot cause.
+const MAX_HARMLESS_PAUSE: Duration = Duration::from_millis(500);
 /// The states of the alert in docs/monitoring.md.
 pub const ALERT_STATES: [&str; 3] = ["stalled", "late", "unknown"];
 
@@ -85,18 +86,16 @@ fn check_fault(feed: &mut MeasuredFeed, fault: Fault, duration: Duration, stall_
     let index = feed.find_gateway();
     let is_absent = matches!(fault, Fault::GatewayCrash | Fault::GatewayPause);
     let indices = Vec::from_iter((0..2).filter(|other| !is_absent || *other != index));
+    let pauses = MachinePauses::start();
     fault.set_active(feed, index, true);
     let start = Instant::now();
-    let (mut overload_time, mut check_count, mut previous_alert) = (None::<Instant>, 0, true);
-    while start.elapsed() < duration {
-        let (round_start, age) = (Instant::now(), feed.get_age());
+    let (mut check_count, mut previous_alert) = (0, true);
+    // A pause of the machine postpones the checks by its length, and removes none.
+    while start.elapsed() < duration + pauses.get_total() {
+        let age = feed.get_age();
         let mut claims = list_false_claims(feed, &indices);
         sleep(POLL_INTERVAL);
-        if round_start.elapsed() > MAX_ROUND_DURATION {
-            overload_time = Some(Instant::now());
-        }
-        let is_measurable = overload_time.is_none_or(|time| time.elapsed() > DETECTION_TIMEOUT);
-        if age.min(feed.get_age()) > BOUND + DETECTION_TIMEOUT && is_measurable {
+        if age.min(feed.get_age()) > BOUND + DETECTION_TIMEOUT + pauses.get_total() {
             // The nodes are not read at once, so a vehicle that moves may be missed by one sum.
             let has_alert = claims.pop_if(|claim| claim == "no alert").is_none();
             assert!(
@@ -115,10 +114,11 @@ fn check_fault(feed: &mut MeasuredFeed, fault: Fault, duration: Duration, stall_
     let new_stall_count = feed.count_stalls();
     let max_age = feed.take_max_age();
     println!(
-        "{:?} {fault:?}: age {max_age:.1?}, {check_count} checks",
-        feed.route
+        "{:?} {fault:?}: age {max_age:.1?}, {check_count} checks, paused for {:.1?}",
+        feed.route,
+        pauses.get_total()
     );
-    if max_age < BOUND && overload_time.is_none() {
+    if max_age < BOUND && pauses.get_total() < MAX_HARMLESS_PAUSE {
         assert_eq!(
             new_stall_count, stall_count,
             "{fault:?} with an age of {max_age:?}"

@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::UdpSocket;
+use std::time::Instant;
 
 use super::*;
 use crate::udp_forwarding::{assert_datagram_round_trip, receive_datagram};
@@ -90,27 +91,27 @@ fn replies_to_a_device_that_has_left_do_not_block_other_sources() {
         "{LAN_SCRIPT}; ip address add 192.0.2.2/24 dev eth0; cd /proc/sys/net/ipv4/neigh/eth0; \
          echo 100 > mcast_solicit; echo 300000 > unres_qlen_bytes"
     );
-    run_in_namespace(&script, || {
-        let mut service = None;
-        let _testbed = start_direct_testbed(|testbed| {
-            service = Some(bind_socket(add_udp_forward(testbed, 0, None)[1]));
-            let forwards =
-                toml! { forwards = [{ service = "udp-0", udp_listen = "192.0.2.1:7000" }] };
-            testbed.agents[0].merge_config(forwards).unwrap();
-        });
-        let (service, forward) = (service.unwrap(), "192.0.2.1:7000".parse().unwrap());
-        let [device, client] =
-            ["192.0.2.2:0", "192.0.2.1:0"].map(|text| bind_socket(text.parse().unwrap()));
-        device.send_to(b"subscribe", forward).unwrap();
-        let (_, device_flow) = receive_datagram(&service);
-        run_successfully(
-            Command::new("ip").args("address delete 192.0.2.2/24 dev eth0".split(' ')),
-        );
-        for _ in 0..400 {
-            service.send_to(&[0; 1200], device_flow).unwrap();
-            assert_datagram_round_trip(&client, forward, &service, 8);
-        }
+    run_in_namespace(&script, || assert_replies_beside_absent_device(400, 1200));
+}
+
+/// Sends `count` datagrams of `length` bytes to a device that has left.
+fn assert_replies_beside_absent_device(count: usize, length: usize) {
+    let mut service = None;
+    let _testbed = start_direct_testbed(|testbed| {
+        service = Some(bind_socket(add_udp_forward(testbed, 0, None)[1]));
+        let forwards = toml! { forwards = [{ service = "udp-0", udp_listen = "192.0.2.1:7000" }] };
+        testbed.agents[0].merge_config(forwards).unwrap();
     });
+    let (service, forward) = (service.unwrap(), "192.0.2.1:7000".parse().unwrap());
+    let [device, client] =
+        ["192.0.2.2:0", "192.0.2.1:0"].map(|text| bind_socket(text.parse().unwrap()));
+    device.send_to(b"subscribe", forward).unwrap();
+    let (_, device_flow) = receive_datagram(&service);
+    run_successfully(Command::new("ip").args("address delete 192.0.2.2/24 dev eth0".split(' ')));
+    for _ in 0..count {
+        service.send_to(&vec![0; length], device_flow).unwrap();
+        assert_datagram_round_trip(&client, forward, &service, 8);
+    }
 }
 
 #[test]
@@ -135,5 +136,60 @@ fn lost_ipv6_fragments_do_not_restart_a_flow() {
         }
         client.send(b"sample").unwrap();
         assert_eq!(receive_datagram(&service), first);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_standard_connection_is_reset_when_its_services_host_falls_silent() {
+    run_in_namespace("true", || {
+        let testbed = start_clean_testbed(1, 1);
+        let [mut silent, mut paused] =
+            [0; 2].map(|_| testbed.connect(0, Service::Records).unwrap());
+        let port = silent.server.peer_addr().unwrap().port();
+        drop_tcp_packets("sport", port);
+        silent.client.write_all(b"request").unwrap();
+        paused.client.set_nonblocking(true).unwrap();
+        silent.client.set_nonblocking(true).unwrap();
+        let deadline = Instant::now() + 3 * WAIT_TIMEOUT;
+        while silent.client.peek(&mut [0]).unwrap_err().kind() == ErrorKind::WouldBlock {
+            assert!(Instant::now() < deadline, "no reset");
+            if let Err(error) = paused.client.write(&[0; 65_536]) {
+                assert_eq!(error.kind(), ErrorKind::WouldBlock);
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        }
+        paused.client.set_nonblocking(false).unwrap();
+        assert_delivery(&paused.server, &paused.client);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn replies_to_devices_that_have_left_never_fill_the_forwards_socket() {
+    // One device's queue may then exceed any send buffer, as the queues of many do together.
+    let script = format!(
+        "{LAN_SCRIPT}; ip address add 192.0.2.2/24 dev eth0; cd /proc/sys/net/ipv4/neigh/eth0; \
+         echo 200 > mcast_solicit; echo 100000000 > unres_qlen_bytes"
+    );
+    run_in_namespace(&script, || assert_replies_beside_absent_device(400, 50_000));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_feed_is_late_while_its_program_gives_up_on_a_silent_host() {
+    run_in_namespace("true", || {
+        let testbed = start_clean_testbed(1, 1);
+        let service = testbed.connect(0, Service::Monitor).unwrap().server;
+        drop_tcp_packets("dport", service.local_addr().unwrap().port());
+        wait_until("an age of 5 s", || {
+            let mut client = testbed.dial(0, Service::Monitor).unwrap();
+            SockRef::from(&client)
+                .set_linger(Some(Duration::ZERO))
+                .unwrap();
+            client.write_all(b"request").unwrap();
+            std::thread::sleep(Duration::from_secs(1));
+            get_status(&testbed.agents[0])["realtime"]["age_ms"].as_f64() > Some(5000.0)
+        });
     });
 }

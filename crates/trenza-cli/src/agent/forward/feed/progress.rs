@@ -13,6 +13,8 @@ const INPUT_TIMEOUT: Duration = Duration::from_secs(15);
 const REFUSAL_MARGIN: Duration = Duration::from_secs(1);
 /// A stream that was refused after a longer time had reached its service.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(12);
+/// Resets that are further apart are separate faults.
+const MAX_RESET_INTERVAL: Duration = Duration::from_secs(12);
 /// Each gateway or connector needs this long to refuse a UDP flow on ICMP errors.
 const UDP_REFUSAL_DELAY: Duration = Duration::from_secs(4);
 /// A program that aborts its connection while its bytes are younger than this and three RTTs has not
@@ -28,6 +30,8 @@ pub enum FailureCause {
     Refused(Refusal),
     /// The agent has reset a program's TCP connection.
     Reset,
+    /// It has also reset the next one soon after its start, as when a service closes without reading.
+    RepeatedReset,
     /// A plain UDP stream has ended at its oldest datagram's deadline.
     Expired,
     /// The program has aborted or finished its connection, or a UDP flow continues on another stream.
@@ -60,6 +64,17 @@ struct Failure {
     resume_time: Option<Instant>,
 }
 
+impl Failure {
+    /// Whether the feed was reset and has sent nothing since. Another connection may then be a port
+    /// check, and hides the failure only while it is open.
+    fn needs_input(&self, last_input_time: Option<Instant>) -> bool {
+        matches!(
+            self.cause,
+            FailureCause::Reset | FailureCause::RepeatedReset
+        ) && last_input_time <= Some(self.time)
+    }
+}
+
 #[derive(Default)]
 pub struct Progress {
     /// When the program last sent something.
@@ -73,6 +88,8 @@ pub struct Progress {
     /// From each time on, the streams took bytes that had waited since the other. Oldest first.
     waits: VecDeque<(Instant, Option<Instant>)>,
     failure: Option<Failure>,
+    /// When the latest reset of a connection with input occurred.
+    reset_time: Option<Instant>,
 }
 
 impl Progress {
@@ -92,7 +109,9 @@ impl Progress {
     pub fn record_completion(&mut self, open_time: Option<Instant>) {
         self.failure.take_if(|failure| {
             let is_refusal = matches!(failure.cause, FailureCause::Refused(_));
-            open_time >= Some(failure.time) && !(self.is_udp && is_refusal)
+            open_time >= Some(failure.time)
+                && !(self.is_udp && is_refusal)
+                && !failure.needs_input(self.last_input_time)
         });
     }
 
@@ -105,7 +124,7 @@ impl Progress {
     pub fn record_failure(&mut self, now: Instant, cause: FailureCause, lifetime: Duration) {
         let has_lost_input = match cause {
             FailureCause::Refused(_) | FailureCause::Expired => true,
-            FailureCause::Reset => self
+            FailureCause::Reset | FailureCause::RepeatedReset => self
                 .oldest_arrival
                 .or(self.find_recent_input(now))
                 .is_some(),
@@ -117,6 +136,7 @@ impl Progress {
         if !has_lost_input {
             return;
         }
+        let cause = self.detect_repeated_reset(now, cause, lifetime);
         let previous = self.failure.as_ref();
         let previous = previous.filter(|failure| now - failure.time < INPUT_TIMEOUT);
         let times = previous.map(|failure| failure.start_time).into_iter();
@@ -141,6 +161,23 @@ impl Progress {
             refusal_delay: refusal_delay.unwrap_or_default(),
             resume_time: None,
         });
+    }
+
+    /// Connections that one fault resets together are no repetition.
+    fn detect_repeated_reset(
+        &mut self,
+        now: Instant,
+        cause: FailureCause,
+        lifetime: Duration,
+    ) -> FailureCause {
+        let FailureCause::Reset = cause else {
+            return cause;
+        };
+        let interval = self.reset_time.replace(now).map(|time| now - time);
+        match interval.is_some_and(|interval| (lifetime..MAX_RESET_INTERVAL).contains(&interval)) {
+            true => FailureCause::RepeatedReset,
+            false => cause,
+        }
     }
 
     /// Returns the feed's age, and the error that describes an unresolved failure.
@@ -191,7 +228,7 @@ impl Progress {
         }
         let is_recent = now - failure.time < INPUT_TIMEOUT;
         let is_resolved = match (failure.resume_time, failure.cause) {
-            (Some(time), FailureCause::Refused(_)) => {
+            (Some(time), FailureCause::Refused(_) | FailureCause::RepeatedReset) => {
                 let min_delay = UDP_REFUSAL_DELAY * u32::from(flows.is_udp);
                 now - time > failure.refusal_delay.max(min_delay) + REFUSAL_MARGIN
             }
@@ -200,12 +237,21 @@ impl Progress {
             (None, FailureCause::Abandoned) => !is_recent,
             (None, _) => !is_recent && flows.latest_open_time.is_some(),
         };
-        if is_resolved {
-            self.failure = None;
+        if !failure.needs_input(self.last_input_time) {
+            if is_resolved {
+                self.failure = None;
+                return (None, None);
+            }
+        } else if !has_new_stream {
+            failure.resume_time = None;
+        } else if is_resolved {
             return (None, None);
         }
         let error = match failure.cause {
             FailureCause::Refused(refusal) => Some(refusal.to_string()),
+            FailureCause::RepeatedReset if is_recent => {
+                Some("its connections are reset soon after their start".into())
+            }
             _ if is_recent || flows.is_udp => None,
             _ => Some("its connection was reset, and no other has been opened".into()),
         };
@@ -313,6 +359,49 @@ mod tests {
     fn the_refusal_of_an_established_stream_outlasts_the_next_connection_attempt() {
         assert!(is_failing_after_refusal(3600, 10));
         assert!(!is_failing_after_refusal(3600, 12));
+    }
+
+    #[test]
+    fn only_the_reset_of_a_later_connection_lasts_beyond_a_reconnection() {
+        for (lifetime_ms, is_failing) in [(900, true), (60_000, false)] {
+            let (start, mut progress) = (Instant::now(), Progress::default());
+            let now = start + Duration::from_secs(1);
+            progress.last_input_time = Some(start);
+            progress.record_failure(start, FailureCause::Reset, Duration::from_secs(60));
+            progress.record_failure(now, FailureCause::Reset, Duration::from_millis(lifetime_ms));
+            let flows = Observation {
+                latest_open_time: Some(now),
+                ..Observation::default()
+            };
+            assert_eq!(progress.update(now, &flows).1.is_some(), is_failing);
+            assert_eq!(
+                progress.update(now + Duration::from_secs(3), &flows).1,
+                None
+            );
+        }
+    }
+
+    #[test]
+    fn neither_an_idle_connection_nor_a_port_check_ends_a_reset() {
+        let (start, mut progress) = (Instant::now(), Progress::default());
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        progress.last_input_time = Some(get_time(1));
+        progress.record_failure(get_time(1), FailureCause::Reset, Duration::ZERO);
+        for (second, open_s, sent_bytes, has_error) in [
+            (20, 0, 0, true),
+            (21, 21, 0, false),
+            (22, 0, 0, true),
+            (23, 0, 1, false),
+        ] {
+            let flows = Observation {
+                latest_open_time: Some(get_time(open_s)),
+                sent_bytes,
+                ..Observation::default()
+            };
+            let error = progress.update(get_time(second), &flows).1;
+            assert_eq!(error.is_some(), has_error, "at {second} s");
+            progress.record_completion(flows.latest_open_time);
+        }
     }
 
     #[test]

@@ -1,0 +1,118 @@
+//! Tells an agent for how long a service has left its feed unread, which no acknowledgment shows
+//! (journal/healthy-with-a-hung-service.md). A notice is a QUIC datagram with JSON, which goes from a
+//! connector to all gateways, and from a gateway to the vehicle.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use serde::{Deserialize, Serialize};
+use trenza::{Class, Connection};
+
+/// A notice is repeated this often while the delay lasts.
+pub const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+/// A program that has more to send tries again within this time.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(15);
+
+#[derive(Deserialize, Serialize)]
+pub struct DelayNotice {
+    pub vehicle: String,
+    pub service: String,
+    pub delay_ms: u32,
+}
+
+impl DelayNotice {
+    /// Takes the datagrams that have arrived on `connection`, and returns the notices among them.
+    pub fn read_all(connection: &Connection) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(|| connection.read_datagram().now_or_never()?.ok())
+            .filter_map(|datagram| serde_json::from_slice(&datagram).ok())
+    }
+}
+
+/// The connections that get notices, by vehicle. Those under `None` get all.
+#[derive(Default)]
+pub struct DelayNotices(Mutex<HashMap<Option<String>, Vec<Connection>>>);
+
+/// Dropping it ends the notices on its connection.
+pub struct NoticeSubscription {
+    notices: Arc<DelayNotices>,
+    vehicle: Option<String>,
+    connection_id: u64,
+}
+
+impl DelayNotices {
+    pub fn subscribe_connection(
+        self: &Arc<Self>,
+        vehicle: Option<&str>,
+        connection: &Connection,
+    ) -> NoticeSubscription {
+        let vehicle = vehicle.map(str::to_owned);
+        let mut table = self.0.lock().unwrap();
+        (table.entry(vehicle.clone()).or_default()).push(connection.clone());
+        NoticeSubscription {
+            notices: Arc::clone(self),
+            vehicle,
+            connection_id: connection.id(),
+        }
+    }
+
+    pub fn publish_notice(&self, notice: &DelayNotice) {
+        let connections = {
+            let table = self.0.lock().unwrap();
+            let lists = [&None, &Some(notice.vehicle.clone())].map(|key| table.get(key));
+            Vec::from_iter(lists.into_iter().flatten().flatten().cloned())
+        };
+        let datagram = Bytes::from(serde_json::to_vec(notice).unwrap_or_default());
+        let deadline = Some(Instant::now() + NOTICE_INTERVAL);
+        for connection in connections {
+            // A connection that has closed needs no notice.
+            let _ = connection.send_datagram_with(datagram.clone(), Class::Realtime, deadline);
+        }
+    }
+}
+
+impl Drop for NoticeSubscription {
+    fn drop(&mut self) {
+        let mut table = self.notices.0.lock().unwrap();
+        let mut connections = table.remove(&self.vehicle).unwrap_or_default();
+        connections.retain(|connection| connection.id() != self.connection_id);
+        if !connections.is_empty() {
+            table.insert(self.vehicle.take(), connections);
+        }
+    }
+}
+
+/// What the connections of one vehicle to one service share.
+#[derive(Default)]
+pub struct NoticeHistory {
+    /// The time and the delay of the latest notice.
+    latest: Option<(Instant, Duration)>,
+    /// Since when connection attempts have had no answer, and when that was last seen.
+    silence: Option<(Instant, Instant)>,
+}
+
+impl NoticeHistory {
+    /// Records a notice, unless another connection has just caused one with as long a `delay`.
+    pub fn admit_notice(&mut self, now: Instant, delay: Duration) -> bool {
+        let is_due = self.latest.is_none_or(|(time, previous)| {
+            now - time >= NOTICE_INTERVAL / 2 || delay >= previous + NOTICE_INTERVAL
+        });
+        self.latest = is_due.then_some((now, delay)).or(self.latest);
+        is_due
+    }
+
+    /// For an attempt that has been pending since `start`. Returns the delay, which includes the
+    /// attempts that their program has given up just before.
+    pub fn record_pending_attempt(&mut self, now: Instant, start: Instant) -> Duration {
+        let previous = (self.silence).filter(|(_, time)| now - *time < MAX_RETRY_DELAY);
+        let start = previous.map_or(start, |(previous_start, _)| previous_start);
+        self.silence = Some((start, now));
+        now - start
+    }
+
+    pub fn record_connection(&mut self) {
+        self.silence = None;
+    }
+}

@@ -1,0 +1,68 @@
+//! Measures for how long a service has left the bytes of a TCP connection unread.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, RawFd};
+use std::time::{Duration, Instant};
+
+use tokio::net::TcpStream;
+
+use crate::relay::tcp::{count_peer_unread_bytes, count_unacknowledged_bytes, read_tcp_info};
+
+/// Further writes share the latest entry.
+const MAX_WRITE_COUNT: usize = 64;
+
+pub struct ReadDelay {
+    descriptor: RawFd,
+    local: SocketAddr,
+    service: SocketAddr,
+    read_offset: u64,
+    /// The end offset of unread bytes, and the sample that first saw them. Oldest first.
+    writes: VecDeque<(u64, Instant)>,
+}
+
+impl ReadDelay {
+    /// `socket` has to stay open while this is used.
+    pub fn new(socket: &TcpStream) -> io::Result<Self> {
+        Ok(Self {
+            descriptor: socket.as_raw_fd(),
+            local: socket.local_addr()?,
+            service: socket.peer_addr()?,
+            read_offset: 0,
+            writes: VecDeque::new(),
+        })
+    }
+
+    /// Takes a sample, and returns a lower bound. A service on another host has read what its
+    /// kernel has acknowledged, as far as this host can know.
+    pub fn measure_delay(&mut self, now: Instant) -> io::Result<Duration> {
+        let read_end_offset = || -> io::Result<(u64, u64)> {
+            let acknowledged_offset = read_tcp_info(self.descriptor)?.tcpi_bytes_acked;
+            let length = count_unacknowledged_bytes(self.descriptor)?;
+            Ok((acknowledged_offset + length, length))
+        };
+        if read_end_offset()?.0 == self.read_offset {
+            return Ok(Duration::ZERO);
+        }
+        // In this order, a concurrent write or acknowledgment can only shorten the result.
+        let unread_length = count_peer_unread_bytes(self.local, self.service).unwrap_or(0);
+        let (end_offset, unacknowledged_length) = read_end_offset()?;
+        // A byte can be in both queues.
+        let waiting_length = unacknowledged_length.max(unread_length);
+        self.record_offsets(now, end_offset.saturating_sub(waiting_length), end_offset);
+        // A service that only sends may never read the rest of its one request.
+        let is_feed = self.writes.len() > 1 || unacknowledged_length > 0;
+        let oldest_write = self.writes.front().filter(|_| is_feed);
+        Ok(oldest_write.map_or(Duration::ZERO, |(_, time)| now - *time))
+    }
+
+    fn record_offsets(&mut self, now: Instant, read_offset: u64, end_offset: u64) {
+        self.read_offset = self.read_offset.max(read_offset);
+        if self.writes.back().is_none_or(|(end, _)| *end < end_offset) {
+            self.writes.truncate(MAX_WRITE_COUNT - 1);
+            self.writes.push_back((end_offset, now));
+        }
+        self.writes.retain(|(end, _)| *end > self.read_offset);
+    }
+}

@@ -1,0 +1,83 @@
+//! Services that take a feed's connection, and not its bytes.
+
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use trenza_cli::testbed::{Feed, FeedRate, Service, Testbed};
+
+use super::measured_feed::{MeasuredFeed, Route, Task};
+use crate::operations::*;
+
+fn is_agent_late(testbed: &Testbed) -> bool {
+    get_status(&testbed.agents[0])["realtime"]["late"] == true
+}
+
+fn assert_late_while_unread(testbed: &Testbed) {
+    let monitor = testbed.connect(0, Service::Monitor).unwrap();
+    // No buffer fills at this rate.
+    let mut client = monitor.client;
+    let _feed = Task::spawn(Duration::from_millis(50), move || {
+        client.write_all(b"sample").unwrap();
+    });
+    wait_until("a late feed", || is_agent_late(testbed));
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "late");
+    let mut server = monitor.server;
+    server.set_nonblocking(true).unwrap();
+    let _reader = Task::spawn(Duration::from_millis(10), move || {
+        let _ = server.read(&mut [0; 4096]);
+    });
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "healthy");
+}
+
+#[test]
+fn a_slow_feed_is_late_while_its_direct_service_does_not_read() {
+    assert_late_while_unread(&start_clean_testbed(1, 1));
+}
+
+#[test]
+fn a_slow_feed_is_late_while_its_service_behind_a_connector_does_not_read() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    testbed.add_connectors(1).unwrap();
+    testbed.start().unwrap();
+    assert_late_while_unread(&testbed);
+}
+
+#[test]
+fn one_unread_request_is_no_late_feed() {
+    let testbed = start_clean_testbed(1, 1);
+    let mut monitor = testbed.connect(0, Service::Monitor).unwrap();
+    monitor.client.write_all(b"\r\n").unwrap();
+    let _feed = Feed::start(&monitor.server, &monitor.client, FeedRate::MONITOR).unwrap();
+    sleep(Duration::from_secs(6));
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "healthy");
+    assert!(!is_agent_late(&testbed));
+}
+
+#[test]
+fn a_feed_is_late_while_its_service_resets_each_connection() {
+    let mut feed = MeasuredFeed::start(Route::DIRECT_TCP, 1, |_| {});
+    feed.service = None;
+    let listener = TcpListener::bind((feed.testbed.ip(), 30002)).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let mut sockets = Vec::new();
+    // Closing a socket with unread input resets it.
+    feed.service = Some(Task::spawn(Duration::from_millis(300), move || {
+        sockets.retain(|socket: &std::net::TcpStream| socket.peek(&mut [0]).is_err());
+        while let Ok((socket, _)) = listener.accept() {
+            socket.set_nonblocking(true).unwrap();
+            sockets.push(socket);
+        }
+    }));
+    let mut ready_time = Instant::now();
+    wait_until("5 s without readiness", || {
+        if feed.is_agent_ready() {
+            ready_time = Instant::now();
+        }
+        ready_time.elapsed() > Duration::from_secs(5)
+    });
+    feed.service = None;
+    feed.start_service();
+    feed.wait_until_healthy();
+}
