@@ -147,6 +147,11 @@ impl ConnectionRef<'_> {
         self.connection.streams.check_send(id)
     }
 
+    /// Keeps the stream's receive window from growing beyond its present size.
+    pub fn disable_window_growth(&mut self, id: StreamId) {
+        self.connection.streams.disable_window_growth(id);
+    }
+
     /// Abandons the receiving half, and asks the peer to stop sending.
     pub fn stop(&mut self, id: StreamId, code: u64) {
         self.connection.streams.stop(id, code);

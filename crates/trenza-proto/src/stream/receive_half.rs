@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::ReceiveBuffer;
 use super::credit::ReceiveCredit;
+use super::{ReceiveBuffer, Streams};
 use crate::{ErrorCode, Instant, StreamId, TransportConfig, TransportError};
 
 /// A window doubles if half of it is read within this many round trips. It thus covers four times
@@ -37,6 +37,7 @@ pub(super) struct ReceiveHalf {
     /// Whether `credit.used` is the final size.
     pub is_size_known: bool,
     pub is_reader_waiting: bool,
+    is_growth_disabled: bool,
     /// The end of the data that the sender did not follow with more at once.
     pub push_offset: u64,
     /// Time and read offset at which the current measurement of the read rate began.
@@ -145,10 +146,21 @@ impl ReceiveHalf {
     }
 
     fn grow_window(&mut self, pool: &mut WindowPool) {
+        if self.is_growth_disabled {
+            return;
+        }
         let requested = self.credit.window * 2;
         self.reserved_window = pool.reserve(self.reserved_window, requested);
         self.credit.window = self.reserved_window.min(requested);
         self.limit_at_growth = self.credit.limit;
+    }
+}
+
+impl Streams {
+    pub fn disable_window_growth(&mut self, id: StreamId) {
+        if let Some(stream) = self.table.get_mut(id) {
+            stream.receive.is_growth_disabled = true;
+        }
     }
 }
 

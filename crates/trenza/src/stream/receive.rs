@@ -168,6 +168,13 @@ impl RecvStream {
         }
     }
 
+    /// Keeps the receive window from growing beyond its present size. A reader that alternates
+    /// between pauses and bursts would otherwise have a large window full during each pause.
+    pub fn disable_window_growth(&mut self) {
+        self.connection
+            .update(|connection, _| connection.disable_window_growth(self.id));
+    }
+
     /// Discards unread data and asks the peer to send no more. The peer's write fails with `code`.
     pub fn stop(&mut self, code: u64) {
         self.connection

@@ -39,6 +39,16 @@ fn window_grows_to_its_maximum_for_a_fast_reader() {
 }
 
 #[test]
+fn window_keeps_its_size_once_its_growth_is_disabled() {
+    let [mut client, mut server] = create_peers(&TransportConfig::default());
+    let id = client.open(Class::Bulk);
+    client.fill(id);
+    client.flush_to(&mut server);
+    server.streams.disable_window_growth(id);
+    assert!(transfer_rounds(&mut client, &mut server, id, 8) <= 512 << 10);
+}
+
+#[test]
 fn window_keeps_its_size_for_a_slow_reader() {
     let [mut client, mut server] = create_peers(&TransportConfig::default());
     let id = client.open(Class::Bulk);
