@@ -9,7 +9,9 @@
 | The directory was created anew, long after a marked file had been uploaded | The mark was kept in case its file returned, and a missing log with marks marks everything | A mark ends when the agent removes the file's last link |
 
 **Still open.** A producer that truncates a temporary file from before the power loss and writes a new one has that file marked, once for each power loss. The agent cannot tell this from
-a repair of the old file's header, and a false mark loses nothing. `a_marked_file_that_is_written_again_from_its_start_keeps_its_name` is the expected failure.
+a repair of the old file's header, and a false mark loses nothing.
+Comparing content does not help in the commonest case, a file that the power loss left empty: appending the rest to it and writing it anew give the same events, birth time and bytes, and only the first is damaged.
+ `a_marked_file_that_is_written_again_from_its_start_keeps_its_name` is the expected failure.
 
 **Cost.** A change of a file's attributes costs a sync.
 

@@ -24,7 +24,8 @@ uploads to be deleted. A marker or directory whose sync fails is removed.
 
 The opposite mistake: XFS derives its file system ID from the device number, so a store whose marker was deleted was refused after
 renumbering. The file system's UUID, which Linux reports since 6.9, now counts too. The inode and birth time alone were tried first, but
-directories that one command creates on two disks can share both. On an earlier kernel such a store is still refused, which is an expected failure in the tests.
+directories that one command creates on two disks can share both. Where the record has no UUID, a random extended attribute of the directory stands in for it
+(`a_store_without_its_marker_or_a_uuid_is_recognized_on_a_renumbered_device`).
 
 ## Faults of that fix
 
@@ -46,9 +47,24 @@ A marker that did not fit was no error, and ext4 can have room for the marker bu
 A new store in a directory that the operator has made needs `.trenza`; the error says so. A backup from before a migration is refused until
 the record is removed. Three cases remain, where the disk is absent at a first start and in no table: the mount point is on the path to the
 state directory, so that the state is on the wrong disk too; or it is the store's own path, does not exist yet, and lies where the gateway may create a store;
-or it hides an earlier store with its `.trenza`, which `the_original_under_a_mount_point_is_refused_after_the_loss_of_the_record` shows as an expected failure.
+or it hides an earlier store with its `.trenza` that was never marked as below.
 
 Tests: `uploads::directory_store::identity`.
 
 An independent check, by a model, read the changes to `uploads_leave_a_gateway_that_has_lost_its_store`, the unit tests' `open_store` and the lab's `StoreConsumer::new`. They
 create `.trenza`, as an operator now must, and keep the state directory until the test ends; no assertion or workload changed, so the tests are as strict.
+
+## An earlier store under the mount point
+
+After a move to its own disk, the original stays under the mount point, unchanged. A gateway without state, with the disk absent, then sees exactly what it would see had the store never moved. The evidence must therefore be written while the disk is mounted.
+A non-recursive bind mount (`open_tree`) reaches the hidden directory, and if that holds a store, its mount point gets `user.trenza.mount_point`. This needs `CAP_SYS_ADMIN`: a gateway that has it does so itself, and the unit runs
+`trenza mark-hidden-stores` as root after each start and stop. A blocked store delays each by at most 1 s.
+
+Tests: `the_original_under_a_mount_point_is_refused_after_the_loss_of_the_record`, `a_mount_point_that_hides_a_store_is_refused_after_mark_hidden_stores`.
+
+An unprivileged gateway outside the unit cannot write that evidence: a user namespace locks the inherited mounts. The only rule left for it would refuse every used store at a start without state, and so every new node and every
+container without a lasting state directory. That was rejected. `an_unprivileged_gateway_refuses_the_original_after_the_loss_of_the_record` is the expected failure.
+
+## Empty directories
+
+No safe rule accepts an existing empty directory. One directly below a mounted file system is the bare mount point `/srv/uploads` of a host with a separate `/srv`, and a bind mount of one is a container's volume on a bare mount point. Owner, mode and age can be the same in each pair.

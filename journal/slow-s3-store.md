@@ -9,8 +9,8 @@ Found by independent checks of uploads and packaging, by models.
 | A file failed if an archived object had its name and size | The comparison's read is refused | That object counts as other content | `a_file_whose_name_an_archived_object_has_gets_its_other_name` |
 
 New files took 1,068 MiB in that test. An upload that waited for a slot held 2.5 MiB, and now holds 2. Runs then gave 881 and 930 MiB, and 618 with
-`max_buffered_bytes` at 64 MiB. The difference is in the streams' receive windows, which grow because a part is read in one burst. Only that
-limit bounds them; a cap for each stream would need a change to the transport, which was not made.
+`max_buffered_bytes` at 64 MiB. The difference is in the streams' receive windows, which grow because a part is read in one burst. Now only four
+uploads of a node may grow their windows, and the others keep 512 KiB (`window_keeps_its_size_once_its_growth_is_disabled`), which carries 40 Mbit/s at 100 ms. One run then gave 572 MiB; the manual's bound now names the windows, and is 654 MiB there.
 
 A long timeout for every write would delay the retry of each lost request. A window that adapts the concurrency was not built, because it
 would also shrink for a server that is only slow to answer. The cost of the choice is a wasted first try on such a link: that file takes 137 s,

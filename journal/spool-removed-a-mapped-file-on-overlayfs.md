@@ -24,7 +24,15 @@ would stop every agent in a container without a volume.
 
 **Costs.** Up to four searches a second, and 250 ms more for each removal. A reader's mapping delays the upload too.
 
-**Still open.** A mapping is missed if its process is hidden or unreadable, it has no page of the first 16 MiB present, and the file has no hole (or the process is hidden, or not the owner).
-`an_unprivileged_agent_waits_for_an_unused_mapping_of_a_written_file` is the expected failure.
+**A mapping that cannot be seen.** A mapping holds the directory entry by which its file was opened, that entry holds its parent, and inotify reports a directory's deletion only when nothing holds it. Before the removal, the agent therefore moves the
+file into a new directory, links it back, and deletes that directory. Until the event arrives, the file stays in `.trenza-removing`, without an upload slot; then it is hashed again, and uploaded again if it has changed. This needs no access to any process.
+A reader delays the removal too, and with it a later file of the same name. Doing this before the upload would also keep the first version from taking the name, but a `tail -f` would then hold up the upload itself.
+
+**Still open.** The link needs the agent to own the file or be allowed to write it (`fs.protected_hardlinks`), and a restart of the agent ends the wait. Without a link, the agent's own descriptor would hold the entry. Keeping every such file
+would keep all of them, since the packaged agent can read no producer's mappings, and fill the disk. In those cases, a mapping is missed if its process is hidden or unreadable, it has no page of the first 16 MiB present, and the file has no hole (or the process is hidden, or not the owner).
+`an_unprivileged_agent_waits_for_an_unused_mapping_of_a_written_file` is the expected failure for the name.
 
 **Tests.** `power_loss::overlayfs`.
+
+An independent check, by a model, read `files_share_the_search_of_the_mappings`, whose bound of 600 is the only one in the history. Without sharing, two searches precede each receipt and three follow, and with 64 slots at least 136 removals
+precede the last receipt: over 800. The test thus catches the regression that it names, but would not catch a single unshared search for each file.

@@ -11,3 +11,5 @@
 **Cost.** One `lstat` a second.
 
 **Tests.** `a_replaced_control_socket_is_bound_again`, `the_spool_works_while_the_control_socket_is_unreachable`.
+
+An independent check, by a model, found both at least as strict as what they replaced. The second demands the upload where its predecessor accepted a warning. The first would pass without the new socket now that the spool does not use it, but it also waits for `trenza status`.

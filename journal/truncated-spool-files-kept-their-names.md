@@ -9,6 +9,7 @@
 | The recorder renames its last file after the boot, or appends to it | A mark was for one name, size and mtime | A mark matches by birth time, or by size and mtime, under any name. Without birth times it also matches by name. Hidden files are marked too, and a birth time stays marked while its file is elsewhere |
 | The disk is mounted after the agent's start, or again under it | The log was read once, and files were opened by path | The agent holds the directory open and reaches files only through it. Each scan compares it with the path; on a change, uploads end and the new directory's log is read |
 | The disk alone loses power, and has btrfs | `st_dev` names no block device, so only the boot ID was compared | The inode number of `/sys/fs/btrfs/<UUID>`, which is new at each mount |
+| The disk below an overlay alone loses power | The same | The disk of the overlay's `upperdir`, where that path is absolute and in reach. In a container it is not; the mount's ID would change with each of systemd's namespaces |
 | The hardware clock is behind | A file that seemed newer than the boot was trusted | No clock is used any more |
 | A new file has the name, size and mtime of an uploaded one | The old record covered it, so it was never synced | A record includes the birth time, and is withdrawn when the ctime changes |
 | A file is closed, logged, and opened again | The power loss returned it to the logged version | A write withdraws the record. A second inotify queue reports writes, so that they displace no close |
@@ -26,6 +27,9 @@ file after a `chown -R`. A hash in the record is the strongest evidence, but wou
 under the name, and the second under a tagged name, so no byte is lost. The temporary name of `sed -i`, `sed` and six letters, was not added to the
 patterns: it also matches `sedatives`, and `sed` renames the file as soon as it has closed it. A file that is reopened while the agent is stopped
 can still return to its logged version.
+
+That last case has no fix. If nothing of the second write reaches the disk, the disk is bit for bit that of a file that was never reopened, and no process of Trenza ran to note the open. A rule that marks it marks every logged file
+after a stop and a power loss, although logged files are promised their names. What is saved is a whole version that its producer had closed.
 
 **Costs.** More false marks, which lose nothing: files from between a boot and the first `sync-spool` or agent, even with a hardware clock; files
 written within a second of a late mount; a spool that was copied to another disk; and on btrfs, the files that are open during this upgrade.

@@ -25,7 +25,10 @@ With six locations of the store, each replaced, unmounted and blocked, 16 steps 
 
 A later check, by a model, found that a linked spool was read-only after a boot if `/var` was a separate file system: generators run before the mounts, so the link was invisible.
 `trenza-spool` now reloads systemd before the agent starts, if the spool is a link. That costs such hosts one reload at boot, and a blocked spool up to 1 s. Naming `/var/spool/trenza` in the unit was tried, and had no effect beside
-`/var/spool`. The fallback to `full` would weaken the sandbox of every host with a separate `/var`. A link on a `nofail` disk that is mounted later still needs a reload and a restart.
+`/var/spool`. The fallback to `full` would weaken the sandbox of every host with a separate `/var`.
+A link on a `nofail` `/var/spool` that mounts late is invisible at that reload too, and restarting the agent then would reset its feeds. While such a disk is not mounted, the generator therefore falls back to `full`. If it mounts in time, the reload restores `strict`.
+
+`trenza-spool` had only `full`, since it did not know the agent's drop-ins. It is `strict` now, and the generator gives it the agent's paths, or `full` if a drop-in makes the spool writable in another way.
 
 ## The spool's mount
 
@@ -37,3 +40,6 @@ is killed after 3 s, which at worst marks a complete file.
 An absent disk now costs 2 s at boot and nothing at a restart. A `nofail` disk that takes longer no longer holds producers back, so their units need `RequiresMountsFor=`.
 
 Tests: `directory_store::units` reads the units and runs the generator. Their behaviour was checked in a container with systemd, which the tests do not have.
+
+An independent check, by a model, compared `the_units_have_no_dependency_on_a_disk` with its first form. It is as strict about dependencies, and stricter about the sandbox. It allows two more writable paths, `-/srv` and `-/var/spool`, which are bind mounts;
+only the generator keeps a blocked `/srv` from delaying the start, and the test does not cover that. It exempted `trenza-spool` from `strict`, and no longer does.

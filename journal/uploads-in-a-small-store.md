@@ -13,12 +13,14 @@ Found by an independent check of uploads, by a model; the shortage of inodes was
 Keeping activity in memory would not reach the other nodes. The cost is unaligned, buffered writes for uploads under 175 kbit/s, and a
 listing of the store's root every 2 s while it is full.
 
-## One vehicle can still fill the store
+## One vehicle could fill the store
+
+This argument was later [shown to be wrong](one-vehicle-filled-the-store.md).
 
 A stolen key can upload until the store is full, or hold reservations with 8 KiB every 20 s. No rule in the gateway separates that from a
 vehicle that returns with a week of recordings, or from one on a weak link, and a file may be as large as the store. A limit needs a number that only the
 operator knows, and an account of saved files that consumers move away and that nodes would have to share. A cap on reservations alone leaves the same
-attack with real bytes. Nothing is lost meanwhile: other vehicles keep their files and their feeds, and revoking the key ends it. This stays open.
+attack with real bytes. Nothing is lost meanwhile: other vehicles keep their files and their feeds, and revoking the key ends it.
 
 An independent check, by a model, agrees that only a quota from the operator can limit saved files, and that nothing confirmed is lost. Revoking the key does not free what was saved, though, and
 reservations need no attacker: one vehicle at 20 kB/s, with a 44 MiB file for a 64 MiB disk, kept another's 8 MiB file out for the whole 60 s that it waited.

@@ -59,11 +59,9 @@ def create_lab_run(name, arguments, reason, strict=False, marks=()):
 
 # fmt: off
 KNOWN_ISSUES = [
-    create_check("uploads.check_reopened_spool_file", "the first part is saved under the file's name", strict=True),
     create_check("uploads.check_power_loss_after_reopening", "the file returns to its logged version", marks=[NEEDS_LOOP_DEVICE]),
-    create_check("uploads.check_crash_with_frozen_store", "a blocked thread keeps the lock of the state directory", marks=[NEEDS_LOOP_DEVICE]),
-    create_check("uploads.check_late_file_behind_unstorable_files", "only an untried file makes others give way"),
-    create_check("uploads.check_store_filled_by_one_vehicle", "vehicles have no quota", strict=True),
+    create_check("uploads.check_exit_with_frozen_store", "a blocked thread outlives SIGKILL", marks=[NEEDS_LOOP_DEVICE]),
+    create_check("uploads.check_store_filled_by_one_file", "a vehicle without files may send any that fits", strict=True),
     create_check("credentials.check_expired_gateway_with_unset_clock", "the gateway's stated time is trusted", strict=True),
     create_check("credentials.check_dial_to_address_from_vehicle", "gateways learn their peers from vehicles", strict=True),
     create_check("credentials.check_restart_with_damaged_certificate", "the working certificate is not saved", strict=True),

@@ -4,6 +4,7 @@
 //! control socket to [`receiver`] on a gateway.
 
 mod counters;
+mod mount_table;
 mod name;
 mod receiver;
 pub mod send_command;
@@ -22,6 +23,7 @@ pub use self::counters::UploadCounters;
 pub use self::receiver::UploadReceiver;
 pub use self::sender::LocalRelay;
 pub use self::spool::{NamePattern, OwnDirectories, Spool, sync_spool};
+pub use self::store::mark_hidden_stores;
 
 /// A file is saved, and resumed, in parts of this many bytes. Part of the stored format.
 const PART_LENGTH: u64 = 1 << 20;
@@ -34,6 +36,9 @@ const MIN_BUFFER_COST: u64 = 128 << 10;
 /// An agent's budget for files of several parts, and again for smaller ones. A gateway that still
 /// counts streams that the agent has aborted interrupts an attempt, which is then repeated.
 pub const AGENT_BUFFER_BUDGET: usize = VEHICLE_BUFFER_BUDGET / 2;
+
+/// Part of the reason of an attempt that has waited for space. Agents recognize it, so it must not change.
+const SPACE_WAIT_REASON: &str = "bytes of space in upload_store";
 
 /// What the upload of a file of `size` bytes counts against those budgets.
 pub fn compute_buffer_cost(size: u64) -> u32 {

@@ -2,7 +2,6 @@
 
 import fcntl
 import os
-import shutil
 import struct
 import time
 from pathlib import Path
@@ -16,31 +15,13 @@ FS_IOC_SHUTDOWN, SHUTDOWN_NO_LOG_FLUSH = 0x8004587D, 2
 SPOOL, SAVED = Path("agent-0.spool"), Path("store/agent-0")
 
 
-def check_reopened_spool_file(has_trigger):
-    """A file that its producer closes and continues later is saved whole under its name."""
-    Testbed([]).start_agent()
-    with (SPOOL / "recording.ts").open("wb", buffering=0) as file:
-        file.write(b"first half")
-        if has_trigger:
-            file.close()
-        wait_until(lambda: not (SPOOL / "recording.ts").exists(), 40)
-        with (SPOOL / "recording.ts").open("ab") as reopened_file:
-            reopened_file.write(b", second half")
-    require_condition((SAVED / "recording.ts").exists, "saved recording.ts")
-    content = (SAVED / "recording.ts").read_bytes()
-    assert content == b"first half, second half", f"recording.ts was saved as {content}"
-
-
-def check_store_filled_by_one_vehicle(has_trigger):
-    """One vehicle's files leave room for another vehicle's."""
+def check_store_filled_by_one_file(has_trigger):
+    """One vehicle's only file leaves room for another vehicle's."""
     run_shell("mkdir store; mount -t tmpfs -o size=8m store store")
     testbed = Testbed([])
     testbed.start_agent()
-    for index in range(100 if has_trigger else 1):
-        (SPOOL / f"{index}.bin").write_bytes(os.urandom(100_000))
-    wait_until(
-        lambda: shutil.disk_usage("store").free < 1_000_000, 60 if has_trigger else 0
-    )
+    (SPOOL / "video.ts").write_bytes(os.urandom(7_000_000 if has_trigger else 100_000))
+    wait_until((SAVED / "video.ts").exists, 60)
     time.sleep(3)
     testbed.start_agent()
     Path("agent-1.spool/ecg.dcm").write_bytes(os.urandom(3_000_000))
@@ -84,8 +65,8 @@ def check_power_loss_after_reopening(has_trigger):
     )
 
 
-def check_crash_with_frozen_store(has_trigger):
-    """A gateway that is killed while an upload blocks in its frozen store can start again."""
+def check_exit_with_frozen_store(has_trigger):
+    """A gateway that is killed while an upload blocks in its frozen store exits, so that its supervisor restarts it."""
     mount_disk("store")
     testbed = Testbed([])
     gateway = testbed.gateways[0]
@@ -99,25 +80,8 @@ def check_crash_with_frozen_store(has_trigger):
             (SPOOL / "second.txt").write_text("second")
         time.sleep(4)
         gateway.process.kill()
-        time.sleep(2)
-        gateway.spawn_process()
-        assert not wait_until(lambda: gateway.process.poll() is not None, 10), (
-            "the new gateway has exited"
+        assert wait_until(lambda: gateway.process.poll() is not None, 10), (
+            "the killed gateway has not exited"
         )
     finally:
         run_shell("fsfreeze --unfreeze store")
-
-
-def check_late_file_behind_unstorable_files(has_trigger):
-    """A file that is closed 10 s after its last write does not wait behind three that exceed the store."""
-    run_shell("mkdir store; mount -t tmpfs -o size=16m store store")
-    Testbed([]).start_agent()
-    for index in range(3):
-        (SPOOL / f"recording-{index}.ts").write_bytes(bytes(20 << 20))
-    time.sleep(3)
-    with (SPOOL / "scan.dcm").open("wb", buffering=0) as file:
-        file.write(os.urandom(2 << 20))
-        time.sleep(10 if has_trigger else 0)
-    assert wait_until((SAVED / "scan.dcm").exists, 35), (
-        "scan.dcm is not saved 35 s after its close"
-    )

@@ -29,14 +29,23 @@ impl From<ClassName> for Priority {
     }
 }
 
+fn read_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// The number of descriptors that each priority leaves to the next higher one.
+pub fn compute_reserve() -> u64 {
+    (read_limit() / RESERVE_DIVISOR).min(MAX_RESERVE)
+}
+
 /// Fails if a new `socket` has taken a descriptor that is reserved for a higher priority.
 pub fn check_descriptor(socket: &impl AsRawFd, priority: Priority) -> Result<()> {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let reserve = (limit / RESERVE_DIVISOR).min(MAX_RESERVE) * priority as u64;
+    let limit = read_limit();
+    let reserve = compute_reserve() * priority as u64;
     // A new descriptor has the lowest free number, so all below it are in use.
     let used_count = socket.as_raw_fd() as u64;
     ensure!(
-        used_count < limit - reserve,
+        used_count + reserve < limit,
         "{used_count} file descriptors are in use, and RLIMIT_NOFILE is {limit}"
     );
     Ok(())

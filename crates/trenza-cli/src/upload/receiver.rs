@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use tokio::io::AsyncWrite;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, info, warn};
 
 use super::name::validate_file;
 use super::store::Store;
-use super::transfer::Transfer;
+use super::transfer::{Progress, Transfer};
 use super::{Cause, FailureKind, Manifest, Reply, UploadCounters, compute_buffer_cost};
 use crate::config::StoreLocation;
 use crate::protocol::{Stream, write_message};
@@ -22,10 +22,13 @@ use crate::status::UploadStatus;
 
 /// While the store completes a file, progress is repeated this often so that the sender keeps waiting.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+/// Uploads to S3 whose receive windows may grow. The others keep the initial one.
+const GROWING_WINDOW_COUNT: usize = 4;
 
 pub struct UploadReceiver {
     store: Option<Store>,
     counters: UploadCounters,
+    window_slots: Semaphore,
     /// The files that are being received, with the IDs of their connections.
     active_files: Mutex<HashSet<(u64, Manifest)>>,
 }
@@ -39,6 +42,7 @@ impl UploadReceiver {
         Ok(Self {
             store: store.context("upload_store")?,
             counters: UploadCounters::default(),
+            window_slots: Semaphore::new(GROWING_WINDOW_COUNT),
             active_files: Mutex::default(),
         })
     }
@@ -111,6 +115,11 @@ impl UploadReceiver {
             .ok())
         .context("the vehicle has too many uploads in progress")
         .context(Cause::Interrupted)?;
+        let is_large = manifest.has_several_parts();
+        let window_slot = is_large.then(|| self.window_slots.try_acquire());
+        if store.reads_in_bursts() && matches!(window_slot, Some(Err(_))) {
+            stream.receive.disable_window_growth();
+        }
         let (transfer, content_sender, progress) = Transfer::new();
         stream.receive.set_sink(&content_sender);
         let mut attempt = pin!(store.spawn_attempt(vehicle, manifest, transfer)?);
@@ -118,8 +127,7 @@ impl UploadReceiver {
         let send_content = async {
             let mut offset = 0;
             if manifest.has_several_parts() {
-                first_progress.changed().await?;
-                offset = *first_progress.borrow();
+                offset = first_progress.wait_for_report().await?;
             }
             (content_sender.send_content(&mut stream.receive, manifest.size - offset)).await
         };
@@ -144,19 +152,18 @@ impl UploadReceiver {
 /// Writes each change of `progress`, until the attempt ends or the stream fails.
 async fn report_progress(
     writer: &mut (impl AsyncWrite + Unpin),
-    mut progress: watch::Receiver<u64>,
+    mut progress: Progress,
     size: u64,
     attempt_end: &CancellationToken,
 ) -> Result<()> {
-    let mut is_complete = false;
+    let (mut saved_bytes, mut is_complete) = (0, false);
     loop {
         tokio::select! {
             biased;
-            result = progress.changed() => result?,
+            result = progress.wait_for_report() => saved_bytes = result?,
             () = attempt_end.cancelled() => return Ok(()),
             () = tokio::time::sleep(HEARTBEAT_INTERVAL), if is_complete => {}
         }
-        let saved_bytes = *progress.borrow_and_update();
         let reply = Reply::Progress {
             saved_bytes,
             acknowledged_bytes: None,

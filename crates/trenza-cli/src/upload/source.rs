@@ -212,6 +212,18 @@ impl SourceFile {
         Ok(())
     }
 
+    pub fn is_on_overlayfs(&self) -> io::Result<bool> {
+        is_on_overlayfs(&self.file)
+    }
+
+    /// Makes this and all its clones read through `file`, which must be the same inode.
+    pub fn replace_descriptor(&self, file: File) -> io::Result<()> {
+        // SAFETY: both descriptors are open, and the second stays open and keeps its owner.
+        let result =
+            unsafe { libc::dup3(file.as_raw_fd(), self.file.as_raw_fd(), libc::O_CLOEXEC) };
+        Ok(nix::errno::Errno::result(result).map(drop)?)
+    }
+
     /// Waits until [`Self::ensure_finished`] detects every writer that exists now.
     pub async fn wait_for_writer_detection(&self) -> io::Result<()> {
         if is_on_overlayfs(&self.file)? {

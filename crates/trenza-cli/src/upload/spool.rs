@@ -4,6 +4,7 @@ mod directory;
 mod entries;
 mod own_directories;
 mod power_cycle;
+mod references;
 mod removal;
 mod sync_log;
 mod temporary_names;
@@ -12,7 +13,7 @@ mod watcher;
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -33,6 +34,8 @@ use crate::status::SpoolStatus;
 
 /// A file is uploaded once two scans, at least this far apart, find it unchanged.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// While a scan is overdue by this much, the directory counts as one failed file.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(15);
 /// Delay before the directory is opened again.
 const REOPEN_DELAY: Duration = Duration::from_millis(250);
 /// Threads for the spool's reads and syncs.
@@ -52,7 +55,10 @@ enum State {
     Starting,
     /// The directory cannot be opened.
     Unavailable,
-    Open(Arc<Entries>),
+    Open {
+        entries: Arc<Entries>,
+        next_scan_time: Arc<Mutex<Instant>>,
+    },
 }
 
 /// The agent's handle. The spool has a runtime of its own, because any call on its disk can block,
@@ -103,7 +109,15 @@ impl Spool {
 
     pub fn get_status(&self) -> SpoolStatus {
         match &*self.state.borrow() {
-            State::Open(entries) => entries.get_status(),
+            State::Open {
+                entries,
+                next_scan_time,
+            } => {
+                let mut status = entries.get_status();
+                let is_blocked = next_scan_time.lock().unwrap().elapsed() > SCAN_TIMEOUT;
+                status.failed_count += usize::from(is_blocked);
+                status
+            }
             State::Starting | State::Unavailable => SpoolStatus {
                 pending_count: 0,
                 pending_bytes: 0,
@@ -130,7 +144,10 @@ async fn run_spool(settings: &Arc<Settings>, state: &watch::Sender<State>) {
                 let _watchers = uploader.spawn_watchers().inspect_err(|error| {
                     warn!(%error, "cannot watch spool_directory with inotify, so only scans sync its files");
                 });
-                state.send_replace(State::Open(Arc::clone(&uploader.entries)));
+                state.send_replace(State::Open {
+                    entries: Arc::clone(&uploader.entries),
+                    next_scan_time: Arc::clone(&uploader.next_scan_time),
+                });
                 uploader.run_scan_loop().await;
                 info!("spool_directory was unmounted or replaced");
             }

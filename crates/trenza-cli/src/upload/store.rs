@@ -3,6 +3,7 @@
 
 mod directory;
 mod heartbeat;
+mod isolation;
 mod runtime;
 mod s3;
 #[cfg(test)]
@@ -16,17 +17,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use sha2::{Digest, Sha256};
+use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 
 use self::directory::DirectoryStore;
 use self::heartbeat::Heartbeat;
+pub use self::isolation::forward_wakes;
 use self::runtime::{StoreRuntime, THREAD_COUNT};
 use self::s3::S3Store;
 use super::name::insert_name_tag;
 use super::transfer::Transfer;
 use super::{Cause, Manifest, PART_LENGTH};
 use crate::backoff::Backoff;
-use crate::config::StoreLocation;
+use crate::config::{Config, GatewayConfig, StoreLocation};
+use crate::daemon::descriptors::compute_reserve;
 
 /// Holds unfinished uploads. Change the version if an earlier release would misread them.
 const WORK_PREFIX: &str = ".trenza/v1";
@@ -43,8 +47,8 @@ const ADOPTION_TIMEOUT: Duration = Duration::from_millis(500);
 struct HashMismatch;
 
 enum Backend {
-    Directory(DirectoryStore),
-    S3(S3Store),
+    Directory(Box<DirectoryStore>),
+    S3(Box<S3Store>),
 }
 
 pub struct Store {
@@ -60,13 +64,18 @@ impl Store {
     pub fn open(location: &StoreLocation, state_directory: &Path) -> Result<Self> {
         let backend = Arc::new(match location {
             StoreLocation::Directory(root) => {
-                Backend::Directory(DirectoryStore::new(root, state_directory))
+                Backend::Directory(Box::new(DirectoryStore::new(root, state_directory)))
             }
-            StoreLocation::S3 { bucket, prefix } => Backend::S3(S3Store::open(bucket, prefix)?),
+            StoreLocation::S3 { bucket, prefix } => {
+                Backend::S3(Box::new(S3Store::open(bucket, prefix)?))
+            }
         });
         let is_first_start =
             matches!(&*backend, Backend::Directory(directory) if directory.is_first_start());
-        let runtime = StoreRuntime::start()?;
+        let runtime = match *backend {
+            Backend::Directory(_) => StoreRuntime::start_isolated()?,
+            Backend::S3(_) => StoreRuntime::start_with_io()?,
+        };
         let (check_sender, check_receiver) = mpsc::channel();
         let expiring_backend = Arc::clone(&backend);
         runtime.spawn(async move {
@@ -85,6 +94,11 @@ impl Store {
             io_count: Arc::default(),
             stalled_attempts: Arc::default(),
         })
+    }
+
+    /// Whether uploads wait for the store in bursts, which would make their receive windows grow.
+    pub fn reads_in_bursts(&self) -> bool {
+        matches!(*self.backend, Backend::S3(_))
     }
 
     /// Starts an attempt on the store's threads. Its result is the file's name in the store, or an
@@ -115,7 +129,7 @@ impl Store {
         Ok(async move {
             tokio::select! {
                 biased;
-                result = &mut task => result?,
+                result = forward_wakes(&mut task) => result?,
                 error = upload.heartbeat.wait_for_stall() => {
                     task.abort();
                     stalled_attempts.lock().unwrap().push(task.abort_handle());
@@ -124,6 +138,23 @@ impl Store {
             }
         })
     }
+}
+
+/// `trenza mark-hidden-stores`, which the unit runs with the privileges that the gateway lacks.
+pub fn mark_hidden_stores(config_path: &Path) -> Result<()> {
+    if let Some(StoreLocation::Directory(path)) = &GatewayConfig::load(config_path)?.upload_store {
+        (directory::mark_hidden_stores(path))
+            .with_context(|| format!("upload_store {}", path.display()))?;
+    }
+    Ok(())
+}
+
+/// Limits the small files that a node saves at once, so that they leave the descriptors that are
+/// reserved for `realtime` connections.
+fn create_small_file_slots() -> Semaphore {
+    /// The store's root, the staged file and the vehicle's directory.
+    const DESCRIPTORS_PER_FILE: u64 = 3;
+    Semaphore::new((compute_reserve() / DESCRIPTORS_PER_FILE).max(1) as usize)
 }
 
 impl Backend {
@@ -166,6 +197,8 @@ enum KeyContent {
     Absent,
     Same,
     Different,
+    /// An archived object of the upload's size, which cannot be compared.
+    Unreadable,
 }
 
 impl Upload {
@@ -215,12 +248,21 @@ impl Upload {
     where
         F: Future<Output = Result<KeyContent>>,
     {
-        'names: for name in self.list_names() {
+        let [own_name, tagged_name] = self.list_names();
+        let random_tag = hex::encode(rand::random::<[u8; NAME_TAG_LENGTH]>());
+        let mut content = KeyContent::Absent;
+        // A file that recurs can find both of its names archived.
+        let random_name = insert_name_tag(&own_name, &random_tag);
+        'names: for (index, name) in [own_name, tagged_name, random_name].into_iter().enumerate() {
+            if index == 2 && content != KeyContent::Unreadable {
+                break;
+            }
             let mut backoff = Backoff::new(MAX_CONFLICT_DELAY);
             for _ in 0..MAX_CONFLICT_COUNT {
-                match create_if_absent(self.build_key(&name)).await? {
+                content = create_if_absent(self.build_key(&name)).await?;
+                match content {
                     KeyContent::Same => return Ok(name),
-                    KeyContent::Different => continue 'names,
+                    KeyContent::Different | KeyContent::Unreadable => continue 'names,
                     // S3 answered 409 because of a concurrent request, or a consumer took the file.
                     KeyContent::Absent => backoff.sleep().await,
                 }

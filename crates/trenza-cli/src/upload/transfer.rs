@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{mpsc, watch};
 use trenza::StreamSink;
 
+use super::store::forward_wakes;
 use super::{Cause, PART_LENGTH};
 
 /// Bytes that the worker collects before it wakes a store thread.
@@ -37,6 +38,18 @@ pub struct ContentSender {
     buffer: Mutex<ChunkBuffer>,
 }
 
+/// The worker's end of the channel for the number of saved bytes.
+#[derive(Clone)]
+pub struct Progress(watch::Receiver<u64>);
+
+impl Progress {
+    /// Returns the next report, and fails once the attempt has ended. Cancel-safe.
+    pub async fn wait_for_report(&mut self) -> Result<u64> {
+        forward_wakes(self.0.changed()).await?;
+        Ok(*self.0.borrow_and_update())
+    }
+}
+
 struct ChunkBuffer {
     full_blocks: Vec<Bytes>,
     block: Vec<u8>,
@@ -48,7 +61,7 @@ struct ChunkBuffer {
 
 impl Transfer {
     /// The receiver changes with each [`Self::report_progress`].
-    pub fn new() -> (Self, Arc<ContentSender>, watch::Receiver<u64>) {
+    pub fn new() -> (Self, Arc<ContentSender>, Progress) {
         let (chunk_sender, chunks) = mpsc::channel(1);
         let (saved_bytes, progress) = watch::channel(0);
         let transfer = Self {
@@ -65,7 +78,7 @@ impl Transfer {
                 start_time: Instant::now(),
             }),
         };
-        (transfer, Arc::new(sender), progress)
+        (transfer, Arc::new(sender), Progress(progress))
     }
 
     /// For a file of several parts, the first report is the offset at which the content starts.
@@ -113,7 +126,7 @@ impl ContentSender {
             ensure!(read_length > 0, "the stream has ended");
             let mut taken_length = self.try_write(&input[..read_length]);
             while taken_length < read_length && self.buffer.lock().unwrap().offset < length {
-                drop(self.chunks.reserve().await?);
+                drop(forward_wakes(self.chunks.reserve()).await?);
                 taken_length += self.try_write(&input[taken_length..read_length]);
             }
         }

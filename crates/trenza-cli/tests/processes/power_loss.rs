@@ -1,6 +1,7 @@
 //! Uploads across a power loss of the store's or the spool's disk.
 
 mod false_marks;
+mod frozen_store;
 mod overlayfs;
 mod spool_disk;
 

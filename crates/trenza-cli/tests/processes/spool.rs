@@ -29,7 +29,7 @@ fn create_spool_testbed() -> (Testbed, PathBuf) {
 }
 
 /// The content of every saved file, sorted.
-fn read_saved_files(testbed: &Testbed) -> Vec<String> {
+pub fn read_saved_files(testbed: &Testbed) -> Vec<String> {
     let entries = fs::read_dir(testbed.get_upload_path(0, "")).unwrap();
     let mut contents: Vec<_> = entries
         .map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap())

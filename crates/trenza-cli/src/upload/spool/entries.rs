@@ -20,7 +20,6 @@ pub enum EntryState {
 struct Entry {
     fingerprint: Fingerprint,
     state: EntryState,
-    has_attempt: bool,
     last_failure_time: Option<Instant>,
 }
 
@@ -63,7 +62,6 @@ impl Entries {
                 let entry = Entry {
                     fingerprint,
                     state: EntryState::Waiting,
-                    has_attempt: false,
                     last_failure_time: None,
                 };
                 entries.insert(name, entry);
@@ -88,15 +86,14 @@ impl Entries {
         Some(self.0.lock().unwrap().get(name)?.fingerprint)
     }
 
-    /// Whether this version of the file has had a slot.
-    pub fn has_attempt(&self, name: &OsStr) -> bool {
-        (self.0.lock().unwrap().get(name)).is_some_and(|entry| entry.has_attempt)
+    /// Whether this version of the file has failed.
+    pub fn has_failed(&self, name: &OsStr) -> bool {
+        (self.0.lock().unwrap().get(name)).is_some_and(|entry| entry.last_failure_time.is_some())
     }
 
     pub fn set_state(&self, name: &OsStr, state: EntryState) {
         if let Some(entry) = self.0.lock().unwrap().get_mut(name) {
             entry.state = state;
-            entry.has_attempt = true;
             if matches!(state, EntryState::Failed { .. }) {
                 entry.last_failure_time = Some(Instant::now());
             }

@@ -10,6 +10,8 @@ use anyhow::Result;
 use rustix::fs::{major, minor};
 use serde::{Deserialize, Serialize};
 
+use crate::upload::mount_table::MountTable;
+
 /// Changes when the host restarts, the disk is attached again, or the file system is mounted again.
 #[derive(Clone, Deserialize, PartialEq, Serialize)]
 pub struct PowerCycleId {
@@ -22,6 +24,8 @@ pub struct PowerCycleId {
 impl PowerCycleId {
     pub fn read(directory: &File) -> Result<Self> {
         let boot_id = fs_err::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let upper_directory = open_upper_directory(directory);
+        let directory = upper_directory.as_ref().unwrap_or(directory);
         let device = directory.metadata()?.dev();
         let device = format!("/sys/dev/block/{}:{}", major(device), minor(device));
         // The parent of a partition is its disk.
@@ -34,6 +38,14 @@ impl PowerCycleId {
                 .or_else(|| find_btrfs_mount_sequence(directory)),
         })
     }
+}
+
+/// An overlay has no disk of its own. Returns `None` for other file systems, and where the overlay's
+/// `upperdir` is out of reach, as in a container.
+fn open_upper_directory(directory: &File) -> Option<File> {
+    let path = format!("/proc/self/fd/{}", directory.as_raw_fd());
+    let table = MountTable::read().ok()?;
+    File::open(table.find_upper_directory(path.as_ref())?).ok()
 }
 
 /// ext4, XFS and F2FS create `/sys/fs/<type>/<device>` at each mount, with a new inode number. A mount

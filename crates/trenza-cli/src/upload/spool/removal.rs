@@ -10,9 +10,11 @@ use anyhow::{Context, Result};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use tokio::task::spawn_blocking;
-use tracing::warn;
+use tracing::{info, warn};
 
+use super::SCAN_INTERVAL;
 use super::directory::{Directory, REMOVAL_DIRECTORY};
+use super::references::{PROBE_DIRECTORY_PREFIX, ReferenceWatch};
 use crate::upload::name::insert_name_tag;
 use crate::upload::source::SourceFile;
 
@@ -20,10 +22,12 @@ use crate::upload::source::SourceFile;
 const RENAMED_FILE_PREFIX: &str = ".trenza-x";
 
 /// Removes the file from `spool` only if it is still `source`, and has the saved hash `sha256`.
+/// `on_wait` is called before a wait of unknown length for another process.
 pub async fn remove_saved_file(
     spool: &Arc<Directory>,
     source: &SourceFile,
     sha256: &[u8; 32],
+    on_wait: impl FnOnce(),
 ) -> Result<()> {
     // A file that is known to have changed never leaves the spool, even briefly.
     if source.has_new_change_time()? {
@@ -34,11 +38,31 @@ pub async fn remove_saved_file(
         let (spool, source) = (Arc::clone(&spool), source.clone());
         move || move_to_removal_directory(&spool, &source)
     });
-    let removal_directory = removal_directory.await??;
+    let removal_directory = removal_directory.await??.map(Arc::new);
     let path = (removal_directory.as_ref().unwrap_or(&spool)).join(&source.name);
     let verify_file = async {
         ensure_removable(&source, &path)?;
+        let mut watch = None;
+        if let Some(directory) = removal_directory.clone()
+            && source.is_on_overlayfs()?
+        {
+            let source = source.clone();
+            let create_watch = move || ReferenceWatch::create(&directory, &source, &generate_tag());
+            watch = spawn_blocking(create_watch).await??;
+        }
         source.wait_for_writer_detection().await?;
+        if let Some(watch) = watch
+            && watch.has_reference()?
+        {
+            info!(
+                file = source.name,
+                "a saved file waits in {REMOVAL_DIRECTORY} until no process uses it"
+            );
+            on_wait();
+            while watch.has_reference()? {
+                tokio::time::sleep(SCAN_INTERVAL).await;
+            }
+        }
         // Before the hash, which must cover every write of a writer that ends later.
         source.ensure_finished()?;
         source.verify_content(sha256, || ()).await
@@ -141,9 +165,22 @@ pub fn restore_removed_files(spool: &Directory) -> Result<()> {
             warn!(file = ?name, error = format!("{error:#}"), "file stays hidden in the spool");
         }
     }
-    let directory = create_removal_directory(spool)?;
+    restore_directory(spool, &create_removal_directory(spool)?)
+}
+
+fn restore_directory(spool: &Directory, directory: &Directory) -> Result<()> {
     for (name, _) in directory.list_entries()? {
-        if let Err(error) = restore_file(spool, &directory.join(&name), &name) {
+        let probe = (name.to_str())
+            .filter(|name| name.starts_with(PROBE_DIRECTORY_PREFIX))
+            .and_then(|name| directory.open_subdirectory(name).ok());
+        let path = directory.join(&name);
+        let result = match probe {
+            Some(probe) => {
+                restore_directory(spool, &probe).and_then(|()| Ok(fs::remove_dir(path)?))
+            }
+            None => restore_file(spool, &path, &name),
+        };
+        if let Err(error) = result {
             warn!(file = ?name, error = format!("{error:#}"), "file stays in {REMOVAL_DIRECTORY}");
         }
     }

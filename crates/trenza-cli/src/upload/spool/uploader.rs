@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::StreamExt;
 use rustix::fs::inotify::WatchFlags;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::{debug, info, warn};
@@ -20,11 +21,11 @@ use super::removal::{remove_saved_file, restore_removed_files};
 use super::sync_log::{Integrity, SyncLog};
 use super::watcher::Watcher;
 use super::{SCAN_INTERVAL, Settings};
-use crate::upload::PART_LENGTH;
 use crate::upload::name::append_name_suffix;
 use crate::upload::sender::{AgentAddress, Receipt, Sender, UploadEvent};
 use crate::upload::slots::UploadSlots;
 use crate::upload::source::{FileChanged, SourceFile};
+use crate::upload::{PART_LENGTH, SPACE_WAIT_REASON};
 
 /// The interval is also at least this much for each ready file, so a backlog's scans are cheap.
 const SCAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
@@ -32,20 +33,22 @@ const SCAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 const RETRY_DELAY: Duration = Duration::from_secs(300);
 /// With the sender's backoff, these attempts take about 5 minutes.
 const MAX_STORE_FAILURE_COUNT: u32 = 13;
-/// After this many, a large file gives its slot to an untried one, which the store may have room for.
+/// After this many, or after one wait for space, a large file gives its slot to an untried one, which
+/// the store may have room for.
 const CONTENDED_STORE_FAILURE_COUNT: u32 = 3;
 /// Ends the stored name of a file that a power loss may have truncated.
 const TRUNCATION_SUFFIX: &str = ".possibly-truncated";
 
 /// The file is tried again as soon as a slot is free, since the store's failure may have ended.
 #[derive(Debug, thiserror::Error)]
-#[error("the store has failed {CONTENDED_STORE_FAILURE_COUNT} times, and other files wait")]
+#[error("the store has failed or has no space for the file, and other files wait")]
 struct SlotReleased;
 
 pub struct Uploader {
     settings: Arc<Settings>,
     directory: Arc<Directory>,
     pub entries: Arc<Entries>,
+    pub next_scan_time: Arc<Mutex<Instant>>,
     /// Locked during syncs, so only on blocking threads.
     sync_log: Mutex<SyncLog>,
     has_log_error: AtomicBool,
@@ -69,6 +72,7 @@ impl Uploader {
             settings: Arc::clone(settings),
             directory,
             entries: Arc::default(),
+            next_scan_time: Arc::new(Mutex::new(Instant::now())),
             sync_log: Mutex::new(sync_log),
             has_log_error: AtomicBool::new(false),
             is_large_file_waiting: AtomicBool::new(false),
@@ -110,8 +114,9 @@ impl Uploader {
             });
             let interval = SCAN_INTERVAL.max(SCAN_INTERVAL_PER_FILE * ready_files.len() as u32);
             let next_scan = Instant::now() + interval;
+            *self.next_scan_time.lock().unwrap() = next_scan;
             let large_files = (ready_files.iter())
-                .filter(|(name, size)| *size > PART_LENGTH && !self.entries.has_attempt(name));
+                .filter(|(name, size)| *size > PART_LENGTH && !self.entries.has_failed(name));
             let mut waiting_names: HashSet<_> = large_files.map(|(name, _)| name.clone()).collect();
             let mut assigned_files = pin!(slots.assign_slots(ready_files));
             // Without coverage every slot stays taken, and scans must still update the status.
@@ -119,12 +124,13 @@ impl Uploader {
                 waiting_names.remove(&name);
                 self.entries.set_state(&name, EntryState::Uploading);
                 let uploader = Arc::clone(self);
-                uploads.spawn(async move {
-                    uploader.process_file(&name).await;
-                    drop(slot);
-                });
+                uploads.spawn(async move { uploader.process_file(&name, Some(slot)).await });
             }
-            (self.is_large_file_waiting).store(!waiting_names.is_empty(), Relaxed);
+            // A file that is still open could not use a slot.
+            let is_finished = |name: &OsString| {
+                (self.directory.open_source(name)).is_ok_and(|file| file.ensure_finished().is_ok())
+            };
+            (self.is_large_file_waiting).store(waiting_names.iter().any(is_finished), Relaxed);
             sleep_until(next_scan).await;
         }
         uploads.shutdown().await;
@@ -154,8 +160,8 @@ impl Uploader {
         }
     }
 
-    async fn process_file(self: &Arc<Self>, name: &OsStr) {
-        match self.upload_and_remove(name).await {
+    async fn process_file(self: &Arc<Self>, name: &OsStr, mut slot: Option<OwnedSemaphorePermit>) {
+        match self.upload_and_remove(name, || slot = None).await {
             Err(error) if !error.is::<FileChanged>() => {
                 warn!(file = ?name, error = format!("{error:#}"), "file stays in the spool");
                 let mut retry_time = Instant::now();
@@ -192,6 +198,7 @@ impl Uploader {
                 is_refused.store(count >= CONTENDED_STORE_FAILURE_COUNT, Relaxed);
             }
             UploadEvent::Retrying(reason) => {
+                is_refused.fetch_or(reason.contains(SPACE_WAIT_REASON), Relaxed);
                 debug!(file = source.name, reason, "upload attempt failed");
             }
         };
@@ -208,7 +215,11 @@ impl Uploader {
         }
     }
 
-    async fn upload_and_remove(self: &Arc<Self>, name: &OsStr) -> Result<()> {
+    async fn upload_and_remove(
+        self: &Arc<Self>,
+        name: &OsStr,
+        release_slot: impl FnOnce(),
+    ) -> Result<()> {
         let (uploader, owned_name) = (Arc::clone(self), name.to_owned());
         let open_file = move || uploader.open_finished_file(&owned_name);
         let (source, integrity) = spawn_blocking(open_file).await??;
@@ -222,7 +233,7 @@ impl Uploader {
             warn!(file = ?name, saved_name, "a power loss may have truncated the file");
         }
         info!(file = ?name, saved_name, size = source.fingerprint.size, "file saved");
-        remove_saved_file(&self.directory, &source, &receipt.sha256).await?;
+        remove_saved_file(&self.directory, &source, &receipt.sha256, release_slot).await?;
         if integrity != Integrity::Complete {
             let uploader = Arc::clone(self);
             spawn_blocking(move || uploader.sync_log.lock().unwrap().record_removal(&source))

@@ -4,12 +4,12 @@
 mod checkpoint;
 pub mod cleanup;
 mod direct_io;
-mod mount_table;
 mod mounts;
 mod partial_file;
 mod publication;
 mod root;
 mod root_directory;
+mod share;
 mod space;
 
 use std::fs::{self, File};
@@ -20,15 +20,20 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use object_store::PutPayload;
 use tempfile::NamedTempFile;
+use tokio::sync::Semaphore;
 use tracing::warn;
 
 use self::direct_io::write_blocks_at;
+pub use self::mounts::mark_hidden_stores;
 use self::partial_file::{PartialFile, classify_error, classify_read_error};
 use self::publication::Publisher;
 use self::root::StoreRoot;
 use self::root_directory::RootDirectory;
+use self::share::Shares;
 use self::space::SpaceManager;
-use super::{HashMismatch, KeyContent, Upload, WORK_PREFIX, format_part_name};
+use super::{
+    HashMismatch, KeyContent, Upload, WORK_PREFIX, create_small_file_slots, format_part_name,
+};
 use crate::upload::transfer::Transfer;
 
 const STAGED_NAME_PREFIX: &str = "staged-";
@@ -37,6 +42,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
 pub struct DirectoryStore {
     root: StoreRoot,
     space: SpaceManager,
+    shares: Shares,
+    small_file_slots: Semaphore,
     publisher: Publisher,
 }
 
@@ -46,6 +53,8 @@ impl DirectoryStore {
         Self {
             root: StoreRoot::new(path, state_directory),
             space: SpaceManager::default(),
+            shares: Shares::default(),
+            small_file_slots: create_small_file_slots(),
             publisher: Publisher::default(),
         }
     }
@@ -73,11 +82,14 @@ impl DirectoryStore {
     /// Saves verified `content`, and returns the file's name in the store.
     pub async fn save_small_file(&self, upload: &Upload, content: &PutPayload) -> Result<String> {
         let save = || async {
+            let _slot = self.small_file_slots.acquire().await?;
             let root = self.root.open()?;
+            let admission = self.shares.admit_upload(&root, upload).await?;
             let directory = root.join(WORK_PREFIX).join(&upload.vehicle);
             fs::create_dir_all(&directory)?;
             let staged = create_staged_file(&directory)?;
             write_blocks_at(staged.as_file(), content.as_ref(), 0)?;
+            drop(admission);
             staged.as_file().sync_all()?;
             upload.heartbeat.record_io();
             let on_read = || upload.heartbeat.record_read();
@@ -91,7 +103,10 @@ impl DirectoryStore {
         let result = match self.find_saved_name(upload).await? {
             Some(name) => Ok(name),
             None => {
-                let acquire = || PartialFile::acquire(&self.root, &self.space, upload);
+                let acquire = || async {
+                    let _admission = self.shares.admit_upload(&self.root.open()?, upload).await?;
+                    PartialFile::acquire(&self.root, &self.space, upload).await
+                };
                 match self
                     .space
                     .retry_while_full(&self.root, upload, acquire)

@@ -6,6 +6,8 @@ use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 
+use super::isolation;
+
 /// A directory store blocks these threads, so this is also its number of concurrent syncs.
 pub const THREAD_COUNT: usize = 16;
 /// Gives a thread a tenth of a worker's weight. With `SCHED_IDLE`, a busy host would stop uploads,
@@ -16,14 +18,27 @@ const NICE_INCREMENT: i32 = 10;
 pub struct StoreRuntime(Option<Runtime>);
 
 impl StoreRuntime {
-    pub fn start() -> io::Result<Self> {
+    /// For a store that needs sockets, and does not block its threads.
+    pub fn start_with_io() -> io::Result<Self> {
+        Self::start(Builder::new_multi_thread().enable_all())
+    }
+
+    /// For a store that can block its threads. It has no I/O driver, which other threads would wake
+    /// through a descriptor.
+    pub fn start_isolated() -> io::Result<Self> {
+        isolation::start_isolated(|| Self::start(Builder::new_multi_thread().enable_time()))
+    }
+
+    fn start(builder: &mut Builder) -> io::Result<Self> {
         let nice_value = getpriority_process(None)? + NICE_INCREMENT;
-        let runtime = Builder::new_multi_thread()
+        let runtime = builder
             .thread_name("upload-store")
             .worker_threads(THREAD_COUNT)
             .max_blocking_threads(THREAD_COUNT)
-            .on_thread_start(move || lower_thread_priority(nice_value))
-            .enable_all()
+            .on_thread_start(move || {
+                isolation::register_thread();
+                lower_thread_priority(nice_value);
+            })
             .build()?;
         Ok(Self(Some(runtime)))
     }

@@ -21,7 +21,7 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit, mpsc, watch};
 use tracing::warn;
 
 use self::connector::{ConditionalConnector, LinkConnector};
-use super::{HashMismatch, KeyContent, Upload, format_part_name};
+use super::{HashMismatch, KeyContent, Upload, create_small_file_slots, format_part_name};
 use crate::upload::transfer::Transfer;
 use crate::upload::{MAX_FILE_SIZE, PART_LENGTH};
 
@@ -47,6 +47,7 @@ pub struct S3Store {
     conditional_objects: PrefixStore<AmazonS3>,
     extra_part_slots: Semaphore,
     segment_slots: Semaphore,
+    small_file_slots: Semaphore,
     link: LinkConnector,
     probe_lock: Mutex<()>,
 }
@@ -68,6 +69,7 @@ impl S3Store {
             conditional_objects: PrefixStore::new(conditional_client, prefix.clone()),
             extra_part_slots: Semaphore::new(EXTRA_PART_COUNT),
             segment_slots: Semaphore::new(NODE_SEGMENT_COUNT),
+            small_file_slots: create_small_file_slots(),
             link,
             probe_lock: Mutex::default(),
         })
@@ -105,6 +107,7 @@ impl S3Store {
     /// Saves verified `content`, and returns the file's name in the store.
     pub async fn save_small_file(&self, upload: &Upload, content: &PutPayload) -> Result<String> {
         let create = |key| async move {
+            let _slot = self.small_file_slots.acquire().await?;
             let (path, options) = (Path::parse(key)?, PutMode::Create.into());
             match is_created(self.objects.put_opts(&path, content.clone(), options).await)? {
                 true => Ok(KeyContent::Same),
@@ -313,8 +316,7 @@ impl S3Store {
         let (mut parts, mut hash) = (reads.buffered(COMPARISON_PART_COUNT).boxed(), Sha256::new());
         while let Some((part, _slot)) = parts.next().await {
             match part {
-                // Nothing shows that it is this file, which therefore gets its other name.
-                Err(error) if is_archived(&error) => return Ok(KeyContent::Different),
+                Err(error) if is_archived(&error) => return Ok(KeyContent::Unreadable),
                 part => hash.update(part?),
             }
         }

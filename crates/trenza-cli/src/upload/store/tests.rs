@@ -6,13 +6,13 @@ use std::time::SystemTime;
 
 use tempfile::TempDir;
 use tokio::io::{AsyncWriteExt, DuplexStream};
-use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use super::directory::cleanup;
 use super::*;
 use crate::upload::Cause;
 use crate::upload::name::validate_file;
+use crate::upload::transfer::Progress;
 
 const MIB: usize = 1 << 20;
 const VEHICLE: &str = "ambulance-001";
@@ -75,7 +75,7 @@ fn generate_bytes(length: usize) -> Vec<u8> {
 struct Attempt {
     start_offset: usize,
     writer: DuplexStream,
-    progress: watch::Receiver<u64>,
+    progress: Progress,
     task: JoinHandle<Result<String>>,
 }
 
@@ -83,10 +83,10 @@ impl Attempt {
     async fn start(store: &Store, manifest: &Manifest) -> Self {
         let (transfer, sender, mut progress) = Transfer::new();
         let task = tokio::spawn(store.spawn_attempt(VEHICLE, manifest, transfer).unwrap());
+        let (mut offset, size) = (0, manifest.size);
         if manifest.has_several_parts() {
-            progress.changed().await.unwrap();
+            offset = progress.wait_for_report().await.unwrap();
         }
-        let (offset, size) = (*progress.borrow(), manifest.size);
         let (writer, mut reader) = tokio::io::duplex(MIB);
         tokio::spawn(async move { sender.send_content(&mut reader, size - offset).await });
         Self {
@@ -103,7 +103,7 @@ impl Attempt {
         // This exceeds the shortest interval between checkpoints.
         tokio::time::sleep(Duration::from_millis(110)).await;
         attempt.writer.write_all(&content[..MIB]).await.unwrap();
-        attempt.progress.changed().await.unwrap();
+        attempt.progress.wait_for_report().await.unwrap();
         attempt
     }
 

@@ -10,7 +10,10 @@ use trenza_cli::testbed::Testbed;
 use super::spool_disk::run_script;
 use super::{Mount, start_spool_testbed};
 use crate::operations::*;
-use crate::spool::faults::{assert_spool_works, start_wrapped, wait_for_start};
+use crate::spool::faults::{
+    assert_saved_as_truncated, assert_spool_works, start_wrapped, wait_for_start,
+};
+use crate::spool::read_saved_files;
 
 /// Returns stopped nodes, and the mounts of the overlay and of its disk.
 fn create_overlay_testbed() -> (Testbed, [Mount; 2]) {
@@ -37,8 +40,7 @@ fn start_unprivileged_agent(testbed: &mut Testbed) {
 
 /// Maps a new file of one byte, which `prepare_file` sizes, and writes `x` to it after two later
 /// files have left the spool. With `has_early_write`, it also writes before that.
-fn assert_mapped_write_is_saved(
-    testbed: &Testbed,
+fn write_through_mapping(
     spool: &Path,
     owner: u32,
     prepare_file: impl Fn(&fs::File),
@@ -74,6 +76,16 @@ fn assert_mapped_write_is_saved(
         mapping.cast::<u8>().write_volatile(b'x');
         libc::munmap(mapping, 1);
     }
+}
+
+fn assert_mapped_write_is_saved(
+    testbed: &Testbed,
+    spool: &Path,
+    owner: u32,
+    prepare_file: impl Fn(&fs::File),
+    has_early_write: bool,
+) {
+    write_through_mapping(spool, owner, prepare_file, has_early_write);
     wait_until("the removal", || !spool.join("mapped").exists());
     let content = fs::read(testbed.get_upload_path(0, "mapped")).unwrap();
     assert_eq!(content, b"x", "the write is lost");
@@ -151,6 +163,32 @@ fn an_unprivileged_agent_waits_for_a_file_with_a_hole() {
 
 #[test]
 #[ignore = "needs root and a loop device"]
+fn a_write_through_a_mapping_that_the_agent_cannot_see_is_saved() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    start_unprivileged_agent(&mut testbed);
+    write_through_mapping(&mounts[0].directory, 0, write_content, false);
+    wait_until("the second version", || {
+        read_saved_files(&testbed)
+            .iter()
+            .any(|content| content == "x")
+    });
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_that_a_crash_left_in_a_probe_directory_is_uploaded() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    let script = "mkdir -p .trenza-removing/.trenza-probe-0; echo content > .trenza-removing/.trenza-probe-0/report";
+    run_script(&mounts[0].directory, script);
+    testbed.start().unwrap();
+    wait_until("the receipt", || {
+        testbed.get_upload_path(0, "report").exists()
+    });
+}
+
+/// The first version takes the name, and the second gets a tagged one.
+#[test]
+#[ignore = "needs root and a loop device"]
 #[should_panic(expected = "the write is lost")]
 fn an_unprivileged_agent_waits_for_an_unused_mapping_of_a_written_file() {
     let (mut testbed, mounts) = create_overlay_testbed();
@@ -178,4 +216,44 @@ fn files_share_the_search_of_the_mappings() {
     wait_until("the receipts", || count_lines("file saved") == FILE_COUNT);
     // Searches for each file would number at least three before its receipt.
     assert!((1..3 * FILE_COUNT).contains(&count_lines("openat(")));
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_truncated_file_is_marked_if_only_the_disk_below_the_overlay_loses_power() {
+    assert_marked_after_power_loss("$PWD/disk/upper");
+}
+
+/// As in a container, the agent cannot find the overlay's disk.
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "!unmarked_path.exists()")]
+fn a_truncated_file_is_marked_if_the_disk_below_the_overlay_is_out_of_reach() {
+    assert_marked_after_power_loss("disk/upper");
+}
+
+fn assert_marked_after_power_loss(upper_directory: &str) {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let config = toml::toml! { spool_directory = "outbox" };
+    testbed.agents[0].merge_config(config).unwrap();
+    let directory = testbed.directory().to_owned();
+    let disk = Mount::create(&directory.join("disk"));
+    let mount_overlay = || {
+        let script = format!("mkdir -p outbox lower disk/upper disk/work
+            mount -t overlay -o lowerdir=lower,upperdir={upper_directory},workdir=disk/work overlay outbox");
+        run_script(&directory, &script);
+        Mount {
+            image: Default::default(),
+            directory: directory.join("outbox"),
+        }
+    };
+    let overlay = mount_overlay();
+    testbed.start().unwrap();
+    assert_spool_works(&testbed, &overlay.directory);
+    testbed.agents[0].kill();
+    run_script(&overlay.directory, "echo content > recording; sync -f .");
+    drop(overlay);
+    let _mounts = (disk.cut_power(), mount_overlay());
+    testbed.agents[0].start().unwrap();
+    assert_saved_as_truncated(&testbed, "recording");
 }

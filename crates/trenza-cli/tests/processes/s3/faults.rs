@@ -120,3 +120,51 @@ fn comparisons_share_the_part_limit_of_the_node() {
     std::thread::sleep(Duration::from_secs(2));
     assert_eq!(READ_COUNT.load(Relaxed), MAX_READ_COUNT);
 }
+
+#[test]
+fn a_file_whose_two_names_are_archived_gets_a_third() {
+    let (testbed, _server) = start_with_mock(1, DEFAULT_TIMEOUT, |method, path| async move {
+        let error = "<Error><Code>InvalidObjectState</Code></Error>";
+        match method {
+            Method::PUT if path.ends_with("/ecg") || path.ends_with("/ecg.ba7816bf8f01") => {
+                StatusCode::PRECONDITION_FAILED.into_response()
+            }
+            Method::GET => (StatusCode::FORBIDDEN, error).into_response(),
+            _ => describe_object(3),
+        }
+    });
+    let output = run_successfully(&mut create_send_command(&testbed, "ecg", b"abc"));
+    assert!(
+        output.contains("ecg.") && !output.contains("ba7816bf8f01"),
+        "{output}"
+    );
+}
+
+#[test]
+fn small_files_share_a_limited_number_of_connections() {
+    /// A third of the largest reserve of descriptors.
+    const MAX_WRITE_COUNT: usize = 85;
+    static WRITE_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let (mut testbed, _server) = start_with_mock(2, 10 * DEFAULT_TIMEOUT, |method, _| async move {
+        if method == Method::HEAD {
+            return describe_object(0);
+        }
+        WRITE_COUNT.fetch_add(1, Relaxed);
+        std::future::pending().await
+    });
+    for agent in &mut testbed.agents {
+        agent.kill();
+        let spool = agent.state_directory().with_extension("spool");
+        std::fs::create_dir(&spool).unwrap();
+        (0..64).for_each(|index| std::fs::write(spool.join(index.to_string()), "1").unwrap());
+        let path = spool.to_str().unwrap();
+        agent
+            .merge_config(toml::toml! { spool_directory = path })
+            .unwrap();
+        agent.start().unwrap();
+    }
+    wait_for_status(&testbed.gateways[0], "/uploads/active_count", 128);
+    wait_until("a write", || WRITE_COUNT.load(Relaxed) > 0);
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(WRITE_COUNT.load(Relaxed) <= MAX_WRITE_COUNT);
+}

@@ -281,3 +281,15 @@ fn a_file_that_a_crash_has_left_under_its_last_name_is_uploaded() {
     let path = testbed.get_upload_path(0, "0123456789ab");
     wait_until("the receipt", || path.exists());
 }
+
+#[test]
+fn a_spool_whose_disk_blocks_counts_as_a_failed_file() {
+    let (mut testbed, spool) = create_spool_testbed();
+    fs::write(spool.join("scan"), "content").unwrap();
+    let mut strace = create_injector("fsync", "delay_enter=32000000");
+    strace.arg("--trace-path").arg(spool.join("scan"));
+    start_wrapped(&mut testbed.agents[0], "agent", &mut strace);
+    wait_for_start(&testbed.agents[0]);
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 1);
+    wait_for_status(&testbed.agents[0], "/spool/failed_count", 1);
+}

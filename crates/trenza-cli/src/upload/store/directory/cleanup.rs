@@ -85,6 +85,20 @@ pub fn reclaim_space(
     had_shortfall || has_active_upload
 }
 
+/// Returns the bytes of the other active uploads of the vehicle that `own_directory` belongs to, and
+/// those of that directory and of all idle uploads.
+pub fn measure_uploads(work_directory: &Path, own_directory: &Path, now: SystemTime) -> (u64, u64) {
+    let (mut active_bytes, mut reclaimable_bytes) = (0, 0);
+    for entry in list_entries(work_directory, now) {
+        if entry.path == own_directory || entry.idle_time > IDLE_TIMEOUT {
+            reclaimable_bytes += entry.allocated_bytes;
+        } else if entry.path.parent() == own_directory.parent() {
+            active_bytes += entry.allocated_bytes;
+        }
+    }
+    (active_bytes, reclaimable_bytes)
+}
+
 fn list_entries(work_directory: &Path, now: SystemTime) -> Vec<WorkEntry> {
     let entries = WalkDir::new(work_directory).min_depth(2).max_depth(2);
     (entries.into_iter().flatten())

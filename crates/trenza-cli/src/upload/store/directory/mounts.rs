@@ -1,12 +1,16 @@
 //! Finds a missing mount above a store without the gateway's state directory, which may be new.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use rustix::fs::XattrFlags;
+use rustix::path::Arg;
+use rustix::thread::{CapabilitySet, capabilities};
 
-use super::mount_table::{FSTAB_PATH, MountTable, read_listed_mount_points};
+use super::root::METADATA_DIRECTORY;
+use crate::upload::mount_table::{FSTAB_PATH, MountTable, read_listed_mount_points};
 
 /// The extended attribute of a directory on which a store was once mounted.
 const MOUNT_POINT_ATTRIBUTE: &str = "user.trenza.mount_point";
@@ -103,8 +107,51 @@ impl StoreMounts {
     pub fn mark_if_unmounted(&self, mount_point: &Path) {
         if self.is_unmounted(mount_point) {
             // Where this process may not write, it cannot begin a store either.
-            let flags = XattrFlags::CREATE;
-            let _ = rustix::fs::setxattr(mount_point, MOUNT_POINT_ATTRIBUTE, b"1", flags);
+            let _ = mark_mount_point(mount_point);
+        }
+    }
+}
+
+fn mark_mount_point(path: &Path) -> io::Result<()> {
+    let result = rustix::fs::setxattr(path, MOUNT_POINT_ATTRIBUTE, b"1", XattrFlags::empty());
+    Ok(result?)
+}
+
+/// Marks each mount point at or above `path` that hides an earlier store at that path. Nothing else
+/// would tell a gateway without state, while the disk is absent, that the store has moved.
+pub fn mark_hidden_stores(path: &Path) -> io::Result<()> {
+    // The unit's `SystemCallFilter=` would kill the gateway for the mere attempt.
+    if !(capabilities(None)?.effective).contains(CapabilitySet::SYS_ADMIN) {
+        return Ok(());
+    }
+    let (table, path) = (MountTable::read()?, resolve_links(path)?);
+    for (mount_point, parent) in path.ancestors().zip(path.ancestors().skip(1)) {
+        if table.has_mount_point(mount_point) && !table.is_unmounted(mount_point) {
+            let tree = open_without_submounts(parent)?;
+            let build_hidden_path = |path: &Path| {
+                let names = path.components().skip(parent.components().count());
+                Path::new(&format!("/proc/thread-self/fd/{}", tree.as_raw_fd()))
+                    .join(names.collect::<PathBuf>())
+            };
+            if build_hidden_path(&path).join(METADATA_DIRECTORY).is_dir() {
+                mark_mount_point(&build_hidden_path(mount_point))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A private, non-recursive bind mount of `path`, which ends with the descriptor (open_tree(2)).
+fn open_without_submounts(path: &Path) -> io::Result<OwnedFd> {
+    let (path, flags) = (
+        path.into_c_str()?,
+        libc::OPEN_TREE_CLONE | libc::OPEN_TREE_CLOEXEC,
+    );
+    // SAFETY: `path` is a C string, and a result other than -1 is a new descriptor.
+    unsafe {
+        match libc::syscall(libc::SYS_open_tree, libc::AT_FDCWD, path.as_ptr(), flags) {
+            -1 => Err(io::Error::last_os_error()),
+            descriptor => Ok(OwnedFd::from_raw_fd(descriptor as _)),
         }
     }
 }

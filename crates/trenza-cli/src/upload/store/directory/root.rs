@@ -8,15 +8,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use tracing::debug;
 
-use super::mounts::{StoreMounts, split_existing_path};
+use super::mounts::{StoreMounts, mark_hidden_stores, split_existing_path};
 use super::root_directory::{DirectoryId, RootDirectory};
 use super::space::{check_free_space, is_out_of_space};
 
 /// The file in the state directory that holds the [`StoreRecord`].
 const RECORD_NAME: &str = "upload-store";
 /// Every release creates it, so it shows that a directory is a store.
-const METADATA_DIRECTORY: &str = ".trenza";
+pub const METADATA_DIRECTORY: &str = ".trenza";
 /// Holds an empty directory for each gateway that has used the store.
 const MARKER_DIRECTORY: &str = ".trenza/gateways";
 /// While the recorded directory stays at the path, the mount tables are read at most this often.
@@ -33,6 +34,8 @@ struct StoreRecord {
     /// The marker of release 6fe6360, which copies from before the upgrade have.
     previous_marker: Option<String>,
     directory_id: DirectoryId,
+    /// See [`RootDirectory::read_tag`].
+    directory_tag: Option<String>,
     mount_point: Option<String>,
 }
 
@@ -93,6 +96,14 @@ impl StoreRoot {
             })?,
             None => self.adopt_directory(self.open_or_create(&mounts)?, &mounts, false)?,
         };
+        let previous_id = verified_record
+            .as_ref()
+            .map(|(record, _)| record.directory_id);
+        if previous_id != Some(record.directory_id)
+            && let Err(error) = mark_hidden_stores(&self.path)
+        {
+            debug!(%error, "cannot mark the mount points that hide an earlier store");
+        }
         let result = create_marker(&directory, &record.marker);
         *verified_record = Some((record, Instant::now()));
         result.map(|()| directory)
@@ -112,10 +123,18 @@ impl StoreRoot {
         );
         let directory =
             RootDirectory::open(&self.path).map_err(|error| anyhow!("{error}: {advice}"))?;
-        if directory.id.is_same_directory(&record.directory_id) {
+        let tag = directory.read_tag();
+        let has_same_tag = tag.is_some() && tag == record.directory_tag;
+        if directory.id.is_same_directory(&record.directory_id)
+            || (has_same_tag && directory.id.may_be_renumbered(&record.directory_id))
+        {
             let mut record = record.clone();
-            if record.mount_point != mounts.mount_point || record.directory_id != directory.id {
-                record.directory_id = directory.id;
+            let tag = tag.or_else(|| directory.create_tag());
+            if record.mount_point != mounts.mount_point
+                || record.directory_id != directory.id
+                || record.directory_tag != tag
+            {
+                (record.directory_id, record.directory_tag) = (directory.id, tag);
                 record.mount_point.clone_from(&mounts.mount_point);
                 // The next start repeats this, so a full state directory need not stop uploads.
                 let _ = write_record(&self.state_directory, &record);
@@ -202,6 +221,7 @@ impl StoreRoot {
             is_marker_unique: true,
             previous_marker,
             directory_id: directory.id,
+            directory_tag: directory.create_tag(),
             mount_point: mounts.mount_point.clone(),
         };
         match is_copy {

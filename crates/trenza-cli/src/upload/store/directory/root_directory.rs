@@ -7,8 +7,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 use rustix::ioctl::{Getter, Opcode, ioctl, opcode};
 use serde::{Deserialize, Serialize};
+
+const TAG_ATTRIBUTE: &str = "user.trenza.tag";
+const TAG_LENGTH: usize = 16;
 
 /// Identifies the store if its marker has been deleted with the rest of `.trenza`.
 #[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
@@ -26,6 +30,12 @@ impl DirectoryId {
             self.file_system_uuid.is_some() && self.file_system_uuid == other.file_system_uuid;
         (self.inode, self.birth_time) == (other.inode, other.birth_time)
             && (has_same_uuid || self.file_system_id == other.file_system_id)
+    }
+
+    /// Whether only the file system's ID differs, and `earlier_id` has no UUID that could decide.
+    pub fn may_be_renumbered(&self, earlier_id: &Self) -> bool {
+        (self.inode, self.birth_time) == (earlier_id.inode, earlier_id.birth_time)
+            && earlier_id.file_system_uuid.is_none()
     }
 }
 
@@ -49,9 +59,23 @@ impl RootDirectory {
         Ok(Self { file, id })
     }
 
+    /// A random extended attribute, which stands in for the file system's UUID before Linux 6.9.
+    pub fn read_tag(&self) -> Option<String> {
+        let mut tag = [0; TAG_LENGTH];
+        fgetxattr(&self.file, TAG_ATTRIBUTE, &mut tag).ok()?;
+        Some(hex::encode(tag))
+    }
+
+    /// Keeps an existing tag. Returns `None` if the directory cannot have one.
+    pub fn create_tag(&self) -> Option<String> {
+        let tag: [u8; TAG_LENGTH] = rand::random();
+        let _ = fsetxattr(&self.file, TAG_ATTRIBUTE, &tag, XattrFlags::CREATE);
+        self.read_tag()
+    }
+
     /// The result is valid until `self` is dropped.
     pub fn join(&self, relative_path: impl AsRef<Path>) -> PathBuf {
-        Path::new(&format!("/proc/self/fd/{}", self.file.as_raw_fd())).join(relative_path)
+        Path::new(&format!("/proc/thread-self/fd/{}", self.file.as_raw_fd())).join(relative_path)
     }
 
     /// Syncs the directory at `relative_path` and its ancestors, up to the root.

@@ -17,12 +17,13 @@ use tokio::task::block_in_place;
 use super::root::StoreRoot;
 use super::{cleanup, create_staged_file};
 use crate::backoff::Backoff;
-use crate::upload::Cause;
 use crate::upload::store::{Upload, WORK_PREFIX};
+use crate::upload::{Cause, SPACE_WAIT_REASON};
 
-/// A reservation leaves this many bytes, or its own size if that is less, to small files and
-/// directories.
+/// A reservation leaves this many bytes to small files and directories, but no more than its own size
+/// or one part in [`MARGIN_DIVISOR`] of the file system.
 const MAX_MARGIN: u64 = 4 << 20;
+const MARGIN_DIVISOR: u64 = 16;
 /// A new upload needs this many free inodes: four for its file and directories, and the rest so that
 /// the uploads in progress can publish theirs.
 const MIN_FREE_INODE_COUNT: u64 = 8;
@@ -107,7 +108,7 @@ impl SpaceManager {
             }
             if start_time.elapsed() > ATTEMPT_TIMEOUT {
                 let size = upload.manifest.size;
-                let error = anyhow!("waiting for {size} bytes of space in upload_store: {error}");
+                let error = anyhow!("waiting for {size} {SPACE_WAIT_REASON}: {error}");
                 return Err(error.context(Cause::StoreBusy));
             }
             upload.heartbeat.record_progress();
@@ -183,7 +184,9 @@ fn compute_shortfall(statistics: &StatVfs, missing_bytes: u64) -> u64 {
         return 0;
     }
     let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-    (missing_bytes + missing_bytes.min(MAX_MARGIN)).saturating_sub(available_bytes)
+    let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
+    let margin = (total_bytes / MARGIN_DIVISOR).clamp(MIN_USABLE_SIZE, MAX_MARGIN);
+    (missing_bytes + missing_bytes.min(margin)).saturating_sub(available_bytes)
 }
 
 /// `st_blocks` counts units of 512 bytes (inode(7)).

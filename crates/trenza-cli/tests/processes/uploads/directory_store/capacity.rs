@@ -1,9 +1,11 @@
 //! A store that is short of space or inodes.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use trenza_cli::testbed::Upload;
+use toml::toml;
+use trenza_cli::testbed::{Testbed, Upload};
 
 use super::{consume_uploads, start_traced_gateway, start_with_small_store};
 use crate::operations::*;
@@ -60,4 +62,79 @@ fn a_slow_read_back_renews_the_mtime() {
     let metadata = upload.stored_path.metadata().unwrap();
     let age = (metadata.modified().unwrap()).duration_since(metadata.created().unwrap());
     assert!(age.unwrap() > Duration::from_secs(5));
+}
+
+/// Returns the spool of the first vehicle, and the store.
+fn start_with_spool(testbed: &mut Testbed, size_mib: usize, script: &str) -> [PathBuf; 2] {
+    let config = toml! { spool_directory = "outbox" };
+    testbed.agents[0].merge_config(config).unwrap();
+    let store = start_with_small_store(testbed, size_mib, script);
+    [testbed.directory().join("outbox"), store]
+}
+
+fn upload_probe(spool: &Path) {
+    fs::write(spool.join("probe"), "probe").unwrap();
+    wait_until("the removal", || !spool.join("probe").exists());
+}
+
+#[test]
+fn one_vehicle_leaves_space_and_inodes_for_another() {
+    for (file_size, file_count) in [(100_000, 200), (2 * MIB, 10), (1, 300)] {
+        let mut testbed = create_clean_testbed(1, 2, 200);
+        let script = "mount -o remount,nr_inodes=256 uploads";
+        let [spool, store] = start_with_spool(&mut testbed, 16, script);
+        for index in 0..file_count {
+            fs::write(spool.join(index.to_string()), generate_bytes(file_size)).unwrap();
+        }
+        let directory = store.join(&testbed.agents[0].name);
+        let list_saved_files = || fs::read_dir(&directory).into_iter().flatten().flatten();
+        wait_until("the first files", || {
+            list_saved_files().count() >= file_count * 3 / 10
+        });
+        // Without a limit, the rest of the store fills in this time.
+        std::thread::sleep(Duration::from_secs(2));
+        testbed.agents[1].start().unwrap();
+        let mut upload = Upload::start(&testbed, 1, "scan.dcm", 4 * MIB).unwrap();
+        assert!(upload.process.wait_for_exit().unwrap().success());
+        wait_until("the other files", || {
+            list_saved_files().for_each(|entry| fs::remove_file(entry.path()).unwrap());
+            !(0..file_count).any(|index| spool.join(index.to_string()).exists())
+        });
+    }
+}
+
+#[test]
+fn a_file_that_is_closed_late_takes_the_slot_of_one_that_exceeds_the_store() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let [spool, _] = start_with_spool(&mut testbed, 8, "true");
+    let late_file = fs::File::create(spool.join("late")).unwrap();
+    late_file.set_len(2 * MIB as u64).unwrap();
+    // The open file gets a slot before this one is saved.
+    upload_probe(&spool);
+    for name in ["0", "1", "2"] {
+        fs::write(spool.join(name), vec![0; 9 * MIB]).unwrap();
+    }
+    wait_until("three refusals of each file", || {
+        let log = testbed.gateways[0].read_log();
+        log.matches("upload failed").count() >= 9
+    });
+    drop(late_file);
+    wait_until("the receipt", || !spool.join("late").exists());
+}
+
+#[test]
+fn files_that_wait_for_space_give_their_slots_to_one_that_fits() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let [spool, _] = start_with_spool(&mut testbed, 16, "fallocate -l 8M uploads/filler");
+    upload_probe(&spool);
+    for (name, size_mib) in [("0", 9), ("1", 9), ("2", 9), ("3", 2)] {
+        fs::write(spool.join(name), vec![0; size_mib * MIB]).unwrap();
+    }
+    let is_saved = (0..90).any(|_| {
+        // A store that saves files keeps the others waiting.
+        run_successfully(&mut create_send_command(&testbed, "report", b"1"));
+        std::thread::sleep(Duration::from_secs(1));
+        !spool.join("3").exists()
+    });
+    assert!(is_saved);
 }

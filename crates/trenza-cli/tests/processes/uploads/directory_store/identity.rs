@@ -283,15 +283,16 @@ fn uploads_to_the_recorded_directory_do_not_access_another_file_system_in_fstab(
     run_beside_gateway(&testbed, "test $(stat -c %X other/link) = 0");
 }
 
-/// Without the state directory, nothing distinguishes the original from the store.
 #[test]
-#[should_panic(expected = "a receipt from the original")]
 fn the_original_under_a_mount_point_is_refused_after_the_loss_of_the_record() {
-    let mut testbed = start_after_upgrade(HIDE_COPY);
+    assert_original_refused_without_record(&mut start_after_upgrade(HIDE_COPY));
+}
+
+fn assert_original_refused_without_record(testbed: &mut Testbed) {
     testbed.gateways[0].kill();
-    run_shell(&testbed, "rm */upload-store");
+    run_shell(testbed, "rm */upload-store");
     testbed.start().unwrap();
-    let output = create_send_command(&testbed, "third", b"1").output();
+    let output = create_send_command(testbed, "third", b"1").output();
     assert!(
         !output.unwrap().status.success(),
         "a receipt from the original"
@@ -300,7 +301,6 @@ fn the_original_under_a_mount_point_is_refused_after_the_loss_of_the_record() {
 
 /// Linux reports no UUID before 6.9.
 #[test]
-#[should_panic(expected = "is not the store")]
 fn a_store_without_its_marker_or_a_uuid_is_recognized_on_a_renumbered_device() {
     let mut testbed = start_clean_testbed(1, 1);
     assert_upload_saved(&testbed, "first");
@@ -311,4 +311,29 @@ fn a_store_without_its_marker_or_a_uuid_is_recognized_on_a_renumbered_device() {
     run_shell(&testbed, "rm -r uploads/.trenza");
     testbed.start().unwrap();
     assert_upload_saved(&testbed, "second");
+}
+
+/// The packaged gateway has no privileges, so its unit runs the command.
+#[test]
+fn a_mount_point_that_hides_a_store_is_refused_after_mark_hidden_stores() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let config = toml! { upload_store = "disk/uploads" };
+    testbed.gateways[0].merge_config(config).unwrap();
+    let script = r#"mkdir -p disk/uploads/.trenza && mount -t tmpfs tmpfs disk &&
+        "$1" mark-hidden-stores --config "$4" && umount disk && exec "$@""#;
+    start_in_mount_namespace(&mut testbed, script);
+    assert_upload_refused(&testbed, "has the attribute user.trenza.mount_point");
+    run_beside_gateway(&testbed, "mount -t tmpfs tmpfs disk");
+    assert_upload_saved(&testbed, "report");
+}
+
+/// Without privileges, the gateway cannot mark the original while the mount hides it.
+#[test]
+#[should_panic(expected = "a receipt from the original")]
+fn an_unprivileged_gateway_refuses_the_original_after_the_loss_of_the_record() {
+    let mut testbed = start_with_record(&format!(
+        "{HIDE_COPY} && exec setpriv --bounding-set=-all --inh-caps=-all \"$@\""
+    ));
+    assert_upload_saved(&testbed, "second");
+    assert_original_refused_without_record(&mut testbed);
 }

@@ -22,23 +22,34 @@ fn the_units_have_no_dependency_on_a_disk() {
             };
             assert!(!is_dependency, "trenza-{name}.service: {line}");
         }
-        assert!(name == "spool" || unit.contains("\nProtectSystem=strict\n"));
+        assert!(unit.contains("\nProtectSystem=strict\n"));
     }
 }
 
 /// Returns the settings that the generator adds to the gateway's unit for `drop_in`.
 fn generate_settings(drop_in: &str) -> String {
+    generate_unit_settings("gateway", drop_in, "", "gateway")
+}
+
+/// Returns the settings for `output_unit` if `input_unit` has `drop_in` and fstab has `fstab_line`.
+fn generate_unit_settings(
+    input_unit: &str,
+    drop_in: &str,
+    fstab_line: &str,
+    output_unit: &str,
+) -> String {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("override.conf"), drop_in).unwrap();
     let script = r#"mount -t tmpfs tmpfs /run && mount -t tmpfs tmpfs /etc &&
-        printf '%s\n' 'nas:/ /remote nfs' '/dev/sdb /local ext4' > /etc/fstab &&
-        ln -s /archive/uploads /run/link && mkdir -p /run/systemd/system/trenza-gateway.service.d &&
-        cp override.conf /run/systemd/system/trenza-gateway.service.d && "$0" ."#;
+        printf '%s\n' 'nas:/ /remote nfs' '/dev/sdb /local ext4' "$2" > /etc/fstab &&
+        ln -s /archive/uploads /run/link && mkdir -p /run/systemd/system/trenza-$1.service.d &&
+        cp override.conf /run/systemd/system/trenza-$1.service.d && "$0" ."#;
     let mut command = Command::new("unshare");
     command.args(["-Urm", "sh", "-c", script]);
     command.arg(format!("{PACKAGING_DIRECTORY}/trenza-generator"));
+    command.args([input_unit, fstab_line]);
     run_successfully(command.current_dir(&directory));
-    let path = "trenza-gateway.service.d/zz-writable-paths.conf";
+    let path = format!("trenza-{output_unit}.service.d/zz-writable-paths.conf");
     let content = fs::read_to_string(directory.path().join(path)).unwrap_or_default();
     let settings = content.lines().filter(|line| line.contains('='));
     settings.collect::<Vec<_>>().join(" ")
@@ -84,5 +95,30 @@ fn the_spool_unit_runs_the_generator_again_only_for_a_linked_spool() {
         );
         let output = run_successfully(Command::new("unshare").args(["-Urm", "sh", "-c", &script]));
         assert_eq!(output.trim(), expected_output);
+    }
+}
+
+#[test]
+fn the_spool_unit_can_write_where_the_agent_can() {
+    let fallback = "ProtectSystem=full ReadWritePaths=/";
+    for (drop_in, expected_settings) in [
+        ("Nice=1", ""),
+        ("ReadWritePaths=/local/spool", r#"ReadWritePaths="-/local""#),
+        ("ProtectSystem=no", fallback),
+    ] {
+        let settings = generate_unit_settings("agent", drop_in, "", "spool");
+        assert_eq!(settings, expected_settings, "{drop_in}");
+    }
+}
+
+#[test]
+fn a_disk_that_may_bring_a_linked_spool_late_leaves_its_target_writable() {
+    for (options, expected_settings) in [
+        ("defaults", ""),
+        ("nofail", "ProtectSystem=full ReadWritePaths=/"),
+    ] {
+        let fstab_line = format!("/dev/sdc /var/spool ext4 {options}");
+        let settings = generate_unit_settings("agent", "", &fstab_line, "agent");
+        assert_eq!(settings, expected_settings);
     }
 }

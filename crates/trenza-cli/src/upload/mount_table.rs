@@ -19,6 +19,8 @@ struct Mount {
     mount_point: PathBuf,
     /// False for a bind mount of a directory within a file system or a btrfs subvolume.
     is_whole: bool,
+    /// The `upperdir` option of an overlay, as its creator wrote it.
+    upper_directory: Option<PathBuf>,
 }
 
 pub struct MountTable(Vec<Mount>);
@@ -48,6 +50,12 @@ impl MountTable {
             Some(mount) => mount.mount_point != path,
             None => path.try_exists().is_ok_and(|exists| !exists),
         }
+    }
+
+    /// The directory that stores the new files of the overlay that holds `path`.
+    pub fn find_upper_directory(&self, path: &Path) -> Option<&Path> {
+        let directory = self.find_mount(path)?.upper_directory.as_deref();
+        directory.filter(|directory| directory.is_absolute())
     }
 
     /// The mount that holds `path`. Skips bind mounts of a directory onto itself, which sandboxes
@@ -82,6 +90,9 @@ fn parse_mount(fields: Vec<&[u8]>) -> Option<Mount> {
         device: device.into(),
         root: decode_octal_escapes(root),
         mount_point: decode_octal_escapes(mount_point),
+        upper_directory: (options.clone())
+            .find_map(|option| option.strip_prefix(b"upperdir="))
+            .map(decode_octal_escapes),
         is_whole: root == b"/"
             || options.any(|option| option.strip_prefix(b"subvol=") == Some(root)),
     })

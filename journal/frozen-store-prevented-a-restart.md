@@ -1,0 +1,19 @@
+# A frozen store prevented a restart
+
+**Found by** an independent check of the store, by a model.
+
+**How it showed.** A gateway was killed while an upload blocked in a frozen file system. No new gateway could start until the thaw.
+
+**Cause.** The blocked thread outlives SIGKILL, and kept the process's descriptor table, with the sockets and the lock of the state directory.
+
+**Fix.** The threads of a directory store have a table of their own (`unshare(CLONE_FILES)`), so the others' descriptors close when those threads end. A tokio waker writes to its runtime's eventfd, which that table lacks, so
+a store thread hands each wake to a thread with the process's table. The store's runtime has no I/O driver, so that it is woken without a descriptor.
+
+**Other options.** A probe before each write leaves a window that a busy store always hits. `close_range` with `CLOSE_RANGE_UNSHARE` is one call, but the system call filter of older systemd kills for it. A process of its own for the store
+would also let the supervisor see the exit, at the cost of a protocol and a copy of every byte; it was not built.
+
+**Cost.** One more thread, and one more wake for each report of the store.
+
+**Still open.** A supervisor learns of the exit only when the last thread ends. systemd therefore does not restart the gateway by itself, and `systemctl restart` first waits for its stop timeouts. A sandbox that forbids `unshare`, as Docker's does, keeps the shared table.
+
+**Test.** `a_gateway_that_is_killed_during_a_blocked_upload_can_start_again`.

@@ -1,0 +1,19 @@
+# One vehicle filled the store
+
+**Found by** an independent check of uploads, by a model; it was a documented limit.
+
+**How it showed.** One vehicle's files, or its reservations, took the whole directory store, and no other vehicle's file was saved.
+
+**Fix.** A vehicle may add a file only if what it holds already, in saved files and active uploads, is no more than what stays free. The same applies to inodes, beyond 64 files.
+The rule needs no number from the operator and no shared account, since the disk is the account: one vehicle gets half of the free space, and n equal ones n/(n+1) of it. A refused upload waits, or fails, as in a full store, and the file stays on the vehicle.
+A reservation's margin of 4 MiB is now at most a sixteenth of the disk; a 3 MB file used to need 6 MB.
+
+A vehicle's directory is listed only when the free space has fallen halfway to what it held at the last listing, which also covers other nodes' additions. A disk that is under half full is never listed.
+
+**Other options.** A fixed reserve of a tenth leaves no room for an ordinary file in a small store. Counting the new file as held would keep any file over half of the free space out for good. A quota needs a number that has no safe default.
+
+**Costs.** A store with a single vehicle and no consumer stops at half of its disk. In a store that is nearly full, vehicles with many files wait while others continue.
+
+**Limits.** A vehicle that holds nothing may send any file that fits, so one file can still take a store with under 64 GiB free. Files that a consumer moves elsewhere on the same disk count for nobody. S3 reports no free space.
+
+**Tests.** `one_vehicle_leaves_space_and_inodes_for_another`.
