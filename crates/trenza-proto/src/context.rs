@@ -68,6 +68,8 @@ pub(crate) struct EndpointContext {
     pub(crate) stats: EndpointStats,
     /// See [`Endpoint::enable_panic_isolation`](crate::Endpoint::enable_panic_isolation).
     pub(crate) isolates_panics: bool,
+    /// See [`Endpoint::enable_reset_checks`](crate::Endpoint::enable_reset_checks).
+    pub(crate) has_reset_checks: bool,
     /// Connections that have panicked, each with the peer whose links have to be repaired.
     pub(crate) aborted: Vec<(ConnectionHandle, Option<PeerId>)>,
     /// The connections that may have unacknowledged `realtime` bytes, so that a query need not visit all.
@@ -105,6 +107,7 @@ impl EndpointContext {
             endpoint_events: VecDeque::new(),
             stats: EndpointStats::default(),
             isolates_panics: false,
+            has_reset_checks: false,
             aborted: Vec::new(),
             realtime_slots: BTreeSet::new(),
             acknowledged: Vec::new(),

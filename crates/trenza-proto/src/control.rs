@@ -14,6 +14,8 @@ pub(crate) enum Control {
     LivenessCheck,
     /// A PING whose acknowledgment is reported to the application with this token.
     ApplicationPing(u32),
+    /// The answer to the peer's RESET_CHECK with this token.
+    ResetCheckDone(u32),
     HandshakeDone,
     NewToken,
     /// A handshake is the only sign of a rebinding that happened while the link's paths were idle.
@@ -49,6 +51,11 @@ impl ControlQueue {
 
     pub(crate) fn front(&self) -> Option<Control> {
         self.pending.front().copied()
+    }
+
+    pub(crate) fn list_reset_answers(&self) -> impl Iterator<Item = Control> {
+        let controls = self.pending.iter().copied();
+        controls.filter(|control| matches!(control, Control::ResetCheckDone(_)))
     }
 
     pub(crate) fn pop_front(&mut self) {

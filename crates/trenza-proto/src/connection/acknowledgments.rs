@@ -47,7 +47,10 @@ impl Connection {
         index: usize,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        if self.peer.fleet_extension && self.borrow_stall_recovery(context).queue_ack(index) {
+        if self.peer.fleet_extension
+            && !self.has_reset_answer()
+            && self.borrow_stall_recovery(context).queue_ack(index)
+        {
             return None;
         }
         self.write_due_ack(context, index, buffer)
@@ -61,6 +64,7 @@ impl Connection {
     ) -> Option<Transmit> {
         let ack_path_index = self.borrow_acknowledger().start_due_ack(context, index);
         if ack_path_index == Some(index)
+            && !self.has_reset_answer()
             && let Some(turn) = self
                 .borrow_stall_recovery(context)
                 .take_turn_with_ack(index)
@@ -77,6 +81,7 @@ impl Connection {
                     }
                     acknowledger.write_pending_acks(context, ack_path_index, &mut packet.writer);
                     connection.request_link_sample(context, ack_path_index, packet);
+                    connection.write_reset_answers(context, packet);
                 };
             self.write_tracked_packet(
                 context,

@@ -13,6 +13,8 @@ use crate::{Class, ConnectionEvent, PathId, Side};
 
 impl ConnectionRef<'_> {
     /// Sends a PING until it is acknowledged, which [`ConnectionEvent::PingAcknowledged`] reports.
+    /// With [reset checks](crate::Endpoint::enable_reset_checks), that event also shows that every
+    /// stream reset has arrived that the peer had when it got the request.
     pub fn send_ping(&mut self, token: u32) {
         self.connection
             .control
@@ -156,6 +158,8 @@ impl Connection {
         control: Control,
     ) -> Option<Frame<'static>> {
         Some(match control {
+            Control::ApplicationPing(token) if self.peer.reset_check => Frame::ResetCheck(token),
+            Control::ResetCheckDone(token) => Frame::ResetCheckDone(token),
             Control::Ping | Control::LivenessCheck | Control::ApplicationPing(_) => Frame::Ping,
             Control::HandshakeDone => Frame::HandshakeDone,
             Control::NewToken | Control::ObservedAddress => return None,
@@ -187,7 +191,7 @@ impl Connection {
     ) {
         match control {
             Control::LivenessCheck => self.liveness.on_check_acknowledged(),
-            Control::ApplicationPing(token) => self
+            Control::ApplicationPing(token) if !self.peer.reset_check => self
                 .borrow_events()
                 .emit(context, ConnectionEvent::PingAcknowledged(token)),
             Control::Instance if std::mem::take(&mut self.is_instance_unacknowledged) => context

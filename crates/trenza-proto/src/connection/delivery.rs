@@ -40,6 +40,7 @@ impl Connection {
                 self.on_packet_acknowledged(context, index, progress.link, packet, is_indirect);
             }
             self.borrow_loss_recovery().finish_ack(context, progress);
+            self.queue_reset_answers();
         }
         Ok(())
     }

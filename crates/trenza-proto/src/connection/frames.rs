@@ -37,6 +37,10 @@ impl Connection {
                 if matches!(frame, StreamFrame::Data { .. }) {
                     arrival.scope = previous_scope;
                 }
+                // The stream's end replaces the acknowledgment of STOP_SENDING.
+                if self.queue_reset_answers() {
+                    arrival.scope = UpdateScope::Connection;
+                }
             }
             Frame::Ack(ack) => {
                 self.handle_ack(context, arrival.route, &ack, arrival.receive_time.take())?;
@@ -127,6 +131,10 @@ impl Connection {
                 queue_delay_ms,
                 bulk_rate,
             } => self.handle_overload(context, Duration::from_millis(queue_delay_ms), bulk_rate),
+            Frame::ResetCheck(token) => self.handle_reset_check(context, arrival.path_index, token),
+            Frame::ResetCheckDone(token) => self
+                .borrow_events()
+                .emit(context, ConnectionEvent::PingAcknowledged(token)),
             Frame::Drain => {
                 context
                     .endpoint_events
@@ -200,6 +208,7 @@ impl Connection {
             | Frame::ReceiveTime(_)
             | Frame::Instance(_) => (self.peer.fleet_extension, side),
             Frame::Stream(_) => return Ok(()),
+            Frame::ResetCheck(_) | Frame::ResetCheckDone(_) => (self.peer.reset_check, side),
             Frame::HandshakeDone | Frame::NewToken(_) | Frame::ObservedAddress { .. } => {
                 (true, Side::Client)
             }

@@ -23,6 +23,7 @@ mod parameters;
 mod prefetch;
 mod receive;
 mod registration;
+mod reset_check;
 mod schedule;
 mod stall_probes;
 mod timers;

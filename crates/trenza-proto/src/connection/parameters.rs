@@ -20,6 +20,8 @@ const REQUESTS_ADDRESSES: u64 = 1;
 pub(super) struct PeerSettings {
     pub(super) fleet_extension: bool,
     pub(super) overload_frame: bool,
+    /// Both ends have enabled reset checks.
+    pub(super) reset_check: bool,
     pub(super) is_draining: bool,
     /// Client: HANDSHAKE_DONE has arrived.
     pub(super) has_confirmed: bool,
@@ -34,6 +36,7 @@ impl Default for PeerSettings {
         Self {
             fleet_extension: false,
             overload_frame: false,
+            reset_check: false,
             is_draining: false,
             has_confirmed: false,
             ack_delay_exponent: 3,
@@ -110,6 +113,7 @@ impl Connection {
             }),
             fleet_extension: true,
             overload_frame: !is_server,
+            reset_check: context.has_reset_checks,
             ..TransportParameters::default()
         };
         Streams::advertise_limits(config, &mut parameters);
@@ -132,6 +136,7 @@ impl Connection {
         self.peer = PeerSettings {
             fleet_extension: parameters.fleet_extension,
             overload_frame: parameters.overload_frame,
+            reset_check: parameters.reset_check && context.has_reset_checks,
             ack_delay_exponent: parameters.ack_delay_exponent as u8,
             max_udp_payload: narrow(parameters.max_udp_payload_size),
             max_datagram_frame: parameters

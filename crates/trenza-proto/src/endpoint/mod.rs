@@ -128,6 +128,13 @@ impl Endpoint {
         Self { core, role }
     }
 
+    /// Makes [`send_ping`](crate::ConnectionRef::send_ping) wait for the peer's stream resets, on
+    /// later connections whose peer has enabled this too. An application that pings after its
+    /// pauses needs it, and the `trenza` crate does.
+    pub fn enable_reset_checks(&mut self) {
+        self.core.context.has_reset_checks = true;
+    }
+
     /// The next event for the application.
     pub fn poll_event(&mut self) -> Option<Event> {
         if self.core.context.events.is_empty() {

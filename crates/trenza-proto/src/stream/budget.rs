@@ -10,7 +10,7 @@ use crate::{Class, StreamId};
 /// Each class leaves this fraction of the credit and of the buffer to every higher class.
 const RESERVE_DIVISOR: u64 = 32;
 const MAX_CREDIT_RESERVE: u64 = 256 << 10;
-const MIN_SEND_WINDOW: u64 = 64 << 10;
+const MIN_SEND_WINDOW: u32 = 64 << 10;
 /// Most unsent bytes of a stream whose class is full. Without this limit, a writer of many small
 /// files would have hundreds of them taking turns, and none finishing.
 const SHARED_SEND_WINDOW: u64 = 16 << 10;
@@ -37,11 +37,11 @@ pub(super) struct SendBudget {
     /// The units by which the peer lets the limit of `credit` be exceeded.
     pub reserve_unit_count: u16,
     /// Most unsent bytes of one stream.
-    send_window: u64,
+    send_window: u32,
     /// Bit `n` is set while the streams of `Class::ALL[n]` together fill twice the send window.
     full_classes: u8,
     buffer_limit: u64,
-    credit_reserve: u64,
+    credit_reserve: u32,
     /// Writers that wait for the connection's credit or buffer, in order of arrival.
     waiting: BTreeSet<(Class, u64, StreamId)>,
     arrival_count: u64,
@@ -66,16 +66,18 @@ impl SendBudget {
 
     pub fn set_initial_credit(&mut self, limit: u64) {
         self.credit.raise_limit(limit);
-        self.credit_reserve = (limit / RESERVE_DIVISOR).min(MAX_CREDIT_RESERVE);
+        self.credit_reserve = (limit / RESERVE_DIVISOR).min(MAX_CREDIT_RESERVE) as u32;
     }
 
     pub fn set_send_window(&mut self, bytes: u64) {
-        self.send_window = bytes.max(MIN_SEND_WINDOW);
+        self.send_window = u32::try_from(bytes)
+            .unwrap_or(u32::MAX)
+            .max(MIN_SEND_WINDOW);
     }
 
     pub fn record_backlog(&mut self, class: Class, backlog: u64) {
         self.full_classes &= !(1 << class.index());
-        self.full_classes |= u8::from(backlog >= 2 * self.send_window) << class.index();
+        self.full_classes |= u8::from(backlog >= 2 * u64::from(self.send_window)) << class.index();
     }
 
     pub fn is_class_full(&self, class: Class) -> bool {
@@ -86,7 +88,7 @@ impl SendBudget {
         if self.is_class_full(class) {
             SHARED_SEND_WINDOW
         } else {
-            self.send_window
+            self.send_window.into()
         }
     }
 
@@ -103,7 +105,7 @@ impl SendBudget {
 
     /// Bytes of the connection's credit that `class` may use.
     pub fn credit_room(&self, class: Class) -> u64 {
-        let reserve = self.credit_reserve * class.index() as u64;
+        let reserve = u64::from(self.credit_reserve) * class.index() as u64;
         self.credit.available().saturating_sub(reserve)
     }
 
@@ -114,7 +116,7 @@ impl SendBudget {
             return 0;
         }
         let limit = self.credit.limit + u64::from(self.reserve_unit_count) * RESERVE_UNIT;
-        let used = self.credit.used + self.credit_reserve * half.class.index() as u64;
+        let used = self.credit.used + u64::from(self.credit_reserve) * half.class.index() as u64;
         let withheld = initial_window.saturating_sub(RESERVE_STREAM_WINDOW);
         (half.credit.available().saturating_sub(withheld)).min(limit.saturating_sub(used))
     }

@@ -14,6 +14,7 @@ mod queue;
 mod reading;
 mod receive_buffer;
 mod receive_half;
+mod reset_check;
 mod send_buffer;
 mod send_half;
 mod stalls;
@@ -28,6 +29,7 @@ mod writing;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use receive_buffer::ReceiveBuffer;
+pub use reset_check::MAX_CHECK_COUNT;
 pub use send_buffer::SendBuffer;
 pub use types::{
     Accepted, Chunk, ChunkRequest, ProbeRange, ReadError, SentStreamFrame, StreamEvent, WriteError,
@@ -64,6 +66,8 @@ pub struct Streams {
     budget: SendBudget,
     /// Allocated by the first `realtime` write.
     write_log: Option<Box<write_log::WriteLog>>,
+    /// Allocated while a reset is unacknowledged.
+    pending_resets: Option<Box<reset_check::PendingResets>>,
     /// The reset code of each stream that has a deadline.
     deadlines: BTreeMap<(Instant, StreamId), u64>,
     receive_credit: ReceiveCredit,
@@ -86,6 +90,7 @@ impl Streams {
             queue: SendQueue::default(),
             budget: SendBudget::new(config.max_send_buffer),
             write_log: None,
+            pending_resets: None,
             deadlines: BTreeMap::new(),
             receive_credit: ReceiveCredit::new(limits.initial_max_data),
             reserve_unit_count: count_reserve_units(config.connection_window_reserve),

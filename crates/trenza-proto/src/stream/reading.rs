@@ -98,6 +98,7 @@ impl Streams {
             _ => {
                 self.discard_received(id, ReceiveState::Stopping { code });
                 self.controls.insert(Control::StopSending(id));
+                self.add_pending_reset(Control::StopSending(id));
             }
         }
     }
@@ -184,6 +185,9 @@ impl Streams {
         half.credit.released = half.credit.used;
         if stream.is_closed() {
             self.remove_stream(id);
+        }
+        if state == ReceiveState::Closed {
+            self.remove_pending_reset(Control::StopSending(id));
         }
         self.raise_connection_limit();
     }

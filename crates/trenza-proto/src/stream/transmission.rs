@@ -83,8 +83,11 @@ impl Streams {
             SentStreamFrame::Data(chunk) => {
                 self.acknowledge_range(chunk.id, chunk.range(), expected_time)
             }
-            SentStreamFrame::Control(Control::Reset(id), _) => self.close_sender(id),
-            SentStreamFrame::Control(..) => {}
+            SentStreamFrame::Control(Control::Reset(id), _) => {
+                self.remove_pending_reset(Control::Reset(id));
+                self.close_sender(id);
+            }
+            SentStreamFrame::Control(control, _) => self.remove_pending_reset(control),
         }
     }
 

@@ -155,6 +155,7 @@ impl Streams {
         self.queue.update(id, half);
         self.remove_delivered_writes();
         self.controls.insert(Control::Reset(id));
+        self.add_pending_reset(Control::Reset(id));
         self.events.extend(match cause {
             ResetCause::Application => None,
             ResetCause::Stopped(code) => Some(StreamEvent::Stopped(id, code)),

@@ -167,9 +167,9 @@ impl<'a> Frames<'a> {
                 classes: ClassSet::from_bits(self.read_varint()? as u8),
             },
             INSTANCE => Frame::Instance(self.read_u64()?),
-            RECEIVE_TIME => Frame::ReceiveTime(u32::from_be_bytes(
-                self.reader.read_array().ok_or(TRUNCATED)?,
-            )),
+            RECEIVE_TIME => Frame::ReceiveTime(self.read_u32()?),
+            RESET_CHECK => Frame::ResetCheck(self.read_u32()?),
+            RESET_CHECK_DONE => Frame::ResetCheckDone(self.read_u32()?),
             DRAIN => Frame::Drain,
             OVERLOAD => Frame::Overload {
                 queue_delay_ms: self.read_varint()?,
@@ -283,6 +283,13 @@ impl<'a> Frames<'a> {
 
     fn read_varint(&mut self) -> Decoded<u64> {
         self.reader.read_varint().ok_or(TRUNCATED)
+    }
+
+    fn read_u32(&mut self) -> Decoded<u32> {
+        self.reader
+            .read_array()
+            .map(u32::from_be_bytes)
+            .ok_or(TRUNCATED)
     }
 
     fn read_u64(&mut self) -> Decoded<u64> {

@@ -53,7 +53,9 @@ impl Writer<'_> {
                 queue_delay_ms,
                 bulk_rate,
             } => self.put_fields(&[kind, queue_delay_ms, bulk_rate], &[]),
-            Frame::ReceiveTime(time) => self.put_fields(&[kind], &[&time.to_be_bytes()]),
+            Frame::ReceiveTime(value) | Frame::ResetCheck(value) | Frame::ResetCheckDone(value) => {
+                self.put_fields(&[kind], &[&value.to_be_bytes()])
+            }
             Frame::Close {
                 code,
                 frame_type,

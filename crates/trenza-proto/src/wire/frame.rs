@@ -83,6 +83,10 @@ pub enum Frame<'a> {
         /// The bytes per second of `bulk` data that the server has time for on each link.
         bulk_rate: u64,
     },
+    /// Fleet extension: asks for `ResetCheckDone` with this token once the peer's present stream
+    /// resets are acknowledged.
+    ResetCheck(u32),
+    ResetCheckDone(u32),
     /// Fleet extension: when the largest packet of the packet's next ACK frame arrived, in
     /// microseconds of the sender's clock, modulo 2^32.
     ReceiveTime(u32),
@@ -202,6 +206,8 @@ impl Frame<'_> {
             Self::Instance(_) => INSTANCE,
             Self::ReceiveTime(_) => RECEIVE_TIME,
             Self::Drain => DRAIN,
+            Self::ResetCheck(_) => RESET_CHECK,
+            Self::ResetCheckDone(_) => RESET_CHECK_DONE,
             Self::Overload { .. } => OVERLOAD,
         }
     }

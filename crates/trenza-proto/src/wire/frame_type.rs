@@ -61,3 +61,5 @@ pub const DRAIN: u64 = 0x2a7e_5a02;
 pub const RECEIVE_TIME: u64 = 0x2a7e_5a03;
 pub const STREAM_RECEIVED: u64 = 0x2a7e_5a04;
 pub const OVERLOAD: u64 = 0x2a7e_5a06;
+pub const RESET_CHECK: u64 = 0x2a7e_5a07;
+pub const RESET_CHECK_DONE: u64 = 0x2a7e_5a08;

@@ -18,6 +18,7 @@ const MAX_DATAGRAM_FRAME_SIZE: u64 = 0x20;
 const INITIAL_MAX_PATH_ID: u64 = 0x3e;
 const FLEET_EXTENSION: u64 = 0x2a7e_5a00;
 const OVERLOAD_FRAME: u64 = 0x2a7e_5a06;
+const RESET_CHECK: u64 = 0x2a7e_5a07;
 const UNIX_TIME: u64 = 0x2a7e_5a20;
 const DATA_RESERVE: u64 = 0x2a7e_5a21;
 const ADDRESS_DISCOVERY: u64 = 0x9f81_a176;
@@ -56,6 +57,8 @@ macro_rules! define_parameters {
             pub fleet_extension: bool,
             /// The sender also understands OVERLOAD frames.
             pub overload_frame: bool,
+            /// The sender also understands RESET_CHECK and RESET_CHECK_DONE frames.
+            pub reset_check: bool,
             /// The server's time in seconds since 1970, for a client whose clock is wrong.
             pub unix_time: Option<u64>,
             /// The bytes by which the sender lets its MAX_DATA limit be exceeded.
@@ -78,6 +81,7 @@ macro_rules! define_parameters {
                     address_discovery: None,
                     fleet_extension: false,
                     overload_frame: false,
+                    reset_check: false,
                     unix_time: None,
                     data_reserve: None,
                 }
@@ -137,8 +141,8 @@ define_parameters! {
 impl TransportParameters {
     /// The content of the TLS extension.
     pub fn encode(&self) -> Vec<u8> {
-        // 17 integers of at most 17 bytes, and 6 other parameters of at most 22.
-        let mut buffer = [0; 17 * 17 + 6 * 22];
+        // 17 integers of at most 17 bytes, and 7 other parameters of at most 22.
+        let mut buffer = [0; 17 * 17 + 7 * 22];
         let mut writer = Writer::new(&mut buffer);
         for (id, value) in self.list_integers() {
             if let Some(value) = value {
@@ -171,6 +175,7 @@ impl TransportParameters {
             ),
             (FLEET_EXTENSION, self.fleet_extension.then_some(empty)),
             (OVERLOAD_FRAME, self.overload_frame.then_some(empty)),
+            (RESET_CHECK, self.reset_check.then_some(empty)),
         ] {
             if let Some(value) = value {
                 writer.put_fields(&[id, value.len() as u64], &[value]);
@@ -231,6 +236,7 @@ impl TransportParameters {
             }
             FLEET_EXTENSION => self.fleet_extension = value.is_empty().then_some(true)?,
             OVERLOAD_FRAME => self.overload_frame = value.is_empty().then_some(true)?,
+            RESET_CHECK => self.reset_check = value.is_empty().then_some(true)?,
             _ => self.set_integer(id, value)?,
         }
         Some(())

@@ -16,6 +16,7 @@ mod paths;
 mod queues;
 mod recovery;
 mod reordering;
+mod reset_checks;
 mod scheduling;
 mod scripted;
 mod shared_modem;

@@ -10,7 +10,8 @@ use crate::pause_guard::GuardedPeer;
 use crate::{Connection, ConnectionError, PauseGuard};
 
 /// The first round trip shows that the peer has the connection. The second lets the stream resets
-/// arrive that the peer could not send while it considered every link failed.
+/// arrive that the peer could not send while it considered every link failed. A peer that has
+/// reset checks also answers only after those.
 pub(super) const ROUND_TRIPS_PER_PAUSE: u32 = 2;
 /// The transport's own retransmission is slow after a pause, which it treats as a long queue.
 const INITIAL_PING_INTERVAL: Duration = Duration::from_millis(100);

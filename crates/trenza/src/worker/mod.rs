@@ -81,6 +81,7 @@ impl Worker {
     /// `epoch` is the time of the protocol's `Instant::ZERO`.
     pub fn new(mut endpoint: proto::Endpoint, epoch: std::time::Instant) -> Arc<Self> {
         endpoint.enable_panic_isolation();
+        endpoint.enable_reset_checks();
         let state = Mutex::new(State {
             endpoint,
             gateways: Vec::new(),

@@ -126,6 +126,8 @@ fn list_frames<'a>(
         },
         Frame::Instance(!c),
         Frame::Drain,
+        Frame::ResetCheck(7),
+        Frame::ResetCheckDone(u32::MAX),
         Frame::Overload {
             queue_delay_ms: a,
             bulk_rate: b,

@@ -73,6 +73,7 @@ proptest! {
             address_discovery: flag.then_some(values[2] % 3),
             fleet_extension: flag,
             overload_frame: !flag,
+            reset_check: flag,
             unix_time: flag.then_some(values[3]),
             data_reserve: flag.then_some(values[3]),
         };
