@@ -126,6 +126,10 @@ impl Fixture {
         link
     }
 
+    pub(crate) fn disable_fleet_extension(&mut self) {
+        self.owner.has_fleet_extension = false;
+    }
+
     pub(crate) fn advance_time(&mut self, duration: Duration) {
         self.context.now = self.context.now + duration;
     }

@@ -114,7 +114,7 @@ async fn known_issue_transfer_survives_a_long_outage_and_the_failure_of_the_othe
     assert!(echo.is_ok(), "no echo on the links that have returned");
 }
 
-/// An open bug: noq acknowledges on the slow path, whose failure goes unnoticed for 10 s.
+/// An open bug: noq retransmits the slow path's flight only three probe timeouts after PATH_ABANDON.
 #[tokio::test]
 #[ignore = "tests/known_issues runs it as expected to fail"]
 async fn known_issue_feed_continues_after_the_failure_of_a_slow_link() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 pub(crate) use probes::{BACKUP_PROBE_INTERVAL, ProbeRole, RECOVERY_PROBE_INTERVAL};
 
 use crate::Instant;
+use crate::recovery::MAX_ACK_DELAY;
 
 /// A first packet that took longer has waited in a stalled queue, and does not measure the link.
 pub(crate) const MAX_FIRST_RTT: Duration = Duration::from_secs(2);
@@ -50,6 +51,8 @@ pub(crate) struct Health {
     /// Packets received since the last probe or round trip.
     received_count: u32,
     probe_requested: bool,
+    /// Send time of the oldest packet that has no timeout of its own and may be unanswered, or `NEVER`.
+    oldest_untimed: Instant,
     /// Until this time, a healthy link is probed as often as one that does not answer.
     verification_end: Instant,
     /// When a client that does not probe its links last sent stream data on any of them.
@@ -72,6 +75,7 @@ impl Health {
             last_received: Instant::ZERO,
             received_count: 0,
             probe_requested: false,
+            oldest_untimed: Instant::NEVER,
             verification_end: Instant::ZERO,
             last_peer_data: Instant::ZERO,
             failure_count: 0,
@@ -197,6 +201,13 @@ impl Health {
         }
     }
 
+    /// Takes over the timeout of a packet whose frames were sent again before it was overdue.
+    pub(crate) fn watch_packet(&mut self, sent_time: Instant) {
+        if sent_time < self.oldest_untimed || self.has_delivered_since(self.oldest_untimed) {
+            self.oldest_untimed = sent_time;
+        }
+    }
+
     pub(crate) fn mark_failed(&mut self, now: Instant) {
         if self.state == LinkHealth::Healthy {
             self.unhealthy_since = now;
@@ -207,7 +218,8 @@ impl Health {
         self.state = LinkHealth::Failed;
     }
 
-    /// When a suspect link counts as failed: three or more probes are overdue by then.
+    /// When a suspect link counts as failed: three or more probes are overdue by then. For a healthy
+    /// link, when a watched packet is overdue.
     pub(crate) fn failure_deadline(&self, probe_timeout: Duration) -> Instant {
         match self.state {
             LinkHealth::Suspect => {
@@ -215,12 +227,21 @@ impl Health {
                     + probe_timeout
                     + probe_timeout.min(2 * RECOVERY_PROBE_INTERVAL)
             }
+            LinkHealth::Healthy if !self.has_delivered_since(self.oldest_untimed) => {
+                self.oldest_untimed + probe_timeout + MAX_ACK_DELAY
+            }
             _ => Instant::NEVER,
         }
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant, probe_timeout: Duration) {
-        if self.failure_deadline(probe_timeout) <= now {
+        if self.failure_deadline(probe_timeout) > now {
+            return;
+        }
+        if self.state == LinkHealth::Healthy {
+            let sent_time = std::mem::replace(&mut self.oldest_untimed, Instant::NEVER);
+            self.on_overdue(now, sent_time);
+        } else {
             self.failure_count += 1;
             self.mark_failed(now);
         }

@@ -4,6 +4,7 @@
 //! congestion controller, pacer, MTU and health state for each network path, and each of their QUIC
 //! paths keeps only its connection IDs, packet numbers and loss recovery.
 
+mod ack_arrivals;
 mod bulk_limit;
 mod challenge_pacer;
 mod feedback;
@@ -96,6 +97,7 @@ pub(crate) struct Link {
     pub(crate) observed_address: ObservedAddress,
     pub(crate) rebindings: RebindingHistory,
     pub(crate) feedback: FeedbackTracker,
+    pub(crate) ack_arrivals: ack_arrivals::AckArrivals,
     pub(crate) timer: TimerState,
     route: FourTuple,
     peer: PeerId,
@@ -153,6 +155,7 @@ impl Link {
             last_handshake_time: None,
             sent_bytes: 0,
             received_bytes: 0,
+            ack_arrivals: Default::default(),
             timer: TimerState::default(),
             is_ready: false,
             is_changed: false,

@@ -8,16 +8,18 @@ use std::time::Duration;
 
 use super::lifecycle::PATH_UNSTABLE_OR_POOR;
 use super::{PathManager, VALIDATION_TIMEOUT};
-use crate::Side;
 use crate::context::EndpointContext;
-use crate::link::LinkHealth;
+use crate::link::{Link, LinkHealth};
 use crate::path::{Path, PathState, Validation};
+use crate::{Instant, Side};
 
 /// Added to two probe timeouts, so that several challenges are lost before a path is abandoned.
 const EXTRA_TIMEOUT: Duration = Duration::from_millis(200);
 /// A server cannot replace a path, so it keeps one through an outage of this length. With the challenges
 /// that follow, a longer one would pass the recovery bound (journal/foreign-multipath-peers.md).
 const MAX_TOLERATED_OUTAGE: Duration = Duration::from_millis(800);
+/// With a shorter RTT, a path's own timeouts are short enough.
+const MIN_SLOW_RTT: Duration = Duration::from_millis(200);
 /// A round trip on another path counts as recent for the timeout plus this margin.
 const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
@@ -37,21 +39,22 @@ impl PathManager<'_> {
                 Some(other.get_link(&context.links)?.health.latest_round_trip())
             })
             .max();
+        let silence_start = self.detect_ack_silence(context, index);
         let (now, Some(path)) = (context.now, self.paths.get_mut(index)) else {
             return;
         };
         // The peer does not use a path on which it has sent nothing.
         let is_used = path.state == PathState::Open && path.received.next_expected() > 0;
-        let Some(link) = path
-            .get_link(&context.links)
-            .filter(|link| is_used && link.health.state() == LinkHealth::Failed)
-        else {
+        let Some(link) = path.get_link(&context.links).filter(|link| {
+            is_used && (silence_start.is_some() || link.health.state() == LinkHealth::Failed)
+        }) else {
             return;
         };
         let (id, probe_timeout) = (path.id, link.probe_timeout());
         let timeout = 2 * probe_timeout + EXTRA_TIMEOUT;
         let has_other_answered = other_round_trip.is_some_and(|time| {
-            time > link.health.unhealthy_since() && now - time < timeout + ANSWER_MARGIN
+            time > silence_start.unwrap_or(link.health.unhealthy_since())
+                && now - time < timeout + ANSWER_MARGIN
         });
 
         // A validation that fails is followed by another, while the link's probes go unanswered.
@@ -62,7 +65,9 @@ impl PathManager<'_> {
         });
         let mut deadline =
             now + timeout.saturating_sub(validation.get_age(now).unwrap_or_default());
-        if context.side == Side::Server {
+        if let Some(start) = silence_start {
+            deadline = start + probe_timeout.max(MAX_TOLERATED_OUTAGE);
+        } else if context.side == Side::Server {
             let outage_end = link.health.unhealthy_since() + MAX_TOLERATED_OUTAGE;
             deadline = deadline.max(validation.schedule_burst(now, outage_end, 3) + probe_timeout);
         }
@@ -72,6 +77,34 @@ impl PathManager<'_> {
             self.abandon_path(context, id, PATH_UNSTABLE_OR_POOR);
             self.challenge_remaining_paths(context);
         }
+    }
+
+    /// If the peer acknowledges on the slow path at `index`, since when a much faster link has missed
+    /// acknowledgments while nothing arrived. The slow link's own timeouts would exceed that link's bound.
+    fn detect_ack_silence(&self, context: &mut EndpointContext, index: usize) -> Option<Instant> {
+        let path = self.paths.get(index)?;
+        let link = path.get_link(&context.links)?;
+        let rtt = link.rtt.min();
+        let links = (self.paths.iter()).filter_map(|other| other.get_link(&context.links));
+        let is_later = |other: &Link| other.ack_arrivals.last_time > link.ack_arrivals.last_time;
+        if rtt < MIN_SLOW_RTT || links.clone().any(is_later) {
+            return None;
+        }
+        // The faster link's RTT samples may include the way back on the slow one.
+        let failures = links
+            .filter(|other| other.health.state() == LinkHealth::Failed)
+            .filter(|other| other.rtt.min() < rtt * 3 / 4)
+            .map(|other| other.health.unhealthy_since());
+        // It recovers with each challenge, so its first failure is remembered.
+        let start = failures
+            .chain(link.ack_arrivals.silence_start)
+            .filter(|start| *start > link.health.last_received())
+            .min();
+        path.get_link_mut(&mut context.links)?
+            .ack_arrivals
+            .silence_start = start;
+        // If they do not, its timeout is too short for acknowledgments that are on their way.
+        start.filter(|start| context.now - *start > rtt / 2 + EXTRA_TIMEOUT)
     }
 
     /// Server: probes the regular links for a while after stream data. More of it may be lost on a broken

@@ -42,6 +42,12 @@ impl LossRecovery<'_> {
         index: usize,
         ack: &ReceivedAck<'_>,
     ) -> Option<AckProgress> {
+        if !self.owner.has_fleet_extension
+            && let Some(source) = self.paths.iter().find(|path| path.route() == ack.source)
+            && let Some(link) = source.get_link_mut(&mut context.links)
+        {
+            link.ack_arrivals.last_time = context.now;
+        }
         let (now, path) = (context.now, self.paths.get_mut(index)?);
         path.sent
             .record_largest_acknowledged(ack.frame, ack.source == path.route());

@@ -42,6 +42,8 @@ impl LossRecovery<'_> {
         }
         // These packets no longer time out, so a probe has to show whether the link works.
         context.links.request_probe(link, sent_time);
+        // A faster link that keeps returning would have that probe reinjected too.
+        (context.links).modify(link, |link| link.health.watch_packet(sent_time));
         Some(path.id())
     }
 

@@ -96,3 +96,23 @@ fn data_is_reinjected_only_if_the_faster_link_started_to_work_later() {
         );
     }
 }
+
+#[test]
+fn link_whose_packets_were_all_reinjected_still_becomes_suspect() {
+    let mut fixture = Fixture::with_paths(Side::Client, &[650, 30]);
+    fixture.write_stream(crate::Class::Standard, 100);
+    fixture.advance_time(Duration::from_millis(10));
+    fixture.send_packet(0, FIRST);
+    fixture.advance_time(Duration::from_millis(10));
+    let (now, fast) = (fixture.context.now, fixture.get_path(1).link_id().unwrap());
+    let links = &mut fixture.context.links;
+    links.update_health(now, fast, |health| health.mark_failed(now));
+    links.mark_validated(now, fast, None);
+    let path =
+        fixture.run_recovery(|recovery, context| recovery.reinject_in_flight_data(context, 0));
+    assert_eq!(path, Some(PathId(0)));
+    let link = fixture.get_link(0);
+    let timeout = link.probe_timeout();
+    link.health.handle_timeout(now + 2 * timeout, timeout);
+    assert_eq!(link.health.state(), LinkHealth::Suspect);
+}

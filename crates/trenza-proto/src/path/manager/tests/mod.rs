@@ -1,2 +1,3 @@
+mod broken_paths;
 mod lifecycle;
 mod validation;
