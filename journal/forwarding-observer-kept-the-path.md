@@ -23,4 +23,4 @@ An independent check, by a model, agrees that neither end can tell such an obser
 see [its entry](former-observer-retakes-the-path.md).
 
 Of 10,000 schedules of `explore` from seed 752000000, one fails that passed on 6fe6360. In seed 752000569, spoofed copies precede rebindings, and an upload waits 1.19 times the bound
-instead of 0.80. That is probably the cost above, and was not traced.
+instead of 0.80. A later trace cleared this fix: the copies end 5 s before the stall, which follows a rebinding and a fall of the uplink from 2,000 to 256 kbit/s with 600 ms of data in flight.

@@ -10,7 +10,17 @@
 
 **Cost.** On a long link, one lost challenge or response is enough for an unpadded validation, and the MTU is then validated separately.
 
-**Left.** At 650 ms, an MTU of 576 bytes still takes 4.3 to 6.1 s after most rebindings, and 1,300-byte messages at an MTU of 1,200 took 3.8 s after a change of address.
-The cause is not traced. Probably the backlog leaves in full-size packets until the link is found undersized again.
-
 **Test.** `small_messages_resume_in_time_after_a_rebinding_of_a_long_undersized_link`. It was not run without the fix; the fault was seen on the programs.
+
+## The backlog
+
+An MTU of 576 bytes still took 4.3 to 6.1 s. The gateway sent its backlog in full-size packets until their loss showed the link to be undersized, which takes four round trips, and
+stall probes of 600 bytes did not pass either.
+
+A rebinding that was validated only after the padding was dropped now limits the gateway's packets to 548 bytes, until the padded challenge that follows is answered. Without an answer
+the link becomes undersized. Stall probes respect the limit. In simulation the downlink's worst age fell from up to 9.9 s to at most 2.1 s, over 64 cases with MTUs of 576 and 1,200 bytes.
+
+**Cost.** After a slow validation of a full-size link, packets are small for one round trip, and larger datagrams are dropped meanwhile. That does not apply while the gateway reports a queue.
+The vehicle's own backlog still waits for the detection, with gaps of up to 2.2 s.
+
+**Tests.** `backlog_stays_in_small_packets_after_a_rebinding_of_a_long_undersized_link` and `slow_validation_of_a_full_size_link_limits_its_packets_only_briefly`.

@@ -58,8 +58,9 @@ impl Connection {
                 .write_pending_acks(context, index, &mut packet.writer);
             connection.write_probe_targets(context, &mut turn, packet);
         };
-        let length =
-            self.write_tracked_packet(context, index, &mut buffer[..PROBE_PACKET_SIZE], fill)?;
+        let link = self.paths.get(index)?.get_link(&context.links)?;
+        let size = PROBE_PACKET_SIZE.min(link.mtu.current().into());
+        let length = self.write_tracked_packet(context, index, &mut buffer[..size], fill)?;
         self.borrow_stall_recovery(context)
             .finish_packet(&turn, length);
         Some(Transmit::from_datagram(

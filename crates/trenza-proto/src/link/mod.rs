@@ -296,6 +296,14 @@ impl Link {
             && now - self.health.unhealthy_since() < SLOW_VERDICT_PERIOD
     }
 
+    /// Records whether the challenge that was answered had 1,200 bytes.
+    pub(crate) fn set_mtu_validated(&mut self, is_validated: bool) {
+        self.validation.set_mtu_validated(is_validated);
+        if is_validated {
+            self.mtu.on_padded_challenge_answered();
+        }
+    }
+
     /// Counts one padded packet against the rate limit of address validation.
     pub(crate) fn reserve_validation_packet(&mut self, now: Instant) {
         self.challenges.reserve_packet(now, self.congestion.rate());

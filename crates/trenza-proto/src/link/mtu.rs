@@ -53,7 +53,7 @@ impl Default for MtuSearch {
 
 impl MtuSearch {
     pub(crate) fn current(&self) -> u16 {
-        if self.is_undersized() {
+        if self.undersized.is_limited() {
             SMALL_MTU
         } else {
             self.current
@@ -63,6 +63,20 @@ impl MtuSearch {
     /// Whether the link drops packets of the base size, which QUIC requires it to carry.
     pub(crate) fn is_undersized(&self) -> bool {
         self.undersized.is_undersized()
+    }
+
+    /// Keeps packets small until a padded challenge is answered. Detection by loss takes four round trips.
+    pub(crate) fn suspect_base_size(&mut self, now: Instant) {
+        self.undersized.start_suspicion(now);
+    }
+
+    pub(crate) fn on_padded_challenge_answered(&mut self) {
+        self.undersized.end_suspicion();
+    }
+
+    /// The link becomes undersized once its base size has been suspect for `timeout`.
+    pub(crate) fn expire_suspicion(&mut self, now: Instant, timeout: Duration) {
+        self.undersized.confirm_suspicion(now, timeout);
     }
 
     /// When an undersized link is next probed with the base size.
@@ -86,7 +100,7 @@ impl MtuSearch {
     /// The size of the probe to send now, if any. Most paths carry `limit`, so that comes first.
     pub(crate) fn next_probe_size(&self, now: Instant, limit: u16) -> Option<u16> {
         let size = match self.failed_size {
-            _ if self.is_probe_in_flight || self.is_undersized() => return None,
+            _ if self.is_probe_in_flight || self.undersized.is_limited() => return None,
             Some(failed) if now - self.failed_time < RAISE_INTERVAL => {
                 (failed.saturating_sub(self.current) > RESOLUTION)
                     .then(|| self.current.midpoint(failed))?

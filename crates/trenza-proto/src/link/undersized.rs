@@ -32,11 +32,34 @@ pub(super) struct UndersizedDetector {
     /// When the link was found to be undersized.
     detection_time: Option<Instant>,
     last_probe: Instant,
+    /// Since when an address validation suggests that the link is undersized.
+    suspicion_time: Option<Instant>,
 }
 
 impl UndersizedDetector {
     pub(super) fn is_undersized(&self) -> bool {
         self.detection_time.is_some()
+    }
+
+    /// Whether packets are limited to `SMALL_MTU`.
+    pub(super) fn is_limited(&self) -> bool {
+        self.is_undersized() || self.suspicion_time.is_some()
+    }
+
+    pub(super) fn start_suspicion(&mut self, now: Instant) {
+        self.suspicion_time = Some(now);
+    }
+
+    pub(super) fn end_suspicion(&mut self) {
+        self.suspicion_time = None;
+    }
+
+    /// Confirms a suspicion that has lasted for `timeout`.
+    pub(super) fn confirm_suspicion(&mut self, now: Instant, timeout: Duration) {
+        if (self.suspicion_time.take_if(|time| now - *time >= timeout)).is_some() {
+            self.detection_time.get_or_insert(now);
+            self.last_probe = now;
+        }
     }
 
     pub(super) fn on_acknowledged(&mut self, sent_time: Instant, size: u16) {

@@ -31,6 +31,8 @@ pub(crate) struct SentChallenge {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ValidationResult {
     pub(super) rtt: Duration,
+    /// The time from the first challenge to the answered one.
+    pub(super) delay: Duration,
     pub(super) is_padded: bool,
 }
 

@@ -90,6 +90,22 @@ fn link_changes_to_the_gateways_other_address_while_the_standby_answers() {
     assert!(age < get_recovery_bound(60), "{age:?}");
 }
 
+/// An open bug: the other address is dialled only once the link has failed and the standby has answered.
+#[test]
+#[should_panic(expected = "past the bound")]
+fn known_issue_long_link_that_only_receives_changes_to_the_gateways_other_address() {
+    for phase in 0..4 {
+        let mut network = start_dual_stack_cluster();
+        network.links[0].set_config(network.now, build_link(10_000, 300, 0.0));
+        let (pair, _) = (network.connect(Class::Realtime), network.connect_standby());
+        let mut feeds = [Feed::start_monitor(&mut network, pair, false)];
+        run_feeds(&mut network, &mut feeds, 10 * SECOND + phase * SECOND / 6);
+        block_node(&mut network, 0, &[0], &Direction::BOTH);
+        let age = run_feeds(&mut network, &mut feeds, 10 * SECOND);
+        assert!(age < get_recovery_bound(300), "{age:?} is past the bound");
+    }
+}
+
 #[test]
 fn link_returns_to_the_gateways_first_address_when_the_second_fails() {
     let mut network = start_dual_stack_cluster();

@@ -252,3 +252,44 @@ fn small_messages_resume_in_time_after_a_rebinding_of_a_long_undersized_link() {
     let age = crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
     assert!(age < get_recovery_bound(650), "{age:?}");
 }
+
+#[test]
+fn backlog_stays_in_small_packets_after_a_rebinding_of_a_long_undersized_link() {
+    for (mtu, length, interval) in [(576, 200, SECOND / 5), (1200, 200, SECOND / 50)] {
+        for mode in [RebindMode::Port, RebindMode::AddressAndPort] {
+            let config = build_link(1000, 650, 0.0);
+            let mut network = Setup::new([config.clone()], 1, 1).start();
+            let pair = network.connect(Class::Realtime);
+            let mut feeds = [true, false]
+                .map(|is_uplink| Feed::start(&mut network, pair, is_uplink, length, interval));
+            crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
+            let config = config.with_channels(|channel| channel.mtu = mtu);
+            network.links[0].set_config(network.now, config);
+            network.links[0].rebind(network.now, mode);
+            let age = crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
+            assert!(age < get_recovery_bound(650), "{mtu}, {mode:?}: {age:?}");
+            let mut links = network.nodes[0].workers[0].link_stats();
+            assert!(links.all(|link| link.undersized), "{mtu}, {mode:?}");
+        }
+    }
+}
+
+#[test]
+fn slow_validation_of_a_full_size_link_limits_its_packets_only_briefly() {
+    let mut network = Setup::new([build_link(1000, 650, 0.0)], 1, 1).start();
+    let pair = network.connect(Class::Realtime);
+    let mut feeds =
+        [true, false].map(|is_uplink| Feed::start_monitor(&mut network, pair, is_uplink));
+    crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
+    network.links[0].rebind(network.now, RebindMode::AddressAndPort);
+    for (is_black_hole, duration) in [(true, 2 * SECOND), (false, 3 * SECOND)] {
+        network.links[0].set_black_hole(
+            network.now,
+            trenza_emulator::Direction::Downlink,
+            is_black_hole,
+        );
+        crate::feed::run_feeds(&mut network, &mut feeds, duration);
+    }
+    let mut links = network.nodes[0].workers[0].link_stats();
+    assert!(links.all(|link| !link.undersized && link.mtu >= 1200));
+}

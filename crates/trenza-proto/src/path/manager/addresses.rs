@@ -157,7 +157,7 @@ impl PathValidator<'_> {
                     .mark_validated(context.now, link, Some(context.now - challenge.time));
             }
             if let Some(link) = self.path.get_link_mut(&mut context.links) {
-                link.validation.set_mtu_validated(true);
+                link.set_mtu_validated(true);
             }
             return Some(ValidatedAddress::Own);
         }
@@ -167,8 +167,9 @@ impl PathValidator<'_> {
                 .as_ref()
                 .and_then(|validation| validation.find_challenge(data))
             {
-                candidate.validation = None;
+                let validation = candidate.validation.take()?;
                 candidate.result = Some(ValidationResult {
+                    delay: validation.get_age(challenge.time)?,
                     rtt: context.now - challenge.time,
                     is_padded: challenge.is_padded,
                 });

@@ -69,7 +69,7 @@ fn get_send_time(validation: Option<&Validation>, has_other_frames: bool) -> Ins
 }
 
 /// Whether a validation that has taken `duration` on `link` continues without padding.
-fn may_drop_padding(link: &Link, duration: Duration) -> bool {
+pub(super) fn may_drop_padding(link: &Link, duration: Duration) -> bool {
     let timeout_count = match (LONG_RTT..Duration::MAX).contains(&link.least_rtt()) {
         true => 1,
         false => PADDED_TIMEOUT_COUNT,

@@ -88,6 +88,8 @@ impl PathValidator<'_> {
             && link.is_working()
             && link.validation.acquire(self.owner.handle)
         {
+            let timeout = VALIDATION_TIMEOUT + 3 * link.probe_timeout();
+            link.mtu.expire_suspicion(context.now, timeout);
             let probe_timeout = self
                 .owner
                 .get_standard_timeout(context, self.path.link_id());

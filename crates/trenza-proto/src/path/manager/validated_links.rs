@@ -5,6 +5,7 @@ use std::time::Duration;
 use tracing::debug;
 
 use super::PathValidator;
+use super::challenges::may_drop_padding;
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkId, Links};
 use crate::path::{Candidate, ValidationResult};
@@ -104,7 +105,12 @@ impl PathValidator<'_> {
     ) -> Option<LinkId> {
         let (peer, now) = (self.owner.peer?, context.now);
         let existing = context.links.find(peer, candidate.route);
-        let Some(ValidationResult { rtt, is_padded }) = candidate.result else {
+        let Some(ValidationResult {
+            rtt,
+            delay,
+            is_padded,
+        }) = candidate.result
+        else {
             return existing;
         };
         let rebound = self
@@ -129,11 +135,18 @@ impl PathValidator<'_> {
         };
         context.links.mark_validated(now, link, Some(rtt));
         if is_padded || existing.is_none() {
-            context
-                .links
-                .get_mut(link)?
-                .validation
-                .set_mtu_validated(is_padded);
+            // A queue at the gateway explains a slow validation too, and small packets would lengthen it.
+            let old = rebound.and_then(|old| context.links.get(old));
+            let is_size_suspect = self.owner.has_fleet_extension
+                && !is_padded
+                && old.is_some_and(|old| {
+                    may_drop_padding(old, delay) && old.overload.get_queue_delay(now).is_zero()
+                });
+            let link = context.links.get_mut(link)?;
+            link.set_mtu_validated(is_padded);
+            if is_size_suspect {
+                link.mtu.suspect_base_size(now);
+            }
         }
         if let Some(old) = rebound {
             record_rebinding(&mut context.links, now, old, link);
