@@ -29,3 +29,12 @@ The existing comparison runs for either, on the interfaces that could end the sh
 Direct connections of an unserved class are reset after about 4 s, as they were beside a restricted backup link.
 
 **Tests.** `gateway_faults::choice`. `outage_of_the_only_link_of_a_class_moves_and_closes_nothing` guards against a false verdict.
+
+## No gateway serves every class
+
+A test with random routes and `classes` found three more cases: a class returned to the primary gateway over a backup link, it waited behind a standby that answered but did not serve it, and rebalancing
+asked it to leave the only gateway that did.
+
+A verdict now holds for its classes until the gateway serves them again. Their dials start with a gateway that serves them, and echo requests continue for each class that no connected gateway serves.
+
+**Test.** `each_class_settles_on_a_gateway_that_serves_it_under_random_routes`: 100 seeds with three sets of routes each. Each class settles within 20 s, and does not move in the last 80 s.

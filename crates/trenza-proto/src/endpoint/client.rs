@@ -19,7 +19,7 @@ use crate::control::Control;
 use crate::link::{Peer, PeerId};
 use crate::rate_limit::RateLimit;
 use crate::wire::write_reserved_version;
-use crate::{ConnectionError, ConnectionHandle, Families, Instant, InterfaceId};
+use crate::{ClassSet, ConnectionError, ConnectionHandle, Families, Instant, InterfaceId};
 
 const MAX_STORED_TOKENS: usize = 16;
 
@@ -27,8 +27,12 @@ const MAX_STORED_TOKENS: usize = 16;
 pub(super) struct Gateway {
     /// Each is used once, so that it cannot link two connections (RFC 9000 section 8.1.3).
     pub(super) tokens: VecDeque<(InterfaceId, Vec<u8>)>,
-    /// Present while no regular link to the gateway works.
+    /// Present while no regular link to the gateway works, or none for a class in use.
     pub(super) monitor: Option<FailoverMonitor>,
+    /// As of the latest round of the monitors.
+    pub(super) served_classes: ClassSet,
+    /// The classes that have left after a verdict, until the gateway serves them again.
+    pub(super) unserved_classes: ClassSet,
     pub(super) notification: Option<Notification>,
     reset_check_limit: RateLimit<0>,
 }
@@ -38,6 +42,8 @@ impl Default for Gateway {
         Self {
             tokens: VecDeque::new(),
             monitor: None,
+            served_classes: ClassSet::EMPTY,
+            unserved_classes: ClassSet::EMPTY,
             notification: Some(Notification::for_start()),
             reset_check_limit: RateLimit::default(),
         }

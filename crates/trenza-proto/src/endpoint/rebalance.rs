@@ -139,9 +139,8 @@ impl Client {
             return;
         };
         // The next dial would only return to `gateway`.
-        let is_served_only_here = core.has_regular_link(primary)
-            && !core.serves_class(primary, class)
-            && core.serves_class(gateway, class);
+        let is_served_only_here =
+            !core.serves_class(primary, class) && core.serves_class(gateway, class);
         let Some(connection) = core.connections.get_mut(handle) else {
             return;
         };

@@ -52,6 +52,12 @@ impl Client {
         if let (Purpose::Standby, Targets::Only(order)) = (dial.purpose, &dial.targets) {
             gateways.sort_by_key(|gateway| order.iter().position(|other| other == gateway));
         }
+        if dial.purpose == Purpose::Application
+            && (gateways.first())
+                .is_some_and(|first| self.is_class_unserved(core, *first, dial.class))
+        {
+            gateways.sort_by_key(|gateway| !core.serves_class(*gateway, dial.class));
+        }
         gateways.sort_by_key(|gateway| is_connected(*gateway));
         gateways
     }

@@ -26,7 +26,7 @@ use super::Core;
 use super::client::Client;
 use super::directory::Gateways;
 use crate::link::{Link, LinkId, Links, PeerId};
-use crate::{Class, ConnectionError, Instant, InterfaceId};
+use crate::{Class, ClassSet, ConnectionError, Instant, InterfaceId};
 
 /// How long the other gateway must answer. It is longer than any pause that a live node may make.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -90,17 +90,6 @@ pub(super) fn compute_silence_deadline(link: &Link) -> Instant {
 }
 
 impl Client {
-    /// Whether `gateway` does not serve `class`, while another gateway answers on an interface that could.
-    pub(super) fn is_class_unserved(&self, core: &Core, gateway: PeerId, class: Class) -> bool {
-        let monitor = self
-            .gateways
-            .get(gateway)
-            .and_then(|state| state.monitor.as_ref());
-        monitor.is_some_and(|monitor| {
-            matches!(monitor.shortfall, Shortfall::Classes(classes) if classes.contains(class))
-        }) && (core.context.links.peers.get(gateway)).is_some_and(|peer| peer.is_suspected)
-    }
-
     /// Returns when it is next needed.
     pub(super) fn advance_monitors(&mut self, core: &mut Core) -> Instant {
         let now = core.context.now;
@@ -112,7 +101,9 @@ impl Client {
             let is_in_use = core.list_members(gateway).any(|connection| {
                 connection.registration.is_held || connection.registration.is_standby
             });
+            self.update_served_classes(core, gateway);
             if !is_in_use {
+                self.gateways[gateway].unserved_classes = ClassSet::EMPTY;
                 continue;
             }
             let (shortfall, change_time) = self.find_shortfall(core, gateway);
@@ -149,12 +140,14 @@ impl Client {
                 monitor.next_size_check = now + delay;
                 self.dial_standby(now, self.list_standby_candidates(now));
             }
-            if !comparison.has_answer {
-                let links = &core.context.links;
-                needs_search |=
-                    shortfall == Shortfall::AllLinks && monitor.is_silent(links, gateway);
-                echo_interfaces.extend(self.list_failed_interfaces(core, gateway, shortfall));
-            }
+            needs_search |= !comparison.has_answer
+                && shortfall == Shortfall::AllLinks
+                && monitor.is_silent(&core.context.links, gateway);
+            let remaining = match comparison.has_answer {
+                true => self.find_remaining_shortfall(core, gateway, shortfall),
+                false => shortfall,
+            };
+            echo_interfaces.extend(self.list_failed_interfaces(core, gateway, remaining));
             deadline = deadline.min(match comparison.is_probing {
                 true => now + SLOT_DURATION / 4,
                 false => now + OUTAGE_PROBE_INTERVAL / 2,
@@ -162,29 +155,6 @@ impl Client {
             self.gateways[gateway].monitor = Some(monitor);
         }
         deadline.min(self.advance_search(core, needs_search, echo_interfaces))
-    }
-
-    /// The regular interfaces that could end `shortfall` by reaching another gateway. There are none if
-    /// `gateway` reports an overload, which explains its silence, and which handshakes would spread.
-    fn list_failed_interfaces(
-        &self,
-        core: &Core,
-        gateway: PeerId,
-        shortfall: Shortfall,
-    ) -> impl Iterator<Item = InterfaceId> {
-        let (now, links) = (core.context.now, &core.context.links);
-        let is_overloaded =
-            (links.list_peer_links(gateway)).any(|link| link.overload.was_recently_severe(now));
-        self.list_active_interfaces()
-            .filter(move |(_, policy)| {
-                !is_overloaded && !policy.backup && shortfall.is_relevant(*policy)
-            })
-            .map(|(interface, _)| interface)
-            .filter(move |interface| {
-                (links.find_on_interface(gateway, *interface))
-                    .and_then(|link| links.get(link))
-                    .is_none_or(|link| compute_silence_deadline(link) <= now)
-            })
     }
 
     /// Probes `gateway` and the others on each interface on which it does not work, and records the answers.
@@ -271,8 +241,9 @@ impl Client {
         comparison
     }
 
-    /// Fails the connections to `gateway` that its shortfall affects. One is asked to move instead if a link
-    /// for its class has answered since the start of `monitor`, or if the gateway's data keeps arriving.
+    /// Fails the connections to `gateway` that its shortfall affects. If a link for its class has answered since
+    /// the start of `monitor`, one stays, and is asked to move if another gateway serves the class. It is also
+    /// asked to move if the gateway's data keeps arriving.
     fn leave_gateway(
         &mut self,
         core: &mut Core,
@@ -282,8 +253,26 @@ impl Client {
     ) {
         debug!(gateway, successor, "gateway failed");
         let now = core.context.now;
+        let links = core.context.links.list_peer_links(gateway);
+        let carried: ClassSet = links
+            .filter(|link| {
+                link.is_working() && link.health.latest_round_trip() >= monitor.start_time
+            })
+            .flat_map(|link| link.policy().classes.iter())
+            .collect();
         let has_failed = monitor.shortfall == Shortfall::AllLinks;
-        if has_failed || self.can_replace_gateway(core, gateway, successor) {
+        let is_lost = |class: Class| has_failed && !carried.contains(class);
+        let leaving: ClassSet = (Class::ALL.into_iter())
+            .filter(|class| {
+                is_lost(*class)
+                    || monitor.shortfall.contains(*class)
+                        && self.is_served_elsewhere(core, gateway, *class)
+            })
+            .collect();
+        self.gateways[gateway].unserved_classes = leaving;
+        let is_replaced = (self.list_used_classes(core, gateway).iter())
+            .all(|class| core.serves_class(successor, class) || !carried.contains(class));
+        if is_replaced {
             self.directory.avoid_node(now, gateway);
             if self.directory.is_primary_node(gateway) {
                 self.change_primary(core, successor);
@@ -291,20 +280,12 @@ impl Client {
         }
         let mut abandoned = Vec::new();
         for handle in core.list_member_handles(gateway) {
-            let is_affected = |class: &Class| {
-                has_failed
-                    || monitor.shortfall.contains(*class) && core.serves_class(successor, *class)
-            };
-            let class = (core.connections.get(handle)).map(|connection| connection.default_class());
-            let class = class.filter(is_affected);
-            let Some((class, connection)) = class.zip(core.connections.modify(handle)) else {
+            let connection = core.connections.modify(handle);
+            let Some(connection) = connection.filter(|each| leaving.contains(each.default_class()))
+            else {
                 continue;
             };
-            let is_carried = (core.context.links.list_peer_links(gateway)).any(|link| {
-                link.is_working()
-                    && link.policy().classes.contains(class)
-                    && link.health.latest_round_trip() >= monitor.start_time
-            });
+            let is_carried = carried.contains(connection.default_class());
             if !connection.is_established() {
                 connection.close(&mut core.context, ConnectionError::ConnectTimeout);
             } else if (is_carried || monitor.inflow.is_flowing())

@@ -4,7 +4,7 @@ use super::compute_silence_deadline;
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::link::{Link, Links, PeerId};
-use crate::{Class, ClassSet, Instant, InterfaceConfig};
+use crate::{Class, ClassSet, Instant, InterfaceConfig, InterfaceId};
 
 /// Why a gateway is compared with the others.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -53,7 +53,7 @@ impl Core {
 
 impl Client {
     /// The classes of the application's connections to `gateway`, and of the dials that go to it first.
-    fn list_used_classes(&self, core: &Core, gateway: PeerId) -> ClassSet {
+    pub(super) fn list_used_classes(&self, core: &Core, gateway: PeerId) -> ClassSet {
         let members = core.list_members(gateway).filter(|connection| {
             connection.registration.is_in_service() && connection.is_established()
         });
@@ -64,15 +64,103 @@ impl Client {
         classes.chain(dialled).collect()
     }
 
-    /// Whether `successor` serves each class that `gateway` serves and is used for.
+    /// Whether `successor` is as good as `gateway` for each class that is used there.
     pub(in crate::endpoint) fn can_replace_gateway(
         &self,
         core: &Core,
         gateway: PeerId,
         successor: PeerId,
     ) -> bool {
-        (self.list_used_classes(core, gateway).iter())
-            .all(|class| core.serves_class(successor, class) || !core.serves_class(gateway, class))
+        self.list_used_classes(core, gateway).iter().all(|class| {
+            let [present, next] = [gateway, successor].map(|id| {
+                let mut links = core.context.links.list_peer_links(id);
+                let is_carried =
+                    links.any(|link| link.is_working() && link.policy().classes.contains(class));
+                (core.serves_class(id, class), is_carried)
+            });
+            next >= present
+        })
+    }
+
+    /// Lets the classes that `gateway` serves again return to it.
+    pub(super) fn update_served_classes(&mut self, core: &mut Core, gateway: PeerId) {
+        let served: ClassSet = (Class::ALL.into_iter())
+            .filter(|class| core.serves_class(gateway, *class))
+            .collect();
+        let state = &mut self.gateways[gateway];
+        served
+            .iter()
+            .for_each(|class| state.unserved_classes.remove(class));
+        let previous = std::mem::replace(&mut state.served_classes, served);
+        if self.directory.primary() == Some(gateway)
+            && served.iter().any(|class| !previous.contains(class))
+        {
+            self.request_moves(core);
+        }
+    }
+
+    pub(super) fn is_served_elsewhere(&self, core: &Core, gateway: PeerId, class: Class) -> bool {
+        self.directory.list_ids().any(|other| {
+            !self.directory.is_same_node(other, gateway)
+                && core.serves_class(other, class)
+                && core.has_established_member(other)
+        })
+    }
+
+    /// Whether `class` should go to another gateway than `gateway`, which does not serve it and is
+    /// suspected or has had a verdict.
+    pub(in crate::endpoint) fn is_class_unserved(
+        &self,
+        core: &Core,
+        gateway: PeerId,
+        class: Class,
+    ) -> bool {
+        let has_verdict = (self.gateways.get(gateway))
+            .is_some_and(|state| state.unserved_classes.contains(class));
+        let is_suspected =
+            (core.context.links.peers.get(gateway)).is_some_and(|peer| peer.is_suspected);
+        (has_verdict || is_suspected && core.has_regular_link(gateway))
+            && !core.serves_class(gateway, class)
+            && self.is_served_elsewhere(core, gateway, class)
+    }
+
+    /// The part of the `shortfall` of `gateway` that no connected gateway serves either.
+    pub(super) fn find_remaining_shortfall(
+        &self,
+        core: &Core,
+        gateway: PeerId,
+        shortfall: Shortfall,
+    ) -> Shortfall {
+        let classes = self
+            .list_used_classes(core, gateway)
+            .iter()
+            .filter(|class| {
+                shortfall.contains(*class) && !self.is_served_elsewhere(core, gateway, *class)
+            });
+        Shortfall::Classes(classes.collect())
+    }
+
+    /// The regular interfaces that could end `shortfall` by reaching another gateway. There are none if
+    /// `gateway` reports an overload, which explains its silence, and which handshakes would spread.
+    pub(super) fn list_failed_interfaces(
+        &self,
+        core: &Core,
+        gateway: PeerId,
+        shortfall: Shortfall,
+    ) -> impl Iterator<Item = InterfaceId> {
+        let (now, links) = (core.context.now, &core.context.links);
+        let is_overloaded =
+            (links.list_peer_links(gateway)).any(|link| link.overload.was_recently_severe(now));
+        self.list_active_interfaces()
+            .filter(move |(_, policy)| {
+                !is_overloaded && !policy.backup && shortfall.is_relevant(*policy)
+            })
+            .map(|(interface, _)| interface)
+            .filter(move |interface| {
+                (links.find_on_interface(gateway, *interface))
+                    .and_then(|link| links.get(link))
+                    .is_none_or(|link| compute_silence_deadline(link) <= now)
+            })
     }
 
     /// The shortfall of `gateway`, and when it may next change without an event.

@@ -1,8 +1,15 @@
 //! The choice of a gateway for each class, among all gateways.
 
-use trenza_emulator::Direction;
-use trenza_proto::{Class, ClassSet, ConnectionError};
+use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use trenza_emulator::Direction;
+use trenza_proto::{
+    Class, ClassSet, ConnectionError, ConnectionEvent, ConnectionHandle, DialId, Event,
+};
+
+use super::testbed::Testbed;
 use super::{FEED_LENGTHS, Fault, SECOND, apply_fault, assert_stalls, start_stream, start_testbed};
 use crate::feed::{Feed, get_recovery_bound, run_feeds};
 use crate::network::{Network, Pair, Setup, build_link, milliseconds};
@@ -149,4 +156,137 @@ fn feeds_move_to_a_third_gateway_that_already_has_a_connection() {
         }
         testbed.flows
     });
+}
+
+/// Only the last of `node_count` gateways reaches the accepting end.
+fn expect_stream_on_last_gateway(node_count: u8, class: Class) {
+    let mut testbed = Testbed::new(build_cluster(node_count).start(), class);
+    testbed.run_for(5 * SECOND);
+    start_stream(&mut testbed, 0, FEED_LENGTHS);
+    let refusing_nodes = Vec::from_iter(0..usize::from(node_count) - 1);
+    testbed.pipes.isolated_nodes.clone_from(&refusing_nodes);
+    testbed.pipes.refusing_nodes = refusing_nodes;
+    testbed.run_for(15 * SECOND);
+    testbed.reset_measurements();
+    testbed.run_for(120 * SECOND);
+    let stalls = testbed.flows.map(|flow| flow.worst_stall);
+    assert!(
+        stalls.iter().all(|stall| *stall < get_recovery_bound(30)),
+        "{node_count} nodes, {class:?}: {stalls:?}"
+    );
+}
+
+#[test]
+fn refused_stream_finds_the_only_gateway_that_reaches_its_peer_and_stays_there() {
+    expect_stream_on_last_gateway(3, Class::Realtime);
+    expect_stream_on_last_gateway(3, Class::Standard);
+    expect_stream_on_last_gateway(6, Class::Standard);
+}
+
+#[test]
+#[should_panic = "PeerGone"]
+fn known_issue_refused_stream_finds_the_last_of_many_gateways() {
+    expect_stream_on_last_gateway(24, Class::Standard);
+}
+
+/// Keeps one movable connection for each of [`CLASSES`], as the agent does.
+struct Dialers {
+    network: Network,
+    /// The dial or the connection of each class, and last of the standby.
+    states: [Result<ConnectionHandle, DialId>; 4],
+    connection_count: usize,
+}
+
+const CLASSES: [Class; 3] = [Class::Realtime, Class::Standard, Class::Bulk];
+
+impl Dialers {
+    fn new(mut network: Network) -> Self {
+        Self {
+            states: [0, 1, 2, 3].map(|index| Err(Self::start_dial(&mut network, index))),
+            network,
+            connection_count: 0,
+        }
+    }
+
+    fn start_dial(network: &mut Network, index: usize) -> DialId {
+        match CLASSES.get(index) {
+            Some(class) => network.client.connect(network.instant(), *class),
+            None => network.client.connect_standby(network.instant()),
+        }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        self.network.run_until(duration, |network| {
+            for event in std::mem::take(&mut network.client_events) {
+                let (state, connection) = match event {
+                    Event::Connected { dial, connection } => (Err(dial), Some(connection)),
+                    Event::ConnectFailed { dial, .. } => (Err(dial), None),
+                    Event::Connection(
+                        handle,
+                        ConnectionEvent::Draining | ConnectionEvent::Closed(_),
+                    ) => (Ok(handle), None),
+                    _ => continue,
+                };
+                let Some(index) = self.states.iter().position(|other| *other == state) else {
+                    continue;
+                };
+                if let Ok(handle) = state {
+                    network.client.release_connection(network.instant(), handle);
+                }
+                self.states[index] = connection.ok_or_else(|| Self::start_dial(network, index));
+                if let Some(handle) = connection.filter(|_| index < CLASSES.len()) {
+                    network.borrow_client(handle).set_movable(true);
+                    self.connection_count += 1;
+                }
+            }
+            false
+        });
+    }
+}
+
+#[test]
+fn each_class_settles_on_a_gateway_that_serves_it_under_random_routes() {
+    for seed in 0..100 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let node_count = rng.random_range(2..=4);
+        let mut setup = build_cluster(node_count);
+        for interface in &mut setup.client.interfaces {
+            interface.classes = ClassSet::from_bits(rng.random_range(1..32).min(15));
+        }
+        let interfaces = setup.client.interfaces.clone();
+        let mut dialers = Dialers::new(setup.start());
+        for step in 0..3 {
+            let routes =
+                (0..node_count.into()).flat_map(|node| (0..3).map(move |link| (node, link)));
+            let (open, blocked): (Vec<_>, Vec<_>) = routes.partition(|_| rng.random_bool(0.5));
+            dialers.network.blocked_routes.clear();
+            for (node, link) in blocked {
+                block_node(&mut dialers.network, node, &[link], &Direction::BOTH);
+            }
+            let is_served = |dialers: &mut Dialers| {
+                (CLASSES.into_iter().zip(dialers.states)).all(|(class, state)| {
+                    let serving = open.iter().filter(|(_, link)| {
+                        *link != SATELLITE && interfaces[*link].classes.contains(class)
+                    });
+                    let nodes = Vec::from_iter(serving.map(|(node, _)| *node));
+                    let node = (state.ok())
+                        .and_then(|handle| dialers.network.borrow_client(handle).gateway_index());
+                    nodes.is_empty() || node.is_some_and(|node| nodes.contains(&node))
+                })
+            };
+            let has_settled = (0..20).any(|_| {
+                dialers.run_for(SECOND);
+                is_served(&mut dialers)
+            });
+            dialers.run_for(120 * SECOND);
+            let count = dialers.connection_count;
+            dialers.run_for(80 * SECOND);
+            let result = (
+                has_settled,
+                is_served(&mut dialers),
+                dialers.connection_count - count,
+            );
+            assert_eq!(result, (true, true, 0), "seed {seed}, step {step}");
+        }
+    }
 }

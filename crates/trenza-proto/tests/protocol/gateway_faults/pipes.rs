@@ -23,6 +23,8 @@ pub struct NetworkPipes {
     pub connections: Vec<ConnectionHandle>,
     /// These nodes acknowledge the vehicle's packets, but do not reach the accepting end.
     pub isolated_nodes: Vec<usize>,
+    /// These nodes refuse each attachment, because they do not reach the accepting end.
+    pub refusing_nodes: Vec<usize>,
 }
 
 impl NetworkPipes {
@@ -71,6 +73,12 @@ impl NetworkPipes {
 
 impl Pipes<Pipe> for NetworkPipes {
     fn read(&mut self, pipe: &mut Pipe, buffer: &mut [u8]) -> Result<usize, PipeError> {
+        if let Pipe::Client(handle, _) = *pipe
+            && let Some(node) = self.network.borrow_client(handle).gateway_index()
+            && self.refusing_nodes.contains(&node)
+        {
+            return Err(PipeError::PeerUnreachable);
+        }
         self.flush_backlog(pipe)?;
         let Some((mut connection, id)) = self.borrow_stream(pipe)? else {
             return Ok(0);

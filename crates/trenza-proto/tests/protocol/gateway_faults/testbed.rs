@@ -97,6 +97,7 @@ impl Testbed {
                 class,
                 connections: Vec::new(),
                 isolated_nodes: Vec::new(),
+                refusing_nodes: Vec::new(),
             },
             flows: Default::default(),
             counters: Arc::default(),
