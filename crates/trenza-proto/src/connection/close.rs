@@ -154,6 +154,15 @@ impl Connection {
         }
     }
 
+    /// Server: lets a client that has forgotten the connection reset it on every path.
+    pub(crate) fn take_ids_with_reset_tokens(&mut self, context: &mut EndpointContext) {
+        for index in 0..self.paths.len() {
+            if let Some(mut validator) = self.borrow_path_validator(index) {
+                validator.take_id_with_reset_token(context);
+            }
+        }
+    }
+
     /// A stateless reset from `source` ends the connection, or its closing period's sending.
     pub(crate) fn handle_stateless_reset(
         &mut self,

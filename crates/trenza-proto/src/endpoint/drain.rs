@@ -73,6 +73,9 @@ impl Drain {
                 if self.control == Control::Ping && connection.registration.is_tentative {
                     connection.close(&mut core.context, ConnectionError::ConnectTimeout);
                 } else {
+                    if self.control == Control::Ping && connection.is_established() {
+                        connection.take_ids_with_reset_tokens(&mut core.context);
+                    }
                     connection.queue_control(self.control);
                 }
             }

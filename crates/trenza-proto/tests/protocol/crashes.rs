@@ -300,3 +300,23 @@ fn each_process_of_a_crash_loop_loses_its_connection() {
     let open_flags = Vec::from_iter(pairs.iter().map(is_open));
     assert_eq!(open_flags.iter().position(|is_open| *is_open), Some(30));
 }
+
+#[test]
+fn a_draining_node_finds_lost_closes_of_connections_with_one_path() {
+    let mut network = Setup::new([build_link(10_000, 30, 0.0)], 1, 2).start();
+    let pairs = Class::ALL.map(|class| network.connect(class));
+    network.run_for(Duration::from_secs(5));
+    let now = network.instant();
+    (network.nodes[0].workers.iter_mut()).for_each(|worker| worker.start_draining(now));
+    network.run_for(milliseconds(500));
+    network.set_black_hole(0, true);
+    for pair in pairs {
+        (network.client).release_connection(network.instant(), pair.client);
+    }
+    network.run_for(milliseconds(500));
+    network.set_black_hole(0, false);
+    network.run_for(Duration::from_secs(7));
+    for pair in pairs {
+        assert!(network.borrow_server(pair.server).close_reason().is_some());
+    }
+}

@@ -54,6 +54,15 @@ impl PathValidator<'_> {
         self.replace_remote_id(context, spare);
     }
 
+    /// Replaces a client's handshake ID, which has no reset token (section 18.2), if there is a spare.
+    pub(crate) fn take_id_with_reset_token(&mut self, context: &mut EndpointContext) {
+        if self.path.remote_id.is_some_and(|id| id.token.is_none())
+            && (self.ids.get(self.path.id)).is_some_and(|slot| slot.has_spare_remote())
+        {
+            self.take_remote_id(context);
+        }
+    }
+
     pub(crate) fn replace_remote_id(
         &mut self,
         context: &mut EndpointContext,
