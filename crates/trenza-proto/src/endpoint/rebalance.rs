@@ -21,6 +21,9 @@ const ATTEMPT_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::fro
 const RECONFIGURATION_DELAY: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(10);
 /// A gateway has spare capacity if it has reported no overload for this long, which covers two probes.
 const OVERLOAD_FREE_PERIOD: Duration = Duration::from_secs(3);
+/// How long a gateway has to answer a probe before its promotion, and how often that is checked.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+const CONFIRMATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Default)]
 pub(super) enum Rebalancing {
@@ -31,6 +34,8 @@ pub(super) enum Rebalancing {
     Waiting(Instant),
     /// At this time, the standby's gateway may become the primary.
     Deciding(Instant),
+    /// It has been probed at this time, since an idle standby's failure stays unnoticed for seconds.
+    Confirming(Instant),
 }
 
 impl Rebalancing {
@@ -39,13 +44,26 @@ impl Rebalancing {
     }
 
     pub(super) fn is_deciding(self) -> bool {
-        matches!(self, Self::Deciding(_))
+        matches!(self, Self::Deciding(_) | Self::Confirming(_))
     }
 }
 
 fn has_headroom(core: &Core, gateway: PeerId) -> bool {
     let mut links = core.context.links.list_peer_links(gateway);
     links.all(|link| !(link.overload).lasts_beyond(core.context.now - OVERLOAD_FREE_PERIOD))
+}
+
+/// Probes the regular links to `gateway`. Returns whether one has had a round trip since `start`.
+fn confirm_gateway(core: &mut Core, gateway: PeerId, start: Instant) -> bool {
+    let links = &mut core.context.links;
+    let mut has_answered = false;
+    for id in links.list_peer_link_ids(gateway) {
+        if let Some(link) = links.get(id).filter(|link| !link.policy().backup) {
+            has_answered |= link.health.latest_round_trip() >= start;
+            links.request_probe(id, start);
+        }
+    }
+    has_answered
 }
 
 impl Client {
@@ -68,8 +86,10 @@ impl Client {
                 self.dial_standby(now, self.list_better_gateways(core, primary));
                 self.rebalancing = Rebalancing::Deciding(now + STANDBY_DIAL_DURATION);
             }
-            Rebalancing::Deciding(_) => {
+            Rebalancing::Deciding(_) => self.rebalancing = Rebalancing::Confirming(now),
+            Rebalancing::Confirming(start) => {
                 if let Some(standby) = self.standby.gateway()
+                    && now - start < CONFIRMATION_TIMEOUT
                     && self.directory.get_rank(standby) < self.directory.get_rank(primary)
                     && !self.directory.is_avoided(now, standby)
                     && core.has_regular_link(standby)
@@ -77,6 +97,9 @@ impl Client {
                     && has_headroom(core, standby)
                     && has_movable_connections(core)
                 {
+                    if !confirm_gateway(core, standby, start) {
+                        return now + CONFIRMATION_CHECK_INTERVAL;
+                    }
                     self.change_primary(core, standby);
                 }
                 self.rebalancing = Rebalancing::Idle;

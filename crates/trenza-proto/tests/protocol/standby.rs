@@ -345,3 +345,31 @@ fn redial_leaves_a_gateway_that_dies_again_right_after_its_reset() {
     assert_eq!(network.connect(Class::Realtime).server.node, 1);
     assert!(network.now - start < Duration::from_secs(2));
 }
+
+#[test]
+fn rebalancing_does_not_promote_a_standby_that_has_crashed() {
+    // Returns when the vehicle is asked to return to node 0, if it is.
+    let find_move_time = |crash_time: Duration| {
+        let mut network = build_cluster(2).start();
+        network.nodes[0].workers.clear();
+        let pair = network.connect(Class::Realtime);
+        network.borrow_client(pair.client).set_movable(true);
+        network.restart_node(0);
+        network.connect_standby();
+        if !network.run_until(crash_time - network.now, |network| {
+            is_draining(network, pair)
+        }) {
+            network.nodes[0].workers.clear();
+            network.run_for(Duration::from_secs(10));
+        }
+        is_draining(&network, pair).then_some(network.now)
+    };
+    let move_time = find_move_time(Duration::from_secs(60)).unwrap();
+    for lead_ms in [2500, 1500, 800, 400] {
+        assert_eq!(
+            find_move_time(move_time - milliseconds(lead_ms)),
+            None,
+            "{lead_ms} ms"
+        );
+    }
+}
