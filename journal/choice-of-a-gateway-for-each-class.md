@@ -38,3 +38,13 @@ asked it to leave the only gateway that did.
 A verdict now holds for its classes until the gateway serves them again. Their dials start with a gateway that serves them, and echo requests continue for each class that no connected gateway serves.
 
 **Test.** `each_class_settles_on_a_gateway_that_serves_it_under_random_routes`: 100 seeds with three sets of routes each. Each class settles within 20 s, and does not move in the last 80 s.
+
+## A refused stream failed before it had tried every gateway
+
+**Cause.** The delay between two replacements of the standby grew to 5 s, so the stream's 15 s ended before the last of 24 gateways. On a backup link the standby was never replaced, so a third gateway was enough.
+
+**Fix.** After a refusal, the first round over the gateways has no such delay, and may use a backup link. It ends when each has been visited, or a dial reaches none. A stream that has once reached its peer waits for that, at most 60 s.
+
+**Cost.** A connector that no gateway reaches costs each vehicle with an open stream one handshake with each gateway, also on a metered link. With many gateways on a long link, the reset comes later than 15 s.
+
+**Tests.** `refused_stream_finds_the_only_gateway_that_reaches_its_peer_and_stays_there`, `refused_stream_tries_every_gateway_over_a_long_or_a_backup_link`, `stream_that_every_live_gateway_refuses_fails_after_15_s`.

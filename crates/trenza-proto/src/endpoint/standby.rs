@@ -40,11 +40,14 @@ struct Established {
 pub(super) struct Standby {
     current: Option<Established>,
     dial: Option<DialId>,
+    last_dial_start: Instant,
     last_dial_end: Instant,
     /// When the first dial since the last stable standby connection started.
     first_dial_time: Option<Instant>,
     /// The first and the latest of a series of calls of [`Endpoint::replace_standby`].
     demand: Option<(Instant, Instant)>,
+    /// Whether that series has visited every gateway that answers.
+    has_tried_all: bool,
     /// The calls of [`Endpoint::connect_standby`] that wait for their result.
     requests: VecDeque<DialId>,
 }
@@ -156,32 +159,51 @@ impl Client {
             let (end, targets) = (now + STANDBY_DIAL_DURATION, Targets::Only(gateways));
             let dial = (self.dials).add(Class::Realtime, end, Purpose::Standby, targets);
             self.standby.dial = Some(dial);
+            self.standby.last_dial_start = now;
             self.standby.first_dial_time.get_or_insert(now);
         }
     }
 
-    fn replace_standby(&mut self, core: &Core) {
-        let now = core.context.now;
-        let demand = self
-            .standby
-            .demand
-            .filter(|_| self.standby.is_demanded(now));
+    /// Records a request for one of `gateways` as the standby. Returns when the series of requests began.
+    fn record_standby_demand(&mut self, now: Instant, gateways: &[PeerId]) -> Instant {
+        let standby = &mut self.standby;
+        let demand = standby.demand.filter(|_| standby.is_demanded(now));
         let start = demand.map_or(now, |(start, _)| start);
-        self.standby.demand = Some((start, now));
+        standby.demand = Some((start, now));
+        let is_visited = |gateway: &PeerId| self.directory.get_avoidance_time(*gateway) >= start;
+        // A dial tries the unvisited gateways first.
+        let has_dial_failed = standby.dial.is_none()
+            && standby.last_dial_start >= start
+            && standby.current.is_none_or(|current| {
+                current.start_time < standby.last_dial_start || is_visited(&current.gateway)
+            });
+        standby.has_tried_all = demand.is_some() && standby.has_tried_all
+            || has_dial_failed
+            || gateways.iter().all(is_visited);
+        start
+    }
+
+    fn replace_standby(&mut self, core: &Core, is_refused: bool) {
+        let now = core.context.now;
+        let mut gateways = self.list_standby_candidates(now);
+        if let Some(current) = self.standby.gateway() {
+            gateways.retain(|id| !self.directory.is_same_node(*id, current));
+        }
+        let start = self.record_standby_demand(now, &gateways);
+        // A refused stream fails soon, which justifies one handshake with each gateway on any link.
+        let is_urgent = is_refused && !self.standby.has_tried_all;
         if self.standby.dial.is_some()
             || now - self.standby.last_dial_end < *REDIAL_DELAY.start()
-            || !(self.directory.list_ids()).any(|id| core.has_regular_link(id))
+            || !(is_urgent || (self.directory.list_ids()).any(|id| core.has_regular_link(id)))
         {
             return;
         }
-        let mut gateways = self.list_standby_candidates(now);
         if let Some(current) = self.standby.current {
             let min_age = ((now - start) / 2).clamp(*REPLACED_AGE.start(), *REPLACED_AGE.end());
-            if now - current.start_time < min_age {
+            if now - current.start_time < min_age && !is_urgent {
                 return;
             }
             self.directory.avoid_node(now, current.gateway);
-            gateways.retain(|id| !self.directory.is_same_node(*id, current.gateway));
         }
         // Each gateway is tried once before any is tried again, and those that answer come first.
         gateways.sort_by_key(|id| {
@@ -225,6 +247,11 @@ impl Client {
         }
         let connection = core.connections.modify(current.handle);
         let Some(connection) = connection.filter(|connection| connection.is_established()) else {
+            // A dial for a replacement excludes this gateway, which may have restarted.
+            let is_unanswered = |dial: &mut DialId| !self.dials.is_answered(core, *dial);
+            if let Some(dial) = self.standby.dial.take_if(is_unanswered) {
+                self.dials.cancel(core, dial);
+            }
             return;
         };
         let is_promoted = self.directory.primary() == Some(current.gateway);
@@ -266,10 +293,22 @@ impl Endpoint {
     /// Client: moves the standby connection to a further gateway, because neither its gateway nor that of
     /// a stream's own connection serves that stream. The present one stays until another has answered.
     pub fn replace_standby(&mut self, now: Instant) {
+        self.request_further_gateway(now, false);
+    }
+
+    /// Client: like [`replace_standby`](Self::replace_standby), because both gateways refuse the stream.
+    /// Returns whether a gateway that may answer has not been tried yet.
+    pub fn replace_refusing_standby(&mut self, now: Instant) -> bool {
+        self.request_further_gateway(now, true)
+    }
+
+    fn request_further_gateway(&mut self, now: Instant, is_refused: bool) -> bool {
         self.core.context.advance_time(now);
-        if let Role::Client(client) = &mut self.role {
-            client.replace_standby(&self.core);
-            client.request_advance();
-        }
+        let Role::Client(client) = &mut self.role else {
+            return false;
+        };
+        client.replace_standby(&self.core, is_refused);
+        client.request_advance();
+        !client.standby.has_tried_all
     }
 }

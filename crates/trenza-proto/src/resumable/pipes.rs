@@ -78,6 +78,13 @@ pub trait Pipes<P> {
     /// Client: asks for a standby route through a further gateway, because no present route works.
     fn replace_standby(&mut self) {}
 
+    /// Client: like `replace_standby`, because each present route's relay cannot reach the peer. Returns
+    /// whether a further gateway is still to be tried.
+    fn replace_refusing_standby(&mut self) -> bool {
+        self.replace_standby();
+        false
+    }
+
     /// Client: whether no link of `route` works.
     fn is_stalled(&mut self, _route: RouteId) -> bool {
         false

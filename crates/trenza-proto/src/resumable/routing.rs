@@ -24,6 +24,8 @@ pub(super) struct Router {
     pub has_reached_peer: bool,
     /// The route whose relay has reported the peer's end, and until when the other may contradict it.
     pub peer_end_report: Option<(RouteId, Instant)>,
+    /// When a further gateway was last still to be tried after refusals.
+    pub search_time: Option<Instant>,
     /// The primary and the standby route.
     targets: [Option<Target>; 2],
     uses_standby: bool,
@@ -48,6 +50,7 @@ impl Router {
             is_primary_suspected: false,
             has_reached_peer: false,
             peer_end_report: None,
+            search_time: None,
             targets: [None; 2],
             uses_standby,
             next_sequence: 0,

@@ -136,3 +136,41 @@ fn movable_connections_spread_to_an_added_gateway_and_leave_a_removed_one() {
     let mut feeds = [Feed::start_monitor(&mut network, pinned, true)];
     assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(2)) < milliseconds(20));
 }
+
+/// Each address of a node fails in turn under a downlink feed, at 20 different times.
+fn expect_receiver_to_change_addresses(rtt_ms: u64, loss_percent: f64) {
+    let ages = Vec::from_iter((0..20).flat_map(|index| {
+        let mut setup = Setup::new([build_link(10_000, rtt_ms, loss_percent)], 2, 1);
+        for (node, addresses) in setup.client.gateways.iter_mut().enumerate() {
+            addresses.push(get_node_ipv6_address(node));
+        }
+        let mut network = setup.start();
+        let families = Families {
+            ipv4: true,
+            ipv6: true,
+        };
+        (network.client).set_interface(network.instant(), InterfaceId(0), Some(families));
+        let (pair, _) = (network.connect(Class::Realtime), network.connect_standby());
+        let mut feeds = [Feed::start_monitor(&mut network, pair, false)];
+        run_feeds(&mut network, &mut feeds, milliseconds(10_000 + 137 * index));
+        [get_node_address(0), get_node_ipv6_address(0)].map(|address| {
+            network.blocked_routes = Vec::from(Direction::BOTH.map(|each| (0, address, each)));
+            run_feeds(&mut network, &mut feeds, milliseconds(10_000 + 137 * index))
+        })
+    }));
+    assert!(
+        ages.iter().all(|age| *age < get_recovery_bound(rtt_ms)),
+        "ages: {ages:?}"
+    );
+}
+
+#[test]
+fn link_that_only_receives_changes_to_the_node_s_other_address() {
+    expect_receiver_to_change_addresses(100, 0.0);
+}
+
+#[test]
+#[should_panic = "ages: "]
+fn known_issue_lossy_link_that_only_receives_changes_to_the_other_address() {
+    expect_receiver_to_change_addresses(300, 5.0);
+}

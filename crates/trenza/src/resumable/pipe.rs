@@ -124,6 +124,10 @@ impl Connections {
         }
     }
 
+    fn find_worker(&self) -> Option<&Worker> {
+        Some(&self.primary.as_ref().or(self.standby.as_ref())?.0.worker)
+    }
+
     fn find_connection(&self, route: RouteId) -> Option<&Connection> {
         self.primary
             .iter()
@@ -187,12 +191,15 @@ impl Pipes<Pipe> for TaskPipes<'_> {
     }
 
     fn replace_standby(&mut self) {
-        let Connections {
-            primary, standby, ..
-        } = self.connections;
-        if let Some(connection) = primary.as_ref().or(standby.as_ref()) {
-            (connection.0.worker).update(|state, now| state.endpoint.replace_standby(now));
+        if let Some(worker) = self.connections.find_worker() {
+            worker.update(|state, now| state.endpoint.replace_standby(now));
         }
+    }
+
+    fn replace_refusing_standby(&mut self) -> bool {
+        self.connections.find_worker().is_some_and(|worker| {
+            worker.update(|state, now| state.endpoint.replace_refusing_standby(now))
+        })
     }
 
     fn is_stalled(&mut self, route: RouteId) -> bool {

@@ -9,7 +9,6 @@ use crate::resumable::attachment::Attachment;
 use crate::resumable::backlog::Backlog;
 use crate::resumable::detector::Detector;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
-use crate::resumable::routing::Router;
 use crate::resumable::{
     Attach, CODE_PEER_UNREACHABLE, DETACHED_TIMEOUT, Frame, Hedging, PipeError, Pipes, Rejection,
     RouteId, Routes, StreamError,
@@ -27,6 +26,10 @@ const MAX_SUPERSEDED_SILENCE: Duration = Duration::from_secs(6);
 const PEER_END_TIMEOUT: Duration = Duration::from_millis(300);
 /// A stream fails if relays cannot reach its peer for this long, so that a new one can go elsewhere.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// That timeout grows up to this one while further gateways are tried.
+const MAX_UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time for the handshake with the last of them, and for an attachment through it.
+const LAST_GATEWAY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A longer gap between two such reports, as in an outage, starts that timeout again.
 const MAX_UNREACHABLE_GAP: Duration = Duration::from_secs(6);
 /// After that timeout, the reset is offered this often.
@@ -145,9 +148,11 @@ impl<P> Stream<P> {
         // A further gateway may still reach the peer.
         if error == PipeError::PeerUnreachable
             && self.phase == Phase::Open
-            && (self.router.as_ref()).is_some_and(Router::has_only_failing_routes)
+            && let Some(router) = &mut self.router
+            && router.has_only_failing_routes()
+            && pipes.replace_refusing_standby()
         {
-            pipes.replace_standby();
+            router.search_time = Some(now);
         }
         match error {
             PipeError::Closed | PipeError::Refused(_)
@@ -181,7 +186,13 @@ impl<P> Stream<P> {
 
     /// Fails the stream with `error` once its attachments have been refused for `UNREACHABLE_TIMEOUT`.
     fn record_refusal(&mut self, now: Instant, error: StreamError) {
-        if self.record_unreachable(now) >= UNREACHABLE_TIMEOUT {
+        let search_time = self.router.as_ref().and_then(|router| router.search_time);
+        let is_searching = search_time.is_some_and(|time| now - time < LAST_GATEWAY_TIMEOUT);
+        let timeout = match is_searching && !self.is_new() {
+            true => MAX_UNREACHABLE_TIMEOUT,
+            false => UNREACHABLE_TIMEOUT,
+        };
+        if self.record_unreachable(now) >= timeout {
             // The peer may only be paused, and must then learn of the failure.
             self.fail(error, Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE)));
             (self.router.iter_mut())

@@ -1,5 +1,6 @@
 //! The choice of a gateway for each class, among all gateways.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -12,7 +13,7 @@ use trenza_proto::{
 use super::testbed::Testbed;
 use super::{FEED_LENGTHS, Fault, SECOND, apply_fault, assert_stalls, start_stream, start_testbed};
 use crate::feed::{Feed, get_recovery_bound, run_feeds};
-use crate::network::{Network, Pair, Setup, build_link, milliseconds};
+use crate::network::{Network, Pair, Setup, build_link, get_node_address, milliseconds};
 use crate::standby::{SATELLITE, block_node, build_cluster, is_draining};
 
 /// Two regular links that permit `classes`, with a `realtime` and a `standard` connection to node 0.
@@ -158,14 +159,20 @@ fn feeds_move_to_a_third_gateway_that_already_has_a_connection() {
     });
 }
 
-/// Only the last of `node_count` gateways reaches the accepting end.
-fn expect_stream_on_last_gateway(node_count: u8, class: Class) {
-    let mut testbed = Testbed::new(build_cluster(node_count).start(), class);
+/// Opens a stream, whose accepting end the first `refusing_count` gateways then lose.
+fn start_refused_stream(setup: Setup, class: Class, refusing_count: u8) -> Testbed {
+    let mut testbed = Testbed::new(setup.start(), class);
     testbed.run_for(5 * SECOND);
     start_stream(&mut testbed, 0, FEED_LENGTHS);
-    let refusing_nodes = Vec::from_iter(0..usize::from(node_count) - 1);
+    let refusing_nodes = Vec::from_iter(0..usize::from(refusing_count));
     testbed.pipes.isolated_nodes.clone_from(&refusing_nodes);
     testbed.pipes.refusing_nodes = refusing_nodes;
+    testbed
+}
+
+/// Only the last of `node_count` gateways reaches the accepting end.
+fn expect_stream_on_last_gateway(node_count: u8, class: Class) {
+    let mut testbed = start_refused_stream(build_cluster(node_count), class, node_count - 1);
     testbed.run_for(15 * SECOND);
     testbed.reset_measurements();
     testbed.run_for(120 * SECOND);
@@ -181,12 +188,34 @@ fn refused_stream_finds_the_only_gateway_that_reaches_its_peer_and_stays_there()
     expect_stream_on_last_gateway(3, Class::Realtime);
     expect_stream_on_last_gateway(3, Class::Standard);
     expect_stream_on_last_gateway(6, Class::Standard);
+    expect_stream_on_last_gateway(24, Class::Standard);
 }
 
 #[test]
-#[should_panic = "PeerGone"]
-fn known_issue_refused_stream_finds_the_last_of_many_gateways() {
-    expect_stream_on_last_gateway(24, Class::Standard);
+fn refused_stream_tries_every_gateway_over_a_long_or_a_backup_link() {
+    for (node_count, is_backup) in [(3, true), (24, false), (24, true)] {
+        let mut setup = Setup::new([build_link(1000, 650, 0.0)], node_count, 1);
+        setup.client.interfaces[0].backup = is_backup;
+        let mut testbed = start_refused_stream(setup, Class::Realtime, node_count - 1);
+        testbed.run_for(60 * SECOND);
+        testbed.reset_measurements();
+        testbed.run_for(20 * SECOND);
+        assert_stalls(1, get_recovery_bound(650), |_| testbed.flows);
+    }
+}
+
+#[test]
+fn stream_that_every_live_gateway_refuses_fails_after_15_s() {
+    for (node_count, live_count) in [(3, 3), (6, 4), (24, 24)] {
+        let setup = build_cluster(node_count);
+        let mut testbed = start_refused_stream(setup, Class::Standard, node_count);
+        for node in live_count..node_count.into() {
+            apply_fault(&mut testbed, node, Fault::Crash);
+        }
+        testbed.run_for(14 * SECOND);
+        let panic = catch_unwind(AssertUnwindSafe(|| testbed.run_for(2 * SECOND))).unwrap_err();
+        assert!(panic.downcast::<String>().unwrap().contains("PeerGone"));
+    }
 }
 
 /// Keeps one movable connection for each of [`CLASSES`], as the agent does.
@@ -287,6 +316,69 @@ fn each_class_settles_on_a_gateway_that_serves_it_under_random_routes() {
                 dialers.connection_count - count,
             );
             assert_eq!(result, (true, true, 0), "seed {seed}, step {step}");
+        }
+    }
+}
+
+/// Crashes, partitions, isolates and restores three gateways at random, until one works after at least six changes.
+/// Returns the worst stall after the last change.
+fn run_overlapping_faults(seed: u64, class: Class) -> Duration {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut testbed = Testbed::new(build_cluster(3).start(), class);
+    testbed.run_for(5 * SECOND);
+    start_stream(&mut testbed, seed, FEED_LENGTHS);
+    let mut is_working = [true; 3];
+    for step in 0.. {
+        if step >= 6 && is_working.contains(&true) {
+            break;
+        }
+        testbed.run_for(milliseconds(rng.random_range(0..4000)));
+        let node = rng.random_range(0..3);
+        is_working[node] ^= true;
+        match rng.random_range(0..3) {
+            _ if is_working[node] => {
+                testbed.pipes.isolated_nodes.retain(|other| *other != node);
+                let network = testbed.network();
+                (network.blocked_routes).retain(|route| route.1 != get_node_address(node));
+                if network.nodes[node].workers.is_empty() {
+                    network.restart_node(node);
+                }
+            }
+            0 => apply_fault(&mut testbed, node, Fault::Crash),
+            1 => apply_fault(&mut testbed, node, Fault::Isolation),
+            _ => block_node(
+                testbed.network(),
+                node,
+                &[0, 1, SATELLITE],
+                &Direction::BOTH,
+            ),
+        }
+    }
+    testbed.reset_measurements();
+    testbed.run_for(20 * SECOND);
+    testbed.flows[0]
+        .worst_stall
+        .max(testbed.flows[1].worst_stall)
+}
+
+#[test]
+fn feeds_continue_within_2_s_after_overlapping_faults_of_gateways() {
+    for seed in 0..200 {
+        let stall = run_overlapping_faults(seed, Class::Realtime);
+        assert!(stall < 2 * SECOND, "seed {seed}: {stall:?}");
+    }
+}
+
+#[test]
+#[should_panic = "exceeds the bound"]
+fn known_issue_streams_continue_within_the_bound_after_overlapping_faults_of_gateways() {
+    for seed in 0..200 {
+        for class in [Class::Realtime, Class::Standard] {
+            let stall = run_overlapping_faults(seed, class);
+            assert!(
+                stall < get_recovery_bound(30),
+                "seed {seed}, {class:?}: {stall:?} exceeds the bound"
+            );
         }
     }
 }

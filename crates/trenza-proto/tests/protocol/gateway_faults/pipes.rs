@@ -118,6 +118,10 @@ impl Pipes<Pipe> for NetworkPipes {
         self.network.client.replace_standby(self.network.instant());
     }
 
+    fn replace_refusing_standby(&mut self) -> bool {
+        (self.network.client).replace_refusing_standby(self.network.instant())
+    }
+
     fn open(&mut self, route: RouteId) -> Option<Pipe> {
         let handle = self.connections[route.0 as usize];
         let mut connection = self.network.borrow_client(handle);
