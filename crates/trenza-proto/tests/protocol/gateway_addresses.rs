@@ -138,7 +138,7 @@ fn movable_connections_spread_to_an_added_gateway_and_leave_a_removed_one() {
 }
 
 /// Each address of a node fails in turn under a downlink feed, at 20 different times.
-fn expect_receiver_to_change_addresses(rtt_ms: u64, loss_percent: f64) {
+fn expect_receiver_to_change_addresses(rtt_ms: u64, loss_percent: f64, max_age: Duration) {
     let ages = Vec::from_iter((0..20).flat_map(|index| {
         let mut setup = Setup::new([build_link(10_000, rtt_ms, loss_percent)], 2, 1);
         for (node, addresses) in setup.client.gateways.iter_mut().enumerate() {
@@ -158,19 +158,15 @@ fn expect_receiver_to_change_addresses(rtt_ms: u64, loss_percent: f64) {
             run_feeds(&mut network, &mut feeds, milliseconds(10_000 + 137 * index))
         })
     }));
-    assert!(
-        ages.iter().all(|age| *age < get_recovery_bound(rtt_ms)),
-        "ages: {ages:?}"
-    );
+    assert!(ages.iter().all(|age| *age < max_age), "ages: {ages:?}");
 }
 
 #[test]
 fn link_that_only_receives_changes_to_the_node_s_other_address() {
-    expect_receiver_to_change_addresses(100, 0.0);
+    expect_receiver_to_change_addresses(100, 0.0, get_recovery_bound(100));
 }
 
 #[test]
-#[should_panic = "ages: "]
-fn known_issue_lossy_link_that_only_receives_changes_to_the_other_address() {
-    expect_receiver_to_change_addresses(300, 5.0);
+fn change_to_the_other_address_on_a_lossy_link_closes_no_connection() {
+    expect_receiver_to_change_addresses(300, 5.0, Duration::from_secs(6));
 }

@@ -36,6 +36,7 @@ impl Client {
         echo_rtt: Option<Duration>,
     ) -> Result<ConnectionHandle, ConnectionError> {
         let Dial { class, purpose, .. } = self.dials.active[position];
+        let has_answering_primary = self.find_answering_primary(core).is_some();
         let context = &mut core.context;
         self.dials
             .refusals
@@ -78,6 +79,8 @@ impl Client {
         handshake.set_min_initial_timeout(match (purpose, known_rtt) {
             _ if echo_rtt.is_some() => Duration::ZERO,
             (Purpose::Search, _) => self.select_search_timeout(context.now, position, gateway),
+            // The verdict on a silent gateway follows if this check fails.
+            (Purpose::AddressCheck(_), _) if !has_answering_primary => FIRST_DIAL_TIMEOUT,
             // These dials are repeated for as long as their gateway is down.
             (Purpose::Standby | Purpose::Notification | Purpose::AddressCheck(_), _) => {
                 LATER_DIAL_TIMEOUT

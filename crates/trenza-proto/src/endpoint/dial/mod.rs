@@ -166,6 +166,13 @@ impl Dials {
             .any(|dial| dial.id == id && dial.get_progress_deadline(core) > core.context.now)
     }
 
+    /// Whether an address that may belong to a silent gateway is answering a handshake on `interface`.
+    pub(super) fn has_answered_address_check(&self, core: &Core, interface: InterfaceId) -> bool {
+        self.active.iter().any(|dial| {
+            dial.purpose == Purpose::AddressCheck(interface) && self.is_answered(core, dial.id)
+        })
+    }
+
     fn find_by_attempt(&self, handle: ConnectionHandle) -> Option<usize> {
         self.active
             .iter()

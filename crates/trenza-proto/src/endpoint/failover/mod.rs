@@ -168,6 +168,10 @@ impl Client {
             .filter(|other| !self.directory.is_same_node(*other, gateway))
             .filter(|other| core.has_established_member(*other))
             .collect();
+        let checked: SmallVec<[InterfaceId; 4]> = (self.list_interfaces())
+            .map(|(interface, _)| interface)
+            .filter(|interface| self.dials.has_answered_address_check(core, *interface))
+            .collect();
         let (now, links) = (core.context.now, &mut core.context.links);
         let has_backup =
             (links.list_peer_links(gateway)).any(|link| link.policy().backup && link.is_working());
@@ -231,7 +235,11 @@ impl Client {
                     answer >= monitor.start_time && now - answer < MAX_ANSWER_AGE + 2 * rtt;
                 comparison.is_suspected |= comparison.has_answer && evidence.is_indicative();
                 // A gateway whose packets arrive is alive, and may only be validating a new address.
-                let has_recent_packet = last_activity > evidence.first_answer();
+                let has_recent_packet = last_activity > evidence.first_answer()
+                    || checked.contains(&interface)
+                    || own.and_then(|own| links.get(own)).is_some_and(|own| {
+                        (self.directory).has_handshake_since(own.route(), monitor.start_time)
+                    });
                 let timeout = FAILURE_TIMEOUT.max(FAILURE_TIMEOUT / 2 + 4 * rtt);
                 if evidence.is_conclusive(timeout * (1 + u32::from(has_recent_packet))) {
                     comparison.successor = Some(other.peer());
