@@ -11,3 +11,6 @@
 **Cost.** Each further upload of that file, also after a lost receipt, stores a copy.
 
 **Test.** `a_file_whose_two_names_are_archived_gets_a_third`.
+
+The same check showed that a file failed if the gateway could not read an earlier one of its name and size, after a consumer's `chmod` or under an S3 policy. Any refused read now counts like an archived object
+(`a_file_whose_name_an_unreadable_one_has_gets_its_other_name`).

@@ -62,8 +62,10 @@ A non-recursive bind mount (`open_tree`) reaches the hidden directory, and if th
 
 Tests: `the_original_under_a_mount_point_is_refused_after_the_loss_of_the_record`, `a_mount_point_that_hides_a_store_is_refused_after_mark_hidden_stores`.
 
-An unprivileged gateway outside the unit cannot write that evidence: a user namespace locks the inherited mounts. The only rule left for it would refuse every used store at a start without state, and so every new node and every
-container without a lasting state directory. That was rejected. `an_unprivileged_gateway_refuses_the_original_after_the_loss_of_the_record` is the expected failure.
+An unprivileged gateway outside the unit cannot write that evidence: a user namespace locks the inherited mounts. An independent check, by a model, noticed that the evidence need not be in the hidden directory.
+Such a gateway now gives the mount point's parent an attribute that names it, and removes that once it has verified a store there without the mount (`an_unprivileged_gateway_refuses_the_original_after_the_loss_of_the_record`).
+If it may not write the parent either, as below a root-owned `/srv`, all that it wrote is absent at that start. The only rule left would refuse every used store at a start without state, and so every new node and every
+container without a lasting state directory. That was rejected. `a_gateway_that_can_mark_nothing_refuses_the_original_after_the_loss_of_the_record` is the expected failure.
 
 ## Empty directories
 

@@ -89,7 +89,7 @@ enum Cause {
     Rejected,
     #[error("the transfer was interrupted")]
     Interrupted,
-    #[error("other uploads fill the store")]
+    #[error("the store is busy")]
     StoreBusy,
 }
 

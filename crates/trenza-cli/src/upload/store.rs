@@ -197,7 +197,7 @@ enum KeyContent {
     Absent,
     Same,
     Different,
-    /// An archived object of the upload's size, which cannot be compared.
+    /// A file that cannot be compared, because it is archived or the gateway may not read it.
     Unreadable,
 }
 
@@ -251,7 +251,7 @@ impl Upload {
         let [own_name, tagged_name] = self.list_names();
         let random_tag = hex::encode(rand::random::<[u8; NAME_TAG_LENGTH]>());
         let mut content = KeyContent::Absent;
-        // A file that recurs can find both of its names archived.
+        // A file that recurs can find both of its names unreadable.
         let random_name = insert_name_tag(&own_name, &random_tag);
         'names: for (index, name) in [own_name, tagged_name, random_name].into_iter().enumerate() {
             if index == 2 && content != KeyContent::Unreadable {

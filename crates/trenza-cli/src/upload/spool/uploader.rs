@@ -142,7 +142,12 @@ impl Uploader {
         // The watchers miss writes through a mapping, hard links, and files from before the start.
         let names = files.iter().map(|(name, _)| name);
         self.sync_log.lock().unwrap().renew_changed_records(names);
-        files.retain(|(name, _)| !self.settings.temporary_names.contains(name));
+        files.retain(|(name, state)| {
+            // ext4 has this directory at its root.
+            let is_lost_and_found =
+                name == "lost+found" && state.is_some_and(|state| !state.is_regular);
+            !is_lost_and_found && !self.settings.temporary_names.contains(name)
+        });
         let ready_files = self.entries.update(files);
         let ready_names = ready_files.iter().map(|(name, _)| name);
         self.sync_log.lock().unwrap().sync_files(ready_names);

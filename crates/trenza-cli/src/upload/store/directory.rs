@@ -7,6 +7,7 @@ mod direct_io;
 mod mounts;
 mod partial_file;
 mod publication;
+mod restore;
 mod root;
 mod root_directory;
 mod share;

@@ -300,6 +300,7 @@ impl S3Store {
     async fn compare_object(&self, path: &Path, upload: &Upload) -> Result<KeyContent> {
         let size = match self.objects.head(path).await {
             Err(Error::NotFound { .. }) => return Ok(KeyContent::Absent),
+            Err(Error::PermissionDenied { .. }) => return Ok(KeyContent::Unreadable),
             result => result?.size,
         };
         if size != upload.manifest.size {
@@ -316,7 +317,8 @@ impl S3Store {
         let (mut parts, mut hash) = (reads.buffered(COMPARISON_PART_COUNT).boxed(), Sha256::new());
         while let Some((part, _slot)) = parts.next().await {
             match part {
-                Err(error) if is_archived(&error) => return Ok(KeyContent::Unreadable),
+                // S3 also answers so for an archive storage class, such as Glacier.
+                Err(Error::PermissionDenied { .. }) => return Ok(KeyContent::Unreadable),
                 part => hash.update(part?),
             }
         }
@@ -343,11 +345,6 @@ pub fn validate_name(name: &str) -> Result<()> {
         "file name {name:?} must not contain a backslash, because upload_store is on S3"
     );
     Ok(())
-}
-
-/// Whether S3 has refused a read because the object is in an archive storage class, such as Glacier.
-fn is_archived(error: &Error) -> bool {
-    matches!(error, Error::PermissionDenied { source, .. } if source.to_string().contains("InvalidObjectState"))
 }
 
 fn build_part_path(prefix: &Path, part: &Range<u64>) -> Path {

@@ -293,3 +293,12 @@ fn a_spool_whose_disk_blocks_counts_as_a_failed_file() {
     wait_for_status(&testbed.agents[0], "/spool/pending_count", 1);
     wait_for_status(&testbed.agents[0], "/spool/failed_count", 1);
 }
+
+#[test]
+fn lost_and_found_is_no_failed_file() {
+    let (mut testbed, spool) = create_spool_testbed();
+    fs::create_dir(spool.join("lost+found")).unwrap();
+    testbed.start().unwrap();
+    assert_spool_works(&testbed, &spool);
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+}

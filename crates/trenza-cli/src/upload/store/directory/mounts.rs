@@ -84,6 +84,15 @@ impl StoreMounts {
     /// Fails if a gateway has seen a store unmounted from the path or a directory above it.
     pub fn check_attributes(&self) -> Result<()> {
         for path in &self.unmounted_paths {
+            if let Some((parent, name)) = locate_parent_attribute(path) {
+                ensure!(
+                    rustix::fs::getxattr(parent, &name, &mut [0; 1]).is_err(),
+                    "{} has the attribute {name}, but {} is not mounted: mount the store; \
+                     or, to store files in that directory, remove the attribute with setfattr",
+                    parent.display(),
+                    path.display()
+                );
+            }
             ensure!(
                 rustix::fs::getxattr(path, MOUNT_POINT_ATTRIBUTE, &mut [0; 1]).is_err(),
                 "{} has the attribute {MOUNT_POINT_ATTRIBUTE}, but is not mounted: mount the store; \
@@ -110,6 +119,39 @@ impl StoreMounts {
             let _ = mark_mount_point(mount_point);
         }
     }
+
+    /// Records in its parent that the verified store has a mount point of its own. That stands in for
+    /// [`mark_hidden_stores`] in a process without privileges, if it may write there.
+    pub fn update_parent_attributes(&self, state_directory: &Path) {
+        for (parent, name) in
+            (self.unmounted_paths.iter()).filter_map(|path| locate_parent_attribute(path))
+        {
+            // Unlike a removal, a read does not wait for a frozen file system.
+            if rustix::fs::getxattr(parent, &name, &mut [0; 1]).is_ok() {
+                let _ = rustix::fs::removexattr(parent, name);
+            }
+        }
+        if let Some(mount_point) = &self.mount_point
+            && !can_mount()
+            && resolve_links(state_directory).is_ok_and(|path| !path.starts_with(mount_point))
+            && let Some((parent, name)) = locate_parent_attribute(mount_point.as_ref())
+        {
+            let _ = rustix::fs::setxattr(parent, name, b"1", XattrFlags::empty());
+        }
+    }
+}
+
+/// The parent of `mount_point`, and the name of its attribute for `mount_point`.
+fn locate_parent_attribute(mount_point: &Path) -> Option<(&Path, String)> {
+    let name = format!(
+        "{MOUNT_POINT_ATTRIBUTE}.{}",
+        mount_point.file_name()?.display()
+    );
+    Some((mount_point.parent()?, name))
+}
+
+fn can_mount() -> bool {
+    capabilities(None).is_ok_and(|sets| sets.effective.contains(CapabilitySet::SYS_ADMIN))
 }
 
 fn mark_mount_point(path: &Path) -> io::Result<()> {
@@ -121,7 +163,7 @@ fn mark_mount_point(path: &Path) -> io::Result<()> {
 /// would tell a gateway without state, while the disk is absent, that the store has moved.
 pub fn mark_hidden_stores(path: &Path) -> io::Result<()> {
     // The unit's `SystemCallFilter=` would kill the gateway for the mere attempt.
-    if !(capabilities(None)?.effective).contains(CapabilitySet::SYS_ADMIN) {
+    if !can_mount() {
         return Ok(());
     }
     let (table, path) = (MountTable::read()?, resolve_links(path)?);

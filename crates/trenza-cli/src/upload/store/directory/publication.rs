@@ -110,8 +110,13 @@ impl VehicleDirectory<'_> {
         if !metadata.is_file() || metadata.len() != self.upload.manifest.size {
             return Ok(KeyContent::Different);
         }
-        let Some(file) = ignore_not_found(File::open(path))? else {
-            return Ok(KeyContent::Absent);
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(KeyContent::Absent),
+            // A consumer has taken the file over.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                return Ok(KeyContent::Unreadable);
+            }
+            result => result?,
         };
         file.sync_all()?;
         let mut content = self.compare_file(&file, on_read)?;

@@ -11,15 +11,17 @@ use serde::{Deserialize, Serialize};
 use tracing::debug;
 
 use super::mounts::{StoreMounts, mark_hidden_stores, split_existing_path};
+use super::restore::{RestoreDetector, has_restored_marker};
 use super::root_directory::{DirectoryId, RootDirectory};
 use super::space::{check_free_space, is_out_of_space};
+use crate::upload::Cause;
 
 /// The file in the state directory that holds the [`StoreRecord`].
 const RECORD_NAME: &str = "upload-store";
 /// Every release creates it, so it shows that a directory is a store.
 pub const METADATA_DIRECTORY: &str = ".trenza";
 /// Holds an empty directory for each gateway that has used the store.
-const MARKER_DIRECTORY: &str = ".trenza/gateways";
+pub const MARKER_DIRECTORY: &str = ".trenza/gateways";
 /// While the recorded directory stays at the path, the mount tables are read at most this often.
 const MOUNT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -45,6 +47,7 @@ pub struct StoreRoot {
     state_directory: PathBuf,
     /// The record and the time of its last complete verification.
     verified_record: Mutex<Option<(StoreRecord, Instant)>>,
+    restore_detector: Mutex<RestoreDetector>,
 }
 
 impl StoreRoot {
@@ -54,6 +57,7 @@ impl StoreRoot {
             path: path.to_owned(),
             state_directory: state_directory.to_owned(),
             verified_record: Mutex::default(),
+            restore_detector: Mutex::default(),
         }
     }
 
@@ -70,7 +74,11 @@ impl StoreRoot {
     pub fn open(&self) -> Result<RootDirectory> {
         self.open_and_verify().map_err(|error| {
             let path = self.path.display();
-            anyhow!("upload_store {path} is unavailable: {error:#}")
+            let description = |error| anyhow!("upload_store {path} is unavailable: {error}");
+            match error.is::<Cause>() {
+                true => description(error.root_cause().to_string()).context(Cause::StoreBusy),
+                false => description(format!("{error:#}")),
+            }
         })
     }
 
@@ -94,15 +102,22 @@ impl StoreRoot {
             Some(record) => self.verify_directory(&record, &mounts).inspect_err(|_| {
                 (record.mount_point).inspect(|path| mounts.mark_if_unmounted(Path::new(path)));
             })?,
-            None => self.adopt_directory(self.open_or_create(&mounts)?, &mounts, false)?,
+            None => {
+                let directory = self.open_or_create(&mounts)?;
+                if has_restored_marker(&directory) {
+                    (self.restore_detector.lock().unwrap()).ensure_complete(&directory)?;
+                }
+                self.adopt_directory(directory, &mounts, false)?
+            }
         };
         let previous_id = verified_record
             .as_ref()
             .map(|(record, _)| record.directory_id);
-        if previous_id != Some(record.directory_id)
-            && let Err(error) = mark_hidden_stores(&self.path)
-        {
-            debug!(%error, "cannot mark the mount points that hide an earlier store");
+        if previous_id != Some(record.directory_id) {
+            mounts.update_parent_attributes(&self.state_directory);
+            if let Err(error) = mark_hidden_stores(&self.path) {
+                debug!(%error, "cannot mark the mount points that hide an earlier store");
+            }
         }
         let result = create_marker(&directory, &record.marker);
         *verified_record = Some((record, Instant::now()));
@@ -162,6 +177,7 @@ impl StoreRoot {
         );
         // The marker can fit on a disk where no upload does.
         check_free_space(&directory.join("")).context("the copy of the store is full")?;
+        (self.restore_detector.lock().unwrap()).ensure_complete(&directory)?;
         self.adopt_directory(directory, mounts, true)
     }
 

@@ -162,3 +162,14 @@ fn uploads_wait_for_a_store_that_is_busy_with_reads() {
     run_successfully(&mut command);
     assert!(!testbed.gateways[0].read_log().contains("not answer"));
 }
+
+#[test]
+fn a_file_whose_name_an_unreadable_one_has_gets_its_other_name() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let script = r#"mkdir -p uploads/.trenza uploads/ambulance-001 &&
+        printf old > uploads/ambulance-001/ecg && chmod 0 uploads/ambulance-001/ecg &&
+        exec setpriv --bounding-set=-all --inh-caps=-all "$@""#;
+    super::start_in_mount_namespace(&mut testbed, script);
+    let output = run_successfully(&mut create_send_command(&testbed, "ecg", b"abc"));
+    assert!(output.contains("ecg.ba7816bf8f01"), "{output}");
+}

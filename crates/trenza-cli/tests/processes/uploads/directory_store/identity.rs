@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use toml::toml;
-use trenza_cli::testbed::{Service, Testbed};
+use trenza_cli::testbed::{Service, Testbed, Upload};
 
 use super::{
     run_beside_gateway, run_shell, start_in_mount_namespace, start_with_small_store,
@@ -327,13 +327,95 @@ fn a_mount_point_that_hides_a_store_is_refused_after_mark_hidden_stores() {
     assert_upload_saved(&testbed, "report");
 }
 
-/// Without privileges, the gateway cannot mark the original while the mount hides it.
+/// The gateway can mark neither the original, which the mount hides, nor its read-only parent.
 #[test]
 #[should_panic(expected = "a receipt from the original")]
+fn a_gateway_that_can_mark_nothing_refuses_the_original_after_the_loss_of_the_record() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let config = toml! { upload_store = "host/uploads" };
+    testbed.gateways[0].merge_config(config).unwrap();
+    let script = r#"mkdir -p host/uploads/.trenza && mount --bind -o ro host host &&
+        mount -t tmpfs tmpfs host/uploads && exec setpriv --bounding-set=-all --inh-caps=-all "$@""#;
+    start_in_mount_namespace(&mut testbed, script);
+    assert_upload_saved(&testbed, "first");
+    assert_original_refused_without_record(&mut testbed);
+}
+
+#[test]
 fn an_unprivileged_gateway_refuses_the_original_after_the_loss_of_the_record() {
     let mut testbed = start_with_record(&format!(
         "{HIDE_COPY} && exec setpriv --bounding-set=-all --inh-caps=-all \"$@\""
     ));
     assert_upload_saved(&testbed, "second");
     assert_original_refused_without_record(&mut testbed);
+}
+
+#[test]
+fn a_copy_gives_no_receipt_while_it_is_being_restored() {
+    let testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "report");
+    run_shell(
+        &testbed,
+        "mv uploads backup && echo content > backup/ambulance-001/recording &&
+        mkdir -p uploads/ambulance-001 && cp -a backup/.trenza uploads",
+    );
+    let mut upload = Upload::start(&testbed, 0, "report", 100).unwrap();
+    wait_until("an attempt", || {
+        fs::write(testbed.get_upload_path(0, "recording"), "content").unwrap();
+        let is_refused = testbed.gateways[0].read_log().contains("being written");
+        is_refused || upload.stored_path.exists()
+    });
+    run_shell(&testbed, "cp -a backup/ambulance-001 uploads");
+    assert!(upload.process.wait_for_exit().unwrap().success());
+    assert_stored_length(&testbed, 100);
+}
+
+#[test]
+fn a_copy_gives_no_receipt_while_its_restore_is_interrupted() {
+    let run_case = |script_suffix: &str| {
+        let mut testbed = start_clean_testbed(1, 1);
+        run_successfully(&mut create_send_command(&testbed, "first", &[0; 100_000]));
+        assert_upload_saved(&testbed, "report");
+        testbed.gateways[0].kill();
+        let script = "tar -C uploads --sort=name -cf backup.tar . && mv uploads original &&
+            mkdir uploads && ! head -c 51200 backup.tar | tar -C uploads -x";
+        run_shell(&testbed, &format!("{script} && {script_suffix}"));
+        // Longer than a complete copy must stay unchanged.
+        std::thread::sleep(std::time::Duration::from_secs(6));
+        testbed.start().unwrap();
+        let mut upload = Upload::start(&testbed, 0, "report", 100).unwrap();
+        wait_until("an attempt", || {
+            testbed.gateways[0].read_log().contains("upload failed") || upload.stored_path.exists()
+        });
+        run_shell(&testbed, "tar -C uploads -xf backup.tar");
+        assert!(upload.process.wait_for_exit().unwrap().success());
+        assert_stored_length(&testbed, 100);
+    };
+    std::thread::scope(|scope| {
+        // The last one is a pause between two files.
+        for script_suffix in [
+            "true",
+            "rm */upload-store",
+            "cp -a --remove-destination original/*/first uploads/ambulance-001",
+        ] {
+            scope.spawn(move || run_case(script_suffix));
+        }
+    });
+}
+
+fn assert_stored_length(testbed: &Testbed, length: u64) {
+    let files = crate::uploads::list_files(&testbed.get_upload_path(0, ""));
+    let is_saved = (files.iter()).any(|path| path.metadata().unwrap().len() == length);
+    assert!(is_saved, "the saved file is lost");
+}
+
+#[test]
+#[should_panic(expected = "the saved file is lost")]
+fn a_restore_into_the_store_replaces_no_saved_file() {
+    let testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "report");
+    run_shell(&testbed, "cp -a uploads backup && rm -r uploads/*");
+    run_successfully(&mut create_send_command(&testbed, "report", b"22"));
+    run_shell(&testbed, "cp -a backup/. uploads");
+    assert_stored_length(&testbed, 2);
 }

@@ -1,0 +1,127 @@
+//! Detects a copy of the store that is still being written. The program that writes it would replace
+//! a file that a gateway saves there meanwhile (journal/receipt-during-a-restore.md).
+
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Result, anyhow};
+use walkdir::WalkDir;
+
+use super::root::{MARKER_DIRECTORY, METADATA_DIRECTORY};
+use super::root_directory::RootDirectory;
+use crate::upload::Cause;
+use crate::upload::store::WORK_PREFIX;
+
+/// A copy counts as complete once it has been unchanged for this long.
+const MIN_UNCHANGED_DURATION: Duration = Duration::from_secs(5);
+/// Replaces `MIN_UNCHANGED_DURATION` for a file or directory whose mtime has yet to be restored.
+const MAX_PAUSE_DURATION: Duration = Duration::from_secs(3600);
+/// A later ctime stems from a clock that was wrong, and not from a file server's skew.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+/// A gateway changes its work directory within this time of each file that it saves.
+const MAX_SAVE_DURATION: Duration = Duration::from_secs(1);
+/// Uploads wait this long for a copy. Then they fail, so that their vehicles try other gateways.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each search can list the whole store.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct RestoreDetector {
+    /// When the copy was first and last found to be incomplete.
+    change_times: Option<(Instant, Instant)>,
+}
+
+impl RestoreDetector {
+    pub fn ensure_complete(&mut self, copy: &RootDirectory) -> Result<()> {
+        let now = Instant::now();
+        let (first_time, last_time) = match self.change_times.take() {
+            Some(times) if now - times.1 < MIN_SEARCH_INTERVAL => times,
+            _ if !has_unfinished_directory(copy) && !is_being_written(copy) => return Ok(()),
+            times => (times.map_or(now, |times| times.0), Instant::now()),
+        };
+        self.change_times = Some((first_time, last_time));
+        let error = anyhow!(
+            "the copy of the store is still being written, or was interrupted; if it is complete, \
+             run `find . -exec touch -ac {{}} +` in it"
+        );
+        match now - first_time < WAIT_TIMEOUT {
+            true => Err(error.context(Cause::StoreBusy)),
+            false => Err(error),
+        }
+    }
+}
+
+/// Whether a program that restores mtimes, such as `tar`, `cp -a` or `rsync -a`, has written `store`.
+/// A gateway never changes a marker.
+pub fn has_restored_marker(store: &RootDirectory) -> bool {
+    list_metadata(&store.join(MARKER_DIRECTORY), 1).any(|marker| has_restored_mtime(&marker))
+}
+
+fn is_being_written(copy: &RootDirectory) -> bool {
+    let start_time = SystemTime::now() - MIN_UNCHANGED_DURATION;
+    let find_last_change = |path: &str, max_depth| {
+        (list_metadata(&copy.join(path), max_depth))
+            .filter_map(|metadata| get_recent_ctime(&metadata, start_time))
+            .max()
+    };
+    let Some(change_time) = find_last_change("", 2) else {
+        return false;
+    };
+    // Other nodes may be using the copy already, and then it never stays unchanged.
+    let is_in_use = find_last_change(METADATA_DIRECTORY, 0).is_none()
+        && find_last_change(WORK_PREFIX, 1)
+            .is_some_and(|time| time + MAX_SAVE_DURATION >= change_time);
+    !is_in_use
+}
+
+/// Finds a restore that has paused or failed: it sets a file's mtime only after the last byte, and a
+/// directory's after the last file.
+fn has_unfinished_directory(copy: &RootDirectory) -> bool {
+    let start_time = SystemTime::now() - MAX_PAUSE_DURATION;
+    let get_write_time = |metadata: &Metadata| {
+        get_recent_ctime(metadata, start_time).filter(|_| !has_restored_mtime(metadata))
+    };
+    let read_write_time =
+        |path: &Path| get_write_time(&path.symlink_metadata().ok().filter(Metadata::is_dir)?);
+    let mut entries = copy.join("").read_dir().into_iter().flatten().flatten();
+    has_restored_marker(copy)
+        && entries.any(|entry| {
+            let (path, name) = (entry.path(), entry.file_name());
+            let write_time = read_write_time(&path);
+            if name == METADATA_DIRECTORY {
+                // A node that uses the copy has added its marker.
+                return write_time.is_some()
+                    && read_write_time(&copy.join(MARKER_DIRECTORY)).is_none();
+            }
+            let has_upload = read_write_time(&copy.join(WORK_PREFIX).join(&name)).is_some();
+            // After a consumer's removal, no file is as new as the directory.
+            let is_unfinished = |file: Metadata| {
+                get_write_time(&file)
+                    .or_else(|| get_recent_ctime(&file, write_time?))
+                    .is_some()
+            };
+            !has_upload
+                && path.is_dir()
+                && list_metadata(&path, 1)
+                    .filter(Metadata::is_file)
+                    .any(is_unfinished)
+        })
+}
+
+/// A write, or a change of a directory's entries, sets the mtime and ctime alike.
+fn has_restored_mtime(metadata: &Metadata) -> bool {
+    (metadata.mtime(), metadata.mtime_nsec()) != (metadata.ctime(), metadata.ctime_nsec())
+}
+
+fn list_metadata(path: &Path, max_depth: usize) -> impl Iterator<Item = Metadata> + use<> {
+    let entries = WalkDir::new(path).max_depth(max_depth).into_iter();
+    entries.filter_map(|entry| entry.ok()?.path().symlink_metadata().ok())
+}
+
+fn get_recent_ctime(metadata: &Metadata, start_time: SystemTime) -> Option<SystemTime> {
+    let seconds = u64::try_from(metadata.ctime()).ok()?;
+    (UNIX_EPOCH.checked_add(Duration::new(seconds, metadata.ctime_nsec() as u32)))
+        .filter(|time| (start_time..SystemTime::now() + MAX_CLOCK_SKEW).contains(time))
+}

@@ -1,0 +1,30 @@
+# A receipt during a restore
+
+**Found by** an independent check of the operator's tools, by a model.
+
+**How it showed.** While `tar` restored a backup to a new disk, the running gateway saved a file there. `tar` then replaced it with the backup's file of that name.
+A copy that had failed halfway was adopted too, and the original then refused.
+
+**Cause.** The marker alone counted as proof of a complete copy, and `.trenza` can be extracted first.
+
+**Fix.** A gateway adopts a copy only after 5 s without a change of ctime in it. That alone missed a restore that pauses or fails. `tar`, `cp -a` and `rsync -a` set a directory's mtime after its last file,
+and a marker whose mtime differs from its ctime shows that one of them made the copy. A directory that has received a file since its mtime was set is then unfinished, for up to an hour.
+So is one with a file whose mtime is not set: a failing `tar` still sets those of its directories.
+Both rules also apply at a start without state, if the marker shows such a copy. Uploads wait for 30 s, and then fail, so that their vehicles try other gateways.
+Changes that accompany those in the work directory are another node's uploads, and do not count.
+
+**Other options.**
+
+| Option | Why not |
+| --- | --- |
+| Give every file its tagged name, which no backup holds with other content | Consumers are promised the file's own name |
+| Do so only for names that were ever used | A name that its consumer has freed is promised too, and no node knows the names that others or earlier releases saved |
+| Keep a second link to repair from | `cp` overwrites in place, through every link. A real copy doubles the space, and keeps it after the consumer's removal |
+| Accept the original until the copy has given a receipt | The original is usually under the copy's mount point, and [must then be refused](receipts-from-a-bare-mount-point.md) |
+
+**Cost.** One listing of the whole copy, and up to 5 s after a fresh one. A file that is added to the copy by hand delays its adoption for an hour, or until the `touch` that the error names.
+
+**Still open.** A restore into a store that is already in use replaces files whose receipts precede it, and only the first two options could prevent that. A pause of over 5 s is missed with `cp -r`, or exactly between
+two directories: the gateway has no list of what a copy should hold, since consumers remove files.
+
+**Tests.** `a_copy_gives_no_receipt_while_it_is_being_restored` and `a_copy_gives_no_receipt_while_its_restore_is_interrupted`. `a_restore_into_the_store_replaces_no_saved_file` is the expected failure.
