@@ -16,3 +16,6 @@ Comparing content does not help in the commonest case, a file that the power los
 **Cost.** A change of a file's attributes costs a sync.
 
 **Tests.** `power_loss::false_marks`.
+
+An independent check, by a model, agrees that the open case has no safe fix. inotify reports `O_TRUNC` as the same `IN_MODIFY` as a write, so an empty file is seen only by a race, and never while the agent is stopped.
+A producer that resumes into a file that the power loss emptied would also lose its mark.

@@ -17,3 +17,6 @@ A vehicle's directory is listed only when the free space has fallen halfway to w
 **Limits.** A vehicle that holds nothing may send any file that fits, so one file can still take a store with under 64 GiB free. Files that a consumer moves elsewhere on the same disk count for nobody. S3 reports no free space.
 
 **Tests.** `one_vehicle_leaves_space_and_inodes_for_another`.
+
+An independent check, by a model, agrees with the first limit. When the file arrives, the gateway cannot know whether a second vehicle will follow, and it may not delete the file after its receipt. Leaving room for any later file
+thus means refusing a lone recording that fits, for good. A cap of one half would only move the case to two files.

@@ -28,7 +28,10 @@ would stop every agent in a container without a volume.
 file into a new directory, links it back, and deletes that directory. Until the event arrives, the file stays in `.trenza-removing`, without an upload slot; then it is hashed again, and uploaded again if it has changed. This needs no access to any process.
 A reader delays the removal too, and with it a later file of the same name. Doing this before the upload would also keep the first version from taking the name, but a `tail -f` would then hold up the upload itself.
 
-**Still open.** The link needs the agent to own the file or be allowed to write it (`fs.protected_hardlinks`), and a restart of the agent ends the wait. Without a link, the agent's own descriptor would hold the entry. Keeping every such file
+**A restart** ended that wait, and later writes were lost. An independent check, by a model, noticed that the deleted directory holds `.trenza-removing` in turn. A start that finds files there now replaces the directory, deletes the old one
+inside the new one, and restores the files once that deletion is reported (`a_write_through_a_mapping_that_outlasts_the_agent_is_saved`). The check agrees with the next paragraph: without a link, the only way to release the entry deletes the data.
+
+**Still open.** The link needs the agent to own the file or be allowed to write it (`fs.protected_hardlinks`). Without a link, the agent's own descriptor would hold the entry. Keeping every such file
 would keep all of them, since the packaged agent can read no producer's mappings, and fill the disk. In those cases, a mapping is missed if its process is hidden or unreadable, it has no page of the first 16 MiB present, and the file has no hole (or the process is hidden, or not the owner).
 `an_unprivileged_agent_waits_for_an_unused_mapping_of_a_written_file` is the expected failure for the name.
 

@@ -39,3 +39,6 @@ The agent wakes for producers' writes, and a reused name costs one more flush.
 
 An independent check, by a model, agrees that a reopened file and the names of `sed -i` cannot be told from finished files, and that the hardware clock's test had to go with its rule,
 which trusted a truncated file. The three moved tests are as strict as before, but the costs above omitted [four kinds of false marks](complete-spool-files-were-marked.md).
+
+A second independent check, by a model, looked for evidence that an agent could leave at its stop for the reopened file. A lease ends with its process. Removing the write permission breaks the producer, and does not bind root.
+No open reaches the disk before the journal's commit, so the argument holds.

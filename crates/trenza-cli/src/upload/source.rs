@@ -15,7 +15,8 @@ use aws_lc_rs::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use self::writers::{has_writer, is_on_overlayfs};
+use self::writers::has_writer;
+pub use self::writers::is_on_overlayfs;
 use super::Manifest;
 use super::name::validate_file;
 

@@ -64,7 +64,7 @@ impl ReferenceWatch {
         Ok(is_linked.then_some(watch))
     }
 
-    fn watch_deletion(directory: &Directory) -> io::Result<Self> {
+    pub fn watch_deletion(directory: &Directory) -> io::Result<Self> {
         let mut watches = WATCHES.lock().unwrap();
         let watches = match &mut *watches {
             Some(watches) => watches,

@@ -16,7 +16,7 @@ use super::SCAN_INTERVAL;
 use super::directory::{Directory, REMOVAL_DIRECTORY};
 use super::references::{PROBE_DIRECTORY_PREFIX, ReferenceWatch};
 use crate::upload::name::insert_name_tag;
-use crate::upload::source::SourceFile;
+use crate::upload::source::{SourceFile, is_on_overlayfs};
 
 /// Precedes the tag in the name of a saved file that leaves a full disk.
 const RENAMED_FILE_PREFIX: &str = ".trenza-x";
@@ -155,8 +155,11 @@ fn ensure_removable(source: &SourceFile, path: &Path) -> Result<()> {
 }
 
 /// Returns the files that a crash left during their removal to the spool, and logs failures.
-pub fn restore_removed_files(spool: &Directory) -> Result<()> {
+pub fn restore_removed_files(spool: &Arc<Directory>) -> Result<()> {
     for (name, _) in spool.list_entries()? {
+        if open_probe(spool, &name).is_some() {
+            restore_entry(spool, spool, &name);
+        }
         if let Some(tag) = name
             .to_str()
             .and_then(|name| name.strip_prefix(RENAMED_FILE_PREFIX))
@@ -165,26 +168,75 @@ pub fn restore_removed_files(spool: &Directory) -> Result<()> {
             warn!(file = ?name, error = format!("{error:#}"), "file stays hidden in the spool");
         }
     }
-    restore_directory(spool, &create_removal_directory(spool)?)
+    let directory = create_removal_directory(spool)?;
+    let probe_name = format!("{PROBE_DIRECTORY_PREFIX}{}", generate_tag());
+    if directory.list_entries()?.is_empty()
+        || !is_on_overlayfs(&directory.open_file(".")?)?
+        || fs::rename(spool.join(REMOVAL_DIRECTORY), spool.join(&probe_name)).is_err()
+    {
+        return restore_directory(spool, &directory);
+    }
+    drop(directory);
+    restore_when_unused(spool, &probe_name).or_else(|_| {
+        if spool.join(&probe_name).exists() {
+            restore_entry(spool, spool, probe_name.as_ref());
+        }
+        restore_directory(spool, &create_removal_directory(spool)?)
+    })
+}
+
+/// Continues the previous process's wait for its files. A process that uses one of them holds the
+/// former removal directory, which is now `probe_name` in `spool`.
+fn restore_when_unused(spool: &Arc<Directory>, probe_name: &str) -> Result<()> {
+    let directory = create_removal_directory(spool)?;
+    // That process then holds the new directory too, for the next restart.
+    fs::rename(spool.join(probe_name), directory.join(probe_name))?;
+    let probe = directory.open_subdirectory(probe_name)?;
+    let watch = ReferenceWatch::watch_deletion(&probe)?;
+    let waiting_name = format!("{PROBE_DIRECTORY_PREFIX}{}", generate_tag());
+    fs::create_dir(directory.join(&waiting_name))?;
+    for (name, _) in probe.list_entries()? {
+        fs::rename(probe.join(&name), directory.join(&waiting_name).join(name))?;
+    }
+    drop(probe);
+    fs::remove_dir(directory.join(probe_name))?;
+    let spool = Arc::clone(spool);
+    let restore_files = move || restore_entry(&spool, &directory, waiting_name.as_ref());
+    if !watch.has_reference()? {
+        restore_files();
+        return Ok(());
+    }
+    std::thread::Builder::new().spawn(move || {
+        while watch.has_reference().unwrap_or(false) {
+            std::thread::sleep(SCAN_INTERVAL);
+        }
+        restore_files();
+    })?;
+    Ok(())
 }
 
 fn restore_directory(spool: &Directory, directory: &Directory) -> Result<()> {
     for (name, _) in directory.list_entries()? {
-        let probe = (name.to_str())
-            .filter(|name| name.starts_with(PROBE_DIRECTORY_PREFIX))
-            .and_then(|name| directory.open_subdirectory(name).ok());
-        let path = directory.join(&name);
-        let result = match probe {
-            Some(probe) => {
-                restore_directory(spool, &probe).and_then(|()| Ok(fs::remove_dir(path)?))
-            }
-            None => restore_file(spool, &path, &name),
-        };
-        if let Err(error) = result {
-            warn!(file = ?name, error = format!("{error:#}"), "file stays in {REMOVAL_DIRECTORY}");
-        }
+        restore_entry(spool, directory, &name);
     }
     Ok(())
+}
+
+fn open_probe(directory: &Directory, name: &OsStr) -> Option<Directory> {
+    (name.to_str())
+        .filter(|name| name.starts_with(PROBE_DIRECTORY_PREFIX))
+        .and_then(|name| directory.open_subdirectory(name).ok())
+}
+
+fn restore_entry(spool: &Directory, directory: &Directory, name: &OsStr) {
+    let path = directory.join(name);
+    let result = match open_probe(directory, name) {
+        Some(probe) => restore_directory(spool, &probe).and_then(|()| Ok(fs::remove_dir(path)?)),
+        None => restore_file(spool, &path, name),
+    };
+    if let Err(error) = result {
+        warn!(file = ?name, error = format!("{error:#}"), "file stays in {REMOVAL_DIRECTORY}");
+    }
 }
 
 /// Moves `path` back to `name` in `spool`, or to a new name if a producer may have reused that.

@@ -40,11 +40,13 @@ fn start_unprivileged_agent(testbed: &mut Testbed) {
 
 /// Maps a new file of one byte, which `prepare_file` sizes, and writes `x` to it after two later
 /// files have left the spool. With `has_early_write`, it also writes before that.
+/// `before_write` precedes the last write.
 fn write_through_mapping(
     spool: &Path,
     owner: u32,
     prepare_file: impl Fn(&fs::File),
     has_early_write: bool,
+    before_write: impl FnOnce(),
 ) {
     let create_file = |name| {
         let file = fs::File::create_new(spool.join(name)).unwrap();
@@ -73,6 +75,7 @@ fn write_through_mapping(
             drop(create_file(name));
             wait_until("a later file's removal", || !spool.join(name).exists());
         }
+        before_write();
         mapping.cast::<u8>().write_volatile(b'x');
         libc::munmap(mapping, 1);
     }
@@ -85,7 +88,7 @@ fn assert_mapped_write_is_saved(
     prepare_file: impl Fn(&fs::File),
     has_early_write: bool,
 ) {
-    write_through_mapping(spool, owner, prepare_file, has_early_write);
+    write_through_mapping(spool, owner, prepare_file, has_early_write, || ());
     wait_until("the removal", || !spool.join("mapped").exists());
     let content = fs::read(testbed.get_upload_path(0, "mapped")).unwrap();
     assert_eq!(content, b"x", "the write is lost");
@@ -164,9 +167,29 @@ fn an_unprivileged_agent_waits_for_a_file_with_a_hole() {
 #[test]
 #[ignore = "needs root and a loop device"]
 fn a_write_through_a_mapping_that_the_agent_cannot_see_is_saved() {
+    assert_second_version_is_saved(0);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_write_through_a_mapping_that_outlasts_the_agent_is_saved() {
+    assert_second_version_is_saved(2);
+}
+
+fn assert_second_version_is_saved(restart_count: usize) {
     let (mut testbed, mounts) = create_overlay_testbed();
     start_unprivileged_agent(&mut testbed);
-    write_through_mapping(&mounts[0].directory, 0, write_content, false);
+    let spool = &mounts[0].directory;
+    write_through_mapping(spool, 0, write_content, false, || {
+        for _ in 0..restart_count {
+            testbed.agents[0].kill();
+            start_unprivileged_agent(&mut testbed);
+            for name in ["first", "second"] {
+                fs::write(spool.join(name), "").unwrap();
+                wait_until("a later file's removal", || !spool.join(name).exists());
+            }
+        }
+    });
     wait_until("the second version", || {
         read_saved_files(&testbed)
             .iter()
