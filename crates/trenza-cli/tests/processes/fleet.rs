@@ -2,6 +2,7 @@
 
 mod browser;
 mod causes;
+mod discovery;
 mod failed_services;
 mod idle_feeds;
 mod machine_pauses;

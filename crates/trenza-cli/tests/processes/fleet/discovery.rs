@@ -1,0 +1,68 @@
+//! Addresses that only one vehicle of a fleet lists.
+
+use super::*;
+
+/// Starts two nodes, and ten vehicles that list the first and an absent one. The eleventh is stopped.
+fn start_fleet() -> Testbed {
+    let mut testbed = create_clean_testbed(2, 11, 200);
+    let gateways = vec![
+        testbed.get_gateway_address(0).to_string(),
+        format!("{}:9", testbed.ip()),
+    ];
+    for agent in &mut testbed.agents {
+        agent
+            .merge_config(toml! { gateways = (gateways.clone()) })
+            .unwrap();
+    }
+    testbed.start().unwrap();
+    for index in 0..11 {
+        wait_for_address(&testbed, index, &gateways[0]);
+    }
+    testbed.agents[10].kill();
+    testbed
+}
+
+/// Waits until the first node has a report with `address` from the vehicle at `index`.
+fn wait_for_address(testbed: &Testbed, index: usize, address: &str) {
+    wait_until("the report", || {
+        let vehicle = find_vehicle(&testbed.gateways[0], &format!("ambulance-{:03}", index + 1));
+        vehicle["report"]["gateways"].to_string().contains(address)
+    });
+}
+
+#[test]
+fn an_address_that_only_one_vehicle_of_a_fleet_lists_gets_no_packet() {
+    let testbed = start_fleet();
+    let socket = UdpSocket::bind((testbed.ip(), 0)).unwrap();
+    let addresses = [socket.local_addr().unwrap(); 2];
+    let report = serde_json::json!({"gateways": addresses, "interval_s": 60}).to_string();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _client = runtime.block_on(async {
+        let client = connect_client(&testbed, "ambulance-011").await;
+        let stream = send_messages(&client.1, &[r#"{"type":"report"}"#, &report]).await;
+        (client, stream)
+    });
+    wait_for_address(&testbed, 10, &addresses[0].to_string());
+    socket
+        .set_read_timeout(Some(Duration::from_secs(5)))
+        .unwrap();
+    assert!(socket.recv(&mut [0; 2000]).is_err(), "a node has dialled");
+}
+
+#[test]
+fn a_node_that_only_one_vehicle_of_a_fleet_lists_is_found_once_it_polls() {
+    let mut testbed = start_fleet();
+    let gateways =
+        Vec::from_iter((0..2).map(|index| testbed.get_gateway_address(index).to_string()));
+    testbed.agents[10]
+        .merge_config(toml! { gateways = (gateways.clone()) })
+        .unwrap();
+    testbed.gateways[1]
+        .merge_config(toml! { peers = gateways })
+        .unwrap();
+    testbed.gateways[1].kill();
+    testbed.agents[10].start().unwrap();
+    wait_for_address(&testbed, 10, &testbed.get_gateway_address(1).to_string());
+    testbed.gateways[1].start().unwrap();
+    wait_for_status(&testbed.gateways[0], "/nodes/1/answering", true);
+}

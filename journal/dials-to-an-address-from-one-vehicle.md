@@ -1,0 +1,18 @@
+# One vehicle made gateways dial any address
+
+**Found by** the project's own security notes.
+
+**How it showed.** Without `peers`, every node sent a handshake each second to an address in one vehicle's report.
+
+**Cause.** One vote sufficed for an address, and a vehicle could vote for it many times in one report.
+
+**Fix.** Each vehicle has one vote for an address. Once over ten vehicles report, an address with a single vote is not dialled. A new node that only one vehicle lists so far would then stay unknown,
+so such addresses are dialled while more authenticated nodes poll this one than it has found. One that has answered is kept.
+
+**Cost.** Two nodes whose only common vehicle is one of over ten at each need `peers`.
+
+**Still open.** Two keys suffice, and one does in a fleet of up to ten, or while a node polls that cannot be reached in return. With one vehicle, a gateway sees the same report whether the second address is a node or a victim. Only a packet to it
+tells them apart, and commit 6fe6360 promises that nodes find each other so (`nodes_find_each_other_through_one_vehicle`). A statement signed by the other node would not help: a node behind a NAT
+learns its public address only from vehicles, and released agents relay none.
+
+**Tests.** `fleet::discovery`. `dial_to_address_from_vehicle` is the expected failure.
