@@ -27,3 +27,6 @@ An independent check, by a model, agrees with both arguments: in each case the v
 that is behind but within the own certificate's validity, even against a later confirmation, and that the fix had wrongly excused [an expired intermediate authority](expired-intermediate-and-a-wrong-clock.md).
 
 **Tests.** `certificate_time/wrong_clocks.rs`.
+
+A second independent check, by a model, looked for a fix of `expired_gateway_with_unset_clock`. Every input of that vehicle (its clock, its files and the handshake) is what it would have had 290 days earlier, when it had to connect.
+Only a further trusted party with a fresh signature could tell the two apart, and the authority's key is offline. A revocation does work.

@@ -7,6 +7,10 @@
 **Fix.** A client's reset tokens also depend on its certificate's name at the start. Recording the owner beside the secret would not help the copies that exist already. The key of the connection IDs is unchanged,
 because the lab reads them, and an ID gives no authority.
 
-**Cost.** The first start after the upgrade cannot reset the previous process's connections statelessly; its start notice ends them. Copies that share the certificate too are still one vehicle to each other.
+**Cost.** The first start after the upgrade cannot reset the previous process's connections statelessly; its start notice ends them.
+
+**Copies that share the name too** still reset each other. Each connection ID holds a serial number, which a process counts from a random start. A client now records that start in its state directory, and sends a reset only for
+the first 4 million connections of itself and of its 15 predecessors. A clone's are in no such range. Binding the tokens to the file's inode or to `/etc/machine-id` would miss an image of the whole disk.
+The record is not synced, because the start notice ends the connections without it. A copy of a running agent's directory knows that one process, until it restarts.
 
 **Test.** `vehicles_with_one_secret_have_different_reset_tokens`.

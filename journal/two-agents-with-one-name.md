@@ -13,3 +13,15 @@ has no other connection, the files may have been renewed while the agent was dow
 A gateway keeps about 1 kB for each certificate.
 
 **Tests.** `a_second_agent_with_the_name_and_its_own_certificate_resets_nothing_in_an_outage`, `a_restart_after_a_renewal_resets_the_connections_that_kept_the_old_certificate`.
+
+## The state directory decides
+
+An independent check, by a model, met the second of those costs: after an earlier certificate was restored, the crashed process's connections stayed open. Both come from guessing the host from the certificates' order.
+
+**Fix.** A client's instance number now has a 16-bit prefix, 16 bits derived from its `endpoint-secret`, and 30 random bits that count. If both processes have the prefix, the gateway checks the connections with the same name and the same tag, and no others
+except those of a certificate that one process has held together with the new one. Clients without a state directory, and those of commit 6fe6360, keep the earlier rule. No frame changed.
+
+**Cost.** A crashed agent that returns with both a new certificate and a new state directory looks like a second agent, so its old connections last until the idle timeout, as at 6fe6360.
+Two agents with one name and a cloned state directory look like one that restarts.
+
+**Tests.** `a_restart_with_an_earlier_certificate_resets_the_crashed_agents_connections`, `the_first_start_of_a_second_agent_with_the_name_resets_nothing_in_an_outage`.

@@ -78,10 +78,14 @@ fn list_warnings(files: &TlsFiles, state_directory: &Path) -> Vec<String> {
     }
     let credential_files = files.to_credential_files();
     let [own_count, total_count] = [
-        credential_files.load(),
-        credential_files.load_with_state(state_directory),
+        (files.revocation_list.as_deref()).map_or(
+            Ok(Vec::new()),
+            trenza::CredentialFiles::read_revocation_lists,
+        ),
+        (credential_files.load_with_state(state_directory))
+            .map(|credentials| credentials.revocation_lists),
     ]
-    .map(|result| result.map_or(0, |credentials| credentials.revocation_lists.len()));
+    .map(|lists| lists.map_or(0, |lists| lists.len()));
     let default_path = files.get_default_revocation_list();
     if total_count > own_count {
         warnings.push(format!(
@@ -125,15 +129,12 @@ fn check_credentials(
         anyhow::Error::new(error).context(context)
     };
     let credential_files = files.to_credential_files();
-    // A process may start despite an unusable list, which is still an error of the files.
-    (credential_files
-        .load()
-        .context("key tls")?
-        .retain_revocations(&[]))
-    .map_err(|error| explain_error(error, "key tls".into()))?;
-    let credentials = credential_files
-        .load_with_state(state_directory)
-        .context("key tls")?;
+    // A process may start despite an unusable file, which is still an error.
+    let mut credentials = credential_files.load().context("key tls")?;
+    (credentials.retain_revocations(&[]))
+        .map_err(|error| explain_error(error, "key tls".into()))?;
+    let with_state = credential_files.load_with_state(state_directory);
+    credentials.revocation_lists = with_state.context("key tls")?.revocation_lists;
     let verifier = trenza::create_verifier(&credentials, state_directory)
         .map_err(|error| explain_error(error, format!("key tls.ca: {}", files.ca.display())))?;
     let describe_certificate = || {

@@ -86,6 +86,11 @@ impl ConnectionHandle {
     pub const fn index(self) -> usize {
         self.slot as usize
     }
+
+    /// Tells the connection from earlier ones with its index.
+    pub const fn serial(self) -> u64 {
+        self.serial
+    }
 }
 
 /// Names one request to connect, which may race several handshakes.

@@ -24,6 +24,7 @@ mod endpoint;
 mod error;
 mod events;
 mod file_thread;
+mod installation;
 pub mod io;
 mod network;
 mod pause_guard;

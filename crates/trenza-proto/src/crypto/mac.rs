@@ -52,6 +52,6 @@ impl rustls::crypto::hmac::Hmac for HmacSha256 {
 }
 
 /// The key of `N` bytes, at most 32, that `secret` gives for the purpose named by `label`.
-pub(crate) fn derive_key<const N: usize>(secret: &[u8; 32], label: &[u8]) -> [u8; N] {
+pub fn derive_key<const N: usize>(secret: &[u8; 32], label: &[u8]) -> [u8; N] {
     MacKey::new(secret).compute_mac(label)
 }

@@ -13,6 +13,18 @@ impl Endpoint {
         self.core.context.codec.bind_reset_tokens(name.as_bytes());
     }
 
+    /// Client: numbers its connections from the random `own_serial`, and sends stateless resets only for those
+    /// and for the connections of the processes that had `earlier_serials`. Any other may belong to a live host
+    /// with a copy of the secret. Call it before the first connection.
+    pub fn limit_stateless_resets(&mut self, own_serial: u64, earlier_serials: &[u64]) {
+        (self.core.connections).set_first_serials(own_serial, earlier_serials);
+    }
+
+    /// Client: replaces the random number that tells this process from others. Call it before the first connection.
+    pub fn set_instance(&mut self, instance: u64) {
+        self.core.context.instance = instance;
+    }
+
     /// Each identity with which an open connection was authenticated, also one that no application holds.
     /// A client also gives the random number of the gateway's process.
     pub fn list_peer_identities(&self) -> Vec<(Arc<PeerIdentity>, Option<u64>)> {

@@ -191,7 +191,10 @@ impl Endpoint {
                     Err(outcome) => return outcome,
                 }
             }
-            (None, Role::Client(_)) if decoded.is_some() => {
+            (None, Role::Client(_))
+                if decoded
+                    .is_some_and(|local| self.core.connections.may_have_created(local.handle)) =>
+            {
                 return self.core.send_reset(&input, destination);
             }
             (None, Role::Client(_)) => return self.core.handle_probe_answer(&input, &destination),

@@ -15,6 +15,8 @@ use crate::{ConnectionHandle, PeerIdentity, Side};
 
 /// A live client with coverage probes one of its links at least every 2 s.
 const MAX_PEER_SILENCE: Duration = Duration::from_millis(2500);
+/// How many connections of a process count as known by its first serial number.
+const SERIALS_PER_PROCESS: u64 = 1 << 22;
 
 #[derive(Default)]
 pub(super) struct ConnectionTable {
@@ -27,6 +29,8 @@ pub(super) struct ConnectionTable {
     /// See [`Endpoint::take_presented_identities`](super::Endpoint::take_presented_identities).
     pub(super) presented_identities: Option<Vec<(Arc<PeerIdentity>, u64)>>,
     last_serial: Option<u64>,
+    /// See [`Endpoint::limit_stateless_resets`](super::Endpoint::limit_stateless_resets).
+    first_serials: Vec<u64>,
 }
 
 impl ConnectionTable {
@@ -50,6 +54,18 @@ impl ConnectionTable {
             slot,
             serial: *serial,
         })
+    }
+
+    pub(super) fn set_first_serials(&mut self, own_serial: u64, earlier_serials: &[u64]) {
+        self.last_serial = Some(own_serial);
+        self.first_serials = [&[own_serial], earlier_serials].concat();
+    }
+
+    /// Whether this process or a predecessor may have created `handle`.
+    pub(super) fn may_have_created(&self, handle: ConnectionHandle) -> bool {
+        let is_in_range =
+            |first: &u64| handle.serial.wrapping_sub(*first) & SERIAL_MASK < SERIALS_PER_PROCESS;
+        self.first_serials.is_empty() || self.first_serials.iter().any(is_in_range)
     }
 
     pub(super) fn insert(&mut self, connection: Box<Connection>) {

@@ -254,7 +254,12 @@ fn is_hold(entry: &RevokedCertificate<'_>) -> bool {
 
 /// The PEM text of `lists`.
 pub fn encode_revocation_lists(lists: &[CertificateRevocationListDer<'_>]) -> String {
-    let sections = Vec::from_iter(lists.iter().map(|der| Pem::new("X509 CRL", der.as_ref())));
+    encode_pem_sections("X509 CRL", lists)
+}
+
+/// One PEM section with `label` for each of the DER `values`.
+pub fn encode_pem_sections(label: &str, values: &[impl AsRef<[u8]>]) -> String {
+    let sections = Vec::from_iter(values.iter().map(|der| Pem::new(label, der.as_ref())));
     let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
     pem::encode_many_config(&sections, config)
 }

@@ -7,6 +7,7 @@ mod pem;
 mod predecessors;
 mod reloader;
 mod renewals;
+mod saved_certificates;
 mod saved_lists;
 mod selection;
 mod settings;
@@ -16,8 +17,10 @@ use std::path::{Path, PathBuf};
 
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
 use tokio::sync::watch;
+use trenza_proto::tls::build_client_tls;
 
 use self::pem::read_sections;
+use self::saved_certificates::{AUTHORITIES_NAME, CERTIFICATE_NAME};
 use self::saved_lists::SavedLists;
 use crate::{Credentials, EndpointError};
 
@@ -99,8 +102,31 @@ impl CredentialFiles {
 
     /// The credentials with which an endpoint starts: those of [`load`](Self::load), followed by the revocation
     /// lists that it has saved in `state_directory` and that the files do not replace.
-    /// Saved lists also stand in for a file that exists and is unusable, as they did before the restart.
+    /// Saved lists, authorities and a saved certificate of `private_key` also stand in for a file that exists and
+    /// is unusable, as they did before the restart.
     pub fn load_with_state(&self, state_directory: &Path) -> Result<Credentials, EndpointError> {
+        let list_paths = |path: &Path, saved_name| {
+            let saved_path = path.exists().then(|| state_directory.join(saved_name));
+            std::iter::once(path.to_owned()).chain(saved_path)
+        };
+        for ca in list_paths(&self.ca, AUTHORITIES_NAME) {
+            for certificate in list_paths(&self.certificate, CERTIFICATE_NAME) {
+                let files = Self {
+                    ca: ca.clone(),
+                    certificate,
+                    ..self.clone()
+                };
+                if let Ok(credentials) = files.load_with_saved_lists(state_directory)
+                    && build_client_tls(&credentials).is_ok()
+                {
+                    return Ok(credentials);
+                }
+            }
+        }
+        self.load_with_saved_lists(state_directory)
+    }
+
+    fn load_with_saved_lists(&self, state_directory: &Path) -> Result<Credentials, EndpointError> {
         let saved = SavedLists::load(state_directory);
         let add_saved_lists = |files: &Self| {
             let mut credentials = files.load()?;

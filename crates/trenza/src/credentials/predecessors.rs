@@ -1,6 +1,6 @@
 //! Which certificates a client's certificate may have replaced.
 //!
-//! A crashed process that restarts with a renewed certificate must end its old connections. A second live process
+//! A crashed process that restarts with another certificate must end its old connections. A second live process
 //! with the same name and its own certificate must not end those of the first, which may have no coverage.
 
 use std::collections::HashMap;
@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rustls::pki_types::{CertificateDer, UnixTime};
 
 use crate::PeerIdentity;
+use crate::installation::get_installation_tag;
 
 /// By certificate, for each one that a client has presented and that has not expired.
 #[derive(Default)]
@@ -49,11 +50,16 @@ impl Predecessors {
                     replaced: own.map(|(peer, _)| peer.certificates[0].clone()).collect(),
                 }
             });
-            // The files may have been renewed while the process was down.
+            // Without tags, this looks like a renewal of the files while the process was down.
             let may_replace_any = is_first_use && history.replaced.is_empty();
-            let replaced = others.filter(|(peer, _)| {
+            let replaced = others.filter(|(peer, process)| {
+                let tags =
+                    get_installation_tag(*instance).zip(process.and_then(get_installation_tag));
                 history.replaced.contains(&peer.certificates[0])
-                    || (may_replace_any && peer.find_not_before() <= new.find_not_before())
+                    || match tags {
+                        Some((new_tag, tag)) => new_tag == tag,
+                        None => may_replace_any && peer.find_not_before() <= new.find_not_before(),
+                    }
             });
             replaced_peers.extend(replaced.map(|(peer, _)| (peer.clone(), *instance)));
         }

@@ -14,6 +14,7 @@ use trenza_proto::{Endpoint, Instant, Side};
 
 use super::predecessors::Predecessors;
 use super::renewals::Renewals;
+use super::saved_certificates::SavedCertificates;
 use super::saved_lists::SavedLists;
 use super::selection::{FileSelector, are_equal};
 use super::{IdentityCheck, TlsSettings};
@@ -36,6 +37,7 @@ pub(crate) struct CredentialReloader {
     state: Mutex<GuardState>,
     /// Held while the state directory is written.
     saved_lists: Mutex<Option<SavedLists>>,
+    saved_certificates: Mutex<Option<SavedCertificates>>,
     /// Held by the one call of `run` that is active.
     run_lock: tokio::sync::Mutex<()>,
 }
@@ -107,6 +109,7 @@ impl CredentialReloader {
             workers: workers.iter().map(Arc::downgrade).collect(),
             state,
             saved_lists: Mutex::new(state_directory.map(SavedLists::load)),
+            saved_certificates: Mutex::new(state_directory.map(SavedCertificates::load)),
             run_lock: Default::default(),
         });
         reloader.save_state();
@@ -159,6 +162,10 @@ impl CredentialReloader {
         if let Some(saved_lists) = &mut *saved_lists {
             let lists = self.state.lock().loaded.revocation_lists.clone();
             saved_lists.save_lists(lists);
+        }
+        if let Some(saved_certificates) = &mut *self.saved_certificates.lock() {
+            let loaded = self.state.lock().loaded.clone();
+            saved_certificates.save_certificates(&loaded);
         }
         self.settings.monitor.clock.save_confirmed_time();
     }

@@ -11,6 +11,7 @@ use trenza_proto::{self as proto, InterfaceConfig};
 use super::{Endpoint, EndpointState, Role};
 use crate::config::check_transport;
 use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
+use crate::installation::register_process;
 use crate::network::{Monitor, Resolver, parse_gateways};
 use crate::secret::load_secret;
 use crate::worker::{Driver, Worker, create_inbox};
@@ -45,17 +46,21 @@ impl Endpoint {
             backup: link.backup,
             classes: link.classes,
         });
+        let secret = load_secret(config.state_directory.as_deref())?;
         let mut proto_config = proto::ClientConfig::new(
             settings.build_client(&credentials)?,
             server_name,
             Vec::new(),
             interfaces.collect(),
-            load_secret(config.state_directory.as_deref())?,
+            secret,
         );
         proto_config.transport = Arc::new(config.transport);
         proto_config.connect_timeout = config.connect_timeout;
         let mut endpoint = proto::Endpoint::new_client(proto_config, rand::random());
         endpoint.bind_stateless_resets(identity.name());
+        if let Some(directory) = &config.state_directory {
+            register_process(&mut endpoint, directory, &secret);
+        }
         let worker = Worker::new(endpoint, Instant::now());
         let workers = vec![worker.clone()];
         let reloader = CredentialReloader::new(

@@ -105,3 +105,30 @@ fn a_restart_after_a_renewal_resets_the_connections_that_kept_the_old_certificat
     testbed.agents[0].start().unwrap();
     assert_read_reset(&connection.server);
 }
+
+#[test]
+fn a_restart_with_an_earlier_certificate_resets_the_crashed_agents_connections() {
+    let mut testbed = start_clean_testbed(1, 1);
+    let earlier_files = ["key", "pem"].map(|extension| {
+        let path = testbed
+            .directory()
+            .join(format!("pki/ambulance-001.{extension}"));
+        (fs::read(&path).unwrap(), path)
+    });
+    // Certificates count their start in seconds.
+    sleep(Duration::from_secs(1));
+    testbed.agents[0].kill();
+    let renew = "issue --role vehicle --name ambulance-001 --renew";
+    run_successfully(&mut create_cert_command(&testbed, renew));
+    testbed.agents[0].start().unwrap();
+    let connection = testbed.connect(0, Service::Records).unwrap();
+    assert_delivery(&connection.client, &connection.server);
+    // Data in flight would reveal the crash.
+    sleep(Duration::from_secs(1));
+    testbed.agents[0].kill();
+    for (content, path) in earlier_files {
+        fs::write(path, content).unwrap();
+    }
+    testbed.agents[0].start().unwrap();
+    assert_read_reset(&connection.server);
+}

@@ -193,6 +193,15 @@ fn the_issuer_of_the_own_certificate_can_be_removed_unless_it_is_the_newest_auth
 
 #[test]
 fn a_second_agent_with_the_name_and_its_own_certificate_resets_nothing_in_an_outage() {
+    assert_second_agent_resets_nothing(true);
+}
+
+#[test]
+fn the_first_start_of_a_second_agent_with_the_name_resets_nothing_in_an_outage() {
+    assert_second_agent_resets_nothing(false);
+}
+
+fn assert_second_agent_resets_nothing(is_restart: bool) {
     let mut testbed = create_clean_testbed(1, 2, 200);
     copy_pair(&testbed, "pki/ambulance-001", "first");
     run_cert(
@@ -202,9 +211,11 @@ fn a_second_agent_with_the_name_and_its_own_certificate_resets_nothing_in_an_out
     copy_pair(&testbed, "pki/ambulance-001", "pki/ambulance-002");
     copy_pair(&testbed, "first", "pki/ambulance-001");
     testbed.gateways[0].start().unwrap();
-    assert_new_agent_connects(&mut testbed, 1);
-    // The gateway records a certificate at its next credential check.
-    sleep(Duration::from_secs(2));
+    if is_restart {
+        assert_new_agent_connects(&mut testbed, 1);
+        // The gateway records a certificate at its next credential check.
+        sleep(Duration::from_secs(2));
+    }
     testbed.agents[0].start().unwrap();
     let connection = testbed.connect(0, Service::Records).unwrap();
     testbed
@@ -245,4 +256,24 @@ async fn only_the_periodic_check_saves_a_reloaded_list() {
         }
     };
     (tokio::time::timeout(trenza_cli::testbed::WAIT_TIMEOUT, wait_until_saved).await).unwrap();
+}
+
+#[test]
+fn a_process_restarts_with_its_saved_certificates_if_their_files_are_unusable() {
+    let mut testbed = start_clean_testbed(1, 1);
+    let other_certificate = read_files(&testbed, &["pki/gateway.test.pem"]);
+    for (path, text) in [
+        ("pki/ambulance-001.pem", other_certificate.as_str()),
+        ("pki/gateway.test.pem", "damaged"),
+        ("pki/ca.pem", ""),
+    ] {
+        replace_file(&testbed, path, text);
+        testbed.gateways[0].start().unwrap();
+        assert_new_agent_connects(&mut testbed, 0);
+        wait_for_log(&testbed.agents[0], REFUSAL);
+        assert_failure(&mut testbed.agents[0].create_command("check"), "key tls");
+    }
+    testbed.agents[0].kill();
+    fs::remove_file(testbed.directory().join("pki/ambulance-001.pem")).unwrap();
+    assert_failure(&mut testbed.agents[0].create_command("agent"), "pki/");
 }

@@ -67,6 +67,14 @@ fn vehicles_with_one_secret_have_different_reset_tokens() {
             id
         });
         let id = ids.find(|id| codec.decode_bytes(id).is_some()).unwrap();
+        let serial = format!(
+            "{:016x}\n",
+            codec.decode_bytes(&id).unwrap().handle.serial()
+        );
+        fs::write(directory.path().join("connection-serials"), serial).unwrap();
+        // No process with this directory has issued it, so it may be that of a clone with the same name.
+        let clone_id = ids.find(|id| codec.decode_bytes(id).is_some()).unwrap();
+        let clone_packet = [&[0x40][..], &clone_id, &[0; 21]].concat();
         let mut tokens = Vec::new();
         for name in ["first", "first", "second"] {
             let gateway = UdpSocket::bind("127.0.0.1:0").await.unwrap();
@@ -81,8 +89,10 @@ fn vehicles_with_one_secret_have_different_reset_tokens() {
                 loop {
                     let (length, address) = gateway.recv_from(&mut buffer).await.unwrap();
                     if buffer[0] & 0x80 == 0 {
+                        assert!(length >= clone_packet.len(), "a reset for clone_id");
                         break buffer[length - 16..length].to_vec();
                     }
+                    gateway.send_to(&clone_packet, address).await.unwrap();
                     gateway.send_to(&packet, address).await.unwrap();
                 }
             };
