@@ -17,6 +17,8 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(12);
 const MAX_RESET_INTERVAL: Duration = Duration::from_secs(12);
 /// Each gateway or connector needs this long to refuse a UDP flow on ICMP errors.
 const UDP_REFUSAL_DELAY: Duration = Duration::from_secs(4);
+/// Only a datagram that follows another by this long can cause that refusal.
+const UDP_ERROR_PERIOD: Duration = Duration::from_secs(3);
 /// A program that aborts its connection while its bytes are younger than this and three RTTs has not
 /// given up on them. It covers the intervals of confirmations and samples.
 const MIN_ABANDONED_AGE: Duration = Duration::from_millis(600);
@@ -62,9 +64,21 @@ struct Failure {
     refusal_delay: Duration,
     /// When a later stream was first seen to carry the feed.
     resume_time: Option<Instant>,
+    /// The first input since then, and the first that came [`UDP_ERROR_PERIOD`] later.
+    input_times: [Option<Instant>; 2],
 }
 
 impl Failure {
+    /// Records the latest input, and returns whether the datagrams since `resume_time` would have
+    /// caused a refusal by `now`.
+    fn has_passed_datagrams(&mut self, now: Instant, input_time: Option<Instant>) -> bool {
+        let [first, second] = &mut self.input_times;
+        *first = first.or(input_time.filter(|time| Some(*time) >= self.resume_time));
+        let min_time = first.map(|time| time + UDP_ERROR_PERIOD);
+        *second = second.or(input_time.filter(|time| min_time.is_some_and(|min| *time >= min)));
+        second.is_some_and(|time| now - time > REFUSAL_MARGIN)
+    }
+
     /// Whether the feed was reset and has sent nothing since. Another connection may then be a port
     /// check, and hides the failure only while it is open.
     fn needs_input(&self, last_input_time: Option<Instant>) -> bool {
@@ -160,6 +174,7 @@ impl Progress {
             cause,
             refusal_delay: refusal_delay.unwrap_or_default(),
             resume_time: None,
+            input_times: [None; 2],
         });
     }
 
@@ -230,7 +245,10 @@ impl Progress {
         let is_resolved = match (failure.resume_time, failure.cause) {
             (Some(time), FailureCause::Refused(_) | FailureCause::RepeatedReset) => {
                 let min_delay = UDP_REFUSAL_DELAY * u32::from(flows.is_udp);
-                now - time > failure.refusal_delay.max(min_delay) + REFUSAL_MARGIN
+                let is_tested = !flows.is_udp
+                    || !has_input
+                    || failure.has_passed_datagrams(now, self.last_input_time);
+                is_tested && now - time > failure.refusal_delay.max(min_delay) + REFUSAL_MARGIN
             }
             (Some(_), _) => true,
             (None, _) if flows.is_udp => !has_input,
@@ -401,6 +419,24 @@ mod tests {
             let error = progress.update(get_time(second), &flows).1;
             assert_eq!(error.is_some(), has_error, "at {second} s");
             progress.record_completion(flows.latest_open_time);
+        }
+    }
+
+    #[test]
+    fn a_slow_udp_feed_stays_refused_until_two_datagrams_have_passed() {
+        let (start, mut progress) = (Instant::now(), Progress::default());
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        let cause = FailureCause::Refused(Refusal::ServiceUnreachable);
+        progress.record_failure(get_time(1), cause, Duration::ZERO);
+        let flows = Observation {
+            is_udp: true,
+            latest_open_time: Some(get_time(1)),
+            ..Observation::default()
+        };
+        for second in 1..15 {
+            progress.last_input_time = Some(get_time(second / 5 * 5));
+            let error = progress.update(get_time(second), &flows).1;
+            assert_eq!(error.is_some(), second < 12, "at {second} s");
         }
     }
 
