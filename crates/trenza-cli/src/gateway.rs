@@ -40,6 +40,8 @@ struct Node {
     fleet: Arc<Fleet>,
     cluster: Arc<Cluster>,
     uploads: UploadReceiver,
+    /// Signals each new list of services.
+    reloads: watch::Sender<()>,
     /// Holds a token for each open connection.
     connections: TaskTracker,
 }
@@ -111,6 +113,7 @@ async fn serve(
         cluster: Cluster::new(&config, credentials, &fleet, cluster_runtime.clone()),
         fleet: Arc::clone(&fleet),
         uploads: UploadReceiver::open(config.upload_store.as_ref(), &config.state_directory)?,
+        reloads: watch::Sender::default(),
         connections: TaskTracker::new(),
     });
     node.replace_services(&config.services);
@@ -221,6 +224,7 @@ impl Node {
         self.services.replace(direct);
         self.connector_services
             .replace(behind_connectors.into_iter());
+        self.reloads.send_replace(());
     }
 
     fn get_service_status(&self) -> Vec<ServiceStatus> {

@@ -70,6 +70,7 @@ impl Forward {
                 tokio::spawn(Arc::clone(&forward).serve_udp(socket));
             }
         }
+        tokio::spawn(Arc::clone(&forward).follow_announcements());
         Ok(forward)
     }
 

@@ -1,6 +1,7 @@
 //! Serves the streams of one agent connection.
 
-use std::sync::{Arc, OnceLock};
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -32,6 +33,8 @@ struct Session {
     udp_routes: UdpFlowRoutes,
     /// Set on the connection of a `realtime` forward.
     notices: OnceLock<Box<NoticeSubscription>>,
+    /// The service for which the agent was told that it has no connector.
+    plain_service: Mutex<Option<Name>>,
 }
 
 /// Serves `connection` until it closes or the agent retires it.
@@ -53,6 +56,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         plain_streams: PlainStreams::new(&connection, &node.services),
         udp_routes: UdpFlowRoutes::default(),
         notices: OnceLock::new(),
+        plain_service: Mutex::default(),
         limits: node.fleet.register_connection(name.as_str()),
         node,
         connection,
@@ -74,6 +78,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
     };
     tokio::select! {
         () = accept_streams => {}
+        never = session.announce_new_connector() => match never {},
         () = session.streams.wait() => session.connection.close(0, "retired"),
     }
     let error = session.connection.close_reason();
@@ -128,6 +133,22 @@ impl Session {
         }
     }
 
+    /// After a reload that gives `plain_service` a connector, an empty unidirectional stream makes
+    /// the agent ask for a session again.
+    async fn announce_new_connector(&self) -> Infallible {
+        let mut reloads = self.node.reloads.subscribe();
+        while reloads.changed().await.is_ok() {
+            let has_connector = |name: &mut Name| self.node.connector_services.has_service(name);
+            let service = self.plain_service.lock().unwrap().take_if(has_connector);
+            if service.is_some()
+                && let Ok(mut send) = Box::pin(self.connection.open_uni()).await
+            {
+                let _ = send.finish();
+            }
+        }
+        std::future::pending().await
+    }
+
     /// Gives the gateway's direction, flow control updates included, the class of the forward.
     fn apply_class(&self, stream: &mut Stream, class: ClassName) {
         // A standby connection carries the streams of all forwards.
@@ -179,7 +200,7 @@ impl Session {
             Request::Udp(request) => Box::pin(self.plain_streams.has_udp_flow(request, id)).await,
             _ => false,
         };
-        if !is_open_here && self.node.connector_services.has_service(name) {
+        if !is_open_here && self.node.connector_services.accepts_request(&request) {
             return Box::pin(self.relay_to_connector(request, &origin, id, stream)).await;
         }
         match &*request {
@@ -197,7 +218,12 @@ impl Session {
             }
             // This answer is routine: it tells the agent to use plain streams.
             _ => {
-                stream.refuse(Refusal::NoConnector);
+                *self.plain_service.lock().unwrap() = Some(name.clone());
+                // A concurrent reload may have found `plain_service` unset. Code 0 is retried.
+                match self.node.connector_services.has_service(name) {
+                    true => stream.abort(0),
+                    false => stream.refuse(Refusal::NoConnector),
+                }
                 Ok(())
             }
         }

@@ -25,7 +25,7 @@ use self::plain_udp::ReplyExpiry;
 pub use self::plain_udp::UdpFlowRoutes;
 use self::resolver::ConnectorName;
 use self::window_budget::WindowBudget;
-use crate::config::{ConnectorServiceConfig, HostPort, Name};
+use crate::config::{ClassName, ConnectorServiceConfig, HostPort, Name};
 use crate::connector::protocol::{InstanceId, RelayHeader};
 use crate::protocol::{Refusal, Request, Stream};
 use crate::relay::TrafficCounters;
@@ -38,6 +38,8 @@ const REMOVED_CONNECTOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct ConnectorServices {
     settings: Arc<DialSettings>,
     services: RwLock<Vec<Arc<ConnectorService>>>,
+    /// The services that reloads have removed or made direct, while their connectors may hold streams.
+    removed_services: RwLock<HashMap<Name, Arc<ConnectorService>>>,
     /// Services with the same entry in `connectors` share its connections.
     names: Mutex<HashMap<HostPort, Weak<ConnectorName>>>,
     /// Signals each change of a service's connectors or of their states.
@@ -58,6 +60,7 @@ impl ConnectorServices {
         Self {
             settings: Arc::new(settings),
             services: RwLock::default(),
+            removed_services: RwLock::default(),
             names: Mutex::default(),
             changes: watch::Sender::default(),
             windows: WindowBudget::new(limits),
@@ -75,8 +78,8 @@ impl ConnectorServices {
             names.insert(name.clone(), Arc::downgrade(&entry));
             entry
         };
-        let services = configs.map(|config| {
-            let previous = self.find_service(&config.name);
+        let mut create_service = |config: &ConnectorServiceConfig| {
+            let previous = self.find_current_or_removed(&config.name);
             Arc::new(ConnectorService {
                 config: config.clone(),
                 previous_connectors: (previous.as_ref()).map_or_else(Vec::new, |previous| {
@@ -86,14 +89,34 @@ impl ConnectorServices {
                 counters: previous
                     .map_or_else(Arc::default, |previous| Arc::clone(&previous.counters)),
             })
+        };
+        let services = Vec::from_iter(configs.map(&mut create_service));
+        let mut removed = self.removed_services.read().unwrap().clone();
+        removed.retain(|_, service| {
+            (service.previous_connectors.iter()).any(|connector| connector.strong_count() > 0)
         });
-        let services = services.collect();
+        let previous_services = self.services.read().unwrap().clone();
+        for name in previous_services.iter().map(|each| &each.config.name) {
+            if !services.iter().any(|service| service.config.name == *name) {
+                let config = ConnectorServiceConfig {
+                    name: name.clone(),
+                    connectors: Vec::new(),
+                };
+                removed.insert(name.clone(), create_service(&config));
+            }
+        }
+        *self.removed_services.write().unwrap() = removed;
         *self.services.write().unwrap() = services;
         self.changes.send_replace(());
     }
 
     pub fn has_service(&self, name: &Name) -> bool {
         self.find_service(name).is_some()
+    }
+
+    /// Whether `request` belongs to a connector.
+    pub fn accepts_request(&self, request: &Request) -> bool {
+        self.find_target(request).is_some()
     }
 
     /// Relays the rest of `stream`, whose request is in `header`, to a connector.
@@ -104,9 +127,8 @@ impl ConnectorServices {
         udp_routes: &UdpFlowRoutes,
         stream: &mut Stream,
     ) -> Result<()> {
-        let (service, class) = (header.request.get_target())
-            .and_then(|(name, class)| Some((self.find_service(name)?, class)))
-            .context(Refusal::UnknownService)?;
+        let (service, class) =
+            (self.find_target(&header.request)).context(Refusal::UnknownService)?;
         let is_plain = !header.request.is_resumable();
         if let Request::Session { .. } = header.request {
             // Boxed so that the task of an open stream keeps no room for it.
@@ -185,6 +207,20 @@ impl ConnectorServices {
             .iter()
             .find(|service| service.config.name == *name)
             .cloned()
+    }
+
+    fn find_current_or_removed(&self, name: &Name) -> Option<Arc<ConnectorService>> {
+        let find_removed = || self.removed_services.read().unwrap().get(name).cloned();
+        self.find_service(name).or_else(find_removed)
+    }
+
+    fn find_target(&self, request: &Request) -> Option<(Arc<ConnectorService>, ClassName)> {
+        let (name, class) = request.get_target()?;
+        let service = match request {
+            Request::Attach { .. } => self.find_current_or_removed(name),
+            _ => self.find_service(name),
+        };
+        Some((service?, class))
     }
 
     async fn open_stream(

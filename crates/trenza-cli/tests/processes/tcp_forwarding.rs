@@ -2,6 +2,7 @@
 
 mod aborts;
 mod closed_senders;
+mod reloads;
 mod urgent_data;
 
 use std::io::{Read, Write};

@@ -45,6 +45,21 @@ impl Forward {
         tokio::join!(self.client.wait_until_idle(), self.plain_streams.wait());
     }
 
+    /// A gateway opens a unidirectional stream once a reload has given the service a connector.
+    pub(super) async fn follow_announcements(self: Arc<Self>) {
+        let mut connections = self.dialer.watch_connection();
+        loop {
+            let connection = connections.borrow_and_update().clone();
+            tokio::select! {
+                Some(_) = async { connection?.accept_uni().await.ok() } => {
+                    self.client.repeat_session_request();
+                }
+                Ok(()) = connections.changed() => {}
+                else => return,
+            }
+        }
+    }
+
     pub(super) fn get_session_state(&self) -> SessionState {
         match self.client.session().now_or_never() {
             None => SessionState::Pending,
