@@ -8,6 +8,6 @@
 | A UDP feed with a datagram every 5 s was healthy between two refusals | The next stream had only to last 5 s, and a refusal takes two datagrams | It also has to carry two that are 3 s apart | `a_slow_udp_feed_stays_refused_until_two_datagrams_have_passed` |
 
 A feed that was refused or reset, and whose program has not reconnected, stays `late` on purpose. Its last bytes are lost, none follow, and the agent cannot tell a program that has given up from one that sends rarely.
-This argument has had no independent check.
+An independent check, by a model, agrees: the status states a fact, and a timeout would turn it into `healthy` without new evidence.
 
-**Not fixed.** An agent's restart forgets the feed that it has reset. A record on disk would have to tell that from a monitor that was switched off meanwhile. `feed_reset_by_agent_restart` shows it.
+The same holds [after an agent's restart](feed-forgotten-at-a-restart.md).

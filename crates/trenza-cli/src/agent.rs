@@ -97,7 +97,7 @@ impl Agent {
         let mut forwards = Vec::new();
         for forward in &config.forwards {
             let dialer = dial(forward.service.as_str(), forward.class.into());
-            forwards.push(Forward::spawn(forward, dialer)?);
+            forwards.push(Forward::spawn(forward, dialer, &config.state_directory)?);
         }
         let carries_bulk = config.carries_class(ClassName::Bulk);
         let uploads = Arc::new(UploadRelay::new(

@@ -5,6 +5,7 @@ mod resumable;
 mod udp_flow;
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, bail};
@@ -38,7 +39,11 @@ pub struct Forward {
 
 impl Forward {
     /// Binds the listener and starts serving it.
-    pub fn spawn(config: &ForwardConfig, dialer: Arc<Dialer>) -> Result<Arc<Self>> {
+    pub fn spawn(
+        config: &ForwardConfig,
+        dialer: Arc<Dialer>,
+        state_directory: &Path,
+    ) -> Result<Arc<Self>> {
         let client = resumable::create_client(config, &dialer)?;
         let create = |listen| {
             Arc::new(Self {
@@ -61,6 +66,9 @@ impl Forward {
                 let socket = tcp::create_socket(config.listen).with_context(describe)?;
                 let listener = bind_tcp_listener(socket, config.listen).with_context(describe)?;
                 forward = create(listener.local_addr()?);
+                let marker_name =
+                    format!("feed-{}-{}", config.service, config.listen).replace(':', "-");
+                forward.open_feed_marker(state_directory.join(marker_name));
                 tokio::spawn(Arc::clone(&forward).serve_tcp(listener));
             }
             Protocol::Udp => {

@@ -1,6 +1,7 @@
 //! Half-close, backpressure, refusals, the PROXY protocol, reloading and draining.
 
 mod aborts;
+mod agent_restarts;
 mod closed_senders;
 mod reloads;
 mod urgent_data;

@@ -1,6 +1,7 @@
 //! What a `realtime` forward knows about the delivery of its bytes.
 
 mod input;
+mod marker;
 mod progress;
 mod sender;
 mod service_delay;
@@ -8,12 +9,15 @@ mod service_delay;
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use futures_util::future::OptionFuture;
 use tokio::net::TcpStream;
 use trenza::Connection;
 
 use self::input::SocketInput;
+use self::marker::FeedMarker;
 use self::progress::{FailureCause, Observation, Progress};
 use self::sender::FeedSender;
 use self::service_delay::ServiceDelay;
@@ -47,6 +51,8 @@ pub(super) struct FeedState {
     next_flow_id: u64,
     progress: Progress,
     service_delay: ServiceDelay,
+    /// Only for TCP.
+    marker: Option<FeedMarker>,
     /// Since when the forward has had a working connection, and since when no session on one.
     connected_time: Option<Instant>,
     pending_time: Option<Instant>,
@@ -91,6 +97,18 @@ impl FeedFlow<'_> {
     /// Returns a sender that records the end of the flow's input.
     pub fn track_sender(&self, sender: &mut impl ByteSender) -> impl ByteSender {
         FeedSender { sender, flow: self }
+    }
+
+    /// Precedes each write, so that no service has bytes of a feed that a crash would erase.
+    async fn set_marker(&self) {
+        let store = self.forward.update_feed(|feed| {
+            let marker = feed.marker.as_ref().filter(|marker| !marker.is_set())?;
+            feed.progress.last_input_time = Some(Instant::now());
+            marker.set_value(true);
+            // Boxed so that the task of each connection keeps no room for it.
+            Some(Box::pin(marker.wait_until_stored()))
+        });
+        OptionFuture::from(store.flatten()).await;
     }
 
     fn record_finish(&self) {
@@ -147,6 +165,25 @@ impl Drop for FeedFlow<'_> {
 }
 
 impl Forward {
+    /// A marker at `path` means that the previous process has reset the feed.
+    pub(super) fn open_feed_marker(&self, path: PathBuf) {
+        self.update_feed(|feed| {
+            if feed.marker.insert(FeedMarker::open(path)).is_set() {
+                feed.progress.restore_reset(Instant::now());
+            }
+        });
+    }
+
+    /// Applies a removal of the marker that is not due yet. Call it before the streams are reset.
+    pub(super) async fn flush_feed_marker(&self) {
+        let store = self.update_feed(|feed| {
+            let marker = feed.marker.as_ref()?;
+            marker.set_value(feed.needs_marker(Instant::now()));
+            Some(marker.wait_until_stored())
+        });
+        OptionFuture::from(store.flatten()).await;
+    }
+
     pub(super) fn track_tcp_flow(&self, socket: &TcpStream) -> FeedFlow<'_> {
         self.track_flow(Input::Socket(SocketInput::new(socket.as_raw_fd())))
     }
@@ -195,6 +232,7 @@ impl Forward {
             };
             let has_waiting_flow = feed.observe_flows(now, &mut observation);
             let (age, error) = feed.progress.update(now, &observation);
+            feed.update_marker(now);
             let age = age.max(self.update_service_delay(now, feed));
 
             let is_connected = self.has_working_connection();
@@ -240,6 +278,21 @@ impl Forward {
 }
 
 impl FeedState {
+    /// Whether the end of the process would interrupt the feed, or erase an earlier interruption.
+    fn needs_marker(&self, now: Instant) -> bool {
+        let is_open = self.flows.values().any(|flow| !flow.has_finished);
+        let is_set = self.marker.as_ref().is_some_and(FeedMarker::is_set);
+        (is_open && self.progress.is_active(now)) || (is_set && self.progress.is_interrupted())
+    }
+
+    fn update_marker(&mut self, now: Instant) {
+        match (self.needs_marker(now), &mut self.marker) {
+            (true, Some(marker)) => marker.set_value(true),
+            (false, Some(marker)) => marker.remove_if_due(now),
+            (_, None) => {}
+        }
+    }
+
     /// Adds the flows to `observation`, and returns whether one of them waits for a stream.
     fn observe_flows(&mut self, now: Instant, observation: &mut Observation) -> bool {
         let last_input_time = self.progress.find_recent_input(now);

@@ -40,6 +40,7 @@ impl Forward {
     /// Resets the streams, and waits until their other ends know it. The close of a connection may be
     /// lost, and would leave a connector waiting for another attachment.
     pub async fn stop(&self) {
+        self.flush_feed_marker().await;
         self.shutdown.cancel();
         self.plain_streams.close();
         tokio::join!(self.client.wait_until_idle(), self.plain_streams.wait());

@@ -111,6 +111,29 @@ impl Progress {
         (self.last_input_time).filter(|time| now - *time < INPUT_TIMEOUT)
     }
 
+    /// Whether a reset at `now` would be a failure.
+    pub fn is_active(&self, now: Instant) -> bool {
+        (self.oldest_arrival.or(self.find_recent_input(now))).is_some()
+    }
+
+    /// Whether a reset or a refusal is unresolved.
+    pub fn is_interrupted(&self) -> bool {
+        (self.failure.as_ref()).is_some_and(|failure| {
+            !matches!(
+                failure.cause,
+                FailureCause::Abandoned | FailureCause::Expired
+            )
+        })
+    }
+
+    /// The agent's previous process has reset the feed.
+    pub fn restore_reset(&mut self, now: Instant) {
+        self.oldest_arrival = Some(now);
+        self.record_failure(now, FailureCause::Reset, Duration::ZERO);
+        // The service did not cause it, so the next reset is no repetition.
+        self.reset_time = None;
+    }
+
     /// `sent_bytes` is the total of a TCP forward.
     pub fn record_tcp_input(&mut self, now: Instant, sent_bytes: u64) {
         if std::mem::replace(&mut self.sent_bytes, sent_bytes) != sent_bytes {
@@ -138,10 +161,7 @@ impl Progress {
     pub fn record_failure(&mut self, now: Instant, cause: FailureCause, lifetime: Duration) {
         let has_lost_input = match cause {
             FailureCause::Refused(_) | FailureCause::Expired => true,
-            FailureCause::Reset | FailureCause::RepeatedReset => self
-                .oldest_arrival
-                .or(self.find_recent_input(now))
-                .is_some(),
+            FailureCause::Reset | FailureCause::RepeatedReset => self.is_active(now),
             FailureCause::Abandoned => {
                 let min_age = MIN_ABANDONED_AGE + 3 * self.rtt;
                 (self.oldest_arrival).is_some_and(|time| now - time >= min_age)

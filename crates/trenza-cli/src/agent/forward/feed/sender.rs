@@ -1,4 +1,4 @@
-//! Tells a feed that a program's TCP connection has no more to send.
+//! Tells a feed when a program's TCP connection sends, and when it has no more to send.
 
 use anyhow::Result;
 
@@ -11,8 +11,9 @@ pub struct FeedSender<'a, 'b, S> {
 }
 
 impl<S: ByteSender> ByteSender for FeedSender<'_, '_, S> {
-    fn write(&mut self, data: &[u8]) -> impl Future<Output = Result<usize>> + Send {
-        self.sender.write(data)
+    async fn write(&mut self, data: &[u8]) -> Result<usize> {
+        self.flow.set_marker().await;
+        self.sender.write(data).await
     }
 
     fn finish(&mut self) -> Result<()> {
