@@ -20,6 +20,6 @@ The reset of a connection that was opened after another's reset counts like a re
 
 **Cost.** Each second, two system calls for an idle `realtime` TCP connection and eight for an active one. A feed is `late` for up to 2.5 s after its service has caught up.
 
-**Not covered.** A service on another host, until its receive buffer is full, and a UDP service. Both need a receipt from the service.
+**Not covered.** A service on another host, until its receive buffer is full. That needs a receipt from the service. UDP has [its own fix](healthy-with-a-hung-udp-service.md).
 
 **Tests.** `fleet::failed_services`, `a_feed_is_late_while_its_program_gives_up_on_a_silent_host`, and the unit tests of `agent::forward::feed` and `relay::tcp`.

@@ -3,6 +3,7 @@
 mod delay_notices;
 mod plain;
 mod proxy_header;
+mod queue_delay;
 mod reachability;
 mod read_delay;
 mod socket_limit;
@@ -25,6 +26,7 @@ use self::delay_notices::NoticeHistory;
 pub use self::delay_notices::{DelayNotice, DelayNotices, NOTICE_INTERVAL, NoticeSubscription};
 pub use self::plain::{PlainStreams, VehicleStreamId};
 use self::proxy_header::encode_proxy_header;
+use self::queue_delay::QueueDelay;
 use self::reachability::wait_until_unreachable;
 use self::read_delay::ReadDelay;
 use self::socket_limit::{SocketLimit, SocketPermit};
@@ -41,6 +43,8 @@ use crate::status::ServiceStatus;
 const UNAVAILABLE_DURATION: Duration = Duration::from_secs(10);
 /// A connection attempt that takes longer delays its feed.
 const MIN_CONNECT_DELAY: Duration = Duration::from_millis(250);
+/// A UDP flow that has sent nothing for this time is not delayed by its service.
+const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The limits that all streams of one vehicle share.
 pub struct Vehicle {
@@ -149,6 +153,31 @@ impl Service {
                 Ok(Duration::ZERO) => {}
                 Ok(delay) => self.report_delay(vehicle, delay),
                 Err(error) => return error,
+            }
+        }
+    }
+
+    /// Looks for the faults of a UDP service that cause no ICMP error.
+    pub async fn monitor_udp_flow(
+        &self,
+        vehicle: &Vehicle,
+        class: ClassName,
+        socket: &ServiceSocket,
+    ) -> Infallible {
+        match class {
+            ClassName::Realtime => self.report_queue_delay(vehicle, socket).await,
+            _ => std::future::pending().await,
+        }
+    }
+
+    async fn report_queue_delay(&self, vehicle: &Vehicle, socket: &ServiceSocket) -> Infallible {
+        let mut queue_delay = QueueDelay::default();
+        loop {
+            tokio::time::sleep(queue_delay.choose_interval()).await;
+            let addresses = socket.get_active_addresses(FEED_IDLE_TIMEOUT);
+            match queue_delay.measure_delay(Instant::now(), addresses) {
+                Duration::ZERO => {}
+                delay => self.report_delay(vehicle, delay),
             }
         }
     }

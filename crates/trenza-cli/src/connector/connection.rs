@@ -227,6 +227,7 @@ impl ResumableRequest {
             biased;
             result = flow.relay(replies, sender, receiver) => result?,
             error = socket.wait_for_refusal() => return Err(error),
+            never = service.monitor_udp_flow(&self.origin.vehicle, self.class, &socket) => match never {},
         }
         record.finish(sender.finish().map_err(Into::into))
     }

@@ -1,7 +1,6 @@
 //! One TCP connection on one stream. Neither direction holds a buffer while it is idle.
 
 mod info;
-mod peer_socket;
 
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind};
@@ -22,7 +21,6 @@ use tokio::net::TcpStream;
 use trenza::{PauseGuard, StreamSink};
 
 pub use self::info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
-pub use self::peer_socket::count_peer_unread_bytes;
 use super::stream::{ByteReceiver, ByteSender, confirm_stream};
 use super::{TrafficCounters, add_to_counter};
 use crate::backoff::Backoff;

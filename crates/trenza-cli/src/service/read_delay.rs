@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use tokio::net::TcpStream;
 
-use crate::relay::tcp::{count_peer_unread_bytes, count_unacknowledged_bytes, read_tcp_info};
+use crate::relay::peer_socket::count_peer_unread_bytes;
+use crate::relay::tcp::{count_unacknowledged_bytes, read_tcp_info};
 
 /// Further writes share the latest entry.
 const MAX_WRITE_COUNT: usize = 64;

@@ -49,15 +49,11 @@ impl UdpFlow {
         let deadline = Duration::from_millis(request.deadline_ms.into());
         let class = request.class;
         let (socket, replies) = (Arc::new(socket), Arc::new(Mutex::new(backlog)));
-        let (connection, vehicle, counters) = (
-            connection.clone(),
-            vehicle.clone(),
-            service.counters.clone(),
-        );
+        let (connection, vehicle, service) = (connection.clone(), vehicle.clone(), service.clone());
         Ok(Self {
             socket: Arc::clone(&socket),
             connection: connection.clone(),
-            service: Arc::clone(service),
+            service: Arc::clone(&service),
             next_index: Mutex::default(),
             replies: Arc::clone(&replies),
             uplink_stream: NewestStream::default(),
@@ -68,15 +64,23 @@ impl UdpFlow {
             replacement: CancellationToken::new(),
             _permit: vehicle.reserve_socket(class)?,
             _reply_task: AbortOnDropHandle::new(tokio::spawn(async move {
-                loop {
-                    let payload = socket.receive(deadline, &counters).await;
-                    vehicle
-                        .datagram_budget
-                        .enqueue(class, &sender, payload, &counters);
-                    // Without a stream, nothing else drops the late replies.
-                    if let Ok(mut backlog) = replies.try_lock() {
-                        counters.record_dropped_datagrams(backlog.rewind(&connection));
+                let counters = &service.counters;
+                let queue_replies = async {
+                    loop {
+                        let payload = socket.receive(deadline, counters).await;
+                        vehicle
+                            .datagram_budget
+                            .enqueue(class, &sender, payload, counters);
+                        // Without a stream, nothing else drops the late replies.
+                        if let Ok(mut backlog) = replies.try_lock() {
+                            counters.record_dropped_datagrams(backlog.rewind(&connection));
+                        }
                     }
+                };
+                tokio::select! {
+                    biased;
+                    () = queue_replies => {}
+                    never = service.monitor_udp_flow(&vehicle, class, &socket) => match never {},
                 }
             })),
         })

@@ -78,6 +78,10 @@ impl SocketHistory {
         }
     }
 
+    pub fn get_last_send(&self) -> Option<Instant> {
+        self.first_send.map(|_| self.check_time)
+    }
+
     /// The flow could not move, and needs new evidence for another attempt.
     pub fn record_failed_move(&mut self, now: Instant) {
         self.check_time = now;

@@ -69,6 +69,16 @@ impl ServiceSocket {
         Refusal::ServiceUnreachable.into()
     }
 
+    /// The socket's and the service's address, unless the flow has sent nothing for `idle_timeout`.
+    pub fn get_active_addresses(&self, idle_timeout: Duration) -> Option<[SocketAddr; 2]> {
+        let current = self.current.borrow();
+        let history = current.history.lock().unwrap();
+        history
+            .get_last_send()
+            .filter(|time| time.elapsed() < idle_timeout)?;
+        Some([current.socket.local_addr().ok()?, history.address])
+    }
+
     /// Like [`DatagramSocket::receive`], and records the ICMP errors that arrive meanwhile.
     pub async fn receive(&self, deadline: Duration, counters: &TrafficCounters) -> Vec<u8> {
         let mut sockets = self.current.subscribe();

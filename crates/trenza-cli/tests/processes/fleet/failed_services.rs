@@ -81,3 +81,22 @@ fn a_feed_is_late_while_its_service_resets_each_connection() {
     feed.start_service();
     feed.wait_until_healthy();
 }
+
+#[test]
+fn a_udp_feed_is_late_while_its_service_does_not_read() {
+    for has_connector in [false, true] {
+        let mut feed = MeasuredFeed::start(Route::new(true, has_connector), 1, |_| {});
+        feed.service = None;
+        let bind_socket = || Ok(std::net::UdpSocket::bind((feed.testbed.ip(), 30002)).ok());
+        let socket = trenza_cli::testbed::wait_for("a free port", bind_socket).unwrap();
+        wait_until("a delay of 5 s", || {
+            get_status(&feed.testbed.agents[0])["realtime"]["age_ms"].as_f64() > Some(5000.0)
+        });
+        assert!(!feed.is_agent_ready());
+        socket.set_nonblocking(true).unwrap();
+        feed.service = Some(Task::spawn(Duration::from_millis(10), move || {
+            while socket.recv(&mut [0]).is_ok() {}
+        }));
+        wait_until("readiness", || feed.is_agent_ready());
+    }
+}

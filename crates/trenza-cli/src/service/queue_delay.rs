@@ -1,0 +1,98 @@
+//! Measures for how long a UDP service on this host has read no datagram.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use super::NOTICE_INTERVAL;
+use crate::relay::peer_socket::{DatagramQueue, is_local_address, read_peer_datagram_queue};
+
+/// The queue of a busy service is rarely empty. If its lengths are random, they do not fall in this
+/// many samples with a probability of 1/15!.
+const MIN_SAMPLE_COUNT: u32 = 15;
+/// The mean time between those samples.
+const SHORT_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct QueueDelay {
+    /// The service's address, and whether it is local.
+    locality: Option<(SocketAddr, bool)>,
+    period: Option<UnreadPeriod>,
+}
+
+/// Successive samples in which the queue was neither empty nor shorter than before.
+struct UnreadPeriod {
+    start: Instant,
+    first: DatagramQueue,
+    latest: DatagramQueue,
+    sample_count: u32,
+}
+
+impl QueueDelay {
+    /// The time until the next sample. It is random, so that it follows no period of the service.
+    pub fn choose_interval(&self) -> Duration {
+        let interval = match &self.period {
+            Some(period) if period.sample_count < MIN_SAMPLE_COUNT => SHORT_INTERVAL,
+            _ => NOTICE_INTERVAL,
+        };
+        interval - SHORT_INTERVAL / 2 + SHORT_INTERVAL.mul_f64(rand::random())
+    }
+
+    /// Takes a sample. `addresses` are the flow's and the service's, or `None` for an idle flow.
+    pub fn measure_delay(&mut self, now: Instant, addresses: Option<[SocketAddr; 2]>) -> Duration {
+        let queue = addresses.and_then(|[local, service]| {
+            if self.locality.is_none_or(|(address, _)| address != service) {
+                self.locality = Some((service, is_local_address(service).ok()?));
+            }
+            self.locality.filter(|(_, is_local)| *is_local)?;
+            read_peer_datagram_queue(local, service).ok()
+        });
+        self.record_sample(now, queue.unwrap_or_default())
+    }
+
+    fn record_sample(&mut self, now: Instant, queue: DatagramQueue) -> Duration {
+        let previous_bytes = (self.period.as_ref()).map_or(1, |each| each.latest.allocated_bytes);
+        if queue.allocated_bytes < previous_bytes {
+            self.period = None;
+            return Duration::ZERO;
+        }
+        let period = self.period.get_or_insert(UnreadPeriod {
+            start: now,
+            first: queue,
+            latest: queue,
+            sample_count: 0,
+        });
+        (period.latest, period.sample_count) = (queue, period.sample_count + 1);
+        // A service that only sends may never read the repetitions of its one request.
+        match period.sample_count >= MIN_SAMPLE_COUNT && queue != period.first {
+            true => now - period.start,
+            false => Duration::ZERO,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compute_max_delay_s(get_sample: fn(u32) -> (u32, u32)) -> u64 {
+        let (start, mut delay) = (Instant::now(), QueueDelay::default());
+        let delays = (0..=100).map(|index| {
+            let (allocated_bytes, drop_count) = get_sample(index);
+            let queue = DatagramQueue {
+                allocated_bytes,
+                drop_count,
+            };
+            delay.record_sample(start + index * SHORT_INTERVAL, queue)
+        });
+        delays.max().unwrap().as_secs()
+    }
+
+    #[test]
+    fn only_a_queue_that_grows_or_overflows_without_a_read_has_a_delay() {
+        assert_eq!(compute_max_delay_s(|index| (1 + index / 20, 0)), 10);
+        assert_eq!(compute_max_delay_s(|index| (9000, index)), 10);
+        assert_eq!(compute_max_delay_s(|index| (1 + index % 10, 0)), 0);
+        assert_eq!(compute_max_delay_s(|index| (0, index)), 0);
+        assert_eq!(compute_max_delay_s(|_| (800, 0)), 0);
+    }
+}
