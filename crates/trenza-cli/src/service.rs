@@ -164,9 +164,9 @@ impl Service {
         class: ClassName,
         socket: &ServiceSocket,
     ) -> Infallible {
-        match class {
-            ClassName::Realtime => self.report_queue_delay(vehicle, socket).await,
-            _ => std::future::pending().await,
+        tokio::select! {
+            never = self.dialer.probe_hosts() => never,
+            never = self.report_queue_delay(vehicle, socket), if class == ClassName::Realtime => never,
         }
     }
 

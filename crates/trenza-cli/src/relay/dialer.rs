@@ -3,6 +3,7 @@
 mod addresses;
 mod destinations;
 mod host_ports;
+mod host_probes;
 mod ports;
 mod sources;
 mod udp_sources;
@@ -23,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::addresses::AddressCache;
 pub use self::destinations::{Destinations, SocketHistory, Verdict};
+use self::host_probes::HostProbes;
 pub use self::ports::{PortLease, PortTable};
 use self::sources::Sources;
 use self::udp_sources::UdpSource;
@@ -44,6 +46,7 @@ pub struct ServiceDialer {
     addresses: Arc<AddressCache>,
     /// Only for UDP.
     pub destinations: Arc<Destinations>,
+    host_probes: Arc<tokio::sync::Mutex<HostProbes>>,
     sources: Arc<Sources>,
     threads: Arc<Semaphore>,
     queues: Arc<[Semaphore; QUEUE_COUNT]>,
@@ -55,6 +58,7 @@ impl ServiceDialer {
         Self {
             addresses: Arc::new(AddressCache::new(address.clone())),
             destinations: Arc::default(),
+            host_probes: Arc::default(),
             sources: Arc::new(Sources::new(source_addresses, ports)),
             threads: Arc::new(Semaphore::new(THREAD_COUNT)),
             queues: Arc::new(std::array::from_fn(|_| Semaphore::new(THREAD_COUNT))),

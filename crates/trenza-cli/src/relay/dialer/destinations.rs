@@ -31,6 +31,7 @@ struct Destination {
     /// Whether the name had it at the latest lookup.
     is_listed: bool,
     refusal: Option<RefusalPeriod>,
+    reply_time: Option<Instant>,
 }
 
 /// It ends at a reply, or when a send has caused no error for `error_interval`.
@@ -126,11 +127,23 @@ impl Destinations {
     pub fn record_reply(&self, now: Instant, history: &mut SocketHistory) {
         history.has_reply = true;
         self.update_destination(now, history.address, |destination| {
-            destination.refusal = None;
+            (destination.refusal, destination.reply_time) = (None, Some(now));
         });
     }
 
-    /// Records an ICMP error, of a kind that recurs within `error_interval` while its cause lasts.
+    pub fn has_reply_since(&self, address: SocketAddr, time: Instant) -> bool {
+        let list = self.list.lock().unwrap();
+        (list.iter()).any(|each| each.address == address && each.reply_time >= Some(time))
+    }
+
+    /// The addresses that a new socket could use.
+    pub fn list_candidates(&self) -> Vec<SocketAddr> {
+        let list = self.list.lock().unwrap();
+        let candidates = list.iter().filter(|each| each.is_candidate());
+        candidates.map(|each| each.address).collect()
+    }
+
+    /// Records an ICMP error or a host's silence, which recurs within `error_interval` while its cause lasts.
     /// Returns whether every address has refused for [`REFUSAL_TIMEOUT`].
     pub fn record_error(
         &self,
@@ -238,6 +251,7 @@ fn find_or_insert(list: &mut Vec<Destination>, address: SocketAddr) -> usize {
             is_unusable: false,
             is_listed: false,
             refusal: None,
+            reply_time: None,
         });
         list.len() - 1
     })

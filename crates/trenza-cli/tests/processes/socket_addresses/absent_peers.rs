@@ -84,6 +84,46 @@ fn a_one_way_flow_leaves_an_address_whose_host_is_down() {
 
 #[test]
 #[ignore = "needs root"]
+fn open_and_new_flows_leave_an_address_only_once_its_host_is_silent() {
+    run_in_namespace("true", || {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let ips = [[127, 4, 0, 1].into(), [127, 4, 0, 2].into()];
+        add_service(&mut testbed, "udp", 30000, "cluster.test:7000");
+        write_hosts_file(&testbed, &ips);
+        spawn_with_hosts_file(&mut testbed.gateways[0], "gateway");
+        testbed.agents[0].start().unwrap();
+        let instances = ips.map(|ip| bind_socket((ip, 7000).into()));
+        let send_sample = |client: &UdpSocket, tag: u8| {
+            client.send_to(&[tag], (testbed.ip(), 30000)).unwrap();
+            std::thread::sleep(Duration::from_millis(100));
+            instances.iter().position(|instance| {
+                instance.set_nonblocking(true).unwrap();
+                let mut payload = [0];
+                let tags =
+                    std::iter::from_fn(|| instance.recv(&mut payload).ok().map(|_| payload[0]));
+                tags.last() == Some(tag)
+            })
+        };
+        let find_instance = |client, tag| {
+            trenza_cli::testbed::wait_for("a datagram", || Ok(send_sample(client, tag))).unwrap()
+        };
+        let [open, new] = [(); 2].map(|()| bind_socket((testbed.ip(), 0).into()));
+        let index = find_instance(&open, 0);
+        for _ in 0..50 {
+            assert_ne!(send_sample(&open, 0), Some(1 - index));
+        }
+        run_successfully(Command::new("nft").arg(format!(
+            "add table ip silence; add chain ip silence input {{ type filter hook input priority 0; }}; \
+             add rule ip silence input ip daddr {} drop",
+            ips[index]
+        )));
+        assert_eq!(find_instance(&open, 1), 1 - index);
+        assert_eq!(find_instance(&new, 2), 1 - index);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
 fn replies_to_a_device_that_has_left_do_not_block_other_sources() {
     // The datagrams for the device then wait for longer than the test. They take more than a
     // default send buffer of 208 KiB, and less than the twice that which any process can request.
