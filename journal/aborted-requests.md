@@ -29,3 +29,5 @@ Costs: a service's reset takes one more round trip to a released agent if the se
 connection makes up to three more system calls.
 
 Tests: `tcp_forwarding::aborts` in the process tests, and `resets` in `trenza-proto`'s `resumable`.
+
+`reset_to_released_peer_during_drain` is expected to fail, and shows the late reset of a released connector.

@@ -23,3 +23,6 @@ The reset of a connection that was opened after another's reset counts like a re
 **Not covered.** A service on another host, until its receive buffer is full. That needs a receipt from the service. UDP has [its own fix](healthy-with-a-hung-udp-service.md).
 
 **Tests.** `fleet::failed_services`, `a_feed_is_late_while_its_program_gives_up_on_a_silent_host`, and the unit tests of `agent::forward::feed` and `relay::tcp`.
+
+An independent check, by a model, agrees about the remote host, by reasoning. A read shows on the wire only in the advertised window, and a receiver may keep that
+constant or withhold small updates (RFC 9293 section 3.8.6.2.2), so at a feed's rate neither a moving nor a fixed right edge proves anything.

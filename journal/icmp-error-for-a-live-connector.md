@@ -30,3 +30,6 @@ Test: `a_report_of_the_acceptors_end_fails_a_stream_unless_the_standby_reaches_i
 
 A filter in front of both gateways still looks like a crash. A TCP connection to the connector could tell them apart, since only a crash ends it with a FIN. It was
 not built: it needs a further open port without authentication.
+
+A second check, by a model, agrees by reasoning. During such a filter no packet of the connector arrives, so a reset within a second of a crash and
+survival of 3 s exclude each other. A TCP connection would not settle it either, since a filter can reject that with a reset.

@@ -10,3 +10,6 @@ It now counts only processes whose liveness check is not pending, and tracks up 
 in which a live process might attach again. The connector asks the old process for a report when the new one appears, so those 2 s now end at most 6 s
 after that request. A live process with the same certificate that has not answered by then, and has no attachment, loses its stream up to 2 s sooner.
 Test: `a_crashed_clients_stream_fails_with_its_last_attachment_if_that_ends_late`.
+
+**No return (open).** A vehicle without power is as silent as one in an outage, which has to be survived for 5 minutes. ICMP errors are no proof, since a NAT sends them for a live vehicle too.
+`crash_without_return` shows it.

@@ -19,3 +19,6 @@ An independent check, by a model, agrees that the relay cannot tell the two apar
 responses were lost with an immediate close, and none with a close 20 ms later, in this version and in the previous release.
 
 Test: `without_a_forward_a_close_with_unread_input_is_indistinguishable_from_an_abort`.
+
+A second check, by a model, finds that the argument excludes a distinction, but not a delay. The relay could forward bytes that have just arrived and apply the reset 20 ms later,
+as if the close had come then. That was not built: every request that is aborted at once would then be delivered, and a response that needs a retransmission would still be lost.

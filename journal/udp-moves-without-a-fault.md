@@ -33,3 +33,5 @@ One lost fragment moved every flow, and 5% loss restarted five flows 39 times in
 **Fix.** Errors are read from the error queue, which has the ICMP type and code.
 
 **Test.** `lost_ipv6_fragments_do_not_restart_a_flow`.
+
+[Probes of the host](udp-flow-on-a-silent-host.md) later gave evidence for some silent addresses.

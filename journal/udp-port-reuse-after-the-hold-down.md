@@ -25,3 +25,6 @@ A replacement that has lost both tables meets its predecessor's ports four times
 borrows from another quarter has only the listening.
 
 **Tests.** `socket_addresses::port_reuse`. `udp_port_reuse_after_silence` shows the rest.
+
+An independent check, by a model, agrees by reasoning. A late datagram has the same addresses as a reply to the port's new flow, and its payload is opaque.
+The only other answer is never to reuse a port, which would end a service's new flows for good after 28,232 for each source address.

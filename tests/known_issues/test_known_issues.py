@@ -24,6 +24,10 @@ NEEDS_ROOT = pytest.mark.skipif(not HAS_NAMESPACES, reason="needs root")
 NEEDS_LOOP_DEVICE = pytest.mark.skipif(
     not os.access("/dev/loop-control", os.W_OK), reason="needs a loop device"
 )
+NEEDS_RELEASE = pytest.mark.skipif(
+    "TRENZA_RELEASED" not in os.environ,
+    reason="needs TRENZA_RELEASED, the absolute path of commit 6fe6360's executable",
+)
 NEEDS_WHOLE_MACHINE = [
     NEEDS_ROOT,
     pytest.mark.exclusive,
@@ -71,12 +75,13 @@ KNOWN_ISSUES = [
     create_check("forwarding.check_udp_port_reuse_after_silence", "a silent port looks unused", strict=True),
     create_check("forwarding.check_connector_behind_rejecting_filter", "the filter looks like a crash"),
     create_check("forwarding.check_readiness_with_hung_remote_service", "the service's kernel acknowledges"),
-    create_check("forwarding.check_readiness_with_hung_udp_service", "services give no receipts", strict=True),
-    create_check("forwarding.check_feed_reset_by_agent_restart", "the new process knows of no feed", strict=True),
+    create_check("forwarding.check_readiness_with_hung_remote_udp_service", "services give no receipts", strict=True),
     create_check("forwarding.check_response_before_reset", "the reset discards the response"),
     create_check("forwarding.check_udp_flow_on_silent_address", "the flow is taken for a one-way flow", strict=True),
     create_check("gateway_choice.check_connector_behind_third_gateway", "the stream tries only two gateways"),
     create_check("resets.check_restart_with_new_node_id", "an undecodable connection ID gets no stateless reset"),
+    create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
+    create_check("resets.check_reset_to_released_peer_during_drain", "the released end needs a new attachment", marks=[NEEDS_RELEASE]),
     create_check("stalls.check_idle_stream_after_loss_of_connector", "the stream waits for the gateway's timeout"),
     create_check("stalls.check_gateway_crash_on_satellite", "the verdict and the handshake take too many round trips"),
     create_check("stalls.check_uplink_beside_backlog_of_replies", "reports wait behind the backlog"),

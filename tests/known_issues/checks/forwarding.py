@@ -48,7 +48,7 @@ def check_response_before_reset(has_trigger):
 
 
 def check_udp_flow_on_silent_address(has_trigger):
-    """A UDP flow leaves an address of its service that drops silently."""
+    """A UDP flow leaves an address of its service that drops only UDP, and silently."""
     hosts, service = (
         [SERVICE_HOST, "127.4.0.2"],
         Service(7000, protocol="udp", host="service.test"),
@@ -78,7 +78,9 @@ def check_udp_flow_on_silent_address(has_trigger):
             return source.recv(100).decode()
 
     host = require_condition(lambda: send_request(20), "reply before the fault")
-    add_filter_rule("input", f"ip daddr {host} {'drop' if has_trigger else 'reject'}")
+    add_filter_rule(
+        "input", f"ip daddr {host} {'ip protocol udp' if has_trigger else ''} drop"
+    )
     assert wait_until(lambda: send_request(0.1), 30), "no request was answered in 30 s"
 
 
@@ -147,48 +149,32 @@ def assert_unready_after_20_s(send_message):
     )
 
 
-def check_readiness_with_hung_remote_service(has_trigger):
-    """An agent is not ready once its feed's service on another host has read nothing for 20 s."""
-    service = Service(
-        7000, "realtime", host="127.4.0.9" if has_trigger else SERVICE_HOST
-    )
+def create_feed_service(protocol, is_remote):
     # The translation hides the service's socket from the gateway, as another host would.
     run_shell(
         "nft 'add table ip translation; "
         "add chain ip translation output { type nat hook output priority -100; }; "
         f"add rule ip translation output ip daddr 127.4.0.9 dnat to {SERVICE_HOST}'"
     )
+    host = "127.4.0.9" if is_remote else SERVICE_HOST
+    return Service(7000, "realtime", protocol=protocol, host=host)
+
+
+def check_readiness_with_hung_remote_service(has_trigger):
+    """An agent is not ready once its feed's service on another host has read nothing for 20 s."""
+    service = create_feed_service("tcp", has_trigger)
     testbed = Testbed([service])
     testbed.start_agent(metrics_listen="127.0.0.1:9500")
     vehicle_socket, _service_socket = testbed.open_connection(service)
     assert_unready_after_20_s(lambda: vehicle_socket.send(bytes(10)))
 
 
-def check_readiness_with_hung_udp_service(has_trigger):
-    """An agent is not ready once its feed's UDP service has read nothing for 20 s."""
-    service = Service(7000, "realtime", protocol="udp")
+def check_readiness_with_hung_remote_udp_service(has_trigger):
+    """An agent is not ready once its feed's UDP service on another host has read nothing for 20 s."""
+    service = create_feed_service("udp", has_trigger)
     testbed = Testbed([service])
     testbed.start_agent(metrics_listen="127.0.0.1:9500")
     source = bind_udp_socket(("127.0.0.1", 0))
-    if not has_trigger:
-        testbed.listeners[service].close()
     assert_unready_after_20_s(
         lambda: source.sendto(bytes(100), ("127.3.0.1", service.port))
     )
-
-
-def check_feed_reset_by_agent_restart(has_trigger):
-    """An agent is not ready while the feed that its restart has reset does not reconnect."""
-    service = Service(7000, "realtime")
-    testbed = Testbed([service])
-    agent = testbed.start_agent(metrics_listen="127.0.0.1:9500")
-    vehicle_socket, service_socket = testbed.open_connection(service)
-    vehicle_socket.sendall(b"sample")
-    service_socket.recv(1)
-    if has_trigger:
-        agent.stop_process()
-        agent.start_process()
-        require_condition(agent.is_connected, f"connection of {agent.name}")
-    else:
-        service_socket.close()
-    assert_unready_after_20_s(lambda: None)

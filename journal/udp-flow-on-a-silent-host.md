@@ -1,0 +1,20 @@
+# UDP flows stayed on a host that had failed silently
+
+**Found by** an independent check of suspected bugs, by a model. With every packet to one of two addresses dropped, no request was answered in 30 s.
+
+**Cause.** Only an ICMP error moved a flow. [Missing replies](udp-moves-without-a-fault.md) are no evidence.
+
+**Fix.** The host's kernel is asked instead of the service, by a TCP SYN to the service's port. An address counts like one with ICMP errors once it has refused a probe,
+and then has left three unanswered and sent no reply, while another address answered. A firewall that always drops the probes, or a fault of the gateway's own network, thus moves nothing.
+
+| Considered | Result |
+| --- | --- |
+| ICMP echo | It needs `CAP_NET_RAW` or `ping_group_range` |
+| UDP to a closed port | No port is known to be closed, and the errors share a rate limit with those that the flows need |
+
+**Cost.** One SYN a second for each address of a name that has several, while it has flows. A TCP server on that port sees one aborted connection.
+A new filter that drops only TCP to one address moves its one-way flows once.
+
+**Not covered.** A host that never refuses the probes, and a fault of UDP alone. `udp_flow_on_silent_address` now shows the latter, and its former trigger is its control.
+
+**Tests.** `open_and_new_flows_leave_an_address_only_once_its_host_is_silent`, and the unit test of `relay::dialer::host_probes`.
