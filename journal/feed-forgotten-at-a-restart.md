@@ -16,3 +16,4 @@ The file is created before the feed's first bytes are forwarded. A write from th
 A monitor that was switched off while the agent was down, or without a close in the 15 s before, is `late` until it sends again. Its feed was cut, and the agent cannot know that nobody needs it.
 
 **Tests.** `tcp_forwarding::agent_restarts`.
+`monthly_bytes_survive_restarts_and_a_change_of_gateway` kills an agent with an open feed, and now expects this reason before its former one.

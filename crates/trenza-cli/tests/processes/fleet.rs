@@ -213,6 +213,11 @@ fn monthly_bytes_survive_restarts_and_a_change_of_gateway() {
     wait_for_status(
         gateway,
         "/vehicles/0/reasons/0",
+        "monitor: its connection was reset, and no other has been opened",
+    );
+    wait_for_status(
+        gateway,
+        "/vehicles/0/reasons/1",
         "only the backup works: satellite",
     );
     let vehicle = find_vehicle(gateway, "ambulance-001");
