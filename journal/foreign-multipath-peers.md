@@ -59,3 +59,9 @@ doubling of its window took 200 ms. A cell gives the rate in the worse role, as 
 | **Both, but only while the sender probes** | 0.98 | 0.89 | 0.89 |
 
 The last keeps a settled sender from filling its queue when the peer's traffic builds none. The middle rows have two runs and the others three; one of the last cell's took 9.8 s instead of 7.8.
+
+## Outages on each link in turn
+
+`known_issue_transfer_survives_a_long_outage_and_the_failure_of_the_other_link` appears to have no fix in the server. noq-proto 1.7 declares a packet lost only after the acknowledgment of a later one on the
+same path, and sends its probes on that path (`on_loss_detection_timeout`). Its scheduler ignores the peer's PATH_STATUS (`scheduling_info`). So only PATH_ABANDON releases the data on a dead
+path, and promise 3 requires it within about 1 s. A server cannot tell that no data was lost there. Abandonment is final, and only a client opens paths, so the client's application has to open a replacement.
