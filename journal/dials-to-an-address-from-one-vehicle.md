@@ -4,9 +4,9 @@
 
 **How it showed.** Without `peers`, every node sent a handshake each second to an address in one vehicle's report.
 
-**Cause.** One vote sufficed for an address, and a vehicle could vote for it many times in one report.
+**Cause.** One vote sufficed for an address.
 
-**Fix.** Each vehicle has one vote for an address. Once over ten vehicles report, an address with a single vote is not dialled. A new node that only one vehicle lists so far would then stay unknown,
+**Fix.** Once over ten vehicles report, an address with a single vote is not dialled. A new node that only one vehicle lists so far would then stay unknown,
 so such addresses are dialled while more authenticated nodes poll this one than it has found. One that has answered is kept.
 
 **Cost.** Two nodes whose only common vehicle is one of over ten at each need `peers`.

@@ -34,7 +34,7 @@ fn wait_for_address(testbed: &Testbed, index: usize, address: &str) {
 fn an_address_that_only_one_vehicle_of_a_fleet_lists_gets_no_packet() {
     let testbed = start_fleet();
     let socket = UdpSocket::bind((testbed.ip(), 0)).unwrap();
-    let addresses = [socket.local_addr().unwrap(); 2];
+    let addresses = [socket.local_addr().unwrap(), testbed.get_gateway_address(0)];
     let report = serde_json::json!({"gateways": addresses, "interval_s": 60}).to_string();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _client = runtime.block_on(async {
