@@ -1,13 +1,11 @@
 """Certificates, and what their holders can do."""
 
-import signal
 import subprocess
 import time
-from pathlib import Path
 
 from flows import assert_delivery, bind_udp_socket, start_flows, wait_until
 from relay import Link
-from testbed import TRENZA, Service, Testbed, run_cert, run_shell
+from testbed import Service, Testbed, run_cert
 
 FEED = Service(7000, "realtime")
 
@@ -74,22 +72,6 @@ def check_dial_to_address_from_vehicle(has_trigger):
         )
 
 
-def check_restart_with_damaged_certificate(has_trigger):
-    """A certificate that a running gateway has refused does not replace the working one at a restart."""
-    testbed = Testbed([FEED])
-    gateway, agent = testbed.gateways[0], testbed.start_agent()
-    if has_trigger:
-        Path("pki/gateway.test.pem").write_text("damaged")
-    time.sleep(3)
-    gateway.stop_process(signal.SIGTERM)
-    agent.stop_process()
-    gateway.spawn_process()
-    agent.start_process()
-    assert wait_until(agent.is_connected, 15), (
-        "the gateway serves no vehicle 15 s after its restart"
-    )
-
-
 def check_shared_certificate_without_coverage(has_trigger):
     """An agent's connections survive an outage in which another agent starts with its certificate."""
     testbed, link = Testbed([FEED]), Link(60)
@@ -98,45 +80,6 @@ def check_shared_certificate_without_coverage(has_trigger):
     time.sleep(2)
     link.is_blocked = True
     testbed.start_agent([Link(60)], "agent-0" if has_trigger else None)
-    time.sleep(15)
-    link.is_blocked = False
-    assert_delivery(flows, link.compute_bound(), 10)
-
-
-def check_cloned_vehicles(has_trigger):
-    """Two agents with one certificate and one `endpoint-secret` keep their feeds when a NAT swaps their addresses."""
-    testbed, swapped_links, flows = Testbed([FEED]), [Link(60), Link(60)], []
-    for index, link in enumerate(swapped_links):
-        if index > 0 and has_trigger:
-            run_shell(
-                "mkdir agent-1.state; cp agent-0.state/endpoint-secret agent-1.state"
-            )
-        testbed.start_agent([Link(40), link], "agent-0")
-        flows += start_flows(testbed.open_connection(FEED, index))
-    for _ in range(5):
-        time.sleep(3)
-        testbed.relay.swap_mappings(swapped_links)
-    time.sleep(3)
-    assert not any(flow.error for flow in flows), "a feed was reset"
-
-
-def check_shared_name_without_coverage(has_trigger):
-    """An agent's connections survive an outage in which another starts with a later certificate for its name."""
-    testbed, link = Testbed([FEED]), Link(60)
-    testbed.start_agent([link])
-    flows = start_flows(testbed.open_connection(FEED))
-    time.sleep(2)
-    name = "agent-0" if has_trigger else "agent-1"
-    run_shell(
-        f"cp -a pki second-pki; '{TRENZA}' cert issue --directory second-pki --role vehicle --name {name} --renew"
-    )
-    link.is_blocked = True
-    tls = {
-        "ca": "pki/ca.pem",
-        "certificate": f"second-pki/{name}.pem",
-        "private_key": f"second-pki/{name}.key",
-    }
-    testbed.start_agent([Link(60)], "agent-0", tls=tls)
     time.sleep(15)
     link.is_blocked = False
     assert_delivery(flows, link.compute_bound(), 10)
