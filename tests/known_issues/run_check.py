@@ -2,7 +2,7 @@
 
 Usage: run_check.py MODULE.FUNCTION [--control]
 
-Exits with 0 if its assertions hold, 1 if one fails, and 2 if the set-up fails.
+Exits with 0 if its assertions hold, 11 if one fails, and another code if the set-up fails.
 `--control` leaves the trigger out, and so shows that the check can pass.
 """
 
@@ -15,9 +15,9 @@ import tempfile
 import traceback
 from pathlib import Path
 
+from exit_codes import KNOWN_FAILURE_CODE
+
 TIMEOUT_S = 280
-# Python and unshare exit with 1 after errors of their own.
-INNER_ASSERTION_CODE = 11
 
 
 def run_in_namespaces():
@@ -30,8 +30,7 @@ def run_in_namespaces():
         "--inner",
     ]
     with tempfile.TemporaryDirectory(prefix="trenza-") as directory:
-        exit_code = subprocess.call(command, cwd=directory)
-    return {0: 0, INNER_ASSERTION_CODE: 1}.get(exit_code, 2)
+        return subprocess.call(command, cwd=directory)
 
 
 def run_function(name):
@@ -46,7 +45,7 @@ def run_function(name):
         function(has_trigger="--control" not in sys.argv)
     except AssertionError as error:
         print(error)
-        return INNER_ASSERTION_CODE
+        return KNOWN_FAILURE_CODE
     return 0
 
 

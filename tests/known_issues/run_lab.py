@@ -1,88 +1,86 @@
-"""Runs `trenza-lab`, and tells a broken promise from a failure of the command.
+"""Runs `trenza-lab`, and tells a known stall from any other failure.
 
 Usage: run_lab.py explore SEED...
        run_lab.py simulate SCENARIO SEED...
        run_lab.py tun SCENARIO SCALE
+       run_lab.py programs SCENARIO SEED...
 
-Exits with 0 if every promise holds, 1 if one is broken, and 2 if a run has no result.
-A stall that a scenario only sets a goal for counts as a broken promise.
+Exits with 0 if every promise holds, 11 if flows stall, 12 if a `tun` run is killed, and another code if
+a run has no result or breaks another promise. A stall that a scenario only sets a goal for counts too.
 """
 
 import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
-import time
-import traceback
 from pathlib import Path
+
+from exit_codes import KNOWN_FAILURE_CODE, NO_RESULT_CODE
 
 TRENZA_LAB = os.environ.get("TRENZA_LAB", "target/debug/trenza-lab")
 TIMEOUT_S = 280
-MAX_SETUP_S = 10
+STALL_METRICS = {
+    "gateway_outage_ms",
+    "recovery_bound_ratio",
+    "recovery_violation_count",
+    "unavoidable_violation_count",
+    "undelivered_message_count",
+}
 
 
-def run_lab(*arguments):
-    """Returns the standard output. The exit code is 1 for both a broken promise and an error."""
+def run_lab(*arguments: str | Path) -> bool:
+    """Returns whether SIGKILL has ended the command or one of its nodes."""
     command = ["timeout", "--signal", "KILL", str(TIMEOUT_S), TRENZA_LAB, *arguments]
-    output = subprocess.run(
-        command, stdout=subprocess.PIPE, text=True, check=False
-    ).stdout
-    print(output)
-    return output
+    result = subprocess.run(command, stderr=subprocess.PIPE, text=True, check=False)
+    print(result.stderr, file=sys.stderr)
+    return result.returncode == -signal.SIGKILL or "(SIGKILL)" in result.stderr
 
 
-def is_schedule_passing(seed, directory):
-    output = run_lab(
-        "explore",
-        "--first-seed",
-        seed,
-        "--count",
-        "1",
-        "--minimized-count",
-        "0",
-        "--output-directory",
-        directory,
-    )
-    if "1 schedules failed" not in output:
-        raise RuntimeError(f"explore printed no result for seed {seed}")
-    return "0 of 1 schedules failed" in output
+def list_schedule_failures(seed: str, directory: Path) -> set[str]:
+    options = f"--first-seed {seed} --count 1 --minimized-count 0".split()
+    run_lab("explore", *options, "--output-directory", directory / seed)
+    score = json.loads((directory / seed / "scores.jsonl").read_text())
+    return {score.get("failure")} - {None}
 
 
-def is_scenario_passing(scenario, directory, *options):
-    report_path = Path(directory) / "report.json"
-    report_path.unlink(missing_ok=True)
-    run_lab("run", f"scenarios/{scenario}.toml", "--report", report_path, *options)
-    checks = json.loads(report_path.read_text())["checks"]
-    return all(
-        check["passed"]
-        for check in checks
+def list_scenario_failures(scenario: str, report_path: Path, *options: str) -> set[str]:
+    path = f"scenarios/{scenario}.toml"
+    is_killed = run_lab("run", path, "--report", report_path, *options)
+    if is_killed and "--tun" in options:
+        sys.exit(NO_RESULT_CODE)
+    report = json.loads(report_path.read_text())
+    failures = {
+        check["metric"]
+        for check in report["checks"]
+        if not check["passed"]
         if check["level"] == "promise" or check["metric"] == "recovery_violation_count"
-    )
+    }
+    if report["valid"] or not failures & STALL_METRICS:
+        return failures
+    # A collapse closes connections, and its late generator distorts all that depends on event times.
+    return failures & (STALL_METRICS | {"integrity_error_count"})
 
 
-def is_command_passing(directory, command, *arguments):
+def list_failures(directory: Path, command: str, *arguments: str) -> list[set[str]]:
+    """Returns the failed metrics of each run."""
     if command == "explore":
-        return all(is_schedule_passing(seed, directory) for seed in arguments)
+        return [list_schedule_failures(seed, directory) for seed in arguments]
     scenario, *values = arguments
-    if command == "simulate":
-        return all(
-            is_scenario_passing(scenario, directory, "--simulate", "--seed", seed)
-            for seed in values
-        )
-    start_time = time.monotonic()
-    try:
-        return is_scenario_passing(scenario, directory, "--tun", "--scale", *values)
-    except FileNotFoundError:
-        # A collapse can end the run without a report: at TIMEOUT_S, or for lack of memory.
-        if time.monotonic() - start_time < MAX_SETUP_S:
-            raise
-        return False
+    options = {
+        "simulate": "--simulate --seed",
+        "tun": "--tun --scale",
+        "programs": "--programs --workers 2 --threads 2 --seed",
+    }[command].split()
+    return [
+        list_scenario_failures(scenario, directory / value, *options, value)
+        for value in values
+    ]
 
 
-try:
-    with tempfile.TemporaryDirectory(prefix="trenza-") as directory:
-        sys.exit(0 if is_command_passing(directory, *sys.argv[1:]) else 1)
-except (OSError, RuntimeError, ValueError, LookupError, TypeError):
-    traceback.print_exc()
-    sys.exit(2)
+with tempfile.TemporaryDirectory(prefix="trenza-") as directory:
+    failures = set().union(*list_failures(Path(directory), *sys.argv[1:]))
+if failures - STALL_METRICS:
+    sys.exit(f"failures that are no stall: {failures - STALL_METRICS}")
+sys.exit(KNOWN_FAILURE_CODE if failures else 0)

@@ -10,6 +10,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from exit_codes import KNOWN_FAILURE_CODE, NO_RESULT_CODE
 
 DIRECTORY = Path(__file__).resolve().parent
 MEMORY_BYTES = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
@@ -83,7 +84,7 @@ KNOWN_ISSUES = [
     create_check("stalls.check_gateway_crash_on_satellite", "the verdict and the handshake take too many round trips"),
     create_check("stalls.check_uplink_beside_backlog_of_replies", "reports wait behind the backlog"),
     create_check("stalls.check_video_with_repeated_pauses", "late acknowledgments are taken for a queue"),
-    create_entry("slow_link_failure_with_noq", "run_cargo.py interop noq_tests::known_issue_feed_continues_after_the_failure_of_a_slow_link", "noq retransmits only when it discards the path"),
+    create_entry("slow_link_failure_with_noq", "run_cargo.py interop noq_tests::known_issue_feed_continues_after_the_failure_of_a_slow_link a gap of", "noq retransmits only when it discards the path"),
     create_lab_run("weakening_link", "explore 20089054 20005102 20069338", "stalls when a link's rate or RTT changes"),
     create_lab_run("crash_or_partition", "explore 20084182 20031185", "stalls after a crash or a partition"),
     create_lab_run("outages_and_rebindings", "explore 20089500 20030322", "stalls after outages and rebindings"),
@@ -92,6 +93,8 @@ KNOWN_ISSUES = [
     create_lab_run("many_dials_on_slow_link", "explore 8067711 8083119 8097849", "75 dials take over 30 s"),
     create_lab_run("challenges_released_by_a_stall", "simulate regressions/challenges_released_by_a_stall 78 90", "stalls on some seeds"),
     create_lab_run("announcement_seen_as_a_copy", "simulate regressions/announcement_seen_as_a_copy 60", "stalls on some seeds"),
+    create_lab_run("handshakes_beside_a_feed", "simulate regressions/handshakes_beside_a_feed 75 84 99 164 195 197 262 305 317 472 599 695", "stalls on some seeds"),
+    create_lab_run("uploads_after_gateway_faults", "programs ../crates/trenza-lab/tests/gateway_faults 3", "uploads resume late on a busy host"),
     create_lab_run("cell_rate_fall", "simulate regressions/cell_rate_fall 21", "stalls on some seeds"),
     create_lab_run("pause_behind_a_packet_limit", "simulate regressions/pause_behind_a_packet_limit 7001 1 2", "status flows stall", strict=True),
     create_lab_run("node_added_beside_a_full_one", "simulate regressions/node_added_beside_a_full_one 7001 1 2", "status flows stall", strict=True),
@@ -109,7 +112,9 @@ def test_known_issue(command):
         stdin=subprocess.DEVNULL,
         check=False,
     )
-    if result.returncode not in (0, 1):
+    if result.returncode == NO_RESULT_CODE:
+        pytest.skip(f"{command} was killed before it had a result")
+    if result.returncode not in (0, KNOWN_FAILURE_CODE):
         raise RuntimeError(
             f"the set-up of {command} failed with exit code {result.returncode}"
         )

@@ -57,6 +57,8 @@ pub enum EventKind {
     Stored(Range<u64>),
     /// The gateway's transport acknowledged more of a stored upload, and now has these bytes of its file.
     UploadAcknowledged(Range<u64>),
+    /// The sender opened no stream for the frame of this index, because its deadline had passed.
+    FrameSkipped(u64),
 }
 
 /// Counters of one vehicle's links between two window boundaries.
@@ -168,6 +170,8 @@ pub struct Recording {
     pub program_resources: Vec<(&'static str, Vec<ResourceSample>)>,
     /// The longest time that a killed node took to exit.
     pub crash_delay: Time,
+    /// How far from its time in the plan an operator may have caused a node's outage.
+    pub fault_tolerance: Time,
     /// The sum of the counters that the vehicles' transports keep. No check relies on them.
     pub vehicle_stats: EndpointStats,
 }
@@ -181,6 +185,7 @@ impl Recording {
             resources: Vec::new(),
             program_resources: Vec::new(),
             crash_delay: 0,
+            fault_tolerance: 0,
             vehicle_stats: EndpointStats::default(),
         }
     }

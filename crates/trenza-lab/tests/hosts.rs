@@ -1,5 +1,7 @@
 //! `trenza-lab hosts`, with loopback addresses as the hosts and the test as the operator.
 
+mod support;
+
 use std::net::UdpSocket;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
@@ -8,6 +10,8 @@ use std::time::{Duration, SystemTime};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
+
+use self::support::is_check_passing;
 
 const SCENARIO: &str = include_str!("hosts.toml");
 
@@ -130,10 +134,8 @@ fn operate_nodes(uses_programs: bool) -> String {
         text.contains("Node 0, outage at 4 s: silent from"),
         "{text}"
     );
-    // On a busy machine the load generator may lag. The run is then invalid, and no evidence of timing.
     for check in report["checks"].as_array().unwrap() {
-        let is_exempt = report["valid"] == false && check["metric"] == "recovery_violation_count";
-        assert!(check["passed"] == true || is_exempt, "{text}");
+        assert!(is_check_passing(&report, check), "{text}");
     }
     assert_eq!(report["valid"], output.status.success());
     assert!(report["redundant_payload_percent"].as_f64() > Some(0.0));

@@ -1,8 +1,12 @@
 //! `trenza-lab run`, as a user runs it.
 
+mod support;
+
 use std::process::{Command, Output};
 
-use serde_json::Value;
+use serde_json::{Value, json};
+
+use self::support::is_check_passing;
 
 const EVERY_FAULT: &str = include_str!("every_fault.toml");
 const PROGRAM_ARGUMENTS: [&str; 5] = ["--programs", "--workers", "2", "--threads", "2"];
@@ -93,13 +97,21 @@ fn tun_devices_carry_every_fault() {
     check_real_run((output, report));
 }
 
-fn check_real_run((output, report): (Output, Value)) {
-    // On a busy machine the load generator may lag. The run is then invalid, and no evidence of timing.
-    let checks = report["checks"].as_array().unwrap().iter();
-    for check in checks
-        .filter(|check| report["valid"] == true || check["metric"] != "recovery_violation_count")
+#[test]
+fn late_generator_excuses_only_a_stall_that_its_lag_explains() {
+    for (is_valid, ratio, expected) in [(true, 1.1, false), (false, 1.1, true), (false, 1.2, false)]
     {
-        assert_eq!(check["passed"], check["level"] == "promise", "{check}");
+        let check = json!({ "metric": "recovery_bound_ratio", "value": ratio });
+        let report =
+            json!({ "valid": is_valid, "generator": { "lag_max_ms": 20.0 }, "checks": [check] });
+        assert_eq!(is_check_passing(&report, &check), expected, "{report}");
+    }
+}
+
+fn check_real_run((output, report): (Output, Value)) {
+    for check in report["checks"].as_array().unwrap() {
+        let is_promise = check["level"] == "promise";
+        assert_eq!(is_check_passing(&report, check), is_promise, "{check}");
     }
 
     assert_eq!(report["valid"], output.status.success());

@@ -8,7 +8,9 @@ use super::VehicleChecker;
 use crate::plan::{Flow, Plan};
 use crate::recording::{Event, EventKind};
 use crate::scenario::Metric;
-use crate::time::{NEVER, Period, SECOND, Time, find_current_or_next, measure, to_milliseconds};
+use crate::time::{
+    NEVER, Period, SECOND, Time, find_current_or_next, measure, subtract_periods, to_milliseconds,
+};
 
 /// A close this soon after an outage belongs to it.
 const OUTAGE_MARGIN: Time = 3 * SECOND;
@@ -36,7 +38,7 @@ pub struct Connection<'a> {
     closed_paths: Vec<(Time, usize)>,
     /// When its node crashed, if that was while the vehicle held it.
     pub node_crash: Option<Time>,
-    /// The vehicle closed it, because its node was paused or partitioned for too long.
+    /// The vehicle closed it, because its node was paused or partitioned for too long while another ran.
     pub is_abandoned: bool,
     /// When its vehicle crashed, if that was while the vehicle held it.
     pub vehicle_crash: Option<Time>,
@@ -56,6 +58,12 @@ impl Connection<'_> {
         let (Some(node), Some((time, reason))) = (self.node, self.vehicle_close) else {
             return false;
         };
+        let has_other_node_since = |start: Time| {
+            let mut others = (0..plan.nodes.len()).filter(|other| *other != node);
+            others.any(|other| {
+                !subtract_periods(start..time, &plan.list_node_outages(other)).is_empty()
+            })
+        };
         // The reset of a forwarded TCP connection has no reason.
         (plan.connector_classes.is_some() || reason == ConnectionError::GatewayFailed.to_string())
             && plan.list_node_outages(node).iter().any(|outage| {
@@ -64,6 +72,7 @@ impl Connection<'_> {
                         ..outage.end.saturating_add(OUTAGE_MARGIN))
                         .contains(&time)
                     && self.node_crash.is_none()
+                    && has_other_node_since(outage.start)
             })
     }
 

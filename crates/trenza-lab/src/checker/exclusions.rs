@@ -1,7 +1,10 @@
 //! The time in which a flow's stall is no violation of the recovery bound.
 
+use trenza_proto::Class;
+
 use super::connection::Connection;
 use super::flow::FlowChecker;
+use crate::plan::Route;
 use crate::scenario::FlowClass;
 use crate::time::{
     NEVER, Period, SECOND, Time, intersect, measure, merge_periods, subtract_periods,
@@ -10,6 +13,12 @@ use crate::time::{
 /// A stall after a peer's crash is exempt until the vehicle has had a usable link and a running node for
 /// this long.
 const REPLACEMENT_TIMEOUT: Time = 30 * SECOND;
+/// A stream through a connector leaves a failed gateway within this time (docs/connector.md).
+const VERDICT_DELAY: Time = 2 * SECOND;
+/// The time from a node's scheduled start until its process runs and a vehicle has connected to it.
+const NODE_START_TIMEOUT: Time = 2 * SECOND;
+/// In real time, a node may still relay data for this long after its scheduled outage starts.
+const SIGNAL_MARGIN: Time = SECOND / 4;
 
 impl FlowChecker<'_, '_, '_> {
     /// Whether a metered link counts as usable for the flow.
@@ -24,7 +33,16 @@ impl FlowChecker<'_, '_, '_> {
         let (plan, flow) = (self.vehicle.plan, self.history.flow);
         let mut excluded = flow.reader_pauses.to_vec();
         excluded.push(0..plan.steady_period.start);
-        let mut overdue = Vec::new();
+        excluded.extend(match flow.route.has_known_node() {
+            true => self.list_outages_of_known_nodes(),
+            false => self.list_outages_of_unknown_nodes(),
+        });
+        merge_periods(excluded.into_iter().filter(|period| !period.is_empty()))
+    }
+
+    fn list_outages_of_known_nodes(&self) -> Vec<Period> {
+        let plan = self.vehicle.plan;
+        let (mut excluded, mut overdue) = (Vec::new(), Vec::new());
         for replacement in self
             .list_replacements()
             .into_iter()
@@ -55,7 +73,56 @@ impl FlowChecker<'_, '_, '_> {
                 excluded.extend(subtract_periods(outage, &unaffected));
             }
         }
-        merge_periods(excluded.into_iter().filter(|period| !period.is_empty()))
+        excluded
+    }
+
+    /// The time without any node, the vehicle's restart, and each node's outage until the flow has
+    /// left that node, or had to.
+    fn list_outages_of_unknown_nodes(&self) -> Vec<Period> {
+        let plan = self.vehicle.plan;
+        let mut excluded = subtract_periods(0..NEVER, &self.list_node_uptimes(0));
+        for outage in &mut excluded {
+            let mut downtimes = plan.nodes.iter().flat_map(|node| &node.downtimes);
+            if outage.end != NEVER && downtimes.any(|downtime| downtime.end == outage.end) {
+                let arrival = self.history.find_first_arrival_after(outage.end);
+                outage.end = arrival.clamp(outage.end, outage.end + NODE_START_TIMEOUT);
+            }
+        }
+        excluded.extend(self.vehicle.previous_crash.map(|crash| {
+            let deadline = self.find_replacement_deadline(crash);
+            crash..deadline.min(self.history.find_first_arrival_after(crash))
+        }));
+        for (index, node) in plan.nodes.iter().enumerate() {
+            let crashes = (node.downtimes.iter())
+                .map(|downtime| downtime.start..self.find_replacement_deadline(downtime.start));
+            for Period { start, end } in crashes.chain(plan.list_interruptions(index)) {
+                excluded.push(start..end.min(self.find_failover_end(start)));
+            }
+        }
+        excluded
+    }
+
+    /// When an outage that begins at `start` stops being an excuse. The arrival of data that was
+    /// generated later shows that the flow does not depend on that node.
+    fn find_failover_end(&self, start: Time) -> Time {
+        let (history, flow) = (self.history, self.history.flow);
+        let recording = self.vehicle.recording;
+        let margin = SIGNAL_MARGIN.max(recording.crash_delay) + recording.fault_tolerance;
+        let arrival = history.find_first_arrival_after(start + margin);
+        match flow.route {
+            Route::Connector(_) if flow.transport_class() == Class::Realtime => start,
+            Route::Connector(_) => arrival.min(start + VERDICT_DELAY),
+            _ => arrival,
+        }
+    }
+
+    /// The periods from `start` in which any node is reachable.
+    fn list_node_uptimes(&self, start: Time) -> Vec<Period> {
+        let plan = self.vehicle.plan;
+        merge_periods(
+            (0..plan.nodes.len())
+                .flat_map(|node| subtract_periods(start..NEVER, &plan.list_node_outages(node))),
+        )
     }
 
     /// The periods from each crash of a peer until the flow has a new connection.
@@ -94,17 +161,12 @@ impl FlowChecker<'_, '_, '_> {
     /// When the time since `crash` with both a usable link and a running node adds up to
     /// [`REPLACEMENT_TIMEOUT`].
     fn find_replacement_deadline(&self, crash: Time) -> Time {
-        let plan = self.vehicle.plan;
-        let uptimes = merge_periods(
-            (0..plan.nodes.len())
-                .flat_map(|node| subtract_periods(crash..NEVER, &plan.list_node_outages(node))),
-        );
-        let remaining = self.skip_usable_time(uptimes, REPLACEMENT_TIMEOUT);
+        let remaining = self.skip_usable_time(self.list_node_uptimes(crash), REPLACEMENT_TIMEOUT);
         remaining.first().map_or(NEVER, |period| period.start)
     }
 
     /// The parts of `periods` in which the flow has a usable link, without their first `duration`.
-    pub(super) fn skip_usable_time(&self, periods: Vec<Period>, mut duration: Time) -> Vec<Period> {
+    fn skip_usable_time(&self, periods: Vec<Period>, mut duration: Time) -> Vec<Period> {
         let links = self.vehicle.links.iter();
         let links = links.filter(|link| self.uses_metered_links() || !link.link.is_metered);
         let coverage = merge_periods(links.flat_map(|link| link.periods.iter().cloned()));

@@ -13,16 +13,18 @@ use crate::plan::{Protocol, Route};
 use crate::recording::EventKind;
 use crate::scenario::{FlowClass, Metric};
 use crate::time::{
-    NEVER, Period, SECOND, Time, find_current_or_next, intersect, measure, subtract_periods,
-    to_milliseconds, to_seconds,
+    NEVER, Period, SECOND, Time, find_current_or_next, intersect, measure, merge_periods,
+    subtract_periods, to_milliseconds, to_seconds,
 };
 
 /// Payload counts for `goodput_percent` if it is read within this time after the window.
 const GOODPUT_MARGIN: Time = 2 * SECOND;
 /// A shorter stall takes less than half of any recovery bound.
 const MIN_STALL: Time = SECOND / 2;
-/// A stored upload's progress is seen at the sender, and pauses while the store completes a file.
-const MAX_UPLOAD_SILENCE: Time = 5 * SECOND;
+/// The agent reports a stored upload's acknowledged bytes at this interval.
+const UPLOAD_REPORT_INTERVAL: Time = SECOND / 4;
+/// The time in which a store must complete a file whose bytes have all arrived.
+const STORE_COMPLETION_TIMEOUT: Time = 5 * SECOND;
 
 /// A flow with the connections that carried it.
 pub struct FlowChecker<'a, 'b, 'c> {
@@ -155,28 +157,52 @@ impl FlowChecker<'_, '_, '_> {
         }
     }
 
-    /// The usable parts of `periods` in which a stored upload has shown no progress for [`MAX_UPLOAD_SILENCE`].
+    /// The parts of `periods` in which a stored upload has bytes to deliver, and none is acknowledged.
     fn list_silent_upload_periods(&self, periods: Vec<Period>) -> Vec<Period> {
         let history = self.history;
-        let advances = history.events.iter().filter_map(|event| {
+        let advances = merge_periods(history.events.iter().filter_map(|event| {
             let EventKind::UploadAcknowledged(bytes) = &event.kind else {
                 return None;
             };
-            // Nothing waits until the next byte is generated, unless the file is complete.
-            let is_complete = bytes.end == history.flow.find_stream_end(bytes.start);
-            let next_time = if is_complete {
-                0
+            let next_time = if bytes.end == history.flow.find_stream_end(bytes.start) {
+                (history.find_read_time(bytes.end - 1)).min(event.time + STORE_COMPLETION_TIMEOUT)
             } else {
                 history.find_generation_time(bytes.end)
             };
-            Some(event.time..event.time.max(next_time))
-        });
-        let mut advances = Vec::from_iter(advances);
-        advances.dedup_by(|next, previous| next.start < previous.end);
+            Some(
+                event.time
+                    ..next_time
+                        .max(event.time)
+                        .saturating_add(UPLOAD_REPORT_INTERVAL),
+            )
+        }));
         (periods.into_iter())
+            .map(|period| period.start + UPLOAD_REPORT_INTERVAL..period.end)
+            .filter(|period| !period.is_empty())
             .flat_map(|period| subtract_periods(period, &advances))
-            .flat_map(|period| self.skip_usable_time(vec![period], MAX_UPLOAD_SILENCE))
             .collect()
+    }
+
+    /// The bytes of the frames that the applications know to be abandoned: those that the sender
+    /// skipped, and one incomplete frame for each reset that the receiver saw.
+    fn list_abandoned_bytes(&self) -> RangeSet<u64> {
+        let history = self.history;
+        let (mut abandoned, mut reset_count) = (RangeSet::new(), 0);
+        for event in history.events {
+            match &event.kind {
+                EventKind::FrameSkipped(frame) => abandoned.insert(history.flow.get_bytes(*frame)),
+                EventKind::FrameReset => reset_count += 1,
+                _ => {}
+            }
+        }
+        let incomplete = (0..)
+            .zip(&history.completions)
+            .filter(|(_, time)| **time == NEVER)
+            .map(|(frame, _)| history.flow.get_bytes(frame))
+            .filter(|bytes| !abandoned.overlaps(bytes));
+        let reset_frames = Vec::from_iter(incomplete.take(reset_count));
+        abandoned.extend(reset_frames);
+        abandoned
     }
 
     /// Returns the bytes that count as `saved_unread_bytes`.
@@ -192,6 +218,7 @@ impl FlowChecker<'_, '_, '_> {
         };
         let stored = (history.flow.route == Route::Store).then(list_stored_files);
         let received = stored.as_ref().unwrap_or(&history.read);
+        let abandoned = self.list_abandoned_bytes();
         for event in history.events {
             let EventKind::Saved(range) = &event.kind else {
                 continue;
@@ -211,7 +238,7 @@ impl FlowChecker<'_, '_, '_> {
                     .flow
                     .deadline()
                     .is_some_and(|deadline| age >= deadline)
-                    && history.flow.route == Route::Library
+                    && abandoned.gaps(gap).next().is_none()
                     && received.contains(&(range.end - 1))
             };
             let unread: Vec<_> = saved

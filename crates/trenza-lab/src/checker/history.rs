@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
-use crate::plan::{Flow, PART_BYTES};
+use crate::plan::Flow;
 use crate::recording::{Event, EventKind};
 use crate::time::{NEVER, Period, Time, intersect, measure, merge_periods};
 
@@ -86,11 +86,10 @@ impl<'a> History<'a> {
     }
 
     /// The bytes that first arrived in `window`. A store reports only whole parts, so the bytes of a
-    /// stored upload count from their acknowledgment, up to one part beyond the store's last report.
+    /// stored upload count from their acknowledgment, if the store reports them by the end of the run.
     pub fn count_arrived_bytes(&self, window: &Period) -> u64 {
-        let limit = self.read.last().map_or(0, |range| range.end) + PART_BYTES;
-        let (mut excluded, mut byte_count) = (RangeSet::new(), 0);
-        excluded.insert(limit..u64::MAX);
+        let mut excluded = RangeSet::from_iter(self.read.gaps(&(0..u64::MAX)));
+        let mut byte_count = 0;
         for event in self.events {
             if let EventKind::Read(range) | EventKind::UploadAcknowledged(range) = &event.kind {
                 if window.contains(&event.time) {
@@ -134,11 +133,14 @@ impl<'a> History<'a> {
             EventKind::Wrote(range) if period.contains(&event.time) => Some(range.end - 1),
             _ => None,
         });
-        last_written.max().map_or(0, |offset| {
-            let mut reads = self.first_reads.iter();
-            let read = reads.find(|(_, range)| range.contains(&offset));
-            read.map_or(NEVER, |(time, _)| *time)
-        })
+        (last_written.max()).map_or(0, |offset| self.find_read_time(offset))
+    }
+
+    /// When the byte at `offset` was first read, or [`NEVER`].
+    pub fn find_read_time(&self, offset: u64) -> Time {
+        let mut reads = self.first_reads.iter();
+        let read = reads.find(|(_, range)| range.contains(&offset));
+        read.map_or(NEVER, |(time, _)| *time)
     }
 
     /// Adds the parts of a `gap` between reads in which data was waiting. An upload without a rate
@@ -215,6 +217,16 @@ impl<'a> History<'a> {
         let mut reads = self.first_reads.iter();
         let read = reads.find(|(_, range)| range.end > generated);
         read.map_or(NEVER, |(time, _)| *time)
+    }
+
+    /// As [`Self::find_first_read_after`], but a stored upload's acknowledgment counts too.
+    pub fn find_first_arrival_after(&self, time: Time) -> Time {
+        let generated = self.count_generated_bytes(time + 1);
+        let arrival = self.events.iter().find(|event| {
+            matches!(&event.kind, EventKind::Read(range) | EventKind::UploadAcknowledged(range)
+                if range.end > generated)
+        });
+        arrival.map_or(NEVER, |event| event.time)
     }
 
     /// When a connection first delivered data that was generated after `time`.

@@ -88,8 +88,9 @@ fn compute_value(
         | SavedUnreadBytes
         | UndeliveredMessageCount
         | SpoofedMigrationCount
-        | UnreportedCrashCount
-        | HealthyPathCloseCount => Some(tally.sum),
+        | UnreportedCrashCount => Some(tally.sum),
+        // The applications of the shipped programs see no paths.
+        HealthyPathCloseCount => plan.connector_classes.is_none().then_some(tally.sum),
         AmplificationRatio | RecoveryBoundRatio | CrashReportMs | ReconnectMs | GatewayOutageMs => {
             tally.find_percentile(check.percentile).or(Some(0.0))
         }

@@ -110,7 +110,7 @@ impl<S> Sender<S> {
         let output = match &mut self.item {
             Some(item) => item,
             None if flow.has_messages() => control,
-            None => return self.open_item(context.now, scope, transport),
+            None => return self.open_item(context, scope, transport),
         };
         output.flush(transport)?;
         let end = flow.find_stream_end(self.offset);
@@ -128,11 +128,11 @@ impl<S> Sender<S> {
     /// Opens the stream of the next frame or file, or skips a frame whose deadline has passed.
     fn open_item<R>(
         &mut self,
-        now: Time,
+        context: &mut Context,
         scope: Scope,
         transport: &mut impl Transport<S, R>,
     ) -> Result<(), StreamError> {
-        let flow = scope.flow;
+        let (flow, now) = (scope.flow, context.now);
         let deadline = flow.deadline().and_then(|deadline| {
             Some(flow.get_generation_time(flow.find_unit(self.offset))? + deadline)
         });
@@ -140,6 +140,7 @@ impl<S> Sender<S> {
         if deadline.is_some_and(|deadline| deadline <= now)
             && flow.find_stream_end(self.offset) < self.find_limit(flow, now)
         {
+            context.record(scope, EventKind::FrameSkipped(flow.find_unit(self.offset)));
             return Err(StreamError::Reset);
         }
         if let Pattern::Upload(upload) = flow.profile.pattern

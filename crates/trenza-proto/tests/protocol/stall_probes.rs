@@ -51,8 +51,8 @@ fn fin_without_data_is_delivered_within_the_bound() {
     }
 }
 
-#[test]
-fn window_limits_the_probes_of_bytes_in_a_long_queue() {
+/// The bytes that a stream repeats in the 5 s after its lossless link falls from 5 Mbit/s to 256 kbit/s.
+fn count_probed_bytes_in_a_long_queue() -> u64 {
     let mut link = build_link(5000, 60, 0.0);
     let mut network = Setup::new([link.clone()], 1, 1).start();
     let [pair, upload] = [Class::Standard, Class::Bulk].map(|class| network.connect(class));
@@ -64,7 +64,19 @@ fn window_limits_the_probes_of_bytes_in_a_long_queue() {
     link.uplink.capacity = Capacity::Rate(256_000);
     network.links[0].set_config(network.now, link);
     run_feeds(&mut network, &mut feeds, milliseconds(5000));
+    network.borrow_client(pair.client).stats().redundant_bytes
+}
+
+#[test]
+fn window_limits_the_probes_of_bytes_in_a_long_queue() {
     // One window is 260 ms of 28,000 bytes per second.
-    let stats = network.borrow_client(pair.client).stats();
-    assert!(stats.redundant_bytes < 7280, "{stats:?}");
+    let byte_count = count_probed_bytes_in_a_long_queue();
+    assert!(byte_count < 7280, "{byte_count} bytes were repeated");
+}
+
+#[test]
+#[should_panic(expected = "bytes were repeated")]
+fn known_issue_bytes_in_the_queue_of_a_lossless_link_are_not_probed() {
+    let byte_count = count_probed_bytes_in_a_long_queue();
+    assert!(byte_count < 1000, "{byte_count} bytes were repeated");
 }

@@ -1,5 +1,7 @@
 //! How long a stall after a crash is exempt, for the library and for the shipped programs.
 
+use std::ops::Range;
+
 use super::*;
 use crate::scenario::FlowClass;
 use crate::time::{MILLISECOND, SECOND};
@@ -130,15 +132,18 @@ fn udp_video_stalls_only_on_a_link_that_can_meet_its_deadline() {
 
 #[test]
 fn partition_excuses_a_close_only_if_it_is_long_and_counts_as_time_without_a_gateway() {
-    for (duration_s, expected_closes, expected_outage_ms) in
-        [(1.5, 1.0, 7000.0), (20.0, 0.0, 9000.0)]
-    {
+    for (duration_s, node_count, expected_closes, expected_outage_ms) in [
+        (1.5, 3, 1.0, 7000.0),
+        (20.0, 3, 0.0, 9000.0),
+        // Without another node, a partition cannot be told from a loss of coverage.
+        (20.0, 1, 1.0, 0.0),
+    ] {
         let fault = format!(
             "[[faults]]\nat_s = 10\nduration_s = {duration_s:?}\nkind = 'node_partition'\nnode_index = 0\ndirection = 'uplink'"
         );
         let scenario = Scenario {
             duration_s: 25.0,
-            backend_node_count: 3,
+            backend_node_count: node_count,
             ..create_plan(&fault).scenario
         };
         let plan = Plan::new(scenario, 1.0, None).unwrap();
@@ -151,7 +156,7 @@ fn partition_excuses_a_close_only_if_it_is_long_and_counts_as_time_without_a_gat
         let events = [
             (1, 0, EventKind::Connected(0)),
             (12, 0, close),
-            (19, 1, EventKind::Connected(2)),
+            (19, 1, EventKind::Connected(node_count - 1)),
         ];
         recording.add_events(events.map(|(time_s, attempt, kind)| Event {
             time: time_s * SECOND,
@@ -167,41 +172,113 @@ fn partition_excuses_a_close_only_if_it_is_long_and_counts_as_time_without_a_gat
     }
 }
 
+/// A run through the programs in which `flow` delivers nothing during `stall_ms`.
+fn record_stall(plan: &Plan, flow: FlowId, stall_ms: Range<u64>) -> Recording {
+    let mut recording = record_deliveries(plan, |id, generated| {
+        match id == flow && stall_ms.contains(&(generated / MILLISECOND)) {
+            true => stall_ms.end * MILLISECOND,
+            false => generated,
+        }
+    });
+    for events in &mut recording.events {
+        events.retain(|event| matches!(event.kind, EventKind::Read(_)));
+    }
+    recording
+}
+
 #[test]
-fn stored_upload_stalls_when_neither_the_store_nor_the_transport_advances() {
-    let mut plan = create_long_plan(1, 0, "");
-    plan.connector_classes = Some(Vec::new());
-    plan.nodes[0].downtimes.clear();
-    for (stall_s, has_advance, expected) in [(6, false, 0.0), (7, false, 1.0), (7, true, 0.0)] {
-        let mut recording = record_deliveries(&plan, |flow, generated| match flow {
-            UPLOAD if generated >= CRASH => generated.max(CRASH + stall_s * SECOND),
-            _ => generated,
-        });
-        recording.events[UPLOAD as usize].drain(..2);
-        if has_advance {
-            add_event(
-                &mut recording,
-                CRASH + 3 * SECOND,
-                UPLOAD,
-                EventKind::UploadAcknowledged(0..1),
+fn node_fault_excuses_a_stall_of_the_programs_only_until_the_failover() {
+    for kind in ["node_crash", "node_pause", "node_partition"] {
+        let fault =
+            format!("[[faults]]\nat_s = 10\nduration_s = 10\nkind = '{kind}'\nnode_index = 0");
+        let start_ms = if kind == "node_crash" { 2000 } else { 0 };
+        for (node_count, flow, has_connector, stall_ms, expected) in [
+            (2, MONITOR, true, 10_000..11_100, 0.0),
+            (2, MONITOR, true, 10_000..11_200, 1.0),
+            (1, MONITOR, true, 10_000..21_100 + start_ms, 0.0),
+            (1, MONITOR, true, 10_000..21_200 + start_ms, 1.0),
+            (2, UPLOAD, true, 10_000..13_100, 0.0),
+            (2, UPLOAD, true, 10_000..13_200, 1.0),
+            (2, VIDEO, false, 10_000..15_000, 0.0),
+            (2, UPLOAD, false, 10_000..15_000, 0.0),
+            // These flows have delivered during the outage, so they use another node.
+            (2, UPLOAD, true, 10_500..12_000, 1.0),
+            (2, VIDEO, false, 10_500..12_000, 1.0),
+            (2, UPLOAD, false, 10_500..12_000, 1.0),
+        ] {
+            let scenario = Scenario {
+                backend_node_count: node_count,
+                ..create_plan(&fault).scenario
+            };
+            let mut plan = Plan::new(scenario, 1.0, None).unwrap();
+            let class = has_connector.then(|| plan.get_flow(flow).class());
+            plan.connector_classes = Some(Vec::from_iter(class));
+            let recording = record_stall(&plan, flow, stall_ms.clone());
+            assert_eq!(
+                measure_metric(&plan, &recording, Metric::RecoveryViolationCount),
+                expected,
+                "{kind} among {node_count} nodes, flow {flow}, stall of {stall_ms:?} ms"
             );
+        }
+    }
+}
+
+#[test]
+fn stored_upload_may_pause_only_while_the_store_completes_a_file() {
+    let mut plan = create_plan("");
+    plan.connector_classes = Some(Vec::new());
+    // The file of 10,000 bytes that begins after 10 s.
+    let flow = plan.get_flow(UPLOAD);
+    let start = flow.find_stream_end(flow.get_offset(flow.count_units_before(10 * SECOND)));
+    for (end_ms, acknowledged_length, expected) in [
+        (11_300, None, 0.0),
+        (11_500, None, 1.0),
+        (12_300, Some(1), 0.0),
+        (12_500, Some(1), 1.0),
+        (17_300, Some(10_000), 0.0),
+        (17_500, Some(10_000), 1.0),
+    ] {
+        let mut recording = record_stall(&plan, UPLOAD, 10_000..end_ms);
+        if let Some(length) = acknowledged_length {
+            let kind = EventKind::UploadAcknowledged(start..start + length);
+            add_event(&mut recording, 11 * SECOND, UPLOAD, kind);
         }
         assert_eq!(
             measure_metric(&plan, &recording, Metric::RecoveryViolationCount),
-            expected
+            expected,
+            "until {end_ms} ms, with {acknowledged_length:?} bytes acknowledged"
         );
     }
 }
 
 #[test]
-fn acknowledged_bytes_are_goodput_only_up_to_the_part_that_the_store_has_not_reported() {
+fn acknowledged_bytes_are_goodput_only_if_the_store_reports_them() {
     let mut plan = create_long_plan(1, 0, "");
     plan.connector_classes = Some(Vec::new());
-    let [zero, one, three] = [0, 1, 3].map(|part_count| {
-        let mut recording = Recording::new(&plan);
-        let kind = EventKind::UploadAcknowledged(0..1 + part_count * crate::plan::PART_BYTES);
-        add_event(&mut recording, CRASH, UPLOAD, kind);
-        measure_metric(&plan, &recording, Metric::GoodputKbitS)
-    });
-    assert!(zero < one && one == three, "{zero}, {one}, {three}");
+    let mut recording = Recording::new(&plan);
+    let measure_goodput = |recording: &Recording| {
+        let check = Check::new(Level::Goal, Metric::GoodputKbitS);
+        measure_check(&plan, recording, check)
+    };
+    let kind = EventKind::UploadAcknowledged(0..100_000);
+    add_event(&mut recording, CRASH, UPLOAD, kind);
+    assert_eq!(measure_goodput(&recording), 0.0);
+    // 1 kbit/s for the window's 74 s, reported after its end.
+    add_event(
+        &mut recording,
+        79 * SECOND,
+        UPLOAD,
+        EventKind::Read(0..9250),
+    );
+    assert_eq!(measure_goodput(&recording), 1.0);
+}
+
+#[test]
+fn path_closes_have_no_value_in_a_run_of_the_programs() {
+    let (plan, mut recording) = record_run_with_connector();
+    let check = Check::new(Level::Promise, Metric::HealthyPathCloseCount);
+    assert_eq!(
+        measure_checks(&plan, &mut recording, &[check])[0].value,
+        None
+    );
 }

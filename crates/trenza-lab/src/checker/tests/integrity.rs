@@ -299,6 +299,28 @@ fn receipt_passes_only_frames_that_were_abandoned_after_their_deadline() {
     );
 }
 
+#[test]
+fn receipt_for_an_expired_frame_is_false_unless_it_was_reset_or_skipped() {
+    let plan = create_plan("");
+    let [lost, next] = [0, 1].map(|frame| plan.get_flow(VIDEO).get_bytes(frame));
+    for (signal, expected) in [
+        (None, lost.end),
+        (Some(EventKind::FrameSkipped(2)), lost.end),
+        (Some(EventKind::FrameSkipped(0)), 0),
+        (Some(EventKind::FrameReset), 0),
+    ] {
+        let mut recording = Recording::new(&plan);
+        let delivery = [EventKind::Read(next.clone()), EventKind::Saved(0..next.end)];
+        for kind in signal.into_iter().chain(delivery) {
+            add_event(&mut recording, 10 * SECOND, VIDEO, kind);
+        }
+        assert_eq!(
+            measure_metric(&plan, &recording, Metric::FalseSavedBytes),
+            expected as f64
+        );
+    }
+}
+
 /// A node reads an attachment whose frames are valid, after `damage` to the payload.
 fn count_feed_errors(damage: fn(&mut Vec<u8>), last_frame: Frame) -> f64 {
     let plan = create_plan("");

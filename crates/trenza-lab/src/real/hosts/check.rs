@@ -74,6 +74,7 @@ pub(super) fn merge_records(
     };
     let mut recording = Recording {
         crash_delay,
+        fault_tolerance: fault_tolerance.unwrap_or(0),
         resources,
         ..Recording::new(plan)
     };

@@ -180,7 +180,7 @@ fn assert_stalls(seed_count: u64, limit: Duration, run: impl Fn(u64) -> [Flow; 2
         let stalls = run(seed).map(|flow| flow.worst_stall);
         assert!(
             stalls.iter().all(|stall| *stall < limit),
-            "seed {seed}: {stalls:?}"
+            "seed {seed} has stalled for {stalls:?}"
         );
     }
 }
@@ -190,15 +190,22 @@ fn feeds_continue_within_the_bound_through_a_crash_with_only_the_satellite() {
     assert_stalls(40, get_recovery_bound(650), crash_with_only_the_satellite);
 }
 
+fn assert_stalls_after_two_faults(class: Class, limit: Duration) {
+    for faults in FAULT_PAIRS {
+        assert_stalls(8, limit, |seed| fail_two_gateways(seed, class, faults));
+    }
+}
+
 #[test]
 fn streams_continue_on_a_third_gateway_when_the_primary_and_the_standby_fail() {
-    for (class, limit_ms) in [(Class::Realtime, 1500), (Class::Standard, 3500)] {
-        for faults in FAULT_PAIRS {
-            assert_stalls(8, milliseconds(limit_ms), |seed| {
-                fail_two_gateways(seed, class, faults)
-            });
-        }
-    }
+    assert_stalls_after_two_faults(Class::Realtime, get_recovery_bound(30));
+    assert_stalls_after_two_faults(Class::Standard, milliseconds(3500));
+}
+
+#[test]
+#[should_panic(expected = "has stalled for")]
+fn known_issue_standard_streams_leave_two_failed_gateways_within_the_bound() {
+    assert_stalls_after_two_faults(Class::Standard, get_recovery_bound(30));
 }
 
 #[test]
@@ -217,15 +224,24 @@ fn a_new_stream_starts_within_the_bound_on_weak_links_and_after_a_long_outage() 
     });
 }
 
+fn assert_video_stalls(fault: Fault, limit: Duration) {
+    for lengths in VIDEO_LENGTHS {
+        assert_stalls(4, limit, |seed| {
+            fail_one_gateway(seed, Class::Video, lengths, fault)
+        });
+    }
+}
+
 #[test]
 fn video_leaves_a_failed_gateway_before_the_verdict() {
-    for (fault, limit_ms) in [(Fault::Crash, 1000), (Fault::Isolation, 2000)] {
-        for lengths in VIDEO_LENGTHS {
-            assert_stalls(4, milliseconds(limit_ms), |seed| {
-                fail_one_gateway(seed, Class::Video, lengths, fault)
-            });
-        }
-    }
+    assert_video_stalls(Fault::Crash, SECOND);
+    assert_video_stalls(Fault::Isolation, 2 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "has stalled for")]
+fn known_issue_video_leaves_an_isolated_gateway_within_the_bound() {
+    assert_video_stalls(Fault::Isolation, get_recovery_bound(30));
 }
 
 #[test]

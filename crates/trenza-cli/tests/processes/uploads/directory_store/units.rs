@@ -122,3 +122,14 @@ fn a_disk_that_may_bring_a_linked_spool_late_leaves_its_target_writable() {
         assert_eq!(settings, expected_settings);
     }
 }
+
+/// An open bug: the sandbox is wider than the store, because systemd would pin the disk of a narrower one.
+#[test]
+#[should_panic(expected = "the whole file system is writable")]
+fn known_issue_a_network_store_makes_no_other_directory_writable() {
+    let settings = generate_settings("ReadWritePaths=/remote/uploads");
+    assert!(
+        !settings.ends_with("ReadWritePaths=/"),
+        "the whole file system is writable"
+    );
+}
