@@ -34,7 +34,7 @@ Stalls of `nat_reboot_at_packet_limit`, on seeds 7003, 1 and 2 where three figur
 | The fix, and no `realtime` copies behind a queue | 73, 52, 76 | Rejected: where other classes cause the overload, feeds then stall (`node_added_beside_a_full_one`, 5 of 6 seeds against 2 of 6) |
 | The fix, with 400 ms between a failed link's probes | 85, 52, 31 | Rejected: a feed whose links were both taken for failed has time for only two probes |
 | **The fix** | 118, 85, 132 | All within 5 s of a rebinding's end |
-| The fix, slower probes on a standby's links, and no verification probes on a healthy rebound link | 54, 31, 49 | Not yet: both change every vehicle's behaviour without an overload |
+| The fix, slower probes on a standby's links, and no verification probes on a healthy rebound link | 54, 31, 49 | [Continued](stalls-as-a-queue-forms.md) |
 | An earlier variant with all of these, at least 100 ms between any probes, and one gateway's report applied to all | 0 to 10 | The same |
 
 On the programs, the packet rate now stays at its usual level during the overload, and no sample is late once the capacity is back.
@@ -45,7 +45,7 @@ While a standby reports a queue, a feed leaves a crashed gateway after about 0.6
 
 ## Left
 
-- The stalls during the first seconds. A rebinding doubles a vehicle's packets before any report can arrive, and the full queue then drops the samples of vehicles with one link.
+- A few [stalls during the first seconds](stalls-as-a-queue-forms.md).
 - Full-size `nat_reboot --tun` on 32 vCPUs of an AMD EPYC still collapses in three of three runs at commit c4db6cf, with 461,000 to 482,000 stalls and 1 to 12 closes. 6558d14 had 0, 0 and 53 stalls there.
   The collapse begins at 13 s, while the vehicles connect. The generator saturates the machine and falls behind, so its vehicles see an outage, in which no report reaches them.
 - A carrier's delay for most of a worker's vehicles still limits the others' uploads for up to 20 s.

@@ -35,6 +35,15 @@ fn overload_ends_with_its_cause() {
 }
 
 #[test]
+fn overload_stalls_under_two_percent_of_the_flows() {
+    const MAX_STALL_COUNT: f64 = 22.0;
+    let stall_count = (REPORT.checks.iter())
+        .find(|outcome| outcome.check.metric == Metric::RecoveryViolationCount)
+        .and_then(|outcome| outcome.value);
+    assert!(stall_count.unwrap() <= MAX_STALL_COUNT, "{}", *REPORT);
+}
+
+#[test]
 #[should_panic(expected = "FAIL promise recovery_violation_count")]
 fn known_issue_no_flow_stalls_during_the_overload() {
     assert!(REPORT.is_success(), "{}", *REPORT);

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::Connection;
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::link::LinkId;
@@ -58,6 +60,11 @@ impl Connection {
         let Some((peer, _)) = self.registration.peer else {
             return;
         };
+        if !(context.links.list_peer_links(peer))
+            .any(|link| link.overload.was_recently_severe(context.now))
+        {
+            presume_queue_at_all_gateways(context, queue_delay);
+        }
         let is_full = !queue_delay.is_zero() && bulk_rate <= MIN_BULK_RATE;
         for link in context.links.list_peer_link_ids(peer) {
             let Some(link) = context.links.get_mut(link) else {
@@ -70,6 +77,20 @@ impl Connection {
                     .endpoint_events
                     .push_back((self.handle, EndpointEvent::Draining));
             }
+        }
+    }
+}
+
+/// Client: a NAT's reboot overloads all gateways at once, and a standby would report that only in answer
+/// to the hedges. Reports count for all gateways up to the first severe one. Later ones do not, so that
+/// an idle gateway can take load from a full one.
+fn presume_queue_at_all_gateways(context: &mut EndpointContext, queue_delay: Duration) {
+    let ids: SmallVec<[_; 8]> = context.links.iter().map(|(id, _)| id).collect();
+    for id in ids {
+        if let Some(link) = context.links.get_mut(id)
+            && link.overload.get_queue_delay(context.now) < queue_delay
+        {
+            link.presume_queue_delay(context.now, queue_delay);
         }
     }
 }

@@ -50,7 +50,7 @@ impl Rebalancing {
 
 fn has_headroom(core: &Core, gateway: PeerId) -> bool {
     let mut links = core.context.links.list_peer_links(gateway);
-    links.all(|link| !(link.overload).lasts_beyond(core.context.now - OVERLOAD_FREE_PERIOD))
+    links.all(|link| !(link.overload).has_report_beyond(core.context.now - OVERLOAD_FREE_PERIOD))
 }
 
 /// Probes the regular links to `gateway`. Returns whether one has had a round trip since `start`.

@@ -140,7 +140,7 @@ impl Core {
         } else {
             Instant::NEVER
         };
-        probe_time = probe_time.max(link.overload.get_earliest_probe_time(now, &link.health));
+        probe_time = probe_time.max(link.get_earliest_probe_time(now));
         if has_members && link.is_working() {
             probe_time = probe_time.min(link.mtu.next_base_probe_time(link.policy().backup));
         }

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::Link;
 use super::health::{Health, LinkHealth, RECOVERY_PROBE_INTERVAL};
+use super::{Link, ProbeRole};
 use crate::Instant;
 use crate::congestion::RttEstimator;
 
@@ -18,6 +18,10 @@ const SEVERE_QUEUE_DELAY: Duration = Duration::from_millis(60);
 /// How long a severe queue keeps hedges away. It covers two probes of a standby gateway.
 const SEVERE_REPORT_LIFETIME: Duration = Duration::from_secs(5);
 const MIN_PROBED_STALL: Duration = Duration::from_millis(250);
+/// A queue makes all links of a gateway suspect before its first report arrives.
+const MIN_PROBE_SPACING: Duration = Duration::from_millis(100);
+/// Behind a severe queue, for a standby gateway's link, for which no flow waits.
+const STANDBY_PROBE_SPACING: Duration = Duration::from_millis(500);
 /// The usual interval of a link with many connections.
 const MAX_PROBE_SPACING: Duration = Duration::from_millis(400);
 /// Behind a severe queue, a healthy link is probed only once its answers are late by the usual idle interval.
@@ -59,6 +63,8 @@ pub(crate) struct LinkOverload {
     /// From the latest report, which counts until `end_time`.
     queue_delay: Duration,
     end_time: Instant,
+    /// `end_time` of the latest report of the link's own gateway.
+    report_end_time: Instant,
     severe_end_time: Instant,
     /// The latest report's own figure, and when that last doubled.
     reported_delay: Duration,
@@ -111,7 +117,43 @@ impl Baseline {
 impl Link {
     /// Records a report of the gateway's input queue.
     pub(crate) fn set_queue_delay(&mut self, now: Instant, queue_delay: Duration) {
+        self.overload.report_end_time = now + REPORT_LIFETIME;
+        self.presume_queue_delay(now, queue_delay);
+    }
+
+    /// Acts as on a report, without counting the gateway as one that has reported.
+    pub(crate) fn presume_queue_delay(&mut self, now: Instant, queue_delay: Duration) {
         (self.overload).set_queue_delay(now, queue_delay, &self.health, &self.rtt);
+    }
+
+    /// The queue makes every probe overdue, and the usual reaction to that would lengthen it.
+    pub(crate) fn get_earliest_probe_time(&self, now: Instant) -> Instant {
+        let (health, is_severe) = (&self.health, self.overload.is_severe(now));
+        let queue_delay = self.overload.get_queue_delay(now);
+        let spacing = match health.state() {
+            LinkHealth::Healthy if is_severe => {
+                let last_evidence = health.last_probe().max(health.latest_round_trip());
+                return last_evidence + SEVERE_PROBE_SPACING + queue_delay;
+            }
+            _ if is_severe && self.is_to_standby_gateway() => STANDBY_PROBE_SPACING,
+            LinkHealth::Healthy => MAX_PROBE_SPACING.min(4 * queue_delay),
+            LinkHealth::Failed => RECOVERY_PROBE_INTERVAL.min(4 * queue_delay),
+            _ => (4 * queue_delay).clamp(MIN_PROBE_SPACING, RECOVERY_PROBE_INTERVAL),
+        };
+        health.last_probe() + spacing
+    }
+
+    /// Whether `realtime` data on this link gets no copy on a second one. What goes to a standby gateway
+    /// is itself redundant, whereas a feed needs its copies to pass the primary's full queue.
+    pub(crate) fn must_shed_copies(&self, now: Instant) -> bool {
+        self.overload.is_severe(now) && self.is_to_standby_gateway()
+    }
+
+    fn is_to_standby_gateway(&self) -> bool {
+        matches!(
+            self.probe_role(),
+            ProbeRole::StandbyGateway | ProbeRole::StandbyGatewaySecondary
+        )
     }
 }
 
@@ -171,6 +213,10 @@ impl LinkOverload {
         time < self.end_time
     }
 
+    pub(crate) fn has_report_beyond(&self, time: Instant) -> bool {
+        time < self.report_end_time
+    }
+
     pub(crate) fn is_severe(&self, now: Instant) -> bool {
         self.lasts_beyond(now) && self.queue_delay > SEVERE_QUEUE_DELAY
     }
@@ -195,21 +241,6 @@ impl LinkOverload {
     /// The queue that the gateway reports; zero without a report.
     pub(crate) fn get_queue_delay(&self, now: Instant) -> Duration {
         self.queue_delay * u32::from(self.lasts_beyond(now))
-    }
-
-    /// The earliest time of the next probe of a link with `health`. The queue makes every probe overdue, and
-    /// the usual reaction to that would lengthen it.
-    pub(crate) fn get_earliest_probe_time(&self, now: Instant, health: &Health) -> Instant {
-        let queue_delay = self.get_queue_delay(now);
-        let max_spacing = match health.state() {
-            LinkHealth::Healthy if self.is_severe(now) => {
-                let last_evidence = health.last_probe().max(health.latest_round_trip());
-                return last_evidence + SEVERE_PROBE_SPACING + queue_delay;
-            }
-            LinkHealth::Healthy => MAX_PROBE_SPACING,
-            _ => RECOVERY_PROBE_INTERVAL,
-        };
-        health.last_probe() + max_spacing.min(4 * queue_delay)
     }
 
     /// In a long queue every stream seems to stall. Only a `stall` that it does not explain gets a

@@ -267,3 +267,41 @@ fn link_with_prompt_answers_does_not_wait_for_a_delay_of_other_clients() {
     link.set_queue_delay(now, reported_delay);
     assert_eq!(link.overload.get_queue_delay(now), 2 * BASE_RTT);
 }
+
+#[test]
+fn probes_are_spaced_before_any_report_and_more_for_a_standby() {
+    let mut worker = Worker::start(false);
+    let (now, link) = (worker.now, &mut worker.links[0]);
+    link.health.on_probe_sent(now);
+    let get_spacing_ms = |link: &Link| (link.get_earliest_probe_time(now) - now).as_millis();
+    assert_eq!(get_spacing_ms(link), 100);
+    link.set_queue_delay(now, 2 * DELAY);
+    assert_eq!(get_spacing_ms(link), 200);
+    link.replace_probe_role(ProbeRole::StandbyGateway);
+    assert_eq!(get_spacing_ms(link), 500);
+}
+
+#[test]
+fn only_copies_to_a_standby_yield_to_a_severe_queue() {
+    let mut worker = Worker::start(false);
+    let (now, link) = (worker.now, &mut worker.links[0]);
+    link.health.on_round_trip(now, now - BASE_RTT);
+    for (role, queue_ms, expected) in [
+        (ProbeRole::Client, 150, false),
+        (ProbeRole::StandbyGateway, 50, false),
+        (ProbeRole::StandbyGateway, 150, true),
+    ] {
+        link.replace_probe_role(role);
+        link.set_queue_delay(now, Duration::from_millis(queue_ms));
+        assert_eq!(link.must_shed_copies(now), expected, "{role:?} {queue_ms}");
+    }
+}
+
+#[test]
+fn presumed_queue_delays_hedges_and_is_no_report() {
+    let mut worker = Worker::start(false);
+    let (now, link) = (worker.now, &mut worker.links[0]);
+    link.presume_queue_delay(now, 2 * DELAY);
+    assert!(link.overload.was_recently_severe(now));
+    assert!(!link.overload.has_report_beyond(now));
+}

@@ -138,7 +138,9 @@ impl Scheduler<'_> {
             }
             return;
         }
-        if !self.redundancy.has_budget(now) {
+        if !self.redundancy.has_budget(now)
+            || (context.links.get(own.link)).is_some_and(|link| link.must_shed_copies(now))
+        {
             return;
         }
         let mut byte_count = u64::from(written.repeated_bytes);

@@ -92,10 +92,13 @@ impl PathValidator<'_> {
         candidate.local_sequence = Some(source.local_sequence);
         if candidate.result.is_none() {
             let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
-            let validation = candidate
-                .validation
-                .get_or_insert_with(|| Validation::new(2, challenge_timeout, timeout));
-            validation.on_packet_received(now, super::get_challenge_spacing(probe_timeout));
+            // Responses to earlier challenges are still in the worker's queue.
+            let (queue_delay, _) = context.overload.get_report(now).unwrap_or_default();
+            let validation = candidate.validation.get_or_insert_with(|| {
+                Validation::new(2, challenge_timeout + queue_delay, timeout)
+            });
+            let spacing = super::get_challenge_spacing(probe_timeout) + queue_delay;
+            validation.on_packet_received(now, spacing);
         }
     }
 
