@@ -65,3 +65,10 @@ The last keeps a settled sender from filling its queue when the peer's traffic b
 `known_issue_transfer_survives_a_long_outage_and_the_failure_of_the_other_link` appears to have no fix in the server. noq-proto 1.7 declares a packet lost only after the acknowledgment of a later one on the
 same path, and sends its probes on that path (`on_loss_detection_timeout`). Its scheduler ignores the peer's PATH_STATUS (`scheduling_info`). So only PATH_ABANDON releases the data on a dead
 path, and promise 3 requires it within about 1 s. A server cannot tell that no data was lost there. Abandonment is final, and only a client opens paths, so the client's application has to open a replacement.
+
+An independent check by a model, which read noq-proto 1.7.0 and ran no experiment, agrees for a client with default settings, with three qualifications.
+
+- PATH_ABANDON is not the only release. A probe on a working path may carry another path's data (`queue_tail_loss_probe`). But that needs an otherwise idle sender and withheld
+  acknowledgments, and moves two packets for each probe timeout. New data and acknowledgments still take the dead path, so it cannot keep the bound.
+- noq opens paths itself after its NAT traversal or a reported network change. The first is off by default, and the client's application starts both.
+- The test alone would pass if the server never abandoned a path. What no server can do is keep both the path and promise 3.
