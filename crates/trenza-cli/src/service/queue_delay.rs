@@ -1,4 +1,4 @@
-//! Measures for how long a UDP service on this host has read no datagram.
+//! Measures for how long a UDP service on this host has not kept up with its datagrams.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -19,12 +19,26 @@ pub struct QueueDelay {
     period: Option<UnreadPeriod>,
 }
 
-/// Successive samples in which the queue was neither empty nor shorter than before.
+/// Successive samples in which the queue was not empty, and became shorter only after an overflow.
 struct UnreadPeriod {
     start: Instant,
     first: DatagramQueue,
     latest: DatagramQueue,
     sample_count: u32,
+    /// The drop count at the start, or when the queue last became shorter.
+    drop_count_at_read: u32,
+}
+
+impl UnreadPeriod {
+    /// Returns whether the period continues with `queue`.
+    fn admit_sample(&mut self, queue: DatagramQueue) -> bool {
+        if queue.allocated_bytes >= self.latest.allocated_bytes {
+            return true;
+        }
+        let drop_count = std::mem::replace(&mut self.drop_count_at_read, queue.drop_count);
+        // Linux releases what a slow service has read in quarters of the buffer (`udp_rmem_release`).
+        drop_count != queue.drop_count && queue.allocated_bytes > self.latest.allocated_bytes / 2
+    }
 }
 
 impl QueueDelay {
@@ -50,9 +64,8 @@ impl QueueDelay {
     }
 
     fn record_sample(&mut self, now: Instant, queue: DatagramQueue) -> Duration {
-        let previous_bytes = (self.period.as_ref()).map_or(1, |each| each.latest.allocated_bytes);
-        if queue.allocated_bytes < previous_bytes {
-            self.period = None;
+        self.period.take_if(|period| !period.admit_sample(queue));
+        if queue.allocated_bytes == 0 {
             return Duration::ZERO;
         }
         let period = self.period.get_or_insert(UnreadPeriod {
@@ -60,6 +73,7 @@ impl QueueDelay {
             first: queue,
             latest: queue,
             sample_count: 0,
+            drop_count_at_read: queue.drop_count,
         });
         (period.latest, period.sample_count) = (queue, period.sample_count + 1);
         // A service that only sends may never read the repetitions of its one request.
@@ -94,5 +108,18 @@ mod tests {
         assert_eq!(compute_max_delay_s(|index| (1 + index % 10, 0)), 0);
         assert_eq!(compute_max_delay_s(|index| (0, index)), 0);
         assert_eq!(compute_max_delay_s(|_| (800, 0)), 0);
+    }
+
+    #[test]
+    fn reads_end_no_delay_while_the_queue_stays_long_and_overflows() {
+        assert_eq!(
+            compute_max_delay_s(|index| (30 + index % 10, index / 10)),
+            10
+        );
+        assert_eq!(
+            compute_max_delay_s(|index| (30 + index % 5, index.min(1))),
+            0
+        );
+        assert_eq!(compute_max_delay_s(|index| (1 + index % 10, index)), 0);
     }
 }
