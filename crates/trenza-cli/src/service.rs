@@ -28,7 +28,7 @@ pub use self::plain::{PlainStreams, VehicleStreamId};
 use self::proxy_header::encode_proxy_header;
 use self::queue_delay::QueueDelay;
 use self::reachability::wait_until_unreachable;
-use self::read_delay::ReadDelay;
+use self::read_delay::{ReadDelay, RequestState};
 use self::socket_limit::{SocketLimit, SocketPermit};
 use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::daemon::descriptors::check_descriptor;
@@ -43,6 +43,8 @@ use crate::status::ServiceStatus;
 const UNAVAILABLE_DURATION: Duration = Duration::from_secs(10);
 /// A connection attempt that takes longer delays its feed.
 const MIN_CONNECT_DELAY: Duration = Duration::from_millis(250);
+/// The first interval between samples of a new connection, which may last only for a vehicle's RTT.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A UDP flow that has sent nothing for this time is not delayed by its service.
 const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -117,11 +119,20 @@ impl Service {
         .await?;
         // The relay closes the socket only as it completes.
         let descriptor = socket.as_raw_fd();
+        let (start, mut request_state) = (Instant::now(), None);
         // Boxed so that the tasks of other classes keep no room for it.
         let read_delay = (origin.class == ClassName::Realtime)
             .then(|| ReadDelay::new(&socket).ok())
             .flatten()
-            .map(|delay| Box::pin(self.report_read_delay(&origin.vehicle, delay)));
+            .map(|delay| {
+                let (vehicle, state) = (&origin.vehicle, &mut request_state);
+                Box::pin(async move {
+                    tokio::select! {
+                        never = self.monitor_request(vehicle, delay.clone(), start, state) => match never {},
+                        error = self.report_read_delay(vehicle, delay) => error,
+                    }
+                })
+            });
         let result = tokio::select! {
             biased;
             result = tcp::relay(socket, send, receive, &self.counters) => result,
@@ -130,7 +141,46 @@ impl Service {
             }
             Some(error) = OptionFuture::from(read_delay) => Err(error.into()),
         };
+        if request_state == Some(RequestState::Discarded) {
+            self.report_unread_request(&origin.vehicle, start);
+        } else if origin.class == ClassName::Realtime && result.is_ok() {
+            self.record_accepted_request(&origin.vehicle, start);
+        }
         record.finish(result)
+    }
+
+    /// Covers a feed with one connection for each message. Keeps the latest known state in `state`.
+    async fn monitor_request(
+        &self,
+        vehicle: &Vehicle,
+        delay: ReadDelay,
+        start: Instant,
+        state: &mut Option<RequestState>,
+    ) -> Infallible {
+        while *state != Some(RequestState::Accepted) {
+            if state.is_some() && start.elapsed() >= NOTICE_INTERVAL {
+                self.report_unread_request(vehicle, start);
+            }
+            tokio::time::sleep(start.elapsed().clamp(MIN_SAMPLE_INTERVAL, NOTICE_INTERVAL)).await;
+            *state = delay.read_request_state().or(*state);
+        }
+        self.record_accepted_request(vehicle, start);
+        std::future::pending().await
+    }
+
+    fn record_accepted_request(&self, vehicle: &Vehicle, start: Instant) {
+        vehicle.update_notices(&self.config.name, |history| {
+            history.record_accepted_request(start)
+        });
+    }
+
+    fn report_unread_request(&self, vehicle: &Vehicle, start: Instant) {
+        let delay = vehicle.update_notices(&self.config.name, |history| {
+            history.record_unread_request(Instant::now(), start)
+        });
+        if let Some(delay) = delay {
+            self.report_delay(vehicle, delay);
+        }
     }
 
     /// A program may give up before the attempt does, and then never gets a refusal.

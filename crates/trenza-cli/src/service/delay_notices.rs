@@ -91,6 +91,10 @@ pub struct NoticeHistory {
     latest: Option<(Instant, Duration)>,
     /// Since when connection attempts have had no answer, and when that was last seen.
     silence: Option<(Instant, Instant)>,
+    /// The start of the first of successive connections with an unread request, and when one was last seen.
+    unread: Option<(Instant, Instant)>,
+    /// The start of the newest connection whose request the service has accepted.
+    accepted_start: Option<Instant>,
 }
 
 impl NoticeHistory {
@@ -110,6 +114,23 @@ impl NoticeHistory {
         let start = previous.map_or(start, |(previous_start, _)| previous_start);
         self.silence = Some((start, now));
         now - start
+    }
+
+    /// For the connection that began at `start`. Returns the delay, unless its request is the only unread one.
+    pub fn record_unread_request(&mut self, now: Instant, start: Instant) -> Option<Duration> {
+        if Some(start) < self.accepted_start {
+            return None;
+        }
+        let previous = (self.unread).filter(|(_, time)| now - *time < MAX_RETRY_DELAY);
+        let first_start = previous.map_or(start, |(first_start, _)| first_start.min(start));
+        self.unread = Some((first_start, now));
+        (first_start < start).then(|| now - first_start)
+    }
+
+    pub fn record_accepted_request(&mut self, start: Instant) {
+        self.accepted_start = self.accepted_start.max(Some(start));
+        self.unread
+            .take_if(|(first_start, _)| *first_start <= start);
     }
 
     pub fn record_connection(&mut self) {

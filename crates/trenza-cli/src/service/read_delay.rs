@@ -13,7 +13,24 @@ use crate::relay::tcp::{count_unacknowledged_bytes, read_tcp_info};
 
 /// Further writes share the latest entry.
 const MAX_WRITE_COUNT: usize = 64;
+/// Values of `tcpi_state`.
+const TCP_FIN_WAIT2: u8 = 5;
+const TCP_CLOSE: u8 = 7;
+const TCP_CLOSE_WAIT: u8 = 8;
+const TCP_LAST_ACK: u8 = 9;
 
+/// What a service has done with the first bytes of a connection.
+#[derive(Clone, Copy, PartialEq)]
+pub enum RequestState {
+    /// It has read or sent a byte, or its socket is not in this network namespace.
+    Accepted,
+    /// It has done neither, and the program has ended its direction.
+    Unread,
+    /// It has done neither, and has ended its own direction.
+    Discarded,
+}
+
+#[derive(Clone)]
 pub struct ReadDelay {
     descriptor: RawFd,
     local: SocketAddr,
@@ -56,6 +73,26 @@ impl ReadDelay {
         let is_feed = self.writes.len() > 1 || unacknowledged_length > 0;
         let oldest_write = self.writes.front().filter(|_| is_feed);
         Ok(oldest_write.map_or(Duration::ZERO, |(_, time)| now - *time))
+    }
+
+    /// `None` if the sockets show none of the states.
+    pub fn read_request_state(&self) -> Option<RequestState> {
+        // The SYN and the FIN count as one byte each.
+        let sent_length = read_tcp_info(self.descriptor)
+            .ok()?
+            .tcpi_bytes_acked
+            .saturating_sub(1);
+        let unread_length = count_peer_unread_bytes(self.local, self.service).unwrap_or(0);
+        let info = read_tcp_info(self.descriptor).ok()?;
+        match info.tcpi_state {
+            _ if info.tcpi_data_segs_in > 0 => Some(RequestState::Accepted),
+            // After both FINs, the kernel no longer shows the service's queue.
+            TCP_CLOSE | TCP_LAST_ACK => None,
+            _ if unread_length < sent_length => Some(RequestState::Accepted),
+            TCP_FIN_WAIT2 if unread_length > 1 => Some(RequestState::Unread),
+            TCP_CLOSE_WAIT if unread_length > 0 => Some(RequestState::Discarded),
+            _ => None,
+        }
     }
 
     fn record_offsets(&mut self, now: Instant, read_offset: u64, end_offset: u64) {

@@ -70,6 +70,8 @@ struct FlowState {
     connection: Option<Connection>,
     /// Whether the stream has taken all of the program's bytes, and their end.
     has_finished: bool,
+    /// Whether the program has sent a byte on its TCP connection, unlike a port check.
+    has_input: bool,
 }
 
 enum Input {
@@ -102,6 +104,7 @@ impl FeedFlow<'_> {
     /// Precedes each write, so that no service has bytes of a feed that a crash would erase.
     async fn set_marker(&self) {
         let store = self.forward.update_feed(|feed| {
+            feed.flows.get_mut(&self.id)?.has_input = true;
             let marker = feed.marker.as_ref().filter(|marker| !marker.is_set())?;
             feed.progress.last_input_time = Some(Instant::now());
             marker.set_value(true);
@@ -142,16 +145,21 @@ impl FeedFlow<'_> {
                 feed.progress.record_tcp_input(now, sent_bytes);
             }
             let Err(error) = result else {
+                if flow.has_input {
+                    feed.progress.finished_reset_time = None;
+                }
                 return feed.progress.record_completion(open_time);
             };
             let lifetime = now - open_time.unwrap_or(now);
-            let cause = match (Refusal::find(error), input) {
-                (Some(refusal), _) => FailureCause::Refused(refusal),
-                _ if error.is::<DeadlineExceeded>() => FailureCause::Expired,
-                (None, Input::Socket(_)) if !error.is::<io::Error>() && !flow.has_finished => {
-                    FailureCause::Reset
+            let is_reset = matches!(input, Input::Socket(_)) && !error.is::<io::Error>();
+            let cause = match Refusal::find(error) {
+                Some(refusal) => FailureCause::Refused(refusal),
+                None if error.is::<DeadlineExceeded>() => FailureCause::Expired,
+                None if is_reset && !flow.has_finished => FailureCause::Reset,
+                None if is_reset && flow.has_input => {
+                    feed.progress.classify_finished_reset(now, lifetime)
                 }
-                (None, _) => FailureCause::Abandoned,
+                None => FailureCause::Abandoned,
             };
             feed.progress.record_failure(now, cause, lifetime);
         });
@@ -205,6 +213,7 @@ impl Forward {
                 open_time: None,
                 connection: None,
                 has_finished: false,
+                has_input: false,
             };
             feed.flows.insert(feed.next_flow_id, flow);
             feed.next_flow_id

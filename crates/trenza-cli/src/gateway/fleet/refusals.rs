@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use crate::status::{VehicleState, VehicleStatus, sanitize_text};
 
-/// An agent dials every gateway several times within this period.
-const RETENTION_MS: i64 = 30_000;
+/// A refused agent's backoff reaches about 30 s. This period outlasts one lost attempt.
+const RETENTION_MS: i64 = 90_000;
 
 #[derive(Default)]
 pub struct Refusals {
@@ -82,6 +82,17 @@ mod tests {
         let mut names = Vec::from_iter(refusals.entries.keys());
         names.sort();
         assert_eq!(names, ["b", "d", "e"]);
+    }
+
+    #[test]
+    fn a_refusal_outlasts_the_longest_backoff_of_an_agent() {
+        let mut vehicles = [VehicleStatus {
+            name: "a".into(),
+            state: VehicleState::Offline,
+            ..VehicleStatus::default()
+        }];
+        create_refusals(&[(1, "a")]).add_reasons(66_000, &mut vehicles);
+        assert_eq!(vehicles[0].state, VehicleState::Stalled);
     }
 
     #[test]

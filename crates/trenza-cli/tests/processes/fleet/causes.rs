@@ -31,7 +31,14 @@ fn a_feed_without_a_downlink_is_late_until_it_has_recovered() {
     });
     feed.set_outages(&[]);
     wait_until("the feed", || feed.get_age() < Duration::from_millis(500));
-    // No report keeps the age of the stall once the feed is timely.
+    // The agent learns of the delivery within the downlink's recovery bound and a confirmation's delay.
+    // Together they are shorter than the 3 s over which the age is a maximum.
+    sleep(Duration::from_secs(2));
+    let realtime = &get_status(&feed.testbed.agents[0])["realtime"];
+    assert!(
+        realtime["age_ms"].as_f64().unwrap() < 17_000.0,
+        "{realtime:#}"
+    );
     feed.count_stalls();
     let vehicle = feed.get_vehicle(0);
     assert!(get_age_ms(&vehicle) < 17_000, "{vehicle:#}");

@@ -1,7 +1,7 @@
 //! Services that take a feed's connection, and not its bytes.
 
 use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::{Shutdown, TcpListener};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -98,5 +98,33 @@ fn a_udp_feed_is_late_while_its_service_does_not_read() {
             while socket.recv(&mut [0]).is_ok() {}
         }));
         wait_until("readiness", || feed.is_agent_ready());
+    }
+}
+
+#[test]
+fn a_feed_with_a_connection_for_each_message_is_late_only_while_none_is_read() {
+    let testbed = start_clean_testbed(1, 1);
+    let mut open_sockets = Vec::new();
+    let mut send_message = |fault: &str| {
+        let mut client = testbed.dial(0, Service::Monitor).unwrap();
+        let mut server = testbed.accept(Service::Monitor).unwrap();
+        client.write_all(b"sample").unwrap();
+        server.peek(&mut [0]).unwrap();
+        if fault == "close" {
+            server.shutdown(Shutdown::Write).unwrap();
+            sleep(Duration::from_millis(400));
+        }
+        drop(client);
+        sleep(Duration::from_millis(200));
+        match fault {
+            "none" => assert_eq!(server.read_to_end(&mut Vec::new()).unwrap(), 6),
+            "reset" => drop(server),
+            _ => open_sockets.push(server),
+        }
+        is_agent_late(&testbed)
+    };
+    for fault in ["close", "reset", "hang"] {
+        wait_until(fault, || send_message(fault));
+        wait_until("a timely feed", || (0..10).all(|_| !send_message("none")));
     }
 }

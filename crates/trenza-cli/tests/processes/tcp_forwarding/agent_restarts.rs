@@ -38,16 +38,34 @@ fn a_feed_that_its_program_has_ended_is_not_late_after_a_restart() {
         assert_eq!(read_to_end(&monitor.server), b"");
         if signal == Signal::KILL {
             wait_until("the removal of the marker", || {
-                let mut entries = testbed.agents[0]
-                    .state_directory()
-                    .read_dir()
-                    .unwrap()
-                    .flatten();
-                !entries.any(|entry| entry.file_name().as_encoded_bytes().starts_with(b"feed-"))
+                find_marker(&testbed).is_none()
             });
         }
         restart_agent(&mut testbed, signal);
         std::thread::sleep(Duration::from_secs(3));
         assert_eq!(get_status(&testbed.agents[0])["realtime"]["late"], false);
     }
+}
+
+#[test]
+fn a_feed_is_not_late_after_its_vehicle_was_parked() {
+    let mut testbed = start_clean_testbed(1, 1);
+    let monitor = testbed.connect(0, Service::Monitor).unwrap();
+    assert_delivery(&monitor.client, &monitor.server);
+    wait_until("a marker", || find_marker(&testbed).is_some());
+    testbed.agents[0].kill();
+    let stop_time = std::time::UNIX_EPOCH + Duration::from_secs(1_700_000_000);
+    let marker = std::fs::File::open(find_marker(&testbed).unwrap().path()).unwrap();
+    marker.set_modified(stop_time).unwrap();
+    testbed.agents[0].start().unwrap();
+    wait_until("the removal of the marker", || {
+        find_marker(&testbed).is_none()
+    });
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(get_status(&testbed.agents[0])["realtime"]["late"], false);
+}
+
+fn find_marker(testbed: &Testbed) -> Option<std::fs::DirEntry> {
+    let entries = testbed.agents[0].state_directory().read_dir().unwrap();
+    (entries.flatten()).find(|entry| entry.file_name().as_encoded_bytes().starts_with(b"feed-"))
 }

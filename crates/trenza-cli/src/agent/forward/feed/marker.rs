@@ -9,10 +9,16 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::warn;
 
+use crate::relay::read_boot_time;
+
 /// A blocked disk delays a feed's first bytes by this time.
 const STORE_TIMEOUT: Duration = Duration::from_millis(100);
 /// A feed that starts and ends more often keeps its marker, to spare a vehicle's flash memory.
 const MIN_REMOVAL_INTERVAL: Duration = Duration::from_secs(60);
+/// The file is rewritten this often, so that its modification time shows when the process ended.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// A vehicle whose machine was off for this long was parked, which has ended its feed.
+const MIN_PARKED_DURATION: Duration = Duration::from_secs(600);
 
 pub struct FeedMarker {
     /// Whether the file should exist.
@@ -27,9 +33,18 @@ impl FeedMarker {
         let exists = path.exists();
         let (expected, mut requests) = watch::channel(exists);
         let (results, stored) = watch::channel(exists);
+        if measure_time_before_boot(&path) >= Some(MIN_PARKED_DURATION) {
+            expected.send_replace(false);
+        }
         tokio::spawn(async move {
-            while requests.changed().await.is_ok() {
-                let is_set = *requests.borrow_and_update();
+            loop {
+                let change = timeout(REFRESH_INTERVAL, requests.changed()).await;
+                let is_set = match change {
+                    Ok(Ok(())) => *requests.borrow_and_update(),
+                    Ok(Err(_)) => return,
+                    Err(_) if *requests.borrow() => true,
+                    Err(_) => continue,
+                };
                 let (path, results) = (path.clone(), results.clone());
                 let store = move || {
                     let result = update_file(&path, is_set);
@@ -72,6 +87,12 @@ impl FeedMarker {
             let _ = timeout(STORE_TIMEOUT, stored.wait_for(|value| *value == is_set)).await;
         }
     }
+}
+
+/// The time from the file's modification to the machine's boot. `None` if the clock is behind.
+fn measure_time_before_boot(path: &Path) -> Option<Duration> {
+    let age = path.metadata().ok()?.modified().ok()?.elapsed().ok()?;
+    age.checked_sub(read_boot_time())
 }
 
 fn update_file(path: &Path, is_set: bool) -> io::Result<()> {

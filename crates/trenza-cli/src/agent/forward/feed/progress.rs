@@ -104,6 +104,15 @@ pub struct Progress {
     failure: Option<Failure>,
     /// When the latest reset of a connection with input occurred.
     reset_time: Option<Instant>,
+    /// The same for a connection that its program had finished, unless another has completed since.
+    pub finished_reset_time: Option<Instant>,
+}
+
+/// Updates `reset_time`, and returns whether the reset is a repetition. Those of connections that one
+/// fault resets together are none.
+fn record_reset(reset_time: &mut Option<Instant>, now: Instant, lifetime: Duration) -> bool {
+    let interval = reset_time.replace(now).map(|time| now - time);
+    interval.is_some_and(|interval| (lifetime..MAX_RESET_INTERVAL).contains(&interval))
 }
 
 impl Progress {
@@ -198,7 +207,14 @@ impl Progress {
         });
     }
 
-    /// Connections that one fault resets together are no repetition.
+    /// A program that has finished its connection need not reconnect, so one reset interrupts no feed.
+    pub fn classify_finished_reset(&mut self, now: Instant, lifetime: Duration) -> FailureCause {
+        match record_reset(&mut self.finished_reset_time, now, lifetime) {
+            true => FailureCause::RepeatedReset,
+            false => FailureCause::Abandoned,
+        }
+    }
+
     fn detect_repeated_reset(
         &mut self,
         now: Instant,
@@ -208,8 +224,7 @@ impl Progress {
         let FailureCause::Reset = cause else {
             return cause;
         };
-        let interval = self.reset_time.replace(now).map(|time| now - time);
-        match interval.is_some_and(|interval| (lifetime..MAX_RESET_INTERVAL).contains(&interval)) {
+        match record_reset(&mut self.reset_time, now, lifetime) {
             true => FailureCause::RepeatedReset,
             false => cause,
         }
