@@ -14,3 +14,6 @@
 | "Late for" restarted on another node | Each node timed the state itself | The table keeps the start, and a stall gives its own | `a_change_of_node_does_not_restart_the_duration_of_a_state` |
 
 Saving the stalls on the vehicle was not chosen: it needs a trusted clock, and a write at each stall.
+
+`a_feed_without_a_downlink_is_late_until_it_has_recovered` failed in 1 of 7 runs under load. It could take a report from between the delivery and the arrival of its confirmation, whose age is rightly old.
+It now waits 2 s for the confirmation, and then also checks the status of the agent, where a maximum of 3 s would still show.

@@ -17,3 +17,7 @@ A monitor that was switched off while the agent was down, or without a close in 
 
 **Tests.** `tcp_forwarding::agent_restarts`.
 `monthly_bytes_survive_restarts_and_a_change_of_gateway` kills an agent with an open feed, and now expects this reason before its former one.
+
+An independent check, by a model, finds that test as strict as before: the former reason and the bounds of the bytes remain.
+It also found a false alarm: a vehicle that was switched off with an active feed was `late` on its next shift until a patient was connected. The marker is now rewritten each minute,
+and removed at the start if it is 10 minutes older than the boot. A clock that is behind keeps it. Test: `a_feed_is_not_late_after_its_vehicle_was_parked`.

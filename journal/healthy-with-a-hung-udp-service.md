@@ -13,3 +13,5 @@ A queue that is merely not empty would make every busy service late, and a fixed
 **Not covered.** A service on another host, whose kernel sends the same packets, none, whether or not it reads. A service that reads [too slowly](healthy-with-a-slow-udp-service.md) is reported without interruption only once its queue overflows.
 
 **Tests.** `a_udp_feed_is_late_while_its_service_does_not_read`, and the unit tests of `service::queue_delay` and `relay::peer_socket`.
+
+An independent check, by a model, read `readiness_with_hung_remote_udp_service`: the assertion and the workload are the same, and the former trigger is now the control, which has to pass.

@@ -8,3 +8,6 @@
 | Of 30 revoked vehicles, several had "no coverage" as their reason | Each sample took only the newest refusal | It takes every name that has moved to the front of the list | `every_name_that_was_refused_between_two_samples_is_recorded` |
 
 **Cost.** The name is unauthenticated, so anyone who reaches a gateway can make a parked vehicle `stalled` for 30 s. The row gives the refusal as its reason.
+
+A later check, by a model, saw refused vehicles return to `offline` every 30 s: a refusal was kept no longer than the backoff of an agent. It is now kept for 90 s, which the cost above follows.
+Test: `a_refusal_outlasts_the_longest_backoff_of_an_agent`.

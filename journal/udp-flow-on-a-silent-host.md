@@ -18,3 +18,5 @@ A new filter that drops only TCP to one address moves its one-way flows once.
 **Not covered.** A host that never refuses the probes, and a fault of UDP alone. `udp_flow_on_silent_address` now shows the latter, and its former trigger is its control.
 
 **Tests.** `open_and_new_flows_leave_an_address_only_once_its_host_is_silent`, and the unit test of `relay::dialer::host_probes`.
+
+An independent check, by a model, read that change: the assertion and its 30 s are the same, and the former trigger now has to pass. The former control, an ICMP error, is no longer in this test.
