@@ -1,12 +1,17 @@
-//! Keeps an endpoint working after one of its connections has panicked.
+//! Keeps an endpoint working after a panic in a connection, in a link or in routing.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use tracing::error;
 
 use super::{Core, Endpoint};
-use crate::link::PeerId;
+use crate::link::{Link, LinkId, PeerId};
 use crate::{ConnectionHandle, Instant};
 
 impl Endpoint {
     /// From now on, a panic while a connection handles a packet or a timer, or writes a packet,
-    /// [aborts](Self::abort_connection) that connection instead of unwinding to the caller.
+    /// [aborts](Self::abort_connection) that connection instead of unwinding to the caller. A panic in
+    /// a link's timer or scheduler aborts its peer's connections, and one in routing drops the datagram.
     ///
     /// Production event loops should call this, as the `trenza` crate does. It is off by default so
     /// that simulations and fuzzers see every panic (`journal/connection-components.md`).
@@ -22,9 +27,43 @@ impl Endpoint {
             connection.abort(&mut self.core.context);
         }
     }
+
+    /// Runs `operation`, which serves `link`, or else routes one message. Returns `None` if it panicked.
+    #[inline]
+    pub(super) fn run_isolated<T>(
+        &mut self,
+        link: Option<LinkId>,
+        operation: impl FnOnce(&mut Self) -> T,
+    ) -> Option<T> {
+        match catch_unwind(AssertUnwindSafe(|| operation(self))) {
+            Ok(result) => Some(result),
+            Err(panic) if !self.core.context.isolates_panics => resume_unwind(panic),
+            Err(_) => {
+                self.core.handle_panic(link);
+                None
+            }
+        }
+    }
 }
 
 impl Core {
+    /// The state of `link` may be inconsistent. It is discarded with its peer's last connection.
+    #[cold]
+    fn handle_panic(&mut self, link: Option<LinkId>) {
+        let link = link.and_then(|link| self.context.links.get(link));
+        let remote = link.map(|link| link.route().remote);
+        error!(?remote, "internal error in a link or in routing");
+        self.context.stats.internal_errors += 1;
+        let members = link
+            .map(Link::peer)
+            .map(|peer| self.list_member_handles(peer));
+        for handle in members.unwrap_or_default() {
+            if let Some(connection) = self.connections.modify(handle) {
+                connection.abort(&mut self.context);
+            }
+        }
+    }
+
     /// Recounts the bytes in flight on the links to `peer`. Unwinding may have dropped records of
     /// sent packets, which would occupy the shared congestion windows forever.
     #[cold]

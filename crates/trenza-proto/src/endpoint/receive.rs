@@ -102,6 +102,12 @@ impl Endpoint {
     }
 
     pub(super) fn route_datagram(&mut self, route: FourTuple, datagram: &mut [u8], origin: Origin) {
+        self.run_isolated(None, |endpoint| {
+            endpoint.route_packets(route, datagram, origin)
+        });
+    }
+
+    fn route_packets(&mut self, route: FourTuple, datagram: &mut [u8], origin: Origin) {
         if let (Role::Server(_), core) = (&self.role, &mut self.core) {
             core.context
                 .load
@@ -184,7 +190,9 @@ impl Endpoint {
                 match server.locate_packet(&mut self.core, &mut input, destination) {
                     Ok(local) => local,
                     Err(Outcome::Dropped)
-                        if decoded.is_some() && input.origin == Origin::Network =>
+                        if input.origin == Origin::Network
+                            && (decoded.is_some()
+                                || server.is_previous_id(&self.core, &destination)) =>
                     {
                         return self.core.send_reset(&input, destination);
                     }

@@ -49,12 +49,11 @@ impl Endpoint {
                 transmit
             } else if let Some(link) = self.core.context.links.pop_ready() {
                 empty_turn_count += 1;
-                self.core.serve_link(
-                    link,
-                    buffer,
-                    max_segments,
-                    empty_turn_count < MAX_EMPTY_TURNS,
-                )
+                let may_send = empty_turn_count < MAX_EMPTY_TURNS;
+                self.run_isolated(Some(link), |endpoint| {
+                    (endpoint.core).serve_link(link, buffer, max_segments, may_send)
+                })
+                .flatten()
             } else if let Some(transmit) = self.core.responses.pop(buffer) {
                 Some(transmit)
             } else if self.start_waiting_handshake() {

@@ -18,7 +18,9 @@ impl Endpoint {
             } else if let Some((handle, event)) = self.core.context.endpoint_events.pop_front() {
                 self.handle_endpoint_event(handle, event);
             } else if let Some((link, needs_path_update)) = self.core.context.links.pop_changed() {
-                self.handle_link_change(link, needs_path_update);
+                self.run_isolated(Some(link), |endpoint| {
+                    endpoint.handle_link_change(link, needs_path_update)
+                });
             } else if let Some(handle) = self.core.connections.dirty.pop_front() {
                 self.update_connection(handle, true);
             } else if let Role::Client(client) = &mut self.role

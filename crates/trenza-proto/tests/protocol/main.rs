@@ -12,6 +12,7 @@ mod live_connections;
 mod misbehavior;
 mod mtu;
 mod network;
+mod panics;
 mod paths;
 mod queues;
 mod recovery;

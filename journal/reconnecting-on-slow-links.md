@@ -1,0 +1,13 @@
+# Reconnecting on slow and long links
+
+**Found by** `trenza-lab explore` and an independent check, by a model. All three cases are open. This is their arithmetic; no fix was tried.
+
+**75 dials on 256 kbit/s** (`many_dials_on_slow_link`). A connection costs about 2,260 bytes on the uplink and 3,780 on the downlink, with headers. On an idle symmetric link, 75 take 9.1 s against a minimum of 8.9 s.
+In seed 8067711, the uplink's 32 kB/s also carry about 15 kB/s of live messages with their headers, 142 kB of the feed's backlog, and an estimated 60 kB of the other flows'. With 170 kB of handshakes, that needs 22 s
+at full utilization. The run takes 33 s, and 30 s are excused. So the limit is not physical, but meeting it needs a better utilization after an outage, or handshakes that go before `realtime` data.
+Seed 8097849 now misses only by 70 ms, as its link recovers from 16 kbit/s.
+
+**Both gateways crash on 650 ms** (`gateway_crash_on_satellite`). A missing acknowledgment takes one RTT, a confirmed handshake two, and an attachment one: 2.6 s of the bound's 2.95 s. The vehicle would have to dial a third gateway
+on the metered link whenever an acknowledgment is 350 ms late. It waits for the failure of the links to both instead, and takes 7.7 s.
+
+**A crash on 4.6 s** (`gateway_fault_on_long_link`). One modem has 49% loss and then goes down, and the other has an RTT of 4.6 s, on which four round trips take 18.4 s. The run takes 20.6 s against a limit of 20 s.
