@@ -4,6 +4,7 @@
 mod checkpoint;
 pub mod cleanup;
 mod direct_io;
+mod generation;
 mod mounts;
 mod partial_file;
 mod publication;
@@ -215,7 +216,7 @@ impl DirectoryStore {
     /// Needed before every receipt: the store may be gone by now, or be a copy without the file.
     fn verify_root(&self, root: &RootDirectory) -> Result<()> {
         ensure!(
-            self.root.open()?.id == root.id,
+            self.root.open()?.is_same_instance(root),
             "upload_store was replaced during the upload"
         );
         Ok(())

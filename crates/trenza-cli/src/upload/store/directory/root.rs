@@ -10,9 +10,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tracing::debug;
 
+use super::generation::{list_generations, write_generation};
 use super::mounts::{StoreMounts, mark_hidden_stores, split_existing_path};
 use super::restore::{RestoreDetector, has_restored_marker};
-use super::root_directory::{DirectoryId, RootDirectory};
+use super::root_directory::{DirectoryId, MountId, RootDirectory};
 use super::space::{check_free_space, is_out_of_space};
 use crate::upload::Cause;
 
@@ -39,6 +40,31 @@ struct StoreRecord {
     /// See [`RootDirectory::read_tag`].
     directory_tag: Option<String>,
     mount_point: Option<String>,
+    /// Increases at each start and each mount, also in the store.
+    #[serde(default)]
+    generation: u64,
+    /// The first `generation` in this directory, if it has replaced one with the same `marker`.
+    #[serde(default)]
+    min_copy_generation: u64,
+    /// The mount on which this process has written `generation`.
+    #[serde(skip)]
+    generation_mount_id: Option<MountId>,
+}
+
+impl StoreRecord {
+    /// Whether the gateway may have used a snapshot or a clone of `directory` in its place.
+    fn supersedes(&self, directory: &RootDirectory) -> io::Result<bool> {
+        let min_generation = match directory.id.is_same_directory(&self.directory_id) {
+            true => self.generation,
+            false => self.min_copy_generation,
+        };
+        // Release 6fe6360 wrote no generation. An emptied store has neither that nor a marker.
+        let has_previous_marker = (self.previous_marker.as_ref())
+            .is_some_and(|marker| directory.join(build_marker_path(marker)).exists());
+        let generation = list_generations(directory, &self.marker)?.into_iter().max();
+        Ok((generation.or(has_previous_marker.then_some(0)))
+            .is_some_and(|generation| generation < min_generation))
+    }
 }
 
 /// The configured path of the store, and the record of which directory is expected there.
@@ -88,6 +114,7 @@ impl StoreRoot {
             && time.elapsed() < MOUNT_CHECK_INTERVAL
             && let Ok(directory) = RootDirectory::open(&self.path)
             && directory.id.is_same_directory(&record.directory_id)
+            && record.generation_mount_id == Some(directory.mount_id)
             && directory.join(build_marker_path(&record.marker)).exists()
         {
             return Ok(directory);
@@ -98,7 +125,7 @@ impl StoreRoot {
             None => read_record(&self.state_directory.join(RECORD_NAME))?,
         };
         let (path, mounts) = (normalize_path(&self.path)?, StoreMounts::read(&self.path)?);
-        let (directory, record) = match record.filter(|record| record.path == path) {
+        let (directory, mut record) = match record.filter(|record| record.path == path) {
             Some(record) => self.verify_directory(&record, &mounts).inspect_err(|_| {
                 (record.mount_point).inspect(|path| mounts.mark_if_unmounted(Path::new(path)));
             })?,
@@ -119,9 +146,33 @@ impl StoreRoot {
                 debug!(%error, "cannot mark the mount points that hide an earlier store");
             }
         }
-        let result = create_marker(&directory, &record.marker);
+        let result = create_marker(&directory, &record.marker)
+            .and_then(|()| self.update_generation(&directory, &mut record));
         *verified_record = Some((record, Instant::now()));
         result.map(|()| directory)
+    }
+
+    /// Begins a generation, unless this process has one on this mount.
+    fn update_generation(&self, directory: &RootDirectory, record: &mut StoreRecord) -> Result<()> {
+        let stored_generation = list_generations(directory, &record.marker)?
+            .into_iter()
+            .max();
+        if stored_generation.is_some() && record.generation_mount_id == Some(directory.mount_id) {
+            return Ok(());
+        }
+        let generation = record
+            .generation
+            .max(stored_generation.unwrap_or(0))
+            .saturating_add(1);
+        match write_generation(directory, &record.marker, generation).map_err(Into::into) {
+            // A full store must open, as in `create_marker`. The next access tries again.
+            Err(error) if is_out_of_space(&error) => return Ok(()),
+            result => result?,
+        }
+        (record.generation, record.generation_mount_id) = (generation, Some(directory.mount_id));
+        // A full state directory need not stop uploads.
+        let _ = write_record(&self.state_directory, record);
+        Ok(())
     }
 
     /// Accepts the recorded directory, or a copy of it.
@@ -138,12 +189,20 @@ impl StoreRoot {
         );
         let directory =
             RootDirectory::open(&self.path).map_err(|error| anyhow!("{error}: {advice}"))?;
+        ensure!(
+            !record.supersedes(&directory)?,
+            "the directory is not the store that this gateway has used, but an earlier state of it: {advice}"
+        );
         let tag = directory.read_tag();
         let has_same_tag = tag.is_some() && tag == record.directory_tag;
         if directory.id.is_same_directory(&record.directory_id)
             || (has_same_tag && directory.id.may_be_renumbered(&record.directory_id))
         {
             let mut record = record.clone();
+            if !directory.id.is_same_directory(&record.directory_id) {
+                record.min_copy_generation = record.generation.saturating_add(1);
+                record.generation_mount_id = None;
+            }
             let tag = tag.or_else(|| directory.create_tag());
             if record.mount_point != mounts.mount_point
                 || record.directory_id != directory.id
@@ -239,6 +298,9 @@ impl StoreRoot {
             directory_id: directory.id,
             directory_tag: directory.create_tag(),
             mount_point: mounts.mount_point.clone(),
+            generation: 0,
+            min_copy_generation: 0,
+            generation_mount_id: None,
         };
         match is_copy {
             // A read-only or full copy must not replace the original in the record.

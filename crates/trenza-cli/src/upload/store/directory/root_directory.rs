@@ -7,12 +7,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use rustix::fs::{AtFlags, StatxFlags, XattrFlags, fgetxattr, fsetxattr, statx};
 use rustix::ioctl::{Getter, Opcode, ioctl, opcode};
 use serde::{Deserialize, Serialize};
 
 const TAG_ATTRIBUTE: &str = "user.trenza.tag";
 const TAG_LENGTH: usize = 16;
+/// From linux/stat.h.
+const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
 
 /// Identifies the store if its marker has been deleted with the rest of `.trenza`.
 #[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
@@ -39,10 +41,19 @@ impl DirectoryId {
     }
 }
 
+/// Differs between a disk and its clone, which have one [`DirectoryId`]. A reboot invalidates it.
+#[derive(Clone, Copy, PartialEq)]
+pub struct MountId {
+    device: u64,
+    /// Linux reuses it before 6.8.
+    mount: Option<u64>,
+}
+
 /// Paths from [`Self::join`] stay in this directory even if it is unmounted or renamed.
 pub struct RootDirectory {
     file: File,
     pub id: DirectoryId,
+    pub mount_id: MountId,
 }
 
 impl RootDirectory {
@@ -56,7 +67,18 @@ impl RootDirectory {
             inode: metadata.ino(),
             birth_time: birth_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()),
         };
-        Ok(Self { file, id })
+        let mask = StatxFlags::MNT_ID | StatxFlags::from_bits_retain(STATX_MNT_ID_UNIQUE);
+        let status = statx(&file, "", AtFlags::EMPTY_PATH, mask).ok();
+        let mount_id = MountId {
+            device: metadata.dev(),
+            mount: status.map(|status| status.stx_mnt_id),
+        };
+        Ok(Self { file, id, mount_id })
+    }
+
+    /// Whether both are one directory on one device, and not clones.
+    pub fn is_same_instance(&self, other: &Self) -> bool {
+        (self.id, self.mount_id.device) == (other.id, other.mount_id.device)
     }
 
     /// A random extended attribute, which stands in for the file system's UUID before Linux 6.9.

@@ -419,3 +419,93 @@ fn a_restore_into_the_store_replaces_no_saved_file() {
     run_shell(&testbed, "cp -a backup/. uploads");
     assert_stored_length(&testbed, 2);
 }
+
+/// Mounts a disk and its block-level copy in turn.
+fn assert_original_of_clone_refused(has_restarts: bool) {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    run_shell(
+        &testbed,
+        "mkdir uploads && truncate -s 16M original && mkfs.ext4 -q original",
+    );
+    let run_in_namespace = |testbed: &Testbed, script: &str| {
+        let process_id = testbed.gateways[0].process.as_ref().unwrap().0.id();
+        let script = format!("cd {:?} && {script}", testbed.directory());
+        let target = format!("--target={process_id}");
+        run_successfully(Command::new("nsenter").args([&target, "--mount", "sh", "-c", &script]));
+    };
+    let start_on = |testbed: &mut Testbed, source: &str| {
+        let script = format!("mount {source} uploads && exec \"$@\"");
+        let mut unshare = Command::new("unshare");
+        unshare.current_dir(testbed.directory());
+        unshare.args(["--mount", "sh", "-c", &script, "sh"]);
+        start_wrapped_gateway(testbed, &mut unshare);
+    };
+    let replace_mount = |testbed: &mut Testbed, script: &str, source: &str| {
+        run_in_namespace(
+            testbed,
+            &format!("sync -f uploads && umount -l uploads && {script}"),
+        );
+        if has_restarts {
+            testbed.gateways[0].kill();
+            start_on(testbed, source);
+        } else {
+            run_in_namespace(testbed, &format!("mount {source} uploads"));
+        }
+    };
+    let (original, copy) = ("original", "copy");
+    start_on(&mut testbed, original);
+    assert_upload_saved(&testbed, "first");
+    replace_mount(&mut testbed, "cp original copy", copy);
+    assert_upload_saved(&testbed, "second");
+    replace_mount(&mut testbed, "true", original);
+    assert_upload_refused(&testbed, "is not the store");
+    replace_mount(&mut testbed, "true", copy);
+    assert_upload_saved(&testbed, "third");
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn the_original_of_a_cloned_disk_is_refused() {
+    for has_restarts in [true, false] {
+        assert_original_of_clone_refused(has_restarts);
+    }
+}
+
+#[test]
+fn the_original_of_a_snapshot_is_refused() {
+    let mut testbed = start_clean_testbed(1, 1);
+    // On btrfs, which reports no UUID, only the file system ID of a snapshot differs.
+    let change_subvolume = |record: &mut serde_json::Value| {
+        record["directory_id"]["file_system_id"] = 1.into();
+        record["directory_id"]["file_system_uuid"].take();
+    };
+    assert_upload_saved(&testbed, "first");
+    edit_record(&mut testbed, change_subvolume);
+    run_shell(&testbed, "cp -a uploads original");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+    edit_record(&mut testbed, change_subvolume);
+    run_shell(
+        &testbed,
+        "rm -r uploads/* uploads/.trenza && cp -a original/. uploads",
+    );
+    testbed.start().unwrap();
+    assert_upload_refused(&testbed, "is not the store");
+}
+
+#[test]
+fn a_backup_of_the_record_or_the_store_from_before_a_restart_is_accepted() {
+    let mut testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "first");
+    run_shell(&testbed, "cp -a uploads backup && cp */upload-store record");
+    for (name, script) in [
+        ("second", "true"),
+        ("third", "cp record */upload-store"),
+        ("fourth", "mv uploads original && mv backup uploads"),
+    ] {
+        testbed.gateways[0].kill();
+        run_shell(&testbed, script);
+        testbed.start().unwrap();
+        assert_upload_saved(&testbed, name);
+    }
+}
