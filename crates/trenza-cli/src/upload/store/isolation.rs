@@ -35,6 +35,7 @@ static WAKER_SENDER: LazyLock<mpsc::Sender<Waker>> = LazyLock::new(|| {
 pub fn start_isolated<T: Send>(start_threads: impl FnOnce() -> T + Send) -> T {
     LazyLock::force(&WAKER_SENDER);
     let isolate_and_start = || {
+        block_signals();
         if let Err(error) = unshare_descriptors() {
             debug!(%error, "the threads of upload_store share the process's descriptors");
         }
@@ -45,6 +46,17 @@ pub fn start_isolated<T: Send>(start_threads: impl FnOnce() -> T + Send) -> T {
 
 pub fn register_thread() {
     IS_STORE_THREAD.set(true);
+}
+
+/// tokio's signal handler writes to a descriptor, so it must run on a thread with the process's table.
+/// New threads inherit the mask.
+fn block_signals() {
+    // SAFETY: `sigset_t` consists of integers, and both pointers to it are valid.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigfillset(&mut signals);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+    }
 }
 
 /// Keeps only the standard streams. The `SystemCallFilter=` of older systemd forbids `close_range`.

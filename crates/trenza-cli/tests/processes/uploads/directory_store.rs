@@ -282,3 +282,18 @@ fn a_paused_gateway_that_resumes_leaves_the_saved_file_intact() {
         [upload.stored_path]
     );
 }
+
+/// Given a thread's ID, kill(2) signals its process, and prefers that thread for the handler.
+#[test]
+fn sigterm_is_not_lost_on_a_thread_of_the_store() {
+    let mut testbed = start_clean_testbed(1, 1);
+    run_successfully(&mut create_send_command(&testbed, "report", b"1"));
+    let process = testbed.gateways[0].process.as_mut().unwrap();
+    let threads = fs::read_dir(format!("/proc/{}/task", process.0.id())).unwrap();
+    let thread = threads.flatten().find(|thread| {
+        fs::read(thread.path().join("comm")).is_ok_and(|name| name == b"upload-store\n")
+    });
+    let script = format!("kill -TERM {}", thread.unwrap().file_name().display());
+    run_successfully(Command::new("sh").args(["-c", &script]));
+    assert!(process.wait_for_exit().unwrap().success());
+}
