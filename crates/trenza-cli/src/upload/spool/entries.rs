@@ -3,12 +3,16 @@
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::directory::Listing;
 use crate::status::SpoolStatus;
 use crate::upload::source::Fingerprint;
+
+/// For this long, a failed file takes no other file's slot: each turn costs a hash of the whole file.
+const RECENT_FAILURE_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum EntryState {
@@ -86,9 +90,11 @@ impl Entries {
         Some(self.0.lock().unwrap().get(name)?.fingerprint)
     }
 
-    /// Whether this version of the file has failed.
-    pub fn has_failed(&self, name: &OsStr) -> bool {
-        (self.0.lock().unwrap().get(name)).is_some_and(|entry| entry.last_failure_time.is_some())
+    /// Whether this version of the file has failed within `RECENT_FAILURE_DURATION`.
+    pub fn has_failed_recently(&self, name: &OsStr, now: Instant) -> bool {
+        (self.0.lock().unwrap().get(name))
+            .and_then(|entry| entry.last_failure_time)
+            .is_some_and(|time| now - time < RECENT_FAILURE_DURATION)
     }
 
     pub fn set_state(&self, name: &OsStr, state: EntryState) {
@@ -102,5 +108,20 @@ impl Entries {
 
     pub fn remove(&self, name: &OsStr) {
         self.0.lock().unwrap().remove(name);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_file_competes_for_a_slot_again() {
+        let (entries, name) = (Entries::default(), OsStr::new("scan"));
+        entries.update([(name.to_owned(), None)].into_iter().collect());
+        let retry_time = Instant::now();
+        entries.set_state(name, EntryState::Failed { retry_time });
+        assert!(entries.has_failed_recently(name, retry_time));
+        assert!(!entries.has_failed_recently(name, Instant::now() + RECENT_FAILURE_DURATION));
     }
 }

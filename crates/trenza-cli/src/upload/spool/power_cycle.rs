@@ -22,6 +22,15 @@ pub struct PowerCycleId {
 }
 
 impl PowerCycleId {
+    /// Whether nothing shows a power loss since `earlier_id`. If its writer could not identify the
+    /// disk, only the boot is comparable.
+    pub fn is_same_cycle(&self, earlier_id: &Self) -> bool {
+        match (earlier_id.disk_sequence, earlier_id.mount_sequence) {
+            (None, None) => self.boot_id == earlier_id.boot_id,
+            _ => self == earlier_id,
+        }
+    }
+
     pub fn read(directory: &File) -> Result<Self> {
         let boot_id = fs_err::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let upper_directory = open_upper_directory(directory);

@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 
 use super::SCAN_INTERVAL;
-use super::directory::{Directory, REMOVAL_DIRECTORY};
+use super::directory::{Directory, Listing, REMOVAL_DIRECTORY};
 use super::references::{PROBE_DIRECTORY_PREFIX, ReferenceWatch};
 use crate::upload::name::insert_name_tag;
 use crate::upload::source::{SourceFile, is_on_overlayfs};
@@ -22,12 +23,13 @@ use crate::upload::source::{SourceFile, is_on_overlayfs};
 const RENAMED_FILE_PREFIX: &str = ".trenza-x";
 
 /// Removes the file from `spool` only if it is still `source`, and has the saved hash `sha256`.
-/// `on_wait` is called before a wait of unknown length for another process.
+/// `on_wait` is called before a wait of unknown length for another process. Its argument says
+/// whether a later file with the same name can be removed meanwhile.
 pub async fn remove_saved_file(
     spool: &Arc<Directory>,
     source: &SourceFile,
     sha256: &[u8; 32],
-    on_wait: impl FnOnce(),
+    on_wait: impl FnOnce(bool),
 ) -> Result<()> {
     // A file that is known to have changed never leaves the spool, even briefly.
     if source.has_new_change_time()? {
@@ -39,7 +41,8 @@ pub async fn remove_saved_file(
         move || move_to_removal_directory(&spool, &source)
     });
     let removal_directory = removal_directory.await??.map(Arc::new);
-    let path = (removal_directory.as_ref().unwrap_or(&spool)).join(&source.name);
+    let mut waiting_directory = None;
+    let mut path = (removal_directory.as_ref().unwrap_or(&spool)).join(&source.name);
     let verify_file = async {
         ensure_removable(&source, &path)?;
         let mut watch = None;
@@ -52,13 +55,22 @@ pub async fn remove_saved_file(
         }
         source.wait_for_writer_detection().await?;
         if let Some(watch) = watch
+            && let Some(parent) = removal_directory.clone()
             && watch.has_reference()?
         {
             info!(
                 file = source.name,
                 "a saved file waits in {REMOVAL_DIRECTORY} until no process uses it"
             );
-            on_wait();
+            let name = source.name.clone();
+            let move_file = move || WaitingDirectory::create_with_file(parent, &name);
+            if let Ok(waiting) = spawn_blocking(move_file).await? {
+                path = waiting_directory
+                    .insert(waiting)
+                    .directory
+                    .join(&source.name);
+            }
+            on_wait(waiting_directory.is_some());
             while watch.has_reference()? {
                 tokio::time::sleep(SCAN_INTERVAL).await;
             }
@@ -70,16 +82,44 @@ pub async fn remove_saved_file(
     let verification = verify_file.await;
     let remove_or_restore = move || {
         let verification = verification.and_then(|()| ensure_removable(&source, &path));
-        match (verification, &removal_directory) {
+        let result = match (verification, &removal_directory) {
             (Ok(()), Some(_)) => remove_file(&path),
             (Ok(()), None) => remove_from_full_disk(&spool, &source),
             (Err(error), Some(_)) => {
                 restore_file(&spool, &path, source.name.as_ref()).and(Err(error))
             }
             (Err(error), None) => Err(error),
+        };
+        if let Some(WaitingDirectory { parent, name, .. }) = waiting_directory {
+            let _ = fs::remove_dir(parent.join(name));
         }
+        result
     };
     spawn_blocking(remove_or_restore).await?
+}
+
+/// Holds one file that a process still uses, so that its name is free in the removal directory.
+struct WaitingDirectory {
+    parent: Arc<Directory>,
+    name: String,
+    directory: Directory,
+}
+
+impl WaitingDirectory {
+    fn create_with_file(parent: Arc<Directory>, file_name: &str) -> io::Result<Self> {
+        let name = format!("{PROBE_DIRECTORY_PREFIX}{}", generate_tag());
+        fs::create_dir(parent.join(&name))?;
+        let move_file = |directory: Directory| {
+            fs::rename(parent.join(file_name), directory.join(file_name)).map(|()| directory)
+        };
+        let directory = (parent.open_subdirectory(&name).and_then(move_file))
+            .inspect_err(|_| drop(fs::remove_dir(parent.join(&name))))?;
+        Ok(Self {
+            parent,
+            name,
+            directory,
+        })
+    }
 }
 
 fn remove_file(path: &Path) -> Result<()> {
@@ -222,6 +262,18 @@ fn restore_directory(spool: &Directory, directory: &Directory) -> Result<()> {
     Ok(())
 }
 
+/// Lists the removal directory, and each of its probe directories.
+pub fn list_removed_files(directory: &Directory) -> io::Result<Listing> {
+    let mut files = Listing::new();
+    for (name, state) in directory.list_entries()? {
+        match open_probe(directory, &name) {
+            Some(probe) => files.extend(list_removed_files(&probe)?),
+            None => files.push((name, state)),
+        }
+    }
+    Ok(files)
+}
+
 fn open_probe(directory: &Directory, name: &OsStr) -> Option<Directory> {
     (name.to_str())
         .filter(|name| name.starts_with(PROBE_DIRECTORY_PREFIX))
@@ -242,7 +294,15 @@ fn restore_entry(spool: &Directory, directory: &Directory, name: &OsStr) {
 /// Moves `path` back to `name` in `spool`, or to a new name if a producer may have reused that.
 fn restore_file(spool: &Directory, path: &Path, name: &OsStr) -> Result<()> {
     let new_path = spool.join(name);
+    let read_id = |path: &Path| {
+        path.symlink_metadata()
+            .ok()
+            .map(|file| (file.dev(), file.ino()))
+    };
+    let is_restored = || read_id(path).is_some_and(|id| Some(id) == read_id(&new_path));
     match renameat_with(CWD, path, CWD, &new_path, RenameFlags::NOREPLACE) {
+        // A crash in `ReferenceWatch::create` leaves two links to one file.
+        Err(Errno::EXIST) if is_restored() => fs::remove_file(path),
         // The file system lacks the flag. A hard link replaces nothing either.
         Err(Errno::INVAL) if fs::hard_link(path, &new_path).is_ok() => fs::remove_file(path),
         Err(Errno::EXIST | Errno::INVAL) => {

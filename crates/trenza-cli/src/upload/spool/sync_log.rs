@@ -24,6 +24,7 @@ use self::records::{FileRecord, Marks};
 use self::summary::{MarkState, Summary};
 use super::directory::{Directory, FileState, Listing, REMOVAL_DIRECTORY};
 use super::power_cycle::PowerCycleId;
+use super::removal::list_removed_files;
 use crate::upload::source::{FileChanged, SourceFile};
 
 /// A larger batch shares one `syncfs`, which also waits for every other program's dirty pages.
@@ -57,7 +58,9 @@ impl SyncLog {
         let spool_path = std::path::absolute(path)?.to_string_lossy().into_owned();
         let summary = Summary::read(state_directory, &spool_path);
         let is_first_start = matches!(summary, Ok(None));
-        let summary = (summary.ok().flatten()).filter(|summary| summary.cycle_id == cycle_id);
+        let summary =
+            (summary.ok().flatten()).filter(|summary| cycle_id.is_same_cycle(&summary.cycle_id));
+        let has_current_id = (summary.as_ref()).is_some_and(|summary| summary.cycle_id == cycle_id);
         let summarized_marks = summary.map(|summary| summary.marks);
         let content = read_log(&directory).unwrap_or_else(|error| {
             warn!(%error, "cannot read {LOG_NAME}, so no file counts as complete");
@@ -70,7 +73,7 @@ impl SyncLog {
                     || directory.is_in_memory()
             }
             Some(content) => {
-                content.cycle_id.as_ref() == Some(&cycle_id)
+                (content.cycle_id.as_ref()).is_some_and(|id| cycle_id.is_same_cycle(id))
                     && summarized_marks != Some(MarkState::Unlogged)
             }
         };
@@ -99,7 +102,7 @@ impl SyncLog {
             file: None,
             rewrite_threshold: 0,
             state_directory: None,
-            summarized_marks,
+            summarized_marks: summarized_marks.filter(|_| has_current_id),
         })
     }
 
@@ -331,7 +334,7 @@ impl SyncLog {
 fn list_all_files(directory: &Directory) -> io::Result<Listing> {
     let mut files = directory.list_entries()?;
     let removed_files = (directory.open_subdirectory(REMOVAL_DIRECTORY))
-        .and_then(|directory| directory.list_entries());
+        .and_then(|directory| list_removed_files(&directory));
     match removed_files {
         Ok(removed_files) => files.extend(removed_files),
         // Unlike these, a lasting error also keeps the files from being restored.

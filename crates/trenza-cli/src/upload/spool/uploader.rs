@@ -33,8 +33,8 @@ const SCAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 const RETRY_DELAY: Duration = Duration::from_secs(300);
 /// With the sender's backoff, these attempts take about 5 minutes.
 const MAX_STORE_FAILURE_COUNT: u32 = 13;
-/// After this many, or after one wait for space, a large file gives its slot to an untried one, which
-/// the store may have room for.
+/// After this many, or after one wait for space, a large file gives its slot to one that has not failed
+/// recently, which the store may have room for.
 const CONTENDED_STORE_FAILURE_COUNT: u32 = 3;
 /// Ends the stored name of a file that a power loss may have truncated.
 const TRUNCATION_SUFFIX: &str = ".possibly-truncated";
@@ -52,7 +52,7 @@ pub struct Uploader {
     /// Locked during syncs, so only on blocking threads.
     sync_log: Mutex<SyncLog>,
     has_log_error: AtomicBool,
-    /// Whether an untried file of several parts has found no slot since the previous scan.
+    /// Whether a file of several parts without a recent failure has found no slot since the last scan.
     is_large_file_waiting: AtomicBool,
 }
 
@@ -115,8 +115,9 @@ impl Uploader {
             let interval = SCAN_INTERVAL.max(SCAN_INTERVAL_PER_FILE * ready_files.len() as u32);
             let next_scan = Instant::now() + interval;
             *self.next_scan_time.lock().unwrap() = next_scan;
-            let large_files = (ready_files.iter())
-                .filter(|(name, size)| *size > PART_LENGTH && !self.entries.has_failed(name));
+            let large_files = (ready_files.iter()).filter(|(name, size)| {
+                *size > PART_LENGTH && !self.entries.has_failed_recently(name, Instant::now())
+            });
             let mut waiting_names: HashSet<_> = large_files.map(|(name, _)| name.clone()).collect();
             let mut assigned_files = pin!(slots.assign_slots(ready_files));
             // Without coverage every slot stays taken, and scans must still update the status.
@@ -166,7 +167,20 @@ impl Uploader {
     }
 
     async fn process_file(self: &Arc<Self>, name: &OsStr, mut slot: Option<OwnedSemaphorePermit>) {
-        match self.upload_and_remove(name, || slot = None).await {
+        let mut has_entry = true;
+        let on_wait = |is_name_free| {
+            slot.take();
+            if is_name_free {
+                self.entries.remove(name);
+                has_entry = false;
+            }
+        };
+        match self.upload_and_remove(name, on_wait).await {
+            // An entry with this name belongs to a later file.
+            Ok(()) if !has_entry => {}
+            Err(error) if !has_entry => {
+                info!(file = ?name, error = format!("{error:#}"), "a saved file is not removed");
+            }
             Err(error) if !error.is::<FileChanged>() => {
                 warn!(file = ?name, error = format!("{error:#}"), "file stays in the spool");
                 let mut retry_time = Instant::now();
@@ -223,7 +237,7 @@ impl Uploader {
     async fn upload_and_remove(
         self: &Arc<Self>,
         name: &OsStr,
-        release_slot: impl FnOnce(),
+        on_wait: impl FnOnce(bool),
     ) -> Result<()> {
         let (uploader, owned_name) = (Arc::clone(self), name.to_owned());
         let open_file = move || uploader.open_finished_file(&owned_name);
@@ -238,7 +252,7 @@ impl Uploader {
             warn!(file = ?name, saved_name, "a power loss may have truncated the file");
         }
         info!(file = ?name, saved_name, size = source.fingerprint.size, "file saved");
-        remove_saved_file(&self.directory, &source, &receipt.sha256, release_slot).await?;
+        remove_saved_file(&self.directory, &source, &receipt.sha256, on_wait).await?;
         if integrity != Integrity::Complete {
             let uploader = Arc::clone(self);
             spawn_blocking(move || uploader.sync_log.lock().unwrap().record_removal(&source))

@@ -29,6 +29,15 @@ fn create_overlay_testbed() -> (Testbed, [Mount; 2]) {
     (testbed, [overlay, mount])
 }
 
+/// The killed agent has logged this power cycle on the overlay, so its next start marks no file.
+fn create_crashed_testbed() -> (Testbed, [Mount; 2]) {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    testbed.start().unwrap();
+    assert_spool_works(&testbed, &mounts[0].directory);
+    testbed.agents[0].kill();
+    (testbed, mounts)
+}
+
 /// Without capabilities, the agent may not read the mappings of this process, which owns the files.
 fn start_unprivileged_agent(testbed: &mut Testbed) {
     testbed.gateways[0].start().unwrap();
@@ -200,10 +209,10 @@ fn assert_second_version_is_saved(restart_count: usize) {
 #[test]
 #[ignore = "needs root and a loop device"]
 fn a_file_that_a_crash_left_in_a_probe_directory_is_uploaded() {
-    let (mut testbed, mounts) = create_overlay_testbed();
+    let (mut testbed, mounts) = create_crashed_testbed();
     let script = "mkdir -p .trenza-removing/.trenza-probe-0; echo content > .trenza-removing/.trenza-probe-0/report";
     run_script(&mounts[0].directory, script);
-    testbed.start().unwrap();
+    testbed.agents[0].start().unwrap();
     wait_until("the receipt", || {
         testbed.get_upload_path(0, "report").exists()
     });
@@ -279,4 +288,59 @@ fn assert_marked_after_power_loss(upper_directory: &str) {
     let _mounts = (disk.cut_power(), mount_overlay());
     testbed.agents[0].start().unwrap();
     assert_saved_as_truncated(&testbed, "recording");
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_reader_of_a_saved_file_delays_no_later_file_with_its_name() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("vitals"));
+    fs::write(&path, "first").unwrap();
+    let reader = fs::File::open(&path).unwrap();
+    testbed.start().unwrap();
+    wait_until("the first file's removal", || !path.exists());
+    fs::write(&path, "second").unwrap();
+    wait_until("the second file's removal", || !path.exists());
+    drop(reader);
+    wait_until("an empty removal directory", || {
+        spool.join(".trenza-removing").read_dir().unwrap().count() == 0
+    });
+    for content in ["first", "second"] {
+        assert_eq!(count_saved_files(&testbed, content), 1);
+    }
+}
+
+fn count_saved_files(testbed: &Testbed, content: &str) -> usize {
+    let files = read_saved_files(testbed);
+    files.iter().filter(|file| *file == content).count()
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_that_a_crash_left_with_two_links_is_saved_once() {
+    let (mut testbed, mounts) = create_crashed_testbed();
+    let script = "mkdir -p .trenza-removing/.trenza-probe-0; cd .trenza-removing
+        echo -n linked > linked; ln linked .trenza-probe-0";
+    run_script(&mounts[0].directory, script);
+    testbed.agents[0].start().unwrap();
+    wait_until("an empty spool", || {
+        let mut entries = mounts[0].directory.read_dir().unwrap().flatten();
+        testbed.get_upload_path(0, "linked").exists()
+            && entries.all(|entry| entry.file_name().to_string_lossy().starts_with('.'))
+    });
+    assert_eq!(count_saved_files(&testbed, "linked"), 1);
+}
+
+/// Release 6fe6360 wrote such a log on overlayfs.
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_log_of_this_boot_that_identifies_no_disk_marks_no_file() {
+    let (mut testbed, mounts) = create_crashed_testbed();
+    let spool = &mounts[0].directory;
+    let script = r#"sed -Ei 's/(_sequence":)[0-9]+/\1null/g' .trenza-synced
+        echo content > upgraded; grep -q 'mount_sequence":null' .trenza-synced"#;
+    run_script(spool, script);
+    testbed.agents[0].start().unwrap();
+    wait_until("the removal", || !spool.join("upgraded").exists());
+    assert!(testbed.get_upload_path(0, "upgraded").exists());
 }
