@@ -133,3 +133,20 @@ fn known_issue_a_network_store_makes_no_other_directory_writable() {
         "the whole file system is writable"
     );
 }
+
+#[test]
+fn the_disk_of_a_spool_is_unmounted_after_the_last_sync() {
+    for (path, expected_settings) in [
+        ("/data/spool", "After=data-spool.mount After=data.mount"),
+        (
+            "/run/link",
+            "After=archive-uploads.mount After=archive.mount After=run-link.mount After=run.mount",
+        ),
+    ] {
+        let drop_in = format!("ReadWritePaths={path}");
+        assert_eq!(
+            generate_unit_settings("agent", &drop_in, "", "spool-mount"),
+            expected_settings
+        );
+    }
+}
