@@ -72,7 +72,7 @@ pub struct AgentStatus {
     pub spool: Option<SpoolStatus>,
     #[serde(default)]
     pub realtime: RealtimeStatus,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
     pub credentials: CredentialStatus,
     pub transport: TransportStatus,
 }
@@ -106,7 +106,7 @@ pub struct GatewayStatus {
     #[serde(default)]
     pub connectors: Vec<RemoteConnectorStatus>,
     pub uploads: UploadStatus,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
     pub credentials: CredentialStatus,
     pub transport: TransportStatus,
 }

@@ -16,7 +16,7 @@ pub struct ConnectorStatus {
     pub vehicle_count: usize,
     pub services: Vec<ServiceStatus>,
     pub resumable: ResumableStatus,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
     pub credentials: CredentialStatus,
     pub transport: TransportStatus,
 }

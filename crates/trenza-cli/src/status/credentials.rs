@@ -58,8 +58,16 @@ impl From<trenza::CredentialStatus> for CredentialStatus {
 }
 
 impl CredentialStatus {
+    /// Whether this is the default, which stands for a report without `credentials`.
+    pub(super) fn is_absent(&self) -> bool {
+        self.expires_in_s == 0 && !self.expires_soon
+    }
+
     /// The lines for the text report.
     pub(super) fn format_text(&self) -> String {
+        if self.is_absent() {
+            return String::new();
+        }
         let warning = if self.expires_soon { "; renew it" } else { "" };
         let mut lines = vec![format!(
             "Certificate: {}{warning}",
@@ -87,5 +95,18 @@ pub fn describe_expiry(expires_in_s: i64) -> String {
     match expires_in_s {
         0.. => format!("expires in {duration}"),
         _ => format!("expired {duration} ago"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_reported_certificate_is_described() {
+        let mut status = CredentialStatus::default();
+        assert_eq!(status.format_text(), "");
+        status.expires_soon = true;
+        assert!(status.format_text().contains("expires in 0 seconds"));
     }
 }
