@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use tokio::io::AsyncWrite;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, info, warn};
 
@@ -24,6 +25,8 @@ use crate::status::UploadStatus;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// Uploads to S3 whose receive windows may grow. The others keep the initial one.
 const GROWING_WINDOW_COUNT: usize = 4;
+/// An upload without progress for this long releases its slot, since its vehicle may be off.
+const WINDOW_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct UploadReceiver {
     store: Option<Store>,
@@ -115,9 +118,9 @@ impl UploadReceiver {
             .ok())
         .context("the vehicle has too many uploads in progress")
         .context(Cause::Interrupted)?;
-        let is_large = manifest.has_several_parts();
-        let window_slot = is_large.then(|| self.window_slots.try_acquire());
-        if store.reads_in_bursts() && matches!(window_slot, Some(Err(_))) {
+        let needs_slot = manifest.has_several_parts() && store.reads_in_bursts();
+        let window_slot = needs_slot.then(|| self.window_slots.try_acquire());
+        if matches!(window_slot, Some(Err(_))) {
             stream.receive.disable_window_growth();
         }
         let (transfer, content_sender, progress) = Transfer::new();
@@ -131,6 +134,13 @@ impl UploadReceiver {
             }
             (content_sender.send_content(&mut stream.receive, manifest.size - offset)).await
         };
+        let slot_progress = progress.clone();
+        let slot_loss = async {
+            let slot = window_slot?.ok()?;
+            wait_for_slot_loss(&self.window_slots, slot, slot_progress, WINDOW_SLOT_TIMEOUT)
+                .await
+                .ok()
+        };
         // An attempt that blocks in the store keeps `progress` open after its timeout.
         let attempt_end = CancellationToken::new();
         let run_attempt = async {
@@ -139,6 +149,8 @@ impl UploadReceiver {
                 result = &mut attempt => result,
                 // The store notices missing content. With all of it, it finishes without the sender.
                 _ = send_content => attempt.await,
+                // A window cannot shrink, so the sender must continue on a new stream.
+                Some(()) = slot_loss => attempt.await,
             }
         };
         tokio::join!(
@@ -146,6 +158,27 @@ impl UploadReceiver {
             report_progress(&mut stream.send, progress, manifest.size, &attempt_end)
         )
         .0
+    }
+}
+
+/// Holds one of `slots` only while the upload progresses. Returns if it resumes and none is free, and
+/// fails once the attempt has ended.
+async fn wait_for_slot_loss<'a>(
+    slots: &'a Semaphore,
+    mut slot: SemaphorePermit<'a>,
+    mut progress: Progress,
+    idle_timeout: Duration,
+) -> Result<()> {
+    loop {
+        while let Ok(report) = timeout(idle_timeout, progress.wait_for_report()).await {
+            report?;
+        }
+        drop(slot);
+        progress.wait_for_report().await?;
+        match slots.try_acquire() {
+            Ok(new_slot) => slot = new_slot,
+            Err(_) => return Ok(()),
+        }
     }
 }
 
@@ -170,5 +203,34 @@ async fn report_progress(
         };
         write_message(writer, &reply).await?;
         is_complete = saved_bytes == size;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_idle_upload_releases_its_window_slot_and_needs_one_to_resume() {
+        let (slots, (transfer, _sender, progress)) = (Semaphore::new(1), Transfer::new());
+        let idle_timeout = Duration::from_secs(1);
+        let mut loss = pin!(wait_for_slot_loss(
+            &slots,
+            slots.try_acquire().unwrap(),
+            progress,
+            idle_timeout
+        ));
+        for saved_bytes in [1, 2] {
+            transfer.report_progress(saved_bytes);
+            assert!(loss.as_mut().now_or_never().is_none());
+            assert_eq!(slots.available_permits(), 0);
+            timeout(idle_timeout, &mut loss).await.unwrap_err();
+            assert_eq!(slots.available_permits(), 1);
+        }
+        let _other_slot = slots.try_acquire().unwrap();
+        transfer.report_progress(3);
+        timeout(idle_timeout, loss).await.unwrap().unwrap();
     }
 }
