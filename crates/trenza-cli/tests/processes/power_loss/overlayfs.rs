@@ -335,8 +335,12 @@ fn a_file_that_a_crash_left_with_two_links_is_saved_once() {
 #[test]
 #[ignore = "needs root and a loop device"]
 fn a_log_of_this_boot_that_identifies_no_disk_marks_no_file() {
-    let (mut testbed, mounts) = create_crashed_testbed();
-    let spool = &mounts[0].directory;
+    // The present agent must identify the disk, which a relative `upperdir` prevents.
+    let (mut testbed, mount) = start_spool_testbed();
+    let spool = &mount.directory;
+    testbed.gateways[0].start().unwrap();
+    assert_spool_works(&testbed, spool);
+    testbed.agents[0].kill();
     let script = r#"sed -Ei 's/(_sequence":)[0-9]+/\1null/g' .trenza-synced
         echo content > upgraded; grep -q 'mount_sequence":null' .trenza-synced"#;
     run_script(spool, script);
