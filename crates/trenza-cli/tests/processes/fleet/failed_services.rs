@@ -1,7 +1,7 @@
 //! Services that take a feed's connection, and not its bytes.
 
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener};
+use std::net::Shutdown;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -59,7 +59,7 @@ fn one_unread_request_is_no_late_feed() {
 fn a_feed_is_late_while_its_service_resets_each_connection() {
     let mut feed = MeasuredFeed::start(Route::DIRECT_TCP, 1, |_| {});
     feed.service = None;
-    let listener = TcpListener::bind((feed.testbed.ip(), 30002)).unwrap();
+    let listener = feed.bind_service_listener();
     listener.set_nonblocking(true).unwrap();
     let mut sockets = Vec::new();
     // Closing a socket with unread input resets it.

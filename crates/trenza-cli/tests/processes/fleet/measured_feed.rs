@@ -152,6 +152,12 @@ impl MeasuredFeed {
         }));
     }
 
+    /// A child process of another test holds a copy of the previous listener until its `exec`.
+    pub fn bind_service_listener(&self) -> TcpListener {
+        let bind_listener = || Ok(TcpListener::bind((self.testbed.ip(), 30002)).ok());
+        wait_for("a free port", bind_listener).unwrap()
+    }
+
     pub fn start_service(&mut self) {
         let (address, arrivals) = ((self.testbed.ip(), 30002), Arc::clone(&self.arrivals));
         let record_sample = move |sample: &[u8]| arrivals.lock().unwrap().record_sample(sample);
@@ -165,7 +171,7 @@ impl MeasuredFeed {
                 }
             })
         } else {
-            let (listener, mut sockets) = (TcpListener::bind(address).unwrap(), Vec::new());
+            let (listener, mut sockets) = (self.bind_service_listener(), Vec::new());
             listener.set_nonblocking(true).unwrap();
             Task::spawn(SAMPLE_INTERVAL / 2, move || {
                 sockets.extend(listener.accept().map(|(socket, _)| socket));
