@@ -12,6 +12,7 @@ use super::udp_flow::UdpFlow;
 use super::{Origin, Service, Services};
 use crate::config::{Name, Protocol};
 use crate::protocol::{Stream, UdpRequest};
+use crate::relay::read_boot_time;
 
 /// A stream between a vehicle and a gateway.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -25,18 +26,20 @@ pub struct VehicleStreamId {
 pub struct PlainStreams {
     connection: Connection,
     services: Arc<Services>,
-    udp_flows: Mutex<HashMap<FlowKey, Weak<UdpFlow>>>,
+    udp_flows: std::sync::Mutex<HashMap<FlowKey, FlowEntry>>,
 }
 
 /// The ID of the vehicle's connection, the service and the flow ID.
 type FlowKey = (u64, Name, u64);
+/// Locked while its flow opens, so that both of its streams get one socket and no other flow waits.
+type FlowEntry = Arc<Mutex<Weak<UdpFlow>>>;
 
 impl PlainStreams {
     pub fn new(connection: &Connection, services: &Arc<Services>) -> Self {
         Self {
             connection: connection.clone(),
             services: Arc::clone(services),
-            udp_flows: Mutex::default(),
+            udp_flows: Default::default(),
         }
     }
 
@@ -54,6 +57,7 @@ impl PlainStreams {
         id: VehicleStreamId,
         stream: &mut Stream,
     ) -> Result<()> {
+        let start_time = read_boot_time();
         // An open flow keeps its service, whatever a reload has changed.
         let service = match self.find_udp_flow(request, id).await {
             Some(flow) if !flow.socket.is_refused() => Arc::clone(&flow.service),
@@ -61,7 +65,8 @@ impl PlainStreams {
         };
         let relay = async {
             let flow = self.open_udp_flow(&service, request, origin, id).await?;
-            flow.relay(request, StreamId(id.stream), stream).await
+            flow.relay(request, StreamId(id.stream), stream, start_time)
+                .await
         };
         // A flow counts once, although each direction has a stream.
         match request.carries_uplink() {
@@ -82,7 +87,19 @@ impl PlainStreams {
         id: VehicleStreamId,
     ) -> Option<Arc<UdpFlow>> {
         let key = (id.connection, request.service.clone(), request.flow_id);
-        self.udp_flows.lock().await.get(&key)?.upgrade()
+        let entry = Arc::clone(self.udp_flows.lock().unwrap().get(&key)?);
+        entry.lock().await.upgrade()
+    }
+
+    /// Also removes the entries of ended flows.
+    fn get_or_insert_entry(&self, key: FlowKey) -> FlowEntry {
+        let mut flows = self.udp_flows.lock().unwrap();
+        if !flows.contains_key(&key) {
+            flows.retain(|_, entry| {
+                Arc::get_mut(entry).is_none_or(|flow| flow.get_mut().strong_count() > 0)
+            });
+        }
+        Arc::clone(flows.entry(key).or_default())
     }
 
     async fn open_udp_flow(
@@ -93,25 +110,25 @@ impl PlainStreams {
         id: VehicleStreamId,
     ) -> Result<Arc<UdpFlow>> {
         let key = (id.connection, request.service.clone(), request.flow_id);
-        // Held during the lookup, so that two streams of a new flow get the same socket.
-        let mut flows = self.udp_flows.lock().await;
-        let previous = match flows.get(&key).and_then(Weak::upgrade) {
+        let mut entry = self.get_or_insert_entry(key).lock_owned().await;
+        let previous = match entry.upgrade() {
             Some(flow) if !flow.socket.is_refused() => return Ok(flow),
             previous => previous,
         };
+        let permit = origin.vehicle.reserve_socket(request.class)?;
         let socket = service.connect_udp(origin).await?;
         let flow = Arc::new(UdpFlow::new(
             socket,
+            permit,
             &self.connection,
             &origin.vehicle,
             service,
             request,
-        )?);
+        ));
         if let Some(previous) = previous {
             flow.continue_numbering(&previous).await;
         }
-        flows.retain(|_, flow| flow.strong_count() > 0);
-        flows.insert(key, Arc::downgrade(&flow));
+        *entry = Arc::downgrade(&flow);
         Ok(flow)
     }
 }
