@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trenza_proto::resumable::{
-    Admission, Budget, Expiry, MAX_DATAGRAM_LENGTH, SessionLimits, SessionTable, Stream, StreamKind,
+    Admission, Budget, Expiry, Hedging, MAX_DATAGRAM_LENGTH, SessionLimits, SessionTable, Stream,
+    StreamKind,
 };
 use trenza_proto::{Class, Instant};
 
+use crate::application::Traffic;
+use crate::network::{ACCEPTOR, CLIENT, Network};
 use crate::sessions::{build_attach, get_id};
-use crate::testbed::OWNER;
+use crate::testbed::{OWNER, Testbed};
 
 const DATAGRAMS: StreamKind = StreamKind::Datagrams(Expiry {
     deadline: Duration::from_secs(3),
@@ -53,4 +56,41 @@ fn a_stream_buffers_a_datagram_although_another_has_exhausted_their_budget() {
         (other.send_datagram(Instant::ZERO, &[0; MAX_DATAGRAM_LENGTH])).unwrap();
         assert_eq!(other.take_dropped_count(), expected_dropped_count);
     }
+}
+
+#[test]
+fn a_stream_with_a_grown_window_continues_after_others_have_exhausted_their_budget() {
+    let (network, budget) = (Network::new(0), Arc::<Budget>::default());
+    let (now, kind, hedging) = (network.now, StreamKind::Bytes, Hedging::Off);
+    let traffic = [500_000, 100].map(|message_length| Traffic {
+        start: now,
+        interval: Duration::from_secs(1),
+        message_length,
+        message_count: 10,
+        content_seed: 0,
+    });
+    let mut testbed = Testbed::new(network, kind, hedging, traffic);
+    let stream = &mut testbed.applications[CLIENT][0].stream;
+    *stream = Stream::open(
+        now,
+        stream.id(),
+        kind,
+        hedging,
+        Default::default(),
+        Arc::clone(&budget),
+    );
+    testbed.run_for(Duration::from_secs(3));
+    let attach = build_attach(get_id(0, 0), kind);
+    let _blocked = [(); 270].map(|()| {
+        let mut stream = Box::new(Stream::<()>::accept(now, &attach, Arc::clone(&budget)));
+        assert_eq!(stream.write(now, &[0; 32 << 10]), Ok(32 << 10));
+        stream
+    });
+    testbed.run_for(Duration::from_secs(9));
+    let store = &testbed.stores[ACCEPTOR];
+    assert!(
+        store.has_clean_end && store.worst_age < Duration::from_secs(1),
+        "{:?}",
+        store.worst_age
+    );
 }

@@ -18,6 +18,8 @@ const DATAGRAM_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const HEDGED_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval of reports that only free the sender's buffer.
 const DEFAULT_REPORT_INTERVAL: Duration = Duration::from_millis(2500);
+/// The interval of reports for a byte stream whose writer an exhausted budget would block.
+const BACKLOG_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// A request that detects faults waits at most this long for a write whose packet it can share.
 const REQUEST_DELAY: Duration = Duration::from_millis(30);
 /// On a metered link, a report follows this long after a standby's request or answer. Its packet repeats
@@ -327,6 +329,12 @@ impl<P> Stream<P> {
     fn compute_request_time(&self, index: usize) -> Instant {
         let attachment = &self.attachments[index];
         let interval = match self.hedger.mode() {
+            // The receiver reports unasked only after a quarter of its window, which can be 1 MiB.
+            _ if self.backlog.is_none()
+                && self.send.end() - self.send.start() >= INITIAL_WINDOW =>
+            {
+                BACKLOG_REPORT_INTERVAL
+            }
             Hedging::Off => DEFAULT_REPORT_INTERVAL,
             _ if self.kind == StreamKind::Distributed
                 && self.send.end() - self.send.start() < MIN_REPORTED_BYTES =>
