@@ -26,6 +26,8 @@ pub(super) struct Router {
     pub peer_end_report: Option<(RouteId, Instant)>,
     /// When a further gateway was last still to be tried after refusals.
     pub search_time: Option<Instant>,
+    /// When an unacknowledged reset is also sent on the standby route.
+    pub reset_deadline: Option<Instant>,
     /// The primary and the standby route.
     targets: [Option<Target>; 2],
     uses_standby: bool,
@@ -51,6 +53,7 @@ impl Router {
             has_reached_peer: false,
             peer_end_report: None,
             search_time: None,
+            reset_deadline: None,
             targets: [None; 2],
             uses_standby,
             next_sequence: 0,

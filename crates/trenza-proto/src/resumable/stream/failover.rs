@@ -10,7 +10,7 @@ use crate::resumable::detector::Detector;
 use crate::resumable::hedging::MAX_COPYING_RTT;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
 use crate::resumable::suspicion_limit::OVERLOAD_DELAY;
-use crate::resumable::{Hedging, Pipes};
+use crate::resumable::{Frame, Hedging, Pipes};
 
 /// The primary counts as delivering for this long, and a quarter of an RTT, after its latest data. The
 /// request that follows a gateway's failure arrives later.
@@ -19,6 +19,8 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_millis(30);
 const STANDBY_MARGIN: Duration = Duration::from_millis(200);
 /// An overdue primary is examined again after a quarter of the time that it has been, within this range.
 const CHECK_INTERVAL: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
+/// A reset is overdue after this time and an RTT. The process may exit before its gateway's verdict.
+const RESET_MARGIN: Duration = Duration::from_millis(300);
 
 impl<P> Stream<P> {
     /// Client: whether its link is too slow or too costly for the same bytes on two attachments.
@@ -61,6 +63,9 @@ impl<P> Stream<P> {
         now: Instant,
         pipes: &mut impl Pipes<P>,
     ) -> bool {
+        if matches!(self.phase, Phase::Ending(Frame::Reset(_))) && !self.is_peer_distributed() {
+            return self.handle_overdue_reset(now);
+        }
         let primary = self.find_overdue_primary();
         let is_suspected =
             primary.is_some_and(|index| self.attachments[index].detector.is_gateway_suspected(now));
@@ -87,9 +92,28 @@ impl<P> Stream<P> {
         false
     }
 
+    /// Client: suspects the primary once a reset is overdue. Returns whether that suspicion is new.
+    fn handle_overdue_reset(&mut self, now: Instant) -> bool {
+        let (Some(router), Some(index)) = (&mut self.router, find_primary(&self.attachments))
+        else {
+            return false;
+        };
+        let primary = &mut self.attachments[index];
+        let timeout = RESET_MARGIN + primary.detector.get_rtt();
+        if now < *router.reset_deadline.get_or_insert(now + timeout) {
+            return false;
+        }
+        // A verified primary would make the standby's attachment obsolete.
+        primary.is_verified = false;
+        !std::mem::replace(&mut router.is_primary_suspected, true)
+    }
+
     /// Client: when to examine an overdue primary again, because no event announces a suspicion.
     pub(super) fn compute_check_time(&self, now: Instant) -> Instant {
-        self.find_overdue_primary().map_or(Instant::NEVER, |_| {
+        let reset_deadline = (self.router.as_ref())
+            .and_then(|router| router.reset_deadline.filter(|time| *time > now))
+            .unwrap_or(Instant::NEVER);
+        self.find_overdue_primary().map_or(reset_deadline, |_| {
             let detectors = self.attachments.iter().map(|each| &each.detector);
             let overdue = detectors.filter(|detector| detector.is_overdue());
             let start = overdue.map(Detector::compute_deadline).max().unwrap_or(now);
