@@ -1,4 +1,5 @@
-//! Host name lookups over each link. The system's resolver uses only the best route, which may be dead.
+//! Host name lookups over each link. The system's resolver uses only the best route, which may be dead
+//! or lead to a captive portal.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -21,12 +22,17 @@ const MAX_MESSAGE_LENGTH: usize = 512;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks the system's name servers for `name`, which is `host:port`, on each of `sources` at once.
-/// Returns the first answer that has addresses.
+/// Passes each answer that has addresses to `apply_answer`, since the first may be a captive portal's.
+/// Returns `None` if no server can be asked.
 pub(super) async fn resolve_on_links(
     name: &str,
     sources: &[&LinkSource],
-) -> Option<Vec<SocketAddr>> {
-    let (host, port) = name.rsplit_once(':')?;
+    mut apply_answer: impl FnMut(Vec<SocketAddr>),
+) -> Option<()> {
+    // RFC 6761 section 6.3: name servers are not asked for `localhost`.
+    let (host, port) = name
+        .rsplit_once(':')
+        .filter(|(host, _)| *host != "localhost")?;
     let port = port.parse().ok()?;
     let text = tokio::task::spawn_blocking(|| std::fs::read(CONFIG_PATH));
     let (mut config, _) = resolv_conf::Config::parse_with_errors(&text.await.ok()?.ok()?);
@@ -43,11 +49,12 @@ pub(super) async fn resolve_on_links(
             }
         }
     }
-    loop {
-        if let Ok(Ok(ips)) = queries.join_next().await? {
-            return Some(ips.into_iter().map(|ip| (ip, port).into()).collect());
+    while let Some(result) = queries.join_next().await {
+        if let Ok(Ok(ips)) = result {
+            apply_answer(ips.into_iter().map(|ip| (ip, port).into()).collect());
         }
     }
+    Some(())
 }
 
 /// The names that `host` may stand for, in the order of resolv.conf(5).

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use trenza_proto::rank_gateways;
 
 use super::link_lookup::resolve_on_links;
@@ -19,7 +19,7 @@ use crate::{EndpointError, LinkConfig, LinkSource};
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// Applies after a failure, and while no gateway answers, since the DNS answer may have been wrong.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
-/// How long the system's resolver has before each link is tried.
+/// How long the system's resolver has, and then a gateway at its addresses, before each link is tried.
 const LINK_LOOKUP_DELAY: Duration = Duration::from_secs(1);
 
 /// One entry of [`ClientConfig::gateways`](crate::ClientConfig::gateways).
@@ -137,16 +137,34 @@ impl Resolver {
     async fn follow_host_name(self, entry: GatewayEntry) {
         let name = &entry.name;
         let (mut previous, mut has_failed) = (Vec::new(), false);
+        let mut answers = Vec::new();
         loop {
-            let apply_answer = |answer| self.apply_answer(&entry, answer, &mut previous);
-            let result = self.resolve_name(name, apply_answer).await;
-            if let (false, Err(error)) =
-                (std::mem::replace(&mut has_failed, result.is_err()), result)
+            let earlier_answers = std::mem::take(&mut answers);
+            // Only a handshake tells which answer is right, so a wrong one must not replace the others.
+            let mut apply_answer = |answer: Vec<SocketAddr>| {
+                answers.extend(answer);
+                let mut addresses = answers.clone();
+                if !self.has_working_link() {
+                    addresses.extend_from_slice(&earlier_answers);
+                }
+                self.apply_answer(&entry, addresses, &mut previous);
+            };
+            let result = self.resolve_name(name, &mut apply_answer).await;
+            let start = Instant::now();
+            // An ICMP error or a captive portal on the best route ends the system's lookup at once.
+            if result.is_ok() {
+                sleep(LINK_LOOKUP_DELAY).await;
+            }
+            if !self.has_working_link() {
+                self.query_links(name, apply_answer).await;
+            }
+            let error = result.err().filter(|_| answers.is_empty());
+            if let (false, Some(error)) =
+                (std::mem::replace(&mut has_failed, error.is_some()), error)
             {
                 tracing::warn!(gateway = name, %error, "cannot resolve a gateway");
             }
-            let start = Instant::now();
-            sleep(RETRY_INTERVAL).await;
+            sleep_until(start + RETRY_INTERVAL).await;
             while !has_failed && self.has_working_link() && start.elapsed() < REFRESH_INTERVAL {
                 sleep(RETRY_INTERVAL).await;
             }
@@ -163,35 +181,31 @@ impl Resolver {
         let mut system_lookup = pin!(resolve_host(name));
         let link_lookups = async {
             sleep(LINK_LOOKUP_DELAY).await;
-            loop {
-                if let Some(answer) = self.query_links(name).await {
-                    return answer;
-                }
+            while !self.query_links(name, &mut apply_answer).await {
                 sleep(RETRY_INTERVAL).await;
             }
         };
         let result = tokio::select! {
             result = &mut system_lookup => result,
-            answer = link_lookups => {
-                apply_answer(answer.clone());
-                system_lookup.await.or(Ok(answer))
-            }
+            () = link_lookups => system_lookup.await,
         };
-        apply_answer(match result {
-            // An ICMP error from the best route ends the system's lookup at once.
-            Err(error) if !self.has_working_link() => self.query_links(name).await.ok_or(error)?,
-            result => result?,
-        });
-        Ok(())
+        result.map(apply_answer)
     }
 
-    /// A backup link may be metered, so it is used only while no gateway answers.
-    async fn query_links(&self, name: &str) -> Option<Vec<SocketAddr>> {
+    /// Returns whether a link has answered. A backup link may be metered, so it is used only while no
+    /// gateway answers.
+    async fn query_links(&self, name: &str, mut apply_answer: impl FnMut(Vec<SocketAddr>)) -> bool {
         let is_connected = self.has_working_link();
         let links = (self.links.iter()).filter(|link| !(link.backup && is_connected));
         let sources = links.map(|link| &link.source);
         let sources = Vec::from_iter(sources.filter(|source| !matches!(source, LinkSource::Any)));
-        resolve_on_links(name, &sources).await
+        let mut has_answer = false;
+        let record_answer = |answer| {
+            has_answer = true;
+            apply_answer(answer);
+        };
+        resolve_on_links(name, &sources, record_answer).await;
+        has_answer
     }
 
     /// `previous` holds the addresses of the previous answer.

@@ -1,7 +1,8 @@
-//! Resolving a gateway's name while the link with the best route is dead.
+//! Resolving a gateway's name beside a link that is dead or has a captive portal.
 
 use std::net::{Ipv4Addr, UdpSocket};
 use std::process::Command;
+use std::time::Duration;
 
 use nix::sched::{CloneFlags, unshare};
 use simple_dns::rdata::RData;
@@ -10,16 +11,19 @@ use simple_dns::{CLASS, Packet, ResourceRecord, TYPE};
 use super::{Network, name_interface};
 use crate::support::Pair;
 
-/// Resolves every name to the gateway's address.
-fn answer_queries(socket: &UdpSocket) {
+const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 2);
+
+/// Resolves every name to `address`. Each reply takes `delay`.
+fn answer_queries(socket: &UdpSocket, address: Ipv4Addr, delay: Duration) {
     let mut buffer = [0; 512];
     while let Ok((length, source)) = socket.recv_from(&mut buffer) {
         let mut reply = Packet::parse(&buffer[..length]).unwrap().into_reply();
         let question = reply.questions[0].clone();
         if question.qtype == TYPE::A.into() {
-            let data = RData::A(Ipv4Addr::new(192, 0, 2, 2).into());
+            let data = RData::A(address.into());
             (reply.answers).push(ResourceRecord::new(question.qname, CLASS::IN, 60, data));
         }
+        std::thread::sleep(delay);
         (socket.send_to(&reply.build_bytes_vec().unwrap(), source)).unwrap();
     }
 }
@@ -44,11 +48,42 @@ fn a_name_is_resolved_beside_a_link_that_drops_or_rejects_packets() {
             "nft 'table ip filter {{ chain in {{ type filter hook forward priority 0; iif cell1 {verdict}; }}; }}'"
         ));
         let socket = (network.gateway).enter(|| UdpSocket::bind("192.0.2.2:53").unwrap());
-        std::thread::spawn(move || answer_queries(&socket));
+        std::thread::spawn(move || answer_queries(&socket, GATEWAY_IP, Duration::ZERO));
         network.vehicle.enter(|| {
             set_name_server(&directory);
             network.run_endpoints(&[1, 2].map(name_interface), async |client, server| {
                 // Only the name may lead to the gateway.
+                client.set_gateways(["gateway.test:4433"]).unwrap();
+                Pair::connect(&client, &server).await;
+            });
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_name_is_resolved_beside_a_captive_portal_that_answers_first() {
+    // Link 1 has the best route, and only link 2 reaches the gateway.
+    for portal_index in [1, 3] {
+        let (network, directory) = (Network::new(), tempfile::tempdir().unwrap());
+        (1..=3).for_each(|index| network.add_modem(index));
+        network.carrier.run_script(&format!(
+            "nft 'table ip portal {{
+                 chain dns {{ type nat hook prerouting priority -100; iif cell{portal_index} udp dport 53 redirect; }}
+                 chain in {{ type filter hook forward priority 0; iif {{ cell1, cell3 }} drop; }}
+             }}'"
+        ));
+        for (namespace, address, delay_ms) in [
+            (&network.carrier, Ipv4Addr::new(10, portal_index, 0, 1), 0),
+            (&network.gateway, GATEWAY_IP, 50),
+        ] {
+            let socket = namespace.enter(|| UdpSocket::bind((address, 53)).unwrap());
+            let delay = Duration::from_millis(delay_ms);
+            std::thread::spawn(move || answer_queries(&socket, address, delay));
+        }
+        network.vehicle.enter(|| {
+            set_name_server(&directory);
+            network.run_endpoints(&[1, 2, 3].map(name_interface), async |client, server| {
                 client.set_gateways(["gateway.test:4433"]).unwrap();
                 Pair::connect(&client, &server).await;
             });
