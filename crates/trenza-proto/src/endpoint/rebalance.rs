@@ -163,7 +163,7 @@ impl Client {
         };
         // The next dial would only return to `gateway`.
         let is_served_only_here =
-            !core.serves_class(primary, class) && core.serves_class(gateway, class);
+            core.get_service_level(primary, class) < core.get_service_level(gateway, class);
         let Some(connection) = core.connections.get_mut(handle) else {
             return;
         };

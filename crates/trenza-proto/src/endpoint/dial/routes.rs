@@ -1,5 +1,6 @@
 //! The order in which a dial tries gateways and links.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -56,7 +57,7 @@ impl Client {
             && (gateways.first())
                 .is_some_and(|first| self.is_class_unserved(core, *first, dial.class))
         {
-            gateways.sort_by_key(|gateway| !core.serves_class(*gateway, dial.class));
+            gateways.sort_by_key(|gateway| Reverse(core.get_service_level(*gateway, dial.class)));
         }
         gateways.sort_by_key(|gateway| is_connected(*gateway));
         gateways

@@ -75,7 +75,7 @@ impl Client {
         dial_time.min(self.echo_prober.insert(prober).next_request_time)
     }
 
-    /// Asks the next gateway on each regular interface that a dial or the search needs. The links to a
+    /// Asks the next gateway on each interface that a dial or the search needs. The links to a
     /// connected one are probed anyway.
     fn send_echo_requests(&self, core: &mut Core, prober: &mut EchoProber, has_waiting_dial: bool) {
         let now = core.context.now;
@@ -90,6 +90,7 @@ impl Client {
         };
         let interfaces = self.list_interfaces().filter(|(interface, policy)| {
             !policy.backup && (has_waiting_dial || self.search.includes_interface(*interface))
+                || self.search.is_echo_interface(*interface)
         });
         for (interface, _) in interfaces {
             let Some(route) = self.find_route(&core.context.links, gateway, interface) else {

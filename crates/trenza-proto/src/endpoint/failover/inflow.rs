@@ -5,16 +5,17 @@
 
 use std::time::Duration;
 
-use crate::Instant;
 use crate::link::{Link, Links, PeerId};
+use crate::{Class, Instant};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// In bytes per second: well above the liveness and stall probes of all links.
 const MIN_RATE: f64 = 4000.0;
 
+/// Measures the regular links that permit one class. Data on the others delays none of its acknowledgments.
 #[derive(Default)]
 pub(super) struct InflowMeter {
-    /// The time of the latest sample, and the bytes that the regular links had received.
+    /// The time of the latest sample, and the bytes that the links had received.
     sample: Option<(Instant, u64)>,
     is_flowing: bool,
 }
@@ -25,14 +26,21 @@ impl InflowMeter {
         self.is_flowing
     }
 
-    pub(super) fn update_sample(&mut self, now: Instant, links: &Links, gateway: PeerId) {
+    pub(super) fn update_sample(
+        &mut self,
+        now: Instant,
+        links: &Links,
+        gateway: PeerId,
+        class: Class,
+    ) {
         if self
             .sample
             .is_some_and(|(time, _)| now - time < SAMPLE_INTERVAL)
         {
             return;
         }
-        let regular = (links.list_peer_links(gateway)).filter(|link| !link.policy().backup);
+        let regular = (links.list_peer_links(gateway))
+            .filter(|link| !link.policy().backup && link.policy().classes.contains(class));
         let byte_count = regular.map(Link::received_bytes).sum();
         let previous = self.sample.replace((now, byte_count));
         self.is_flowing = previous.is_some_and(|(time, previous_count)| {

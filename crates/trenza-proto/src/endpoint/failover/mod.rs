@@ -45,7 +45,8 @@ pub(super) struct FailoverMonitor {
     start_time: Instant,
     /// For each interface on which the gateway is compared with the others.
     evidence: Vec<Option<Evidence>>,
-    inflow: InflowMeter,
+    /// For each class.
+    inflow: [InflowMeter; Class::ALL.len()],
     has_checked_addresses: bool,
     next_size_check: Instant,
 }
@@ -61,6 +62,8 @@ struct Comparison {
     needs_handshake: bool,
     /// The gateway whose answers are conclusive.
     successor: Option<PeerId>,
+    /// The classes that the interfaces with conclusive answers permit.
+    reachable_classes: Vec<Class>,
 }
 
 impl FailoverMonitor {
@@ -117,7 +120,7 @@ impl Client {
                 next_size_check: now,
                 start_time: now,
                 evidence: self.config.interfaces.iter().map(|_| None).collect(),
-                inflow: InflowMeter::default(),
+                inflow: Default::default(),
                 has_checked_addresses: false,
             });
             let comparison = self.compare_gateways(core, gateway, &mut monitor);
@@ -127,11 +130,22 @@ impl Client {
             {
                 self.check_silent_gateway(core, gateway);
             }
-            monitor
-                .inflow
-                .update_sample(now, &core.context.links, gateway);
+            for class in Class::ALL {
+                monitor.inflow[class.index()].update_sample(
+                    now,
+                    &core.context.links,
+                    gateway,
+                    class,
+                );
+            }
             if let Some(successor) = comparison.successor {
-                self.leave_gateway(core, gateway, successor, &monitor);
+                self.leave_gateway(
+                    core,
+                    gateway,
+                    successor,
+                    &comparison.reachable_classes,
+                    &monitor,
+                );
                 monitor.evidence.fill_with(|| None);
             }
             if comparison.needs_handshake && monitor.next_size_check <= now {
@@ -164,14 +178,12 @@ impl Client {
         gateway: PeerId,
         monitor: &mut FailoverMonitor,
     ) -> Comparison {
-        let connected: Gateways = (self.directory.list_ids())
-            .filter(|other| !self.directory.is_same_node(*other, gateway))
-            .filter(|other| core.has_established_member(*other))
-            .collect();
+        let connected: Gateways = self.list_alternatives(core, gateway).collect();
         let checked: SmallVec<[InterfaceId; 4]> = (self.list_interfaces())
             .map(|(interface, _)| interface)
             .filter(|interface| self.dials.has_answered_address_check(core, *interface))
             .collect();
+        let uncarried = self.list_uncarried_classes(core, gateway);
         let (now, links) = (core.context.now, &mut core.context.links);
         let has_backup =
             (links.list_peer_links(gateway)).any(|link| link.policy().backup && link.is_working());
@@ -192,7 +204,9 @@ impl Client {
                         .is_some_and(|link| !link.members.is_empty())
                 })
                 .collect();
-            if policy.backup && (has_backup || monitor.shortfall != Shortfall::AllLinks) {
+            let needs_backup = !has_backup && monitor.shortfall == Shortfall::AllLinks
+                || uncarried.iter().any(|class| policy.classes.contains(class));
+            if policy.backup && !needs_backup {
                 own.inspect(|own| links.request_probe(*own, monitor.start_time));
                 let own = own.and_then(|own| links.get(own));
                 if own.is_some_and(|link| link.queue.carries_realtime(now)) {
@@ -243,6 +257,7 @@ impl Client {
                 let timeout = FAILURE_TIMEOUT.max(FAILURE_TIMEOUT / 2 + 4 * rtt);
                 if evidence.is_conclusive(timeout * (1 + u32::from(has_recent_packet))) {
                     comparison.successor = Some(other.peer());
+                    comparison.reachable_classes.extend(policy.classes.iter());
                 }
             }
         }
@@ -257,6 +272,7 @@ impl Client {
         core: &mut Core,
         gateway: PeerId,
         successor: PeerId,
+        reachable_classes: &[Class],
         monitor: &FailoverMonitor,
     ) {
         debug!(gateway, successor, "gateway failed");
@@ -274,7 +290,8 @@ impl Client {
             .filter(|class| {
                 is_lost(*class)
                     || monitor.shortfall.contains(*class)
-                        && self.is_served_elsewhere(core, gateway, *class)
+                        && (self.is_served_elsewhere(core, gateway, *class)
+                            || reachable_classes.contains(class) && !carried.contains(*class))
             })
             .collect();
         self.gateways[gateway].unserved_classes = leaving;
@@ -293,10 +310,10 @@ impl Client {
             else {
                 continue;
             };
-            let is_carried = carried.contains(connection.default_class());
+            let class = connection.default_class();
             if !connection.is_established() {
                 connection.close(&mut core.context, ConnectionError::ConnectTimeout);
-            } else if (is_carried || monitor.inflow.is_flowing())
+            } else if (carried.contains(class) || monitor.inflow[class.index()].is_flowing())
                 && connection.registration.is_in_service()
             {
                 connection.report_draining(&mut core.context);

@@ -41,7 +41,11 @@ impl Search {
     }
 
     pub(super) fn includes_interface(&self, interface: InterfaceId) -> bool {
-        self.start_time.is_some() || self.echo_interfaces.contains(&interface)
+        self.start_time.is_some() || self.is_echo_interface(interface)
+    }
+
+    pub(super) fn is_echo_interface(&self, interface: InterfaceId) -> bool {
+        self.echo_interfaces.contains(&interface)
     }
 
     /// Whether the gateways that have connections are dialled too.

@@ -49,13 +49,46 @@ impl Core {
         let mut links = self.context.links.list_peer_links(gateway);
         links.any(|link| link.is_working() && is_suitable(link, class))
     }
+
+    /// Whether any link to `gateway` works and permits `class`, even a backup or an undersized one.
+    fn carries_class(&self, gateway: PeerId, class: Class) -> bool {
+        let mut links = self.context.links.list_peer_links(gateway);
+        links.any(|link| link.is_working() && link.policy().classes.contains(class))
+    }
+
+    /// Orders gateways by their links for `class`. A greater level is better.
+    pub(in crate::endpoint) fn get_service_level(
+        &self,
+        gateway: PeerId,
+        class: Class,
+    ) -> (bool, bool) {
+        (
+            self.serves_class(gateway, class),
+            self.carries_class(gateway, class),
+        )
+    }
 }
 
 impl Client {
     /// The classes of the application's connections to `gateway`, and of the dials that go to it first.
     pub(super) fn list_used_classes(&self, core: &Core, gateway: PeerId) -> ClassSet {
+        self.list_classes(core, gateway, true)
+    }
+
+    /// The used classes that no link to `gateway` carries. The standby connection does not count, because it
+    /// does not justify frequent probes of a backup link.
+    pub(super) fn list_uncarried_classes(&self, core: &Core, gateway: PeerId) -> ClassSet {
+        let classes = self.list_classes(core, gateway, false).iter();
+        classes
+            .filter(|class| !core.carries_class(gateway, *class))
+            .collect()
+    }
+
+    fn list_classes(&self, core: &Core, gateway: PeerId, includes_standby: bool) -> ClassSet {
         let members = core.list_members(gateway).filter(|connection| {
-            connection.registration.is_in_service() && connection.is_established()
+            connection.registration.is_in_service()
+                && connection.is_established()
+                && (includes_standby || !connection.registration.is_standby)
         });
         let is_primary = self.directory.primary() == Some(gateway);
         let dialled = (Class::ALL.into_iter())
@@ -72,13 +105,7 @@ impl Client {
         successor: PeerId,
     ) -> bool {
         self.list_used_classes(core, gateway).iter().all(|class| {
-            let [present, next] = [gateway, successor].map(|id| {
-                let mut links = core.context.links.list_peer_links(id);
-                let is_carried =
-                    links.any(|link| link.is_working() && link.policy().classes.contains(class));
-                (core.serves_class(id, class), is_carried)
-            });
-            next >= present
+            core.get_service_level(successor, class) >= core.get_service_level(gateway, class)
         })
     }
 
@@ -100,10 +127,23 @@ impl Client {
     }
 
     pub(super) fn is_served_elsewhere(&self, core: &Core, gateway: PeerId, class: Class) -> bool {
-        self.directory.list_ids().any(|other| {
-            !self.directory.is_same_node(other, gateway)
-                && core.serves_class(other, class)
-                && core.has_established_member(other)
+        self.list_alternatives(core, gateway)
+            .any(|other| core.serves_class(other, class))
+    }
+
+    fn is_carried_elsewhere(&self, core: &Core, gateway: PeerId, class: Class) -> bool {
+        self.list_alternatives(core, gateway)
+            .any(|other| core.carries_class(other, class))
+    }
+
+    /// The connected gateways of other nodes than that of `gateway`.
+    pub(super) fn list_alternatives(
+        &self,
+        core: &Core,
+        gateway: PeerId,
+    ) -> impl Iterator<Item = PeerId> {
+        self.directory.list_ids().filter(move |other| {
+            !self.directory.is_same_node(*other, gateway) && core.has_established_member(*other)
         })
     }
 
@@ -121,7 +161,9 @@ impl Client {
             (core.context.links.peers.get(gateway)).is_some_and(|peer| peer.is_suspected);
         (has_verdict || is_suspected && core.has_regular_link(gateway))
             && !core.serves_class(gateway, class)
-            && self.is_served_elsewhere(core, gateway, class)
+            && (self.is_served_elsewhere(core, gateway, class)
+                || !core.carries_class(gateway, class)
+                    && self.is_carried_elsewhere(core, gateway, class))
     }
 
     /// The part of the `shortfall` of `gateway` that no connected gateway serves either.
@@ -140,8 +182,9 @@ impl Client {
         Shortfall::Classes(classes.collect())
     }
 
-    /// The regular interfaces that could end `shortfall` by reaching another gateway. There are none if
+    /// The interfaces that could end `shortfall` by reaching another gateway. There are none if
     /// `gateway` reports an overload, which explains its silence, and which handshakes would spread.
+    /// A backup counts only for a class that reaches no connected gateway, while `gateway` answers on another link.
     pub(super) fn list_failed_interfaces(
         &self,
         core: &Core,
@@ -151,9 +194,18 @@ impl Client {
         let (now, links) = (core.context.now, &core.context.links);
         let is_overloaded =
             (links.list_peer_links(gateway)).any(|link| link.overload.was_recently_severe(now));
+        let unreachable: ClassSet = (self.list_uncarried_classes(core, gateway).iter())
+            .filter(|class| {
+                core.is_answering(gateway) && !self.is_carried_elsewhere(core, gateway, *class)
+            })
+            .collect();
         self.list_active_interfaces()
+            .filter(move |(_, policy)| !is_overloaded && shortfall.is_relevant(*policy))
             .filter(move |(_, policy)| {
-                !is_overloaded && !policy.backup && shortfall.is_relevant(*policy)
+                !policy.backup
+                    || unreachable
+                        .iter()
+                        .any(|class| policy.classes.contains(class))
             })
             .map(|(interface, _)| interface)
             .filter(move |interface| {
@@ -174,14 +226,15 @@ impl Client {
         if deadline <= now {
             return (Some(Shortfall::AllLinks), Instant::NEVER);
         }
+        let uncarried = self.list_uncarried_classes(core, gateway);
         let mut unserved = ClassSet::EMPTY;
         for class in self.list_used_classes(core, gateway).iter() {
             let time = get_suspicion_time(links, gateway, |link| is_suitable(link, class));
             if time > now {
                 deadline = deadline.min(time);
-            } else if (self.list_active_interfaces())
-                .any(|(_, policy)| !policy.backup && policy.classes.contains(class))
-            {
+            } else if (self.list_active_interfaces()).any(|(_, policy)| {
+                (!policy.backup || uncarried.contains(class)) && policy.classes.contains(class)
+            }) {
                 unserved.insert(class);
             }
         }

@@ -85,6 +85,85 @@ fn class_leaves_gateways_that_only_a_restricted_link_reaches() {
 }
 
 #[test]
+fn transfer_on_a_restricted_link_does_not_keep_another_class_open() {
+    for is_uplink in [false, true] {
+        let classes = [ClassSet::ALL, permit_only(Class::Standard)];
+        let (mut network, [feed, commands]) = connect_two_classes(2, classes);
+        let mut transfers = [Feed::start_transfer(&mut network, commands, is_uplink)];
+        block_node(&mut network, 0, &[0], &Direction::BOTH);
+        run_feeds(&mut network, &mut transfers, 8 * SECOND);
+        assert_eq!(
+            network.borrow_client(feed.client).close_reason(),
+            Some(&ConnectionError::GatewayFailed)
+        );
+        assert_eq!(network.borrow_client(commands.client).close_reason(), None);
+    }
+}
+
+/// A `realtime` connection to node 0 over the satellite link. Link 0, which permits `modem_classes`, is dead,
+/// and link 1 carries only a `bulk` connection.
+fn connect_over_backup(node_count: u8, modem_classes: ClassSet) -> (Network, Pair) {
+    let mut setup = build_cluster(node_count);
+    setup.client.interfaces[0].classes = modem_classes;
+    setup.client.interfaces[1].classes = permit_only(Class::Bulk);
+    let mut network = setup.start();
+    let [_, pair] = [Class::Bulk, Class::Realtime].map(|class| network.connect(class));
+    assert_eq!(pair.server.node, 0);
+    network.connect_standby();
+    network.run_for(5 * SECOND);
+    network.set_black_hole(0, true);
+    network.run_for(8 * SECOND);
+    (network, pair)
+}
+
+/// Sends a message on `pair`, and expects a verdict on its gateway within 25 s.
+#[track_caller]
+fn expect_gateway_failure(network: &mut Network, pair: Pair) {
+    Feed::start_monitor(network, pair, true).step(network);
+    assert!(network.run_until(25 * SECOND, |network| {
+        network.borrow_client(pair.client).close_reason() == Some(&ConnectionError::GatewayFailed)
+    }));
+}
+
+#[test]
+fn class_on_a_backup_link_changes_its_gateway_beside_a_restricted_link() {
+    for node_count in [2, 3] {
+        for modem_classes in [ClassSet::ALL, permit_only(Class::Bulk)] {
+            let (mut network, pair) = connect_over_backup(node_count, modem_classes);
+            let last_node = usize::from(node_count) - 1;
+            for node in 0..last_node {
+                block_node(&mut network, node, &[SATELLITE], &Direction::BOTH);
+            }
+            expect_gateway_failure(&mut network, pair);
+            expect_lasting_connection(&mut network, Class::Realtime, last_node);
+        }
+    }
+}
+
+#[test]
+fn class_on_a_backup_link_leaves_a_primary_that_another_class_needs() {
+    let (mut network, pair) = connect_over_backup(2, ClassSet::ALL);
+    block_node(&mut network, 0, &[SATELLITE], &Direction::BOTH);
+    block_node(&mut network, 1, &[1], &Direction::BOTH);
+    expect_gateway_failure(&mut network, pair);
+    expect_lasting_connection(&mut network, Class::Realtime, 1);
+}
+
+#[test]
+fn outage_of_a_backup_link_beside_a_restricted_link_closes_nothing() {
+    let (mut network, pair) = connect_over_backup(3, ClassSet::ALL);
+    let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+    for duration_ms in [700, 3000, 10_000, 60_000] {
+        for is_black_hole in [true, false] {
+            network.set_black_hole(SATELLITE, is_black_hole);
+            run_feeds(&mut network, &mut feeds, milliseconds(duration_ms));
+        }
+    }
+    assert!(!is_draining(&network, pair));
+    assert_eq!(network.borrow_client(pair.client).close_reason(), None);
+}
+
+#[test]
 fn classes_use_different_gateways_if_none_serves_both() {
     let classes = [Class::Standard, Class::Realtime].map(permit_only);
     let (mut network, [feed, _]) = connect_two_classes(2, classes);
