@@ -26,3 +26,11 @@ Each has an expected-failure test. The earlier limits stay beside them, so that 
 - **`handshakes_beside_a_feed`** fails on 12 of the seeds 1 to 700. `any_one_link_resumes_delivery_after_random_faults` passes on all seeds below 2,400.
 
 Two first versions raised false alarms under load. An operator's kill is located by the node's last read, which was 0.44 s early, and a scheduled start is not yet a running gateway.
+
+## An independent check
+
+A model compared each exclusion with the earlier one. The other checks are as strict or stricter, and three were weaker in part.
+
+- **The margin after a crash,** over 5 s for an operator's, excused a flow for up to 30 s if it delivered and then hung within the margin. That excuse again ends at the node's restart, and the test has such a stall.
+- **The tests' 5 s for uploads** had become a ratio, and came on top of the report interval: up to 6.2 s. It is now under 5 s. It still adds to the time in which a store completes a file, which the earlier 5 s included.
+- **The 2 s after a total outage** lie within the earlier 30 s for a flow that was active at the crash and has delivered nothing since. For other flows they are new. They stay, because no gateway runs yet at its scheduled start.

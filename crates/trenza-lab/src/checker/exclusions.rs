@@ -93,8 +93,12 @@ impl FlowChecker<'_, '_, '_> {
             crash..deadline.min(self.history.find_first_arrival_after(crash))
         }));
         for (index, node) in plan.nodes.iter().enumerate() {
-            let crashes = (node.downtimes.iter())
-                .map(|downtime| downtime.start..self.find_replacement_deadline(downtime.start));
+            let crashes = node.downtimes.iter().map(|downtime| {
+                // A flow that has delivered since the crash has no excuse after the restart.
+                let latest_crash = downtime.start + self.vehicle.recording.crash_delay;
+                let end = (self.history.find_first_read_after(latest_crash)).max(downtime.end);
+                downtime.start..end.min(self.find_replacement_deadline(downtime.start))
+            });
             for Period { start, end } in crashes.chain(plan.list_interruptions(index)) {
                 excluded.push(start..end.min(self.find_failover_end(start)));
             }

@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 /// The recovery bound of a link with an RTT of 30 ms, the shortest in these scenarios.
 const MIN_BOUND_MS: f64 = 1090.0;
 /// An open bug: uploads to a store sometimes pass the bound. `uploads_after_gateway_faults` in
-/// tests/known_issues allows no excess.
-const MAX_UPLOAD_EXCESS_MS: f64 = 5000.0;
+/// tests/known_issues allows no excess. At the longest RTT, 100 ms, this and the report interval total under 5 s.
+const MAX_UPLOAD_EXCESS_MS: f64 = 3900.0;
 
 /// Whether `check` of `report` has held.
 pub fn is_check_passing(report: &Value, check: &Value) -> bool {

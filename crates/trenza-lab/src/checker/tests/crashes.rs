@@ -205,6 +205,7 @@ fn node_fault_excuses_a_stall_of_the_programs_only_until_the_failover() {
             (2, UPLOAD, true, 10_500..12_000, 1.0),
             (2, VIDEO, false, 10_500..12_000, 1.0),
             (2, UPLOAD, false, 10_500..12_000, 1.0),
+            (2, VIDEO, false, 10_200..22_000, 1.0),
         ] {
             let scenario = Scenario {
                 backend_node_count: node_count,
