@@ -28,3 +28,5 @@ Changes that accompany those in the work directory are another node's uploads, a
 two directories: the gateway has no list of what a copy should hold, since consumers remove files.
 
 **Tests.** `a_copy_gives_no_receipt_while_it_is_being_restored` and `a_copy_gives_no_receipt_while_its_restore_is_interrupted`. `a_restore_into_the_store_replaces_no_saved_file` is the expected failure.
+
+An independent check, by a model, agrees about a store in use: the other program overwrites the only copy after the receipt, and under a promised name. It also found that [consumers were taken for a restore](consumer-taken-for-a-restore.md).

@@ -38,6 +38,7 @@ impl RestoreDetector {
         let now = Instant::now();
         let (first_time, last_time) = match self.change_times.take() {
             Some(times) if now - times.1 < MIN_SEARCH_INTERVAL => times,
+            _ if is_adopted(copy) => return Ok(()),
             _ if !has_unfinished_directory(copy) && !is_being_written(copy) => return Ok(()),
             times => (times.map_or(now, |times| times.0), Instant::now()),
         };
@@ -54,9 +55,32 @@ impl RestoreDetector {
 }
 
 /// Whether a program that restores mtimes, such as `tar`, `cp -a` or `rsync -a`, has written `store`.
-/// A gateway never changes a marker.
 pub fn has_restored_marker(store: &RootDirectory) -> bool {
-    list_metadata(&store.join(MARKER_DIRECTORY), 1).any(|marker| has_restored_mtime(&marker))
+    list_markers(store).any(|marker| get_restore_time(&marker).is_some())
+}
+
+/// Whether another node has found `copy` complete, and added its marker.
+fn is_adopted(copy: &RootDirectory) -> bool {
+    let restore_time = (list_markers(copy).filter_map(|marker| get_restore_time(&marker))).max();
+    let adoption_time = list_markers(copy)
+        .filter(|marker| get_restore_time(marker).is_none())
+        .filter_map(|marker| marker.modified().ok())
+        .max();
+    // The margin excludes a marker whose mtime has yet to be restored.
+    (restore_time.zip(adoption_time)).is_some_and(|(restore_time, adoption_time)| {
+        adoption_time > restore_time + MIN_UNCHANGED_DURATION / 2
+    })
+}
+
+/// When a copy created `marker`. A gateway never changes a marker, and `chown` changes only its ctime.
+fn get_restore_time(marker: &Metadata) -> Option<SystemTime> {
+    let birth_time = marker.created().ok();
+    (birth_time.or_else(|| get_recent_ctime(marker, UNIX_EPOCH)))
+        .filter(|_| has_restored_mtime(marker) && birth_time != marker.modified().ok())
+}
+
+fn list_markers(store: &RootDirectory) -> impl Iterator<Item = Metadata> + use<> {
+    list_metadata(&store.join(MARKER_DIRECTORY), 1).skip(1)
 }
 
 fn is_being_written(copy: &RootDirectory) -> bool {
@@ -66,7 +90,14 @@ fn is_being_written(copy: &RootDirectory) -> bool {
             .filter_map(|metadata| get_recent_ctime(&metadata, start_time))
             .max()
     };
-    let Some(change_time) = find_last_change("", 2) else {
+    // A consumer's removal changes only its vehicle's directory. A restore also adds an entry there.
+    let change_times = (WalkDir::new(copy.join(""))
+        .max_depth(2)
+        .into_iter()
+        .flatten())
+    .filter(|entry| entry.depth() != 1 || !entry.file_type().is_dir())
+    .filter_map(|entry| get_recent_ctime(&entry.path().symlink_metadata().ok()?, start_time));
+    let Some(change_time) = change_times.max() else {
         return false;
     };
     // Other nodes may be using the copy already, and then it never stays unchanged.

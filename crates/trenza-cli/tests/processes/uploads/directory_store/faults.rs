@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use toml::toml;
 use trenza_cli::testbed::{Service, Testbed, Upload};
@@ -172,4 +173,64 @@ fn a_file_whose_name_an_unreadable_one_has_gets_its_other_name() {
     super::start_in_mount_namespace(&mut testbed, script);
     let output = run_successfully(&mut create_send_command(&testbed, "ecg", b"abc"));
     assert!(output.contains("ecg.ba7816bf8f01"), "{output}");
+}
+
+const COPY_SCRIPT: &str = "mv uploads original && cp -a original uploads";
+
+/// After `change_store`, a gateway without state must save a file while a consumer calls `consume_file`.
+fn assert_saved_beside_consumer(
+    change_store: impl Fn(&mut Testbed),
+    consume_file: fn(&Path) -> std::io::Result<()>,
+) {
+    let mut testbed = start_clean_testbed(1, 1);
+    run_successfully(&mut create_send_command(&testbed, "first", b"1"));
+    testbed.gateways[0].kill();
+    let script = "mkdir uploads/other && cd uploads/other && touch -d yesterday $(seq 60)";
+    run_shell(&testbed, script);
+    change_store(&mut testbed);
+    testbed.gateways[0].kill();
+    run_shell(&testbed, "rm */upload-store");
+    testbed.start().unwrap();
+    let upload = Upload::start(&testbed, 0, "report", 100).unwrap();
+    let is_saved = (1..=60).any(|index| {
+        consume_file(&testbed.directory().join(format!("uploads/other/{index}"))).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        upload.stored_path.exists()
+    });
+    assert!(is_saved, "the consumer is taken for a restore");
+}
+
+fn rename_file(path: &Path) -> std::io::Result<()> {
+    fs::rename(path, path.with_extension("done"))
+}
+
+#[test]
+fn a_copy_is_adopted_while_a_consumer_removes_files() {
+    assert_saved_beside_consumer(
+        |testbed| run_shell(testbed, COPY_SCRIPT),
+        |path| fs::remove_file(path),
+    );
+}
+
+#[test]
+fn a_new_node_accepts_a_store_whose_mode_was_changed() {
+    let script = "chmod -R g+w uploads && touch uploads/other/index";
+    assert_saved_beside_consumer(|testbed| run_shell(testbed, script), rename_file);
+}
+
+#[test]
+fn a_new_node_accepts_a_copy_that_another_has_adopted() {
+    let adopt_copy = |testbed: &mut Testbed| {
+        run_shell(testbed, COPY_SCRIPT);
+        testbed.start().unwrap();
+        run_successfully(&mut create_send_command(testbed, "second", b"1"));
+        run_shell(testbed, "touch uploads/other/index");
+    };
+    assert_saved_beside_consumer(adopt_copy, rename_file);
+}
+
+#[test]
+#[should_panic(expected = "the consumer is taken for a restore")]
+fn a_copy_is_adopted_while_a_consumer_renames_files() {
+    assert_saved_beside_consumer(|testbed| run_shell(testbed, COPY_SCRIPT), rename_file);
 }

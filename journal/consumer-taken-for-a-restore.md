@@ -1,0 +1,18 @@
+# A consumer was taken for a restore
+
+**Found by** an independent check of [the fix for restores](receipt-during-a-restore.md), by a model.
+
+**How it showed.** While a consumer removed or renamed a file each second, a gateway refused every upload to a complete copy. So did a new node, if the store had ever been copied or had a `chown -R`.
+
+**Cause.** Any recent ctime counted as a restore's work. A marker's ctime also differs from its mtime after `chown`, and after a copy it does so for good.
+
+**Fix.** The ctime of a vehicle's directory no longer counts as a recent change. A marker counts as restored only if its mtime also differs from its birth time, where the file system has one.
+A later marker beside the restored ones shows that a node has adopted the copy, and the others then follow it.
+
+**Cost.** A node without state misses a `cp -a` over the existing store, as one with state does.
+
+**Still open.** Until the first node has adopted a copy, a consumer that renames or adds files delays that, by up to an hour after its last change. `rsync` also ends each file by renaming one with an old mtime,
+so ignoring renames would give receipts from a paused restore.
+
+**Tests.** `a_copy_is_adopted_while_a_consumer_removes_files`, `a_new_node_accepts_a_store_whose_mode_was_changed` and `a_new_node_accepts_a_copy_that_another_has_adopted`.
+`a_copy_is_adopted_while_a_consumer_renames_files` is the expected failure.
