@@ -14,3 +14,4 @@ the first 4 million connections of itself and of its 15 predecessors. A clone's 
 The record is not synced, because the start notice ends the connections without it. A copy of a running agent's directory knows that one process, until it restarts.
 
 **Test.** `vehicles_with_one_secret_have_different_reset_tokens`.
+An independent check, by a model, finds the changed test as strict as before. Its assertion on the tokens is the same, all three clients must still answer, and a reset for the clone's ID would be shorter than its packet, and fail.

@@ -16,3 +16,7 @@ tells them apart, and commit 6fe6360 promises that nodes find each other so (`no
 learns its public address only from vehicles, and released agents relay none.
 
 **Tests.** `fleet::discovery`. `dial_to_address_from_vehicle` is the expected failure.
+
+An independent check, by a model, agrees that a gateway cannot tell the two addresses apart with released agents. The same holds in a large fleet, so the cost is higher than stated: a node that is only the standby of one vehicle
+gets no report and polls nobody. It lists no vehicle, and the others do not list it, whereas commit 6fe6360 found it. A second vehicle or `peers` ends that. A fix needs agents to give their addresses to the standby too,
+which was not tried. `a_node_that_is_only_one_vehicles_standby_lists_the_fleet` is the expected failure.

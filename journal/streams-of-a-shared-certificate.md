@@ -15,3 +15,4 @@ Tests: `agents_that_share_a_certificate_keep_their_streams_through_a_gateway_out
 
 An independent check, by a model, tried the [state directory's tag](two-agents-with-one-name.md#the-state-directory-decides) on the remaining case. A second agent's first start, and a restart of the first in a container without lasting state,
 both show the same certificate, a new secret and silent connections. The second must reset its service within 7 s, and an outage may last minutes, so no rule passes both. Commit 6fe6360 documents the reset, and it stays.
+A second independent check, by a model, agrees: the first agent's answer is the only evidence, and it cannot arrive within the 7 s.

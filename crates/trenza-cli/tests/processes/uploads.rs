@@ -41,7 +41,7 @@ pub fn wait_for_parts(testbed: &Testbed, part_count: usize) {
 }
 
 /// The index of the one of two gateways that carries the uploads.
-fn find_upload_gateway(testbed: &Testbed) -> usize {
+pub fn find_upload_gateway(testbed: &Testbed) -> usize {
     let status = get_status(&testbed.agents[0]);
     let second_address = testbed.network.relay.routes()[1].listen.to_string();
     usize::from(status["upload_connection"]["gateway"] == second_address)

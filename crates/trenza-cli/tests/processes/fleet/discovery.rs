@@ -66,3 +66,36 @@ fn a_node_that_only_one_vehicle_of_a_fleet_lists_is_found_once_it_polls() {
     testbed.gateways[1].start().unwrap();
     wait_for_status(&testbed.gateways[0], "/nodes/1/answering", true);
 }
+
+#[test]
+#[should_panic(expected = "the standby lists no fleet")]
+fn a_node_that_is_only_one_vehicles_standby_lists_the_fleet() {
+    let mut testbed = create_clean_testbed(2, 11, 200);
+    for gateway in &mut testbed.gateways {
+        gateway.start().unwrap();
+    }
+    testbed.agents[0].start().unwrap();
+    let primary = crate::uploads::find_upload_gateway(&testbed);
+    testbed.agents[0].kill();
+    for gateway in &mut testbed.gateways {
+        gateway.kill();
+        let _ = std::fs::remove_file(gateway.state_directory().join("fleet.json"));
+        gateway.start().unwrap();
+    }
+    let gateways = vec![testbed.get_gateway_address(primary).to_string()];
+    for (index, agent) in testbed.agents.iter_mut().enumerate().skip(1) {
+        let config = toml! { gateways = (gateways.clone()) };
+        agent.merge_config(config).unwrap();
+        agent.start().unwrap();
+        let name = format!("ambulance-{:03}", index + 1);
+        wait_until("the report", || {
+            find_vehicle(&testbed.gateways[primary], &name)["report"].is_object()
+        });
+    }
+    testbed.agents[0].start().unwrap();
+    let is_listed = (0..10).any(|_| {
+        std::thread::sleep(Duration::from_secs(1));
+        find_vehicle(&testbed.gateways[1 - primary], "ambulance-002").is_object()
+    });
+    assert!(is_listed, "the standby lists no fleet");
+}
