@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import select
+import signal
 import socket
 import time
 from pathlib import Path
@@ -108,7 +109,7 @@ def check_udp_port_reuse_after_silence(has_trigger):
         return sources, [listener.recvfrom(100)[1] for _ in sources]
 
     _, first_addresses = start_sources()
-    testbed.agents[0].stop_process()
+    testbed.agents[0].stop_process(signal.SIGTERM)
     time.sleep(125)
     second_sources, _ = start_sources()
     for address in first_addresses:
