@@ -99,6 +99,7 @@ impl ServiceDialer {
         vehicle_name: &str,
     ) -> io::Result<(Socket, SocketAddr, PortLease)> {
         let addresses = self.resolve_addresses().await?;
+        self.sources.udp.retain_destinations(&addresses);
         let mut last_error = ErrorKind::AddrNotAvailable.into();
         for address in self.destinations.rank_addresses(Instant::now(), &addresses) {
             let result = match self.attempt_udp(vehicle_name, address).await {

@@ -146,17 +146,16 @@ impl Flow<'_> {
     }
 
     /// Delivers a stream whose first datagram has `first_index`. Those before `next_index` were
-    /// delivered from an earlier stream, and are skipped. `start_time` is that of the stream's arrival.
+    /// delivered from an earlier stream, and are skipped.
     pub async fn copy_to_socket(
         &self,
         receive: &mut RecvStream,
         first_index: u64,
         next_index: &mut u64,
-        start_time: Duration,
     ) -> Result<()> {
         let writer = DatagramWriter::new(&self.socket, self.request.class, self.counters);
         let delivery = StreamDelivery::new(writer, &self.is_active, first_index, next_index);
-        let timer = HoldTimer::new(convert_expiry(self.request), start_time);
+        let timer = HoldTimer::new(convert_expiry(self.request));
         delivery.run(receive, &self.socket, timer).await
     }
 }

@@ -12,7 +12,6 @@ use super::udp_flow::UdpFlow;
 use super::{Origin, Service, Services};
 use crate::config::{Name, Protocol};
 use crate::protocol::{Stream, UdpRequest};
-use crate::relay::read_boot_time;
 
 /// A stream between a vehicle and a gateway.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -26,20 +25,18 @@ pub struct VehicleStreamId {
 pub struct PlainStreams {
     connection: Connection,
     services: Arc<Services>,
-    udp_flows: std::sync::Mutex<HashMap<FlowKey, FlowEntry>>,
+    udp_flows: Mutex<HashMap<FlowKey, Weak<UdpFlow>>>,
 }
 
 /// The ID of the vehicle's connection, the service and the flow ID.
 type FlowKey = (u64, Name, u64);
-/// Locked while its flow opens, so that both of its streams get one socket and no other flow waits.
-type FlowEntry = Arc<Mutex<Weak<UdpFlow>>>;
 
 impl PlainStreams {
     pub fn new(connection: &Connection, services: &Arc<Services>) -> Self {
         Self {
             connection: connection.clone(),
             services: Arc::clone(services),
-            udp_flows: Default::default(),
+            udp_flows: Mutex::default(),
         }
     }
 
@@ -57,7 +54,6 @@ impl PlainStreams {
         id: VehicleStreamId,
         stream: &mut Stream,
     ) -> Result<()> {
-        let start_time = read_boot_time();
         // An open flow keeps its service, whatever a reload has changed.
         let service = match self.find_udp_flow(request, id).await {
             Some(flow) if !flow.socket.is_refused() => Arc::clone(&flow.service),
@@ -65,8 +61,7 @@ impl PlainStreams {
         };
         let relay = async {
             let flow = self.open_udp_flow(&service, request, origin, id).await?;
-            flow.relay(request, StreamId(id.stream), stream, start_time)
-                .await
+            flow.relay(request, StreamId(id.stream), stream).await
         };
         // A flow counts once, although each direction has a stream.
         match request.carries_uplink() {
@@ -87,19 +82,7 @@ impl PlainStreams {
         id: VehicleStreamId,
     ) -> Option<Arc<UdpFlow>> {
         let key = (id.connection, request.service.clone(), request.flow_id);
-        let entry = Arc::clone(self.udp_flows.lock().unwrap().get(&key)?);
-        entry.lock().await.upgrade()
-    }
-
-    /// Also removes the entries of ended flows.
-    fn get_or_insert_entry(&self, key: FlowKey) -> FlowEntry {
-        let mut flows = self.udp_flows.lock().unwrap();
-        if !flows.contains_key(&key) {
-            flows.retain(|_, entry| {
-                Arc::get_mut(entry).is_none_or(|flow| flow.get_mut().strong_count() > 0)
-            });
-        }
-        Arc::clone(flows.entry(key).or_default())
+        self.udp_flows.lock().await.get(&key)?.upgrade()
     }
 
     async fn open_udp_flow(
@@ -110,25 +93,25 @@ impl PlainStreams {
         id: VehicleStreamId,
     ) -> Result<Arc<UdpFlow>> {
         let key = (id.connection, request.service.clone(), request.flow_id);
-        let mut entry = self.get_or_insert_entry(key).lock_owned().await;
-        let previous = match entry.upgrade() {
+        // Held during the lookup, so that two streams of a new flow get the same socket.
+        let mut flows = self.udp_flows.lock().await;
+        let previous = match flows.get(&key).and_then(Weak::upgrade) {
             Some(flow) if !flow.socket.is_refused() => return Ok(flow),
             previous => previous,
         };
-        let permit = origin.vehicle.reserve_socket(request.class)?;
         let socket = service.connect_udp(origin).await?;
         let flow = Arc::new(UdpFlow::new(
             socket,
-            permit,
             &self.connection,
             &origin.vehicle,
             service,
             request,
-        ));
+        )?);
         if let Some(previous) = previous {
             flow.continue_numbering(&previous).await;
         }
-        *entry = Arc::downgrade(&flow);
+        flows.retain(|_, flow| flow.strong_count() > 0);
+        flows.insert(key, Arc::downgrade(&flow));
         Ok(flow)
     }
 }

@@ -16,7 +16,7 @@ use crate::gateway_choice::{spawn_with_hosts_file, write_hosts_file};
 use crate::namespace::Namespace;
 use crate::operations::*;
 use crate::tcp_forwarding::read_to_end;
-use crate::udp_forwarding::{add_udp_forward, bind_socket, receive_datagram};
+use crate::udp_forwarding::{add_udp_forward, bind_socket};
 
 #[test]
 fn a_wildcard_forward_replies_from_the_address_that_was_used() {
@@ -292,28 +292,4 @@ fn bursts_of_datagrams_above_the_mtu_keep_their_boundaries() {
         "ip link set lo mtu 1500",
         assert_bursts_keep_their_boundaries,
     );
-}
-
-#[test]
-fn an_open_udp_flow_moves_to_the_new_address_of_its_name_at_the_first_error() {
-    // The other testbed reserves a second address.
-    let [mut testbed, other] = [(); 2].map(|()| create_clean_testbed(1, 1, 200));
-    add_service(&mut testbed, "udp", 30000, "cluster.test:30001");
-    write_hosts_file(&testbed, &[testbed.ip()]);
-    let [old, new] = [testbed.ip(), other.ip()].map(|ip| bind_socket((ip, 30001).into()));
-    spawn_with_hosts_file(&mut testbed.gateways[0], "gateway");
-    testbed.agents[0].start().unwrap();
-    wait_for_status(&testbed.agents[0], "/forwards/4/state", "connected");
-    let client = bind_socket((testbed.ip(), 0).into());
-    client.send_to(&[0], (testbed.ip(), 30000)).unwrap();
-    receive_datagram(&old);
-    write_hosts_file(&testbed, &[other.ip()]);
-    // A name with flows is looked up every 2 s.
-    std::thread::sleep(Duration::from_secs(4));
-    drop(old);
-    for index in 0..10 {
-        client.send_to(&[index], (testbed.ip(), 30000)).unwrap();
-        std::thread::sleep(Duration::from_millis(200));
-    }
-    assert!(receive_datagram(&new).0[0] < 10);
 }

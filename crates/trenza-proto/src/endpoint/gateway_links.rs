@@ -6,7 +6,7 @@ use super::Core;
 use super::client::Client;
 use super::directory::CurrentAddress;
 use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, Links, PeerId, ProbeRole};
-use crate::{ClassSet, ConnectionError, FourTuple, Instant, InterfaceConfig, InterfaceId};
+use crate::{ConnectionError, FourTuple, Instant, InterfaceConfig, InterfaceId};
 
 /// A backup link that is this much faster than the regular ones is probed like them: their failure
 /// would be noticed too late for the bound that its own RTT sets.
@@ -189,9 +189,8 @@ fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
     }
 }
 
-/// Whether `backup` is a backup link, and each of its classes in `used_classes` has a regular link that
-/// makes it unnecessary.
-fn is_spare_backup(now: Instant, links: &Links, backup: &Link, used_classes: ClassSet) -> bool {
+/// Whether `backup` is a backup link, and each of its classes has a regular link that makes it unnecessary.
+fn is_spare_backup(now: Instant, links: &Links, backup: &Link) -> bool {
     let is_substitute = |link: &Link| {
         // The longer bound of a much slower backup leaves time to confirm a failure. Most silences are
         // one lost probe.
@@ -203,24 +202,14 @@ fn is_spare_backup(now: Instant, links: &Links, backup: &Link, used_classes: Cla
             && link.get_current_rtt() <= backup.rtt.min() + STANDBY_RTT_MARGIN
     };
     backup.policy().backup
-        && links.list_peer_links(backup.peer()).any(is_substitute)
         && backup.health.state() != LinkHealth::Unproven
-        && backup
-            .policy()
-            .classes
-            .iter()
-            .filter(|class| used_classes.contains(*class))
-            .all(|class| {
-                (links.list_peer_links(backup.peer()))
-                    .any(|link| link.policy().classes.contains(class) && is_substitute(link))
-            })
+        && backup.policy().classes.iter().all(|class| {
+            (links.list_peer_links(backup.peer()))
+                .any(|link| link.policy().classes.contains(class) && is_substitute(link))
+        })
 }
 
 fn assign_active_roles(core: &mut Core, gateway: PeerId) {
-    let members = core.list_members(gateway);
-    let used_classes = members
-        .flat_map(|member| member.registration.used_classes.iter())
-        .collect();
     let context = &mut core.context;
     let ids = context.links.list_peer_link_ids(gateway);
     let has_regular_link = context.links.list_peer_links(gateway).any(|link| {
@@ -239,7 +228,7 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) {
         .min();
     for id in ids {
         let is_spare = (context.links.get(id))
-            .is_some_and(|link| is_spare_backup(context.now, &context.links, link, used_classes));
+            .is_some_and(|link| is_spare_backup(context.now, &context.links, link));
         let Some(link) = context.links.get_mut(id) else {
             continue;
         };

@@ -21,7 +21,6 @@ use super::feed::FeedFlow;
 use super::resumable::SHUTDOWN_REASON;
 use crate::backoff::Backoff;
 use crate::protocol::{EXPIRY_CODE, Request, ResumePoint, Stream, UdpRequest, find_error_code};
-use crate::relay::read_boot_time;
 use crate::relay::udp::{
     self, Backlog, DatagramSocket, DeadlineExceeded, Flow, FlowSocket, Peer, QueueBudget,
     ResumableFlow,
@@ -206,7 +205,6 @@ impl Forward {
             socket: &flow.socket,
             class: self.config.class,
             expiry,
-            start_time: read_boot_time(),
             counters: &self.counters,
             is_active: &flow.is_active,
         };
@@ -296,12 +294,7 @@ async fn follow_reply_streams(
     loop {
         let copy = async {
             match flow
-                .copy_to_socket(
-                    &mut stream.receive,
-                    first_index,
-                    reply_count,
-                    read_boot_time(),
-                )
+                .copy_to_socket(&mut stream.receive, first_index, reply_count)
                 .await
             {
                 Err(error) if is_expiry(&error) => {

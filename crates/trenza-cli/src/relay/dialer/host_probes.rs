@@ -66,7 +66,7 @@ impl HostProbes {
 }
 
 impl ServiceDialer {
-    /// Each UDP flow runs this, and one at a time looks the name up and sends the probes for all.
+    /// Each UDP flow runs this, and one at a time sends the probes for all.
     pub async fn probe_hosts(&self) -> Infallible {
         let mut probes = self.host_probes.lock().await;
         loop {
@@ -80,10 +80,6 @@ impl ServiceDialer {
     }
 
     async fn run_probe_round(&self, probes: &mut HostProbes) {
-        // An open flow has to know the name's current addresses at its first error.
-        if let Ok(addresses) = self.resolve_addresses().await {
-            self.destinations.rank_addresses(Instant::now(), &addresses);
-        }
         let addresses = self.destinations.list_candidates();
         if addresses.len() < 2 {
             return;

@@ -41,7 +41,7 @@ pub struct Sources {
     /// The ports that are neither ephemeral nor reserved.
     spare_ports: OnceLock<Vec<u16>>,
     next_spare_index: AtomicUsize,
-    udp: UdpSources,
+    pub udp: UdpSources,
 }
 
 impl Sources {

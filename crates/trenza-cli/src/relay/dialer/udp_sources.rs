@@ -3,7 +3,6 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};
-use std::mem::MaybeUninit;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -23,52 +22,30 @@ const MAX_LISTENER_COUNT: usize = 256;
 const LISTENER_DIVISOR: usize = 4;
 /// A port is the best of this many consecutive ones.
 const BLOCK_LENGTH: usize = 512;
-/// After this many bytes from other senders, a listener's buffer may have dropped the service's.
-const MAX_FOREIGN_LENGTH: usize = 64 << 10;
-/// What a datagram takes of a receive buffer beyond its payload, with a page for each packet.
-const DATAGRAM_OVERHEAD: usize = 4 << 10;
 
-/// A non-blocking socket that has sent nothing. It is connected only when a flow takes it, so that
-/// its listening counts for every address of the service.
+/// A connected, non-blocking socket that has sent nothing.
 pub struct UdpSource {
     /// Dropped before `socket`.
     pub port: PortLease,
     pub socket: Socket,
     listen_end: Option<Instant>,
-    /// The address for which its source address was chosen.
-    first_destination: SocketAddr,
 }
 
 impl UdpSource {
-    /// Waits for the end of the listening, and returns whether the socket's peer has sent nothing.
-    /// If so, the receive buffer is empty.
+    /// Waits for the end of the listening, and returns whether nothing has arrived.
     pub async fn confirm_silence(&self) -> bool {
         let Some(time) = self.listen_end else {
             return true;
         };
         tokio::time::sleep_until(time.into()).await;
-        let peer = self
-            .socket
-            .peer_addr()
-            .ok()
-            .and_then(|peer| peer.as_socket());
-        let mut buffer = vec![MaybeUninit::uninit(); MAX_FOREIGN_LENGTH];
-        let mut foreign_length = 0;
-        while foreign_length < MAX_FOREIGN_LENGTH {
-            match self.socket.recv_from(&mut buffer) {
-                Ok((_, sender)) if sender.as_socket() == peer => break,
-                Ok((length, _)) => foreign_length += length + DATAGRAM_OVERHEAD,
-                Err(error) => return error.kind() == ErrorKind::WouldBlock,
-            }
-        }
-        false
+        self.socket.peek_sender().is_err()
     }
 }
 
 pub struct UdpSources {
     ports: Arc<PortTable>,
-    /// By source address, with the destination's port and scope, oldest first.
-    listeners: Mutex<HashMap<SocketAddr, VecDeque<UdpSource>>>,
+    /// By source address and destination, oldest first.
+    listeners: Mutex<HashMap<(IpAddr, SocketAddr), VecDeque<UdpSource>>>,
 }
 
 impl UdpSources {
@@ -77,6 +54,12 @@ impl UdpSources {
             ports: Arc::clone(ports),
             listeners: Mutex::default(),
         }
+    }
+
+    /// Closes the sockets that listen to other addresses than `destinations`.
+    pub fn retain_destinations(&self, destinations: &[SocketAddr]) {
+        let mut listeners = self.listeners.lock().unwrap();
+        listeners.retain(|(_, destination), _| destinations.contains(destination));
     }
 
     /// Returns `None` if `source` has no free port.
@@ -91,13 +74,8 @@ impl UdpSources {
             // The listeners have the last ports.
             Err(error) if error.kind() == ErrorKind::AddrInUse => {
                 let listeners = self.listeners.lock().unwrap();
-                let queues = (listeners.iter()).filter(|(key, queue)| {
-                    key.is_ipv4() == destination.is_ipv4() && !queue.is_empty()
-                });
-                match queues.max_by_key(|(_, queue)| {
-                    (queue.iter()).any(|listener| listener.first_destination == destination)
-                }) {
-                    Some((key, _)) => key.ip(),
+                match listeners.keys().find(|(_, other)| *other == destination) {
+                    Some((source, _)) => *source,
                     None => return Ok(None),
                 }
             }
@@ -110,11 +88,9 @@ impl UdpSources {
         let mut next = self.open_socket(&ports, pool, destination)?;
         if next.as_ref().is_none_or(|next| next.listen_end.is_some()) {
             let max_count = MAX_LISTENER_COUNT.min(ports.len() / LISTENER_DIVISOR);
-            let mut key = destination;
-            key.set_ip(source);
             let push_listener = |listener| {
                 let mut listeners = self.listeners.lock().unwrap();
-                let queue = listeners.entry(key).or_default();
+                let queue = listeners.entry((source, destination)).or_default();
                 queue.push_back(listener);
                 queue.len()
             };
@@ -125,10 +101,9 @@ impl UdpSources {
                     .filter(|next| check_descriptor(&next.socket, Priority::Standard).is_ok());
             }
             let mut listeners = self.listeners.lock().unwrap();
-            next = (listeners.get_mut(&key)).and_then(VecDeque::pop_front);
+            next = (listeners.get_mut(&(source, destination))).and_then(VecDeque::pop_front);
         }
         if let Some(next) = &mut next {
-            next.socket.connect(&destination.into())?;
             next.port.assign_vehicle(vehicle_hash);
         }
         Ok(next)
@@ -154,12 +129,12 @@ impl UdpSources {
             if bind_source(&socket, source)?
                 && let Some(port) = self.ports.claim_port(source, destination.port())
             {
+                socket.connect(&destination.into())?;
                 let listen_end = (port.may_be_reused()).then(|| Instant::now() + MIN_LISTEN_TIME);
                 return Ok(Some(UdpSource {
                     port,
                     socket,
                     listen_end,
-                    first_destination: destination,
                 }));
             }
         }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 
 use super::*;
+use crate::udp_forwarding::receive_datagram;
 
 const EPHEMERAL_PORTS: Range<u16> = 20000..20064;
 const FLOW_COUNT: u16 = 24;
@@ -120,53 +121,5 @@ fn gateways_that_share_no_table_use_different_ports() {
         let mut testbed = PortTestbed::new(7103);
         let [first, second] = [0, 1].map(|index| testbed.collect_source_ports(index));
         assert!(first.is_disjoint(&second), "{first:?} {second:?}");
-    });
-}
-
-/// Starts a gateway that has used all its ports, and a forward on port 30001 to `cluster.test`.
-fn start_with_used_ports(service_port: u16, deadline_ms: u32) -> PortTestbed {
-    let mut result = PortTestbed::new(service_port);
-    result.record_used_ports(32768..61000);
-    let testbed = &mut result.testbed;
-    let (address, listen) = (
-        format!("cluster.test:{service_port}"),
-        format!("{}:30001", testbed.ip()),
-    );
-    let services = toml! { services = [{ name = "named", udp = address }] };
-    testbed.gateways[0].merge_config(services).unwrap();
-    let forwards = toml! {
-        forwards = [{ service = "named", udp_listen = listen, deadline_ms = deadline_ms }]
-    };
-    testbed.agents[0].merge_config(forwards).unwrap();
-    write_hosts_file(testbed, &[[127, 0, 0, 1].into()]);
-    spawn_with_hosts_file(&mut testbed.gateways[0], "gateway");
-    testbed.agents[0].start().unwrap();
-    wait_for_status(&testbed.agents[0], "/forwards/5/state", "connected");
-    result
-}
-
-#[test]
-#[ignore = "needs root"]
-fn the_port_check_counts_towards_the_deadline_and_covers_a_new_address() {
-    run_in_namespace("true", || {
-        let PortTestbed { testbed, service } = start_with_used_ports(7104, 1400);
-        let clients = [(); 2].map(|()| bind_socket((testbed.ip(), 0).into()));
-        let forward = (testbed.ip(), 30001);
-        clients[0].send_to(b"late", forward).unwrap();
-        wait_for_status(
-            &testbed.gateways[0],
-            "/services/5/dropped_datagram_count",
-            1,
-        );
-        clients[0].send_to(b"first", forward).unwrap();
-        assert_eq!(receive_datagram(&service).0, b"first");
-
-        let new = bind_socket("127.0.0.101:7104".parse().unwrap());
-        write_hosts_file(&testbed, &[[127, 0, 0, 101].into()]);
-        // A name with flows is looked up every 2 s.
-        std::thread::sleep(Duration::from_secs(4));
-        // Another port check would outlast the deadline.
-        clients[1].send_to(b"second", forward).unwrap();
-        assert_eq!(receive_datagram(&new).0, b"second");
     });
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trenza_proto::{Class, Direction, InterfaceId};
+use trenza_proto::{Class, InterfaceId};
 
 use crate::network::{Network, Setup, build_link};
 
@@ -21,16 +21,12 @@ fn measure_backup_bytes(modem_rtt: u64, loss_percent: f64) -> u64 {
     let mut setup = Setup::new(links, 2, 1);
     setup.client.interfaces[1].backup = true;
     let mut network = setup.start();
-    measure_idle_hour(&mut network)
-}
-
-fn measure_idle_hour(network: &mut Network) -> u64 {
     network.connect(Class::Realtime);
     network.connect_standby();
     network.run_for(Duration::from_secs(30));
-    let start_count = count_backup_bytes(network);
+    let start_count = count_backup_bytes(&network);
     network.run_for(Duration::from_secs(3600));
-    count_backup_bytes(network) - start_count
+    count_backup_bytes(&network) - start_count
 }
 
 #[test]
@@ -41,39 +37,6 @@ fn random_loss_on_a_slow_modem_adds_few_probes_on_the_satellite_link() {
         assert!(
             2 * lossy < 3 * lossless,
             "RTT {rtt} ms: {lossy} bytes, against {lossless}"
-        );
-    }
-}
-
-#[test]
-#[should_panic(expected = "bytes, against")]
-fn known_issue_random_loss_on_a_modem_of_350_ms_adds_few_probes_on_the_satellite_link() {
-    let [lossless, lossy] = [0.0, 5.0].map(|loss| measure_backup_bytes(350, loss));
-    assert!(
-        2 * lossy < 3 * lossless,
-        "{lossy} bytes, against {lossless}"
-    );
-}
-
-#[test]
-fn unused_class_that_the_modem_bars_adds_no_probes_on_the_satellite_link() {
-    let unrestricted = measure_backup_bytes(40, 0.0);
-    for class in [Class::Bulk, Class::Video] {
-        let mut setup = Setup::new([build_link(5000, 40, 0.0), build_link(256, 650, 0.0)], 2, 1);
-        setup.client.interfaces[0].classes.remove(class);
-        setup.client.interfaces[1].backup = true;
-        let mut network = setup.start();
-        // `connect` sends a datagram of its class, which would keep `bulk` in use.
-        let pair = network.connect(Class::Realtime);
-        let mut client = network.borrow_client(pair.client);
-        client.set_default_class(Class::Bulk);
-        let id = client.open_stream(Direction::Unidirectional).unwrap();
-        client.write(id, b"upload").unwrap();
-        client.finish(id).unwrap();
-        let restricted = measure_idle_hour(&mut network);
-        assert!(
-            2 * restricted < 3 * unrestricted,
-            "{class:?}: {restricted} bytes, against {unrestricted}"
         );
     }
 }
