@@ -1,12 +1,13 @@
-# A gateway with a new `node_id` did not reset its old connections
+# A gateway with a new `node_id` does not reset its old connections
 
-**Found by** an independent check, by a model: the reset came only after a new handshake had shown the restart.
+**Found by** an independent check, by a model: the reset comes only after a new handshake has shown the restart. This is open.
 
-**Cause.** Only a connection ID that decrypts to the node's own `node_id` got a stateless reset.
+**Cause.** Only a connection ID that decrypts to the node's own `node_id` gets a stateless reset.
 
-**Fix.** The state directory records the `node_id`. A start with another one also resets the previous one's IDs, for one idle timeout.
-Answering every ID was rejected: a node with a copied secret would then reveal the original's reset tokens for good (RFC 9000 section 21.11).
+**Tried.** Commit de930ff recorded the `node_id` in the state directory, and also reset the previous one's IDs for one idle timeout.
 
-**Cost.** A node that starts on a copy of a live node's state directory, against the manual, does reveal them for that time after its first start. A change of `node_id` together with the upgrade to this release is not noticed.
+**Why that was undone.** A second check, by a model, started a gateway with its own `node_id` on a copy of a live gateway's state directory. It answered copies of a vehicle's packets with the original's
+reset tokens (RFC 9000 section 21.11). Sent from the original's address by a relay without keys, these reset the live feed in two of two runs. With an empty state directory, there was no answer.
+The state directory cannot tell a copy from a restart, and a late reset is the smaller fault.
 
-**Tests.** `a_node_with_a_new_node_id_resets_only_the_connections_of_its_previous_one`, `previous_node_id_is_returned_once`.
+**Test.** `restart_with_new_node_id`, which is expected to fail.

@@ -6,10 +6,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use crate::EndpointError;
-use crate::credentials::write_state_file;
 
 const FILE_NAME: &str = "endpoint-secret";
-const NODE_ID_FILE_NAME: &str = "node-id";
 /// Precedes the secret's 32 bytes, and names the format's version.
 const HEADER: &[u8] = b"trenza secret 1\n";
 
@@ -26,21 +24,6 @@ pub(crate) fn load_secret(state_directory: Option<&Path>) -> Result<[u8; 32], En
         result => result,
     }
     .map_err(|error| EndpointError::from_file(&path, error))
-}
-
-/// Saves `node_id`, and returns the one of the previous start if that was another.
-pub(crate) fn replace_node_id(state_directory: &Path, node_id: u16) -> Option<u16> {
-    let text = fs::read_to_string(state_directory.join(NODE_ID_FILE_NAME));
-    let previous = text.ok().and_then(|text| text.trim().parse().ok());
-    if previous == Some(node_id) {
-        return None;
-    }
-    if let Err(error) =
-        write_state_file(state_directory, NODE_ID_FILE_NAME, &format!("{node_id}\n"))
-    {
-        tracing::warn!(%error, "cannot save {NODE_ID_FILE_NAME} in state_directory");
-    }
-    previous
 }
 
 fn read_secret(path: &Path) -> io::Result<[u8; 32]> {
@@ -97,13 +80,6 @@ mod tests {
             .permissions()
             .mode();
         assert_eq!(mode & 0o777, 0o600);
-    }
-
-    #[test]
-    fn previous_node_id_is_returned_once() {
-        let directory = tempfile::tempdir().unwrap();
-        let previous = [1, 1, 2, 2].map(|node_id| replace_node_id(directory.path(), node_id));
-        assert_eq!(previous, [None, None, Some(1), None]);
     }
 
     #[test]

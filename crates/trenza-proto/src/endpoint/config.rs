@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 
-use crate::connection_id::IdCodec;
 use crate::tls::ServerTls;
 use crate::{ClassSet, Steering, TransportConfig};
 
@@ -110,8 +109,6 @@ pub struct ServerConfig {
     pub transport: Arc<TransportConfig>,
     /// The QUIC-LB server ID.
     pub node_id: u16,
-    /// The `node_id` of the previous start, if it was another. Its connections get stateless resets too.
-    pub previous_node_id: Option<u16>,
     /// Keys stateless resets, tokens and steering. It belongs to one node, and survives its restarts.
     pub secret: [u8; 32],
     /// The QUIC-LB key shared with a load balancer. Without one, a key is derived from `secret`.
@@ -140,7 +137,6 @@ impl ServerConfig {
             tls,
             transport: Arc::default(),
             node_id,
-            previous_node_id: None,
             secret,
             load_balancer_key: None,
             worker_count,
@@ -148,11 +144,6 @@ impl ServerConfig {
             usage: super::NodeUsage::default(),
             unix_time_at_epoch,
         }
-    }
-
-    pub(super) fn create_codec(&self, node_id: u16, worker_index: u16) -> IdCodec {
-        let (key, steering) = (self.load_balancer_key, self.steering());
-        IdCodec::new(&self.secret, key, node_id, steering, worker_index)
     }
 
     /// The function that assigns datagrams to workers.

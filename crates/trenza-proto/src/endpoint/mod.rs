@@ -90,7 +90,13 @@ impl Endpoint {
 
     /// One worker of a server. `seed` must be unpredictable, except in a simulation.
     pub fn new_server(config: Arc<ServerConfig>, worker_index: u16, seed: [u8; 32]) -> Self {
-        let codec = config.create_codec(config.node_id, worker_index);
+        let codec = IdCodec::new(
+            &config.secret,
+            config.load_balancer_key,
+            config.node_id,
+            config.steering(),
+            worker_index,
+        );
         let mut context = EndpointContext::new(Side::Server, config.transport.clone(), codec, seed);
         context.memory = MemoryBudget::new(
             config.usage.buffered_bytes.clone(),

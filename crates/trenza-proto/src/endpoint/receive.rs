@@ -190,9 +190,7 @@ impl Endpoint {
                 match server.locate_packet(&mut self.core, &mut input, destination) {
                     Ok(local) => local,
                     Err(Outcome::Dropped)
-                        if input.origin == Origin::Network
-                            && (decoded.is_some()
-                                || server.is_previous_id(&self.core, &destination)) =>
+                        if decoded.is_some() && input.origin == Origin::Network =>
                     {
                         return self.core.send_reset(&input, destination);
                     }

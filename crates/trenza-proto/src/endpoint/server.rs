@@ -17,7 +17,7 @@ use super::receive::{Input, Origin, Outcome};
 use super::reset_batch::{PossibleResets, ResetBatch};
 use super::{Core, Endpoint, Role, ServerConfig};
 use crate::connection::{Connection, Registration};
-use crate::connection_id::{IdCodec, LocalId};
+use crate::connection_id::LocalId;
 use crate::context::EndpointEvent;
 use crate::control::Control;
 use crate::keyed_map::{HashKey, KeyedMap};
@@ -40,10 +40,6 @@ pub(super) struct Server {
     pub(super) tls: Arc<ServerTls>,
     steering: Steering,
     worker_index: u16,
-    /// Decodes the IDs of `previous_node_id`.
-    previous_codec: Option<IdCodec>,
-    /// When a packet first had no connection, which stands for the start.
-    first_lookup_time: Option<Instant>,
     pub(super) drain: Option<Drain>,
     /// Initial datagrams whose handshakes have not started.
     pub(super) waiting: HandshakeQueue,
@@ -70,9 +66,6 @@ impl Server {
             tls: config.tls.clone(),
             steering: config.steering(),
             handshake_count: config.usage.handshake_count.clone(),
-            previous_codec: (config.previous_node_id)
-                .map(|id| config.create_codec(id, worker_index)),
-            first_lookup_time: None,
             config,
             worker_index,
             drain: None,
@@ -97,7 +90,6 @@ impl Server {
         input: &mut Input<'_>,
         destination: ConnectionId,
     ) -> Result<LocalId, Outcome> {
-        self.first_lookup_time.get_or_insert(core.context.now);
         let is_initial = matches!(input.parsed.header, Header::Initial { .. });
         let known = self.adopted.get(&destination).or_else(|| {
             self.handshakes
@@ -132,14 +124,6 @@ impl Server {
             return Err(Outcome::Consumed);
         }
         self.admit_client(core, input)
-    }
-
-    /// Whether `id` may be of a connection from before the change of `node_id`. The time limit keeps a
-    /// node with a copied secret from revealing the original's reset tokens (RFC 9000 section 21.11) for good.
-    pub(super) fn is_previous_id(&self, core: &Core, id: &ConnectionId) -> bool {
-        let uptime = core.context.now - self.first_lookup_time.unwrap_or_default();
-        uptime < self.config.transport.idle_timeout
-            && (self.previous_codec.as_ref()).is_some_and(|codec| codec.decode(id).is_some())
     }
 
     pub(super) fn share_reset_token(&mut self, route: FourTuple, token: ResetToken) {

@@ -320,15 +320,3 @@ fn a_draining_node_finds_lost_closes_of_connections_with_one_path() {
         assert!(network.borrow_server(pair.server).close_reason().is_some());
     }
 }
-
-#[test]
-fn a_node_with_a_new_node_id_resets_only_the_connections_of_its_previous_one() {
-    for (previous_node_id, expected) in [(0, Some(ConnectionError::StatelessReset)), (1, None)] {
-        let (mut network, pair) = connect_to_cluster(1);
-        let config = Arc::make_mut(&mut network.nodes[0].config);
-        (config.node_id, config.previous_node_id) = (7, Some(previous_node_id));
-        network.restart_node(0);
-        let error = wait_for_client_error(&mut network, pair, milliseconds(500));
-        assert_eq!(error, expected);
-    }
-}

@@ -12,7 +12,7 @@ use super::{Endpoint, EndpointState, Role};
 use crate::config::{MAX_WORKER_COUNT, check_transport};
 use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
 use crate::io::{Backend, UdpIo, register_reader};
-use crate::secret::{load_secret, replace_node_id};
+use crate::secret::load_secret;
 use crate::worker::{Command, Driver, Handler, Inbox, Server, Worker, create_inbox};
 use crate::{Connection, Credentials, EndpointError, PeerIdentity, ServerConfig};
 
@@ -158,8 +158,6 @@ fn build_proto_config(
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
     );
     proto_config.transport = Arc::new(config.transport.clone());
-    proto_config.previous_node_id = (config.state_directory.as_deref())
-        .and_then(|directory| replace_node_id(directory, config.node_id));
     proto_config.limits = config.limits;
     proto_config.load_balancer_key = config.load_balancer_key;
     Ok(proto_config)
