@@ -29,6 +29,8 @@ pub struct Session<S, R> {
     new_controls: Vec<(S, Input<R>)>,
     /// Streams of frames or files whose header is incomplete, or whose flow is not known yet.
     new_items: Vec<(Input<R>, Option<Header>)>,
+    /// The streams that were reset before their header. A video's control stream may arrive after them.
+    frame_reset_count: u32,
 }
 
 impl<S, R> Session<S, R> {
@@ -42,6 +44,7 @@ impl<S, R> Session<S, R> {
             feeds: Vec::new(),
             new_controls: Vec::new(),
             new_items: Vec::new(),
+            frame_reset_count: 0,
         }
     }
 
@@ -244,7 +247,12 @@ impl<S, R> Session<S, R> {
                 EventKind::Saved(0..header.offset),
             );
         }
-        self.add_flow(context.plan, transport, header, streams, progress);
+        let end = self.add_flow(context.plan, transport, header, streams, progress);
+        if receives_video(end) {
+            for _ in 0..self.frame_reset_count {
+                context.record_event(header.flow, header.attempt, EventKind::FrameReset);
+            }
+        }
         if self.flows.len() == 1 {
             self.attempt = header.attempt;
             self.record_event(context, EventKind::Accepted);
@@ -299,11 +307,13 @@ impl<S, R> Session<S, R> {
     }
 
     /// Only a frame's stream may be reset, so this is an error on a connection without video.
-    fn record_frame_reset(&self, context: &mut Context) {
-        let receives_video = |end: &&FlowEnd<S, R>| {
-            matches!(end.role, Role::Receiver(_)) && end.flow.deadline().is_some()
-        };
-        let mut ends = self.flows.iter().filter(receives_video).peekable();
+    fn record_frame_reset(&mut self, context: &mut Context) {
+        self.frame_reset_count = self.frame_reset_count.saturating_add(1);
+        let mut ends = self
+            .flows
+            .iter()
+            .filter(|end| receives_video(end))
+            .peekable();
         let has_all_flows = self.flows.first().is_some_and(|end| {
             self.flows.len()
                 == context
@@ -325,6 +335,10 @@ impl<S, R> Session<S, R> {
             EventKind::IntegrityError("invalid stream header".into()),
         );
     }
+}
+
+fn receives_video<S, R>(end: &FlowEnd<S, R>) -> bool {
+    matches!(end.role, Role::Receiver(_)) && end.flow.deadline().is_some()
 }
 
 /// The stream's header, or `None` if it is truncated or invalid.

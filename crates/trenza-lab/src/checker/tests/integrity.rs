@@ -9,6 +9,7 @@ use trenza_proto::resumable::{Attach, Frame, Hedging, ResumableId, SessionId, St
 use trenza_proto::{Class, ReadError, StreamId};
 
 use super::*;
+use crate::scenario::ConnectionLayout;
 use crate::time::SECOND;
 use crate::workload::content::fill_content;
 use crate::workload::{
@@ -319,6 +320,33 @@ fn receipt_for_an_expired_frame_is_false_unless_it_was_reset_or_skipped() {
             expected as f64
         );
     }
+}
+
+#[test]
+fn frames_that_are_reset_before_their_control_stream_arrives_are_recorded() {
+    let mut scenario = create_plan_without_feeds().scenario;
+    scenario.vehicle_groups[0].connection_layout = ConnectionLayout::Shared;
+    let plan = Plan::new(scenario, 1.0, None).unwrap();
+    let (mut pipe, mut events) = (Pipe::default(), Vec::new());
+    let mut context = Context {
+        now: 2 * SECOND,
+        plan: &plan,
+        events: &mut events,
+        buffer: &mut vec![0; BUFFER_BYTES],
+    };
+    let flows = [MONITOR, UPLOAD, VIDEO].map(|flow| (flow, Progress::default()));
+    let mut vehicle = Session::open(&plan, &mut pipe, 0, flows).unwrap();
+    vehicle.poll(&mut context, &mut pipe).unwrap();
+    for stream in pipe.unidirectional.range(..2) {
+        reset_stream(stream, 0, 1);
+    }
+    let video_control = pipe.bidirectional.pop_back();
+    let mut backend = Session::accept();
+    backend.poll(&mut context, &mut pipe).unwrap();
+    pipe.bidirectional.extend(video_control);
+    backend.poll(&mut context, &mut pipe).unwrap();
+    let resets = (events.iter()).filter(|event| matches!(event.kind, EventKind::FrameReset));
+    assert_eq!(resets.count(), 2);
 }
 
 /// A node reads an attachment whose frames are valid, after `damage` to the payload.
