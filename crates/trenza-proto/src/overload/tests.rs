@@ -256,6 +256,20 @@ fn link_without_a_delay_is_exempt_from_a_lasting_queue_of_other_clients() {
 }
 
 #[test]
+#[should_panic(expected = "a link without a delay is limited")]
+fn known_issue_delays_and_losses_of_other_clients_limit_no_upload() {
+    let mut worker = Worker::start(true);
+    worker.is_overflowing = true;
+    for _ in 0..20 * ROUNDS_PER_SECOND {
+        worker.run_rounds(1, |index| index >= 10);
+        assert!(
+            worker.links[0].overload.is_outside_queue() || worker.overload.bulk_rate >= UPLOAD_RATE,
+            "a link without a delay is limited"
+        );
+    }
+}
+
+#[test]
 fn link_with_prompt_answers_does_not_wait_for_a_delay_of_other_clients() {
     let mut worker = Worker::start(false);
     let (start, link) = (worker.now, &mut worker.links[0]);
