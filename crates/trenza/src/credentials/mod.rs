@@ -20,8 +20,9 @@ use tokio::sync::watch;
 use trenza_proto::tls::build_client_tls;
 
 use self::pem::read_sections;
-use self::saved_certificates::{AUTHORITIES_NAME, CERTIFICATE_NAME};
+use self::saved_certificates::{AUTHORITIES_NAME, CERTIFICATE_NAME, SavedCertificates};
 use self::saved_lists::SavedLists;
+use self::selection::has_valid_chain;
 use crate::{Credentials, EndpointError};
 
 pub(crate) use monitor::CredentialMonitor;
@@ -109,18 +110,25 @@ impl CredentialFiles {
             let saved_path = path.exists().then(|| state_directory.join(saved_name));
             std::iter::once(path.to_owned()).chain(saved_path)
         };
+        let saved = SavedCertificates::load(state_directory);
         for ca in list_paths(&self.ca, AUTHORITIES_NAME) {
-            for certificate in list_paths(&self.certificate, CERTIFICATE_NAME) {
-                let files = Self {
-                    ca: ca.clone(),
-                    certificate,
-                    ..self.clone()
-                };
-                if let Ok(credentials) = files.load_with_saved_lists(state_directory)
-                    && build_client_tls(&credentials).is_ok()
-                {
-                    return Ok(credentials);
-                }
+            let candidates =
+                list_paths(&self.certificate, CERTIFICATE_NAME).flat_map(|certificate| {
+                    let files = Self {
+                        ca: ca.clone(),
+                        certificate,
+                        ..self.clone()
+                    };
+                    files.load_with_saved_lists(state_directory)
+                });
+            // Intact authorities apply even if the own certificate is not theirs: the others may be compromised.
+            let usable = candidates.filter(|credentials| {
+                build_client_tls(credentials).is_ok()
+                    && (has_valid_chain(credentials)
+                        || !saved.detect_damaged_authority(credentials))
+            });
+            if let Some(credentials) = usable.min_by_key(|each| !has_valid_chain(each)) {
+                return Ok(credentials);
             }
         }
         self.load_with_saved_lists(state_directory)

@@ -6,6 +6,8 @@ use std::path::PathBuf;
 
 use rustls::CertificateError;
 use rustls::pki_types::CertificateDer;
+use trenza_proto::Side;
+use trenza_proto::tls::{PeerRoles, PeerVerifier};
 
 use super::pem::read_sections;
 use crate::{CredentialFiles, Credentials, EndpointError, PeerIdentity};
@@ -163,6 +165,22 @@ impl FileSelector {
             format!("with this file, the endpoint's own certificate is not valid: {error}");
         EndpointError::from_file(path, io::Error::other(message))
     }
+}
+
+/// Whether the own certificate was valid for some role when it was issued. A start cannot rely on the clock.
+pub(super) fn has_valid_chain(credentials: &Credentials) -> bool {
+    let chain = &credentials.certificates;
+    let time = PeerIdentity::new(chain.clone()).find_not_before();
+    let verify_role = |(roles, side)| {
+        (PeerVerifier::new(credentials)?.with_roles(roles)).verify_owner(chain, side, time)
+    };
+    [
+        (PeerRoles::VehicleToGateway, Side::Client),
+        (PeerRoles::VehicleToGateway, Side::Server),
+        (PeerRoles::GatewayToConnector, Side::Server),
+    ]
+    .into_iter()
+    .any(|role| verify_role(role).is_ok())
 }
 
 /// Whether `read` has the newest authority of `current`, which a foreign or an outdated file does not.

@@ -5,9 +5,12 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use toml::toml;
 use trenza::{ClientConfig, CredentialFiles, Endpoint};
 use trenza_cli::testbed::{Service, Testbed};
+use trenza_proto::tls::encode_pem_sections;
 
 use super::files::*;
 use crate::operations::*;
@@ -276,4 +279,37 @@ fn a_process_restarts_with_its_saved_certificates_if_their_files_are_unusable() 
     testbed.agents[0].kill();
     fs::remove_file(testbed.directory().join("pki/ambulance-001.pem")).unwrap();
     assert_failure(&mut testbed.agents[0].create_command("agent"), "pki/");
+}
+
+#[test]
+fn a_process_restarts_with_its_saved_certificates_if_a_bit_of_their_files_has_changed() {
+    /// Precedes a P-256 public key in a certificate.
+    const KEY_HEADER: &[u8] = b"\x03\x42\x00\x04";
+    let mut testbed = start_clean_testbed(1, 1);
+    for path in [
+        "pki/ambulance-001.pem",
+        "pki/gateway.test.pem",
+        "pki/ca.pem",
+    ] {
+        let certificate = CertificateDer::from_pem_file(testbed.directory().join(path));
+        let mut der = certificate.unwrap().to_vec();
+        // The signature of an authority is never verified, so its key is changed instead.
+        let index = match path {
+            "pki/ca.pem" => {
+                der.windows(4)
+                    .position(|bytes| bytes == KEY_HEADER)
+                    .unwrap()
+                    + 20
+            }
+            _ => der.len() - 5,
+        };
+        der[index] ^= 1;
+        replace_file(&testbed, path, &encode_pem_sections("CERTIFICATE", &[der]));
+        testbed.gateways[0].start().unwrap();
+        // The second start needs the saved copy as well.
+        for _ in 0..2 {
+            assert_new_agent_connects(&mut testbed, 0);
+        }
+        wait_for_log(&testbed.agents[0], REFUSAL);
+    }
 }
