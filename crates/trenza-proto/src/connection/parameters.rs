@@ -28,7 +28,14 @@ pub(super) struct PeerSettings {
     pub(super) ack_delay_exponent: u8,
     pub(super) max_udp_payload: u16,
     pub(super) max_datagram_frame: Option<u16>,
-    pub(super) idle_timeout: Duration,
+    /// Not a `Duration`, which would move `Connection` to the allocator's next size class.
+    idle_timeout_ms: u32,
+}
+
+impl PeerSettings {
+    pub(super) fn idle_timeout(&self) -> Duration {
+        Duration::from_millis(self.idle_timeout_ms.into())
+    }
 }
 
 impl Default for PeerSettings {
@@ -42,7 +49,7 @@ impl Default for PeerSettings {
             ack_delay_exponent: 3,
             max_udp_payload: u16::MAX,
             max_datagram_frame: None,
-            idle_timeout: Duration::MAX,
+            idle_timeout_ms: u32::MAX,
         }
     }
 }
@@ -132,6 +139,8 @@ impl Connection {
             .filter(|_| context.config.multipath);
         let peer_idle_timeout = (parameters.max_idle_timeout > 0)
             .then(|| Duration::from_millis(parameters.max_idle_timeout));
+        let idle_timeout =
+            (context.config.idle_timeout).min(peer_idle_timeout.unwrap_or(Duration::MAX));
         let narrow = |value: u64| u16::try_from(value).unwrap_or(u16::MAX);
         self.peer = PeerSettings {
             fleet_extension: parameters.fleet_extension,
@@ -143,10 +152,7 @@ impl Connection {
                 .max_datagram_frame_size
                 .filter(|size| *size > 0)
                 .map(narrow),
-            idle_timeout: context
-                .config
-                .idle_timeout
-                .min(peer_idle_timeout.unwrap_or(Duration::MAX)),
+            idle_timeout_ms: idle_timeout.as_millis().try_into().unwrap_or(u32::MAX),
             ..PeerSettings::default()
         };
         let requests_addresses = parameters

@@ -71,7 +71,7 @@ impl Connection {
     }
 
     fn get_idle_deadline(&self, context: &EndpointContext) -> Instant {
-        let deadline = self.liveness.idle_start() + self.peer.idle_timeout;
+        let deadline = self.liveness.idle_start() + self.peer.idle_timeout();
         if deadline > context.now {
             return deadline;
         }
@@ -100,7 +100,7 @@ impl Connection {
 
     fn get_keep_alive_time(&self, side: Side) -> Instant {
         match side {
-            Side::Client => self.liveness.get_keep_alive_time(self.peer.idle_timeout),
+            Side::Client => self.liveness.get_keep_alive_time(self.peer.idle_timeout()),
             Side::Server => Instant::NEVER,
         }
     }

@@ -18,7 +18,7 @@ pub(crate) struct PathTable {
     pub(super) reopen_time: Instant,
     has_single_link: bool,
     /// Not a `Duration`, which would move `Connection` to the allocator's next size class.
-    window_rtt_ns: u64,
+    window_rtt_us: u32,
 }
 
 impl Default for PathTable {
@@ -30,7 +30,7 @@ impl Default for PathTable {
             allows_migration: true,
             reopen_time: Instant::NEVER,
             has_single_link: true,
-            window_rtt_ns: 0,
+            window_rtt_us: 0,
         }
     }
 }
@@ -125,7 +125,7 @@ impl PathTable {
 
     /// The largest RTT of the links that carry data, which flow control windows have to cover.
     pub(crate) fn window_rtt(&self) -> Duration {
-        Duration::from_nanos(self.window_rtt_ns)
+        Duration::from_micros(self.window_rtt_us.into())
     }
 
     pub(crate) fn refresh_window_rtt(&mut self, links: &Links) {
@@ -136,7 +136,7 @@ impl PathTable {
                 .max()
         };
         if let Some(rtt) = find_largest(false).or_else(|| find_largest(true)) {
-            self.window_rtt_ns = rtt.as_nanos() as u64;
+            self.window_rtt_us = rtt.as_micros().try_into().unwrap_or(u32::MAX);
         }
     }
 

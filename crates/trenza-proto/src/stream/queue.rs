@@ -14,6 +14,8 @@ const MAX_TURN_LENGTH: u32 = 16 << 10;
 /// A stream that has once sent all its bytes waits for at most this many turns of streams that have
 /// not, so that hundreds of new streams do not stall an open feed.
 const MAX_NEW_STREAM_TURNS: u64 = 8;
+/// That limit grows to this many turns for each queued open stream, or many would starve the new ones.
+const TURNS_PER_OPEN_STREAM: u64 = 2;
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 enum Group {
@@ -51,6 +53,8 @@ pub(super) struct QueueEntry {
 pub(super) struct SendQueue {
     streams: BTreeSet<(Position, StreamId)>,
     backlogs: [u64; Class::ALL.len()],
+    /// By class, the queued streams with `has_drained`.
+    drained_counts: [u32; Class::ALL.len()],
     /// Bytes per second of the working links.
     pub send_rate: u32,
     turn_count: u64,
@@ -139,9 +143,12 @@ impl SendQueue {
         let previous = half.queue_entry.position;
         if let Some(position) = previous {
             self.backlogs[position.class.index()] -= half.queue_entry.pending_count;
+            self.drained_counts[position.class.index()] -= u32::from(half.queue_entry.has_drained);
         }
         let pending_count = half.buffer.pending_count();
         self.backlogs[half.class.index()] += pending_count;
+        self.drained_counts[half.class.index()] +=
+            u32::from(half.queue_entry.has_drained && pending_count > 0);
 
         let kept = previous.filter(|_| !has_turn_ended);
         let position = (pending_count > 0).then(|| self.select_position(half, kept));
@@ -188,7 +195,9 @@ impl SendQueue {
             if let Some(first_rank) = ranks.next() {
                 rank = ranks.next_back().unwrap_or(first_rank) + 1;
                 if half.queue_entry.has_drained {
-                    rank = rank.min(first_rank + MAX_NEW_STREAM_TURNS);
+                    let turn_count =
+                        TURNS_PER_OPEN_STREAM * u64::from(self.drained_counts[class.index()]);
+                    rank = rank.min(first_rank + turn_count.max(MAX_NEW_STREAM_TURNS));
                 }
             }
         }

@@ -266,3 +266,21 @@ fn an_open_stream_passes_hundreds_of_new_ones_and_starves_none() {
         "{senders:?}"
     );
 }
+
+#[test]
+fn new_streams_get_most_turns_beside_many_busy_open_ones() {
+    let mut client = create_sender(100, 100);
+    list_senders::<100>(&mut client);
+    for index in 0..100 {
+        (client
+            .streams
+            .write(Instant::ZERO, get_id(index), &[0; 8000]))
+        .unwrap();
+    }
+    for _ in 0..300 {
+        let id = client.open(Class::Video);
+        client.streams.write(Instant::ZERO, id, &[0; 300]).unwrap();
+    }
+    let senders: [u64; 550] = list_senders(&mut client);
+    assert_eq!(senders.iter().filter(|index| **index >= 100).count(), 300);
+}
