@@ -25,7 +25,7 @@ impl Class {
 }
 
 /// A set of classes, such as those that a metered link may carry.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct ClassSet(u8);
 
 impl ClassSet {

@@ -8,7 +8,7 @@ use crate::control::Control;
 use crate::link::PeerId;
 use crate::timer::TimerState;
 use crate::wire::ConnectionId;
-use crate::{Event, PeerIdentity};
+use crate::{Class, ClassSet, Event, PeerIdentity};
 
 /// What the endpoint records about a connection.
 #[derive(Default)]
@@ -30,6 +30,10 @@ pub(crate) struct Registration {
     pub(crate) is_outdated: bool,
     /// Client: the application has ruled out other gateways for it.
     pub(crate) avoids_gateways: bool,
+    /// Client: the classes whose links must be probed often enough for the recovery bound.
+    pub(crate) used_classes: ClassSet,
+    /// Client: `bulk` stays in `used_classes` without a stream.
+    pub(crate) has_bulk_datagrams: bool,
     /// Client: the node at the other end.
     pub(crate) gateway: Option<crate::GatewayId>,
     /// Server: established, but the client may still close it as the loser of a handshake race.
@@ -85,6 +89,28 @@ impl Connection {
 
     pub(crate) fn default_class(&self) -> crate::Class {
         self.streams.default_class()
+    }
+
+    /// Client: returns whether `used_classes` has changed. The default class counts even when idle,
+    /// because the peer may send at any time, but `bulk` counts only during a transfer.
+    pub(crate) fn update_used_classes(&mut self) -> bool {
+        let (registration, streams) = (&mut self.registration, &self.streams);
+        let datagram_classes = self.datagrams.pending_classes();
+        registration.has_bulk_datagrams |= datagram_classes.contains(Class::Bulk);
+        let mut classes = ClassSet::from_bits(
+            registration.used_classes.bits()
+                | streams.pending_classes().bits()
+                | datagram_classes.bits(),
+        );
+        if registration.is_in_service()
+            && (streams.default_class() != Class::Bulk || streams.has_remote_streams())
+        {
+            classes.insert(streams.default_class());
+        }
+        if !streams.has_open_streams() && !registration.has_bulk_datagrams {
+            classes.remove(Class::Bulk);
+        }
+        std::mem::replace(&mut registration.used_classes, classes) != classes
     }
 
     /// Client: makes a connection that the endpoint has opened for itself the result of `dial`.

@@ -34,6 +34,8 @@ pub(super) struct Gateway {
     /// The classes that have left after a verdict, until the gateway serves them again.
     pub(super) unserved_classes: ClassSet,
     pub(super) notification: Option<Notification>,
+    /// When a link's probe role changes without a change of any link's health.
+    pub(super) probe_role_expiry: Instant,
     reset_check_limit: RateLimit<0>,
 }
 
@@ -45,6 +47,7 @@ impl Default for Gateway {
             served_classes: ClassSet::EMPTY,
             unserved_classes: ClassSet::EMPTY,
             notification: Some(Notification::for_start()),
+            probe_role_expiry: Instant::NEVER,
             reset_check_limit: RateLimit::default(),
         }
     }
@@ -105,11 +108,11 @@ impl Client {
 
     /// Runs every component. Each may add work for the later ones, or request another round.
     pub(super) fn advance(&mut self, core: &mut Core) {
-        let mut deadline = Instant::NEVER;
         self.deadline = Instant::NEVER;
+        let mut deadline = self.advance_probe_roles(core);
         if !self.is_stopping {
-            deadline = self
-                .advance_monitors(core)
+            deadline = deadline
+                .min(self.advance_monitors(core))
                 .min(self.advance_echo_prober(core))
                 .min(self.advance_rebalancing(core))
                 .min(self.advance_standby(core))

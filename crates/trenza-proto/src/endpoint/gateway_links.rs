@@ -6,12 +6,17 @@ use super::Core;
 use super::client::Client;
 use super::directory::CurrentAddress;
 use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, Links, PeerId, ProbeRole};
-use crate::{ConnectionError, FourTuple, Instant, InterfaceConfig, InterfaceId};
+use crate::stall::compute_recovery_bound;
+use crate::{Class, ClassSet, ConnectionError, FourTuple, Instant, InterfaceConfig, InterfaceId};
 
 /// A backup link that is this much faster than the regular ones is probed like them: their failure
 /// would be noticed too late for the bound that its own RTT sets.
 const STANDBY_RTT_MARGIN: Duration = Duration::from_millis(150);
 const FAST_BACKUP_RTT: Duration = Duration::from_millis(200);
+/// For jitter, and for the transmission of the padded validation packets on a slow backup link.
+const TAKEOVER_MARGIN: Duration = Duration::from_millis(150);
+/// Three probes are answered in time, the last with a quarter of their interval to spare.
+const PROBES_BEFORE_TAKEOVER: f32 = 3.25;
 
 impl Client {
     /// The route from `interface` to `gateway`, if the interface is up and has the family of one of the
@@ -129,11 +134,24 @@ impl Client {
     pub(super) fn assign_probe_roles(&mut self, core: &mut Core, gateway: PeerId) {
         self.request_advance();
         if self.directory.primary() == Some(gateway) || core.has_member_in_service(gateway) {
-            assign_active_roles(core, gateway);
+            self.gateways[gateway].probe_role_expiry = assign_active_roles(core, gateway);
             self.follow_primary_links(&mut core.context.links, core.context.now);
         } else {
+            self.gateways[gateway].probe_role_expiry = Instant::NEVER;
             assign_standby_gateway_roles(core, gateway);
         }
+    }
+
+    /// Reassigns the roles that have expired. Returns when it is next needed.
+    pub(super) fn advance_probe_roles(&mut self, core: &mut Core) -> Instant {
+        let mut deadline = Instant::NEVER;
+        for gateway in self.directory.list_ids() {
+            if self.gateways[gateway].probe_role_expiry <= core.context.now {
+                self.assign_probe_roles(core, gateway);
+            }
+            deadline = deadline.min(self.gateways[gateway].probe_role_expiry);
+        }
+        deadline
     }
 
     /// Probes the standby's link on each interface on which the primary's has been rebound or has
@@ -189,27 +207,68 @@ fn assign_standby_gateway_roles(core: &mut Core, gateway: PeerId) {
     }
 }
 
-/// Whether `backup` is a backup link, and each of its classes has a regular link that makes it unnecessary.
-fn is_spare_backup(now: Instant, links: &Links, backup: &Link) -> bool {
-    let is_substitute = |link: &Link| {
-        // The longer bound of a much slower backup leaves time to confirm a failure. Most silences are
-        // one lost probe.
-        let may_be_confirmed = 2 * link.rtt.smoothed() < backup.rtt.min();
-        !link.policy().backup
-            && link.is_working()
-            && (may_be_confirmed || !link.is_slow_and_silent(now))
-            // The minimum takes up to 20 s to follow a longer route.
-            && link.get_current_rtt() <= backup.rtt.min() + STANDBY_RTT_MARGIN
-    };
-    backup.policy().backup
-        && backup.health.state() != LinkHealth::Unproven
-        && backup.policy().classes.iter().all(|class| {
-            (links.list_peer_links(backup.peer()))
-                .any(|link| link.policy().classes.contains(class) && is_substitute(link))
-        })
+/// Until when `link` makes `backup` unnecessary, unless its health changes.
+fn compute_substitution_end(now: Instant, link: &Link, backup: &Link) -> Instant {
+    let backup_rtt = backup.rtt.min();
+    // The minimum takes up to 20 s to follow a longer route.
+    let is_slower = link.get_current_rtt() > backup_rtt + STANDBY_RTT_MARGIN;
+    if link.policy().backup || !link.is_working() || is_slower {
+        return Instant::ZERO;
+    }
+    // The longer bound of a much slower backup leaves time to confirm a failure. Most silences are
+    // one lost probe.
+    if 2 * link.rtt.smoothed() < backup_rtt || !link.is_slow_and_silent(now) {
+        return Instant::NEVER;
+    }
+    if backup_rtt < FAST_BACKUP_RTT {
+        return Instant::ZERO;
+    }
+    // A failure is no older than the latest answered packet.
+    link.health.latest_round_trip() + compute_takeover_delay(backup_rtt)
 }
 
-fn assign_active_roles(core: &mut Core, gateway: PeerId) {
+/// How long a backup may stay on standby after a failure. If its NAT mapping has changed, validation and
+/// delivery take two round trips of the bound.
+fn compute_takeover_delay(backup_rtt: Duration) -> Duration {
+    compute_recovery_bound(backup_rtt) - 2 * backup_rtt - TAKEOVER_MARGIN
+}
+
+/// The probe interval with which random loss on a link with `rtt` rarely ends a backup's standby, if the
+/// link's failure cannot be awaited.
+fn compute_probe_interval(rtt: Duration, backup_rtt: Duration) -> Option<Duration> {
+    let rtts = backup_rtt / 2..=backup_rtt + STANDBY_RTT_MARGIN;
+    (backup_rtt >= FAST_BACKUP_RTT && rtts.contains(&rtt))
+        .then(|| (compute_takeover_delay(backup_rtt) - rtt).div_f32(PROBES_BEFORE_TAKEOVER))
+}
+
+/// Until when `backup` is a backup link that no class of `used_classes` needs.
+fn compute_standby_end(
+    now: Instant,
+    links: &Links,
+    backup: &Link,
+    used_classes: ClassSet,
+) -> Instant {
+    if !backup.policy().backup || backup.health.state() == LinkHealth::Unproven {
+        return Instant::ZERO;
+    }
+    let find_latest_end = |class: Option<Class>| {
+        (links.list_peer_links(backup.peer()))
+            .filter(|link| class.is_none_or(|class| link.policy().classes.contains(class)))
+            .map(|link| compute_substitution_end(now, link, backup))
+            .fold(Instant::ZERO, Instant::max)
+    };
+    (used_classes.iter())
+        .filter(|class| backup.policy().classes.contains(*class))
+        .map(|class| find_latest_end(Some(class)))
+        .fold(find_latest_end(None), Instant::min)
+}
+
+/// Returns when the roles expire.
+fn assign_active_roles(core: &mut Core, gateway: PeerId) -> Instant {
+    let members = core.list_members(gateway);
+    let used_classes = members
+        .flat_map(|member| member.registration.used_classes.iter())
+        .collect();
     let context = &mut core.context;
     let ids = context.links.list_peer_link_ids(gateway);
     let has_regular_link = context.links.list_peer_links(gateway).any(|link| {
@@ -226,13 +285,20 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) {
             Some((rtt.max(link.rtt.min()), *id))
         })
         .min();
+    let backup_rtt = (context.links.list_peer_links(gateway))
+        .filter(|link| link.policy().backup && link.is_working())
+        .map(|link| link.rtt.min())
+        .min();
+    let mut expiry = Instant::NEVER;
     for id in ids {
-        let is_spare = (context.links.get(id))
-            .is_some_and(|link| is_spare_backup(context.now, &context.links, link));
+        let standby_end = (context.links.get(id)).map_or(Instant::ZERO, |link| {
+            compute_standby_end(context.now, &context.links, link, used_classes)
+        });
         let Some(link) = context.links.get_mut(id) else {
             continue;
         };
-        let role = if is_spare {
+        let role = if context.now < standby_end {
+            expiry = expiry.min(standby_end);
             ProbeRole::Standby
         } else if primary.is_some_and(|primary| primary.1 != id && primary < (link.rtt.min(), id)) {
             ProbeRole::Secondary
@@ -242,6 +308,9 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) {
             ProbeRole::Client
         };
         let previous = link.replace_probe_role(role);
+        let interval = (backup_rtt.filter(|_| !link.policy().backup))
+            .and_then(|backup_rtt| compute_probe_interval(link.rtt.min(), backup_rtt));
+        link.health.limit_idle_interval(interval);
         // A fast backup sets a bound that leaves no time to find a rebinding after the decision.
         if role == ProbeRole::Standby && primary.is_none() && link.rtt.min() < FAST_BACKUP_RTT {
             context
@@ -259,4 +328,5 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) {
             context.links.mark_changed(id);
         }
     }
+    expiry
 }

@@ -113,8 +113,15 @@ impl Endpoint {
             &mut registration.timer,
             deadline,
         );
-        if is_urgent && !std::mem::replace(&mut registration.is_urgent, true) {
-            connections.urgent.push_back(handle);
+        let peer = registration.peer;
+        let is_newly_urgent = is_urgent && !std::mem::replace(&mut registration.is_urgent, true);
+        if let (Role::Client(client), Some((gateway, _))) = (&mut self.role, peer)
+            && connection.update_used_classes()
+        {
+            client.assign_probe_roles(&mut self.core, gateway);
+        }
+        if is_newly_urgent {
+            self.core.connections.urgent.push_back(handle);
         }
     }
 }

@@ -57,6 +57,8 @@ pub(crate) struct Health {
     verification_end: Instant,
     /// When a client that does not probe its links last sent stream data on any of them.
     last_peer_data: Instant,
+    /// Client: a limit below the usual interval between the probes of an idle link.
+    max_idle_interval: Duration,
     failure_count: u64,
 }
 
@@ -78,6 +80,7 @@ impl Health {
             oldest_untimed: Instant::NEVER,
             verification_end: Instant::ZERO,
             last_peer_data: Instant::ZERO,
+            max_idle_interval: Duration::MAX,
             failure_count: 0,
         }
     }

@@ -178,6 +178,16 @@ impl Streams {
         self.table.default_class
     }
 
+    /// Whether any stream is open.
+    pub(crate) fn has_open_streams(&self) -> bool {
+        self.table.streams.len() > 0
+    }
+
+    /// Whether a stream that the peer has opened is still open.
+    pub(crate) fn has_remote_streams(&self) -> bool {
+        (self.table.counts.iter()).any(|counts| counts.remote.used > counts.remote.released)
+    }
+
     /// Bytes that the streams hold, with the gaps that the peer may still fill.
     pub fn memory_usage(&self) -> u64 {
         let state_bytes = (self.table.streams.len() * size_of::<table::Stream>()) as u64;

@@ -91,6 +91,11 @@ impl Health {
         self.verification_end = now + VERIFICATION_PERIOD;
     }
 
+    /// Client: probes the idle link at least once in each `interval`, unless a faster link is healthy.
+    pub(crate) fn limit_idle_interval(&mut self, interval: Option<Duration>) {
+        self.max_idle_interval = interval.unwrap_or(Duration::MAX);
+    }
+
     pub(crate) fn on_probe_sent(&mut self, now: Instant) {
         self.last_probe = now;
         self.received_count = 0;
@@ -121,8 +126,10 @@ impl Health {
                     (probe_timeout / 2).clamp(STALLED_PROBE_INTERVAL, RECOVERY_PROBE_INTERVAL)
                 }
                 Secondary => SECONDARY_PROBE_INTERVAL,
-                _ if member_count > CROWDED_MEMBER_COUNT => SHARED_PROBE_INTERVAL,
-                _ => IDLE_PROBE_INTERVAL,
+                _ if member_count > CROWDED_MEMBER_COUNT => {
+                    SHARED_PROBE_INTERVAL.min(self.max_idle_interval)
+                }
+                _ => IDLE_PROBE_INTERVAL.min(self.max_idle_interval),
             };
 
         match (self.state, role) {

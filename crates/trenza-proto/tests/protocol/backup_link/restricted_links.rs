@@ -116,3 +116,22 @@ fn class_whose_only_working_link_has_no_path_id_gets_a_path() {
         assert_eq!(healthy_count, (restricted_count + 1).min(8));
     }
 }
+
+#[test]
+fn backup_leaves_standby_for_an_upload_that_it_alone_carries() {
+    let mut setup = Setup::new([40, 650].map(|rtt| build_link(2000, rtt, 0.0)), 1, 1);
+    setup.client.interfaces[0].classes.remove(Class::Bulk);
+    setup.client.interfaces[1].backup = true;
+    let mut network = setup.start();
+    let pair = network.connect(Class::Bulk);
+    network.run_for(SETTLING_TIME);
+    network.set_black_hole(1, true);
+    network.run_for(8 * SETTLING_TIME);
+    network.set_black_hole(1, false);
+    let age = measure_message_age(&mut network, pair, &[true]);
+    assert!(age < get_recovery_bound(650), "after an outage: {age:?}");
+
+    network.links[1].rebind(network.now, RebindMode::AddressAndPort);
+    let age = measure_message_age(&mut network, pair, &[false]);
+    assert!(age < get_recovery_bound(650), "after a rebinding: {age:?}");
+}
