@@ -69,6 +69,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
         build_server_config(&config, arguments.key_log)?,
         move |connection| connection::serve(Arc::clone(&handler_shared), connection),
     )?;
+    context.services.start_port_checks();
     monitor_credentials(
         &endpoint,
         &config.tls,

@@ -33,7 +33,7 @@ use self::socket_limit::{SocketLimit, SocketPermit};
 use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::daemon::descriptors::check_descriptor;
 use crate::protocol::Refusal;
-use crate::relay::dialer::{PortTable, ServiceDialer, is_local_limit};
+use crate::relay::dialer::{PortTable, ServiceDialer, UdpSources, is_local_limit};
 use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
 use crate::relay::udp::{QueueBudget, ServiceSocket};
 use crate::relay::{TrafficCounters, tcp};
@@ -299,16 +299,17 @@ impl Service {
 /// The current `[[services]]` list.
 pub struct Services {
     list: RwLock<Vec<Arc<Service>>>,
-    udp_ports: Arc<PortTable>,
+    udp_sources: Arc<UdpSources>,
     pub notices: Arc<DelayNotices>,
 }
 
 impl Services {
     /// An empty list. See [`PortTable::open`] for `port_partition`.
     pub fn new(state_directory: &Path, port_partition: u16) -> Arc<Self> {
+        let udp_ports = PortTable::open(state_directory, port_partition);
         Arc::new(Self {
             list: RwLock::default(),
-            udp_ports: PortTable::open(state_directory, port_partition),
+            udp_sources: Arc::new(UdpSources::new(udp_ports)),
             notices: Arc::default(),
         })
     }
@@ -325,7 +326,7 @@ impl Services {
                         dialer: ServiceDialer::new(
                             &config.address,
                             &config.source_addresses,
-                            &self.udp_ports,
+                            &self.udp_sources,
                         ),
                         counters: previous
                             .map(|previous| Arc::clone(&previous.counters))
@@ -336,6 +337,22 @@ impl Services {
                 });
         let services = services.collect();
         *self.list.write().unwrap() = services;
+        self.udp_sources.retain_listeners(&self.list_udp_ports());
+    }
+
+    /// Checks used UDP source ports ahead of the first flows. Call it once the process has bound
+    /// its own ports, which a check could otherwise take.
+    pub fn start_port_checks(&self) {
+        let (sources, service_ports) = (Arc::clone(&self.udp_sources), self.list_udp_ports());
+        tokio::task::spawn_blocking(move || sources.start_listeners(&service_ports));
+    }
+
+    fn list_udp_ports(&self) -> Vec<u16> {
+        let services = self.list.read().unwrap();
+        (services.iter())
+            .filter(|service| service.config.protocol == Protocol::Udp)
+            .filter_map(|service| service.config.address.parse_port())
+            .collect()
     }
 
     pub fn find(&self, name: &Name, protocol: Protocol) -> Result<Arc<Service>> {

@@ -4,6 +4,7 @@ mod connectors;
 mod feed;
 mod network;
 mod node;
+mod port_tables;
 mod services;
 mod upload;
 
@@ -19,6 +20,7 @@ use toml::toml;
 pub use feed::{Feed, FeedEnd, FeedRate, FeedReport};
 pub use network::{LinkSpec, Network};
 pub use node::{Node, Process};
+pub use port_tables::PortTableGuard;
 pub use services::{Connection, Service};
 pub use upload::Upload;
 
@@ -61,6 +63,8 @@ pub struct Testbed {
     program: PathBuf,
     services: services::Listeners,
     ip: Ipv4Addr,
+    /// Dropped after the processes.
+    _port_tables: PortTableGuard,
     _reservation: TcpListener,
     directory: TempDir,
 }
@@ -80,6 +84,7 @@ impl Testbed {
             program: config.program,
             services: services::Listeners::bind(ip, gateway_addresses.len())?,
             ip,
+            _port_tables: PortTableGuard::new(ip),
             _reservation: reservation,
             directory: TempDir::with_prefix("trenza-")?,
         };

@@ -54,6 +54,10 @@ impl Display for Name {
 pub struct HostPort(String);
 
 impl HostPort {
+    pub fn parse_port(&self) -> Option<u16> {
+        self.0.rsplit_once(':')?.1.parse().ok()
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

@@ -17,6 +17,7 @@ use super::protocol::{
 };
 use crate::config::{ClassName, Name, Protocol};
 use crate::protocol::{Refusal, Request, Stream, read_message, write_message};
+use crate::relay::read_boot_time;
 use crate::relay::udp::{FlowSocket, ResumableFlow, read_clock};
 use crate::service::{Origin, PlainStreams, Service};
 
@@ -209,11 +210,13 @@ impl ResumableRequest {
     ) -> Result<()> {
         let _permit = self.origin.vehicle.reserve_socket(self.class)?;
         let record = service.counters.start_record();
+        let start_time = read_boot_time();
         let socket = Arc::new(service.connect_udp(&self.origin).await?);
         let flow = ResumableFlow {
             socket: &FlowSocket::Service(Arc::clone(&socket)),
             class: self.class,
             expiry,
+            start_time,
             counters: &service.counters,
             is_active: &AtomicBool::default(),
         };

@@ -28,6 +28,7 @@ use self::host_probes::HostProbes;
 pub use self::ports::{PortLease, PortTable};
 use self::sources::Sources;
 use self::udp_sources::UdpSource;
+pub use self::udp_sources::UdpSources;
 use crate::config::HostPort;
 use crate::daemon::descriptors::{Priority, check_descriptor};
 
@@ -54,12 +55,16 @@ pub struct ServiceDialer {
 
 impl ServiceDialer {
     /// With no `source_addresses` of the service's address family, the kernel chooses the source.
-    pub fn new(address: &HostPort, source_addresses: &[IpAddr], ports: &Arc<PortTable>) -> Self {
+    pub fn new(
+        address: &HostPort,
+        source_addresses: &[IpAddr],
+        udp_sources: &Arc<UdpSources>,
+    ) -> Self {
         Self {
             addresses: Arc::new(AddressCache::new(address.clone())),
             destinations: Arc::default(),
             host_probes: Arc::default(),
-            sources: Arc::new(Sources::new(source_addresses, ports)),
+            sources: Arc::new(Sources::new(source_addresses, udp_sources)),
             threads: Arc::new(Semaphore::new(THREAD_COUNT)),
             queues: Arc::new(std::array::from_fn(|_| Semaphore::new(THREAD_COUNT))),
         }
@@ -99,7 +104,6 @@ impl ServiceDialer {
         vehicle_name: &str,
     ) -> io::Result<(Socket, SocketAddr, PortLease)> {
         let addresses = self.resolve_addresses().await?;
-        self.sources.udp.retain_destinations(&addresses);
         let mut last_error = ErrorKind::AddrNotAvailable.into();
         for address in self.destinations.rank_addresses(Instant::now(), &addresses) {
             let result = match self.attempt_udp(vehicle_name, address).await {

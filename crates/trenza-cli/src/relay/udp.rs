@@ -29,7 +29,7 @@ use self::hold_timer::HoldTimer;
 use self::read_ahead::ReadAheadBudget;
 pub use self::resumable::ResumableFlow;
 pub use self::service_socket::ServiceSocket;
-pub use self::socket::{DatagramSocket, Peer, create_socket};
+pub use self::socket::{DatagramSocket, Peer, RECEIVE_BUFFER_LENGTH, create_socket};
 use self::writer::DatagramWriter;
 use super::{TrafficCounters, add_to_counter};
 use crate::protocol::{EXPIRY_CODE, UdpRequest};
@@ -146,16 +146,17 @@ impl Flow<'_> {
     }
 
     /// Delivers a stream whose first datagram has `first_index`. Those before `next_index` were
-    /// delivered from an earlier stream, and are skipped.
+    /// delivered from an earlier stream, and are skipped. `start_time` is that of the stream's arrival.
     pub async fn copy_to_socket(
         &self,
         receive: &mut RecvStream,
         first_index: u64,
         next_index: &mut u64,
+        start_time: Duration,
     ) -> Result<()> {
         let writer = DatagramWriter::new(&self.socket, self.request.class, self.counters);
         let delivery = StreamDelivery::new(writer, &self.is_active, first_index, next_index);
-        let timer = HoldTimer::new(convert_expiry(self.request));
+        let timer = HoldTimer::new(convert_expiry(self.request), start_time);
         delivery.run(receive, &self.socket, timer).await
     }
 }

@@ -12,6 +12,7 @@ use super::udp_flow::UdpFlow;
 use super::{Origin, Service, Services};
 use crate::config::{Name, Protocol};
 use crate::protocol::{Stream, UdpRequest};
+use crate::relay::read_boot_time;
 
 /// A stream between a vehicle and a gateway.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -25,11 +26,24 @@ pub struct VehicleStreamId {
 pub struct PlainStreams {
     connection: Connection,
     services: Arc<Services>,
-    udp_flows: Mutex<HashMap<FlowKey, Weak<UdpFlow>>>,
+    udp_flows: Mutex<HashMap<FlowKey, FlowEntry>>,
 }
 
 /// The ID of the vehicle's connection, the service and the flow ID.
 type FlowKey = (u64, Name, u64);
+
+#[derive(Default)]
+struct FlowEntry {
+    flow: Weak<UdpFlow>,
+    /// Held while the flow opens, so that its streams get one socket and no other flow waits.
+    open_lock: Arc<Mutex<()>>,
+}
+
+impl FlowEntry {
+    fn is_in_use(&self) -> bool {
+        self.flow.strong_count() > 0 || Arc::strong_count(&self.open_lock) > 1
+    }
+}
 
 impl PlainStreams {
     pub fn new(connection: &Connection, services: &Arc<Services>) -> Self {
@@ -54,6 +68,7 @@ impl PlainStreams {
         id: VehicleStreamId,
         stream: &mut Stream,
     ) -> Result<()> {
+        let start_time = read_boot_time();
         // An open flow keeps its service, whatever a reload has changed.
         let service = match self.find_udp_flow(request, id).await {
             Some(flow) if !flow.socket.is_refused() => Arc::clone(&flow.service),
@@ -61,7 +76,8 @@ impl PlainStreams {
         };
         let relay = async {
             let flow = self.open_udp_flow(&service, request, origin, id).await?;
-            flow.relay(request, StreamId(id.stream), stream).await
+            flow.relay(request, StreamId(id.stream), stream, start_time)
+                .await
         };
         // A flow counts once, although each direction has a stream.
         match request.carries_uplink() {
@@ -82,7 +98,16 @@ impl PlainStreams {
         id: VehicleStreamId,
     ) -> Option<Arc<UdpFlow>> {
         let key = (id.connection, request.service.clone(), request.flow_id);
-        self.udp_flows.lock().await.get(&key)?.upgrade()
+        self.udp_flows.lock().await.get(&key)?.flow.upgrade()
+    }
+
+    /// Also removes the entries of ended flows.
+    async fn get_open_lock(&self, key: &FlowKey) -> Arc<Mutex<()>> {
+        let mut flows = self.udp_flows.lock().await;
+        if !flows.contains_key(key) {
+            flows.retain(|_, entry| entry.is_in_use());
+        }
+        Arc::clone(&flows.entry(key.clone()).or_default().open_lock)
     }
 
     async fn open_udp_flow(
@@ -93,25 +118,25 @@ impl PlainStreams {
         id: VehicleStreamId,
     ) -> Result<Arc<UdpFlow>> {
         let key = (id.connection, request.service.clone(), request.flow_id);
-        // Held during the lookup, so that two streams of a new flow get the same socket.
-        let mut flows = self.udp_flows.lock().await;
-        let previous = match flows.get(&key).and_then(Weak::upgrade) {
+        let _guard = self.get_open_lock(&key).await.lock_owned().await;
+        let previous = match self.find_udp_flow(request, id).await {
             Some(flow) if !flow.socket.is_refused() => return Ok(flow),
             previous => previous,
         };
+        let permit = origin.vehicle.reserve_socket(request.class)?;
         let socket = service.connect_udp(origin).await?;
         let flow = Arc::new(UdpFlow::new(
             socket,
+            permit,
             &self.connection,
             &origin.vehicle,
             service,
             request,
-        )?);
+        ));
         if let Some(previous) = previous {
             flow.continue_numbering(&previous).await;
         }
-        flows.retain(|_, flow| flow.strong_count() > 0);
-        flows.insert(key, Arc::downgrade(&flow));
+        self.udp_flows.lock().await.entry(key).or_default().flow = Arc::downgrade(&flow);
         Ok(flow)
     }
 }

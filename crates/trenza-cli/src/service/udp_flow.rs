@@ -37,11 +37,12 @@ pub struct UdpFlow {
 impl UdpFlow {
     pub fn new(
         socket: ServiceSocket,
+        permit: SocketPermit,
         connection: &Connection,
         vehicle: &Arc<Vehicle>,
         service: &Arc<Service>,
         request: &UdpRequest,
-    ) -> Result<Self> {
+    ) -> Self {
         let (sender, queue) = mpsc::unbounded_channel();
         let backlog = Backlog::new(queue, request);
         // The agent may repeat datagrams until their deadline.
@@ -50,7 +51,7 @@ impl UdpFlow {
         let class = request.class;
         let (socket, replies) = (Arc::new(socket), Arc::new(Mutex::new(backlog)));
         let (connection, vehicle, service) = (connection.clone(), vehicle.clone(), service.clone());
-        Ok(Self {
+        Self {
             socket: Arc::clone(&socket),
             connection: connection.clone(),
             service: Arc::clone(&service),
@@ -62,7 +63,7 @@ impl UdpFlow {
             linger_timeout,
             linger_task: Mutex::default(),
             replacement: CancellationToken::new(),
-            _permit: vehicle.reserve_socket(class)?,
+            _permit: permit,
             _reply_task: AbortOnDropHandle::new(tokio::spawn(async move {
                 let counters = &service.counters;
                 let queue_replies = async {
@@ -83,16 +84,17 @@ impl UdpFlow {
                     never = service.monitor_udp_flow(&vehicle, class, &socket) => match never {},
                 }
             })),
-        })
+        }
     }
 
     /// Relays the directions that `request` names on `stream`.
-    /// `id` is the stream's ID on the vehicle's connection.
+    /// `id` is the stream's ID on the vehicle's connection, and `start_time` the time of its arrival.
     pub async fn relay(
         self: &Arc<Self>,
         request: &UdpRequest,
         id: StreamId,
         stream: &mut Stream,
+        start_time: Duration,
     ) -> Result<()> {
         let flow = Flow {
             request,
@@ -103,7 +105,7 @@ impl UdpFlow {
         let stop = CancellationToken::new();
         let receive = async {
             if request.carries_uplink() {
-                let task = self.deliver_datagrams(&flow, &mut stream.receive);
+                let task = self.deliver_datagrams(&flow, &mut stream.receive, start_time);
                 self.uplink_stream.run_until_replaced(id, task).await?;
             } else {
                 udp::wait_for_end(&mut stream.receive).await?;
@@ -141,10 +143,16 @@ impl UdpFlow {
         previous.replacement.cancel();
     }
 
-    async fn deliver_datagrams(&self, flow: &Flow<'_>, receive: &mut RecvStream) -> Result<()> {
+    async fn deliver_datagrams(
+        &self,
+        flow: &Flow<'_>,
+        receive: &mut RecvStream,
+        start_time: Duration,
+    ) -> Result<()> {
         let mut next_index = self.next_index.lock().await;
         let first_index = flow.request.resume.and_then(|point| point.first_index);
-        flow.copy_to_socket(receive, first_index.unwrap_or(*next_index), &mut next_index)
+        let first_index = first_index.unwrap_or(*next_index);
+        flow.copy_to_socket(receive, first_index, &mut next_index, start_time)
             .await
     }
 

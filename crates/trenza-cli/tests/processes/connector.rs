@@ -54,6 +54,9 @@ fn add_forward(
         .unwrap();
     options.insert("name".into(), name.as_str().into());
     options.insert(protocol.into(), service.to_string().into());
+    if protocol == "udp" {
+        options.extend(toml! { source_addresses = [(testbed.ip().to_string())] });
+    }
     for connector in &mut testbed.connectors {
         connector
             .merge_config(toml! { services = [(options.clone())] })

@@ -36,6 +36,7 @@ fn start_resumable_udp_flow(
         [[services]]
         name = "udp-0"
         udp = (addresses[1].to_string())
+        source_addresses = [(testbed.ip().to_string())]
     };
     testbed.connectors[0].merge_config(service).unwrap();
     open_udp_flow(testbed, addresses)

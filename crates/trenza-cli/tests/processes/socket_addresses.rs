@@ -5,12 +5,13 @@ mod port_reuse;
 mod rejected_connector;
 
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 use std::time::Duration;
 
 use socket2::SockRef;
 use toml::toml;
-use trenza_cli::testbed::{Service, Testbed, WAIT_TIMEOUT};
+use trenza_cli::testbed::{PortTableGuard, Service, Testbed, WAIT_TIMEOUT};
 
 use crate::gateway_choice::{spawn_with_hosts_file, write_hosts_file};
 use crate::namespace::Namespace;
@@ -114,6 +115,8 @@ fn drop_tcp_packets(field: &str, port: u16) {
 
 fn run_in_namespace(script: &str, test: impl FnOnce() + Send) {
     let namespace = Namespace::new();
+    // Linux reuses the inode numbers of namespaces.
+    let _port_tables = PortTableGuard::new(std::fs::metadata(namespace.path()).unwrap().ino());
     namespace.run_script(&format!("ip link set lo up; {script}"));
     namespace.enter(test);
 }

@@ -43,6 +43,8 @@ pub fn add_udp_forward(
             [[services]]
             name = (name.as_str())
             udp = (service.to_string())
+            // Other tests, and earlier runs, use up the ports of the default address.
+            source_addresses = [(service.ip().to_string())]
         };
         gateway.merge_config(table).unwrap();
     }

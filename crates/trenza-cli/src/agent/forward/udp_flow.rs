@@ -21,6 +21,7 @@ use super::feed::FeedFlow;
 use super::resumable::SHUTDOWN_REASON;
 use crate::backoff::Backoff;
 use crate::protocol::{EXPIRY_CODE, Request, ResumePoint, Stream, UdpRequest, find_error_code};
+use crate::relay::read_boot_time;
 use crate::relay::udp::{
     self, Backlog, DatagramSocket, DeadlineExceeded, Flow, FlowSocket, Peer, QueueBudget,
     ResumableFlow,
@@ -205,6 +206,7 @@ impl Forward {
             socket: &flow.socket,
             class: self.config.class,
             expiry,
+            start_time: read_boot_time(),
             counters: &self.counters,
             is_active: &flow.is_active,
         };
@@ -294,7 +296,12 @@ async fn follow_reply_streams(
     loop {
         let copy = async {
             match flow
-                .copy_to_socket(&mut stream.receive, first_index, reply_count)
+                .copy_to_socket(
+                    &mut stream.receive,
+                    first_index,
+                    reply_count,
+                    read_boot_time(),
+                )
                 .await
             {
                 Err(error) if is_expiry(&error) => {

@@ -77,6 +77,13 @@ struct State {
     used: HashSet<PortKey>,
 }
 
+/// A port that may be free.
+pub(super) struct RankedPort {
+    pub number: u16,
+    /// Whether an earlier flow has had it, or one of another process may have.
+    pub may_be_reused: bool,
+}
+
 /// Dropping it starts the port's hold-down if it had activity. Drop it before its socket.
 pub struct PortLease {
     table: Arc<PortTable>,
@@ -116,9 +123,18 @@ impl PortTable {
         state.is_owner_limited((vehicle_hash, pool), pool_size, read_boot_time())
     }
 
+    /// The pools of `service_ports` from which this process or a predecessor has served a flow.
+    pub(super) fn list_used_pools(&self, service_ports: &[u16]) -> HashSet<Pool> {
+        let state = self.state.lock().unwrap();
+        let pools = state.used.iter().map(|key| key.get_pool());
+        pools
+            .filter(|pool| service_ports.contains(&pool.1))
+            .collect()
+    }
+
     /// Returns those of the ascending `ports` that may be free: unused ones first, then by
     /// partition, then the longest idle first.
-    pub(super) fn rank_ports(&self, pool: Pool, ports: &[u16]) -> Vec<u16> {
+    pub(super) fn rank_ports(&self, pool: Pool, ports: &[u16]) -> Vec<RankedPort> {
         let (Some(&first), Some(&last)) = (ports.first(), ports.last()) else {
             return Vec::new();
         };
@@ -138,7 +154,14 @@ impl PortTable {
         drop(state);
         ranked.shuffle(&mut rand::rng());
         ranked.sort_by_key(|(rank, _)| *rank);
-        ranked.into_iter().map(|(_, port)| port).collect()
+        Vec::from_iter(
+            ranked
+                .into_iter()
+                .map(|((is_used, distance, _), number)| RankedPort {
+                    number,
+                    may_be_reused: is_used || distance > 0,
+                }),
+        )
     }
 
     /// 0 for a port of this process's partition.
@@ -194,9 +217,10 @@ impl PortLease {
         self.owner = Some((vehicle_hash, self.key.get_pool()));
     }
 
-    /// Whether an earlier flow has had the port, or one of another process may have.
-    pub(super) fn may_be_reused(&self) -> bool {
-        self.previous_time_s > 0 || self.table.measure_distance(self.key.source.port()) > 0
+    /// Ranks the port last once it is released, without a hold-down.
+    pub(super) fn reset_idle_time(&mut self) {
+        self.previous_time_s = read_boot_time().as_secs();
+        self.table.state.lock().unwrap().used.insert(self.key);
     }
 }
 

@@ -15,7 +15,6 @@ use std::time::{Duration, Instant};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
-use super::ports::PortTable;
 use super::udp_sources::{UdpSource, UdpSources};
 use crate::relay::tcp;
 
@@ -41,17 +40,17 @@ pub struct Sources {
     /// The ports that are neither ephemeral nor reserved.
     spare_ports: OnceLock<Vec<u16>>,
     next_spare_index: AtomicUsize,
-    pub udp: UdpSources,
+    udp: Arc<UdpSources>,
 }
 
 impl Sources {
-    pub fn new(configured_addresses: &[IpAddr], udp_ports: &Arc<PortTable>) -> Self {
+    pub fn new(configured_addresses: &[IpAddr], udp: &Arc<UdpSources>) -> Self {
         Self {
             configured_addresses: configured_addresses.to_vec(),
             full_pools: Mutex::default(),
             spare_ports: OnceLock::new(),
             next_spare_index: AtomicUsize::new(0),
-            udp: UdpSources::new(udp_ports),
+            udp: Arc::clone(udp),
         }
     }
 

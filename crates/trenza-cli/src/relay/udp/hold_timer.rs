@@ -24,14 +24,14 @@ pub struct HoldTimer {
 }
 
 impl HoldTimer {
-    pub fn new(expiry: Expiry) -> Self {
-        let now = read_boot_time();
+    /// Datagrams may have been waiting since `start_time`, a time since boot.
+    pub fn new(expiry: Expiry, start_time: Duration) -> Self {
         Self {
             deadline: expiry.deadline.max(MIN_EXPIRY_AGE),
             max_age: (expiry.deadline.saturating_add(expiry.max_extension)).max(MIN_EXPIRY_AGE),
-            read_time: now,
-            start_time: now,
-            check_time: now,
+            read_time: start_time,
+            start_time,
+            check_time: start_time,
         }
     }
 

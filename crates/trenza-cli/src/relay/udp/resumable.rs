@@ -26,6 +26,8 @@ pub struct ResumableFlow<'a> {
     pub socket: &'a FlowSocket,
     pub class: ClassName,
     pub expiry: Expiry,
+    /// The time since boot from which received datagrams may have been waiting.
+    pub start_time: Duration,
     pub counters: &'a Arc<TrafficCounters>,
     /// Set at each datagram from the peer; the owner clears it to detect an idle flow.
     pub is_active: &'a AtomicBool,
@@ -93,7 +95,7 @@ impl ResumableFlow<'_> {
     async fn deliver_datagrams(&self, receiver: &mut Receiver) -> Result<()> {
         let guard = receiver.create_pause_guard();
         let mut writer = DatagramWriter::new(self.socket, self.class, self.counters);
-        let mut timer = HoldTimer::new(self.expiry);
+        let mut timer = HoldTimer::new(self.expiry, self.start_time);
         let (mut waiting, mut budget) = (VecDeque::new(), ReadAheadBudget::default());
         loop {
             if waiting.is_empty() {

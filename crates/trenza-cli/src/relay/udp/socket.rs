@@ -23,7 +23,7 @@ use crate::daemon::listener::bind_address;
 use crate::relay::{TrafficCounters, read_boot_time};
 
 /// Holds a burst such as a video key frame.
-const RECEIVE_BUFFER_LENGTH: usize = 4 << 20;
+pub const RECEIVE_BUFFER_LENGTH: usize = 4 << 20;
 /// Datagrams for a device that has left wait for ARP, and each such device then takes up to
 /// `unres_qlen_bytes` (208 KiB) of the send buffer that all sources of a forward share.
 const FORWARD_SEND_BUFFER_LENGTH: usize = 8 << 20;

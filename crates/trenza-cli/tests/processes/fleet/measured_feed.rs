@@ -102,6 +102,9 @@ impl MeasuredFeed {
         forward.extend(route.is_udp.then(|| ("deadline_ms".into(), 500.into())));
         let mut service = toml! { name = "feed" };
         service.insert(protocol.into(), format_address(30002).into());
+        if route.is_udp {
+            service.extend(toml! { source_addresses = [(testbed.ip().to_string())] });
+        }
         let agent_config = toml! { metrics_listen = (format_address(30000)) forwards = [forward] };
         testbed.agents[0].remove_config_key("forwards").unwrap();
         testbed.agents[0].merge_config(agent_config).unwrap();

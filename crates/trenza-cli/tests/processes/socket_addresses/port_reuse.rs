@@ -3,7 +3,9 @@
 use std::collections::HashSet;
 use std::net::UdpSocket;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::thread::sleep;
+
+use trenza_cli::testbed::Node;
 
 use super::*;
 use crate::udp_forwarding::receive_datagram;
@@ -30,6 +32,10 @@ impl PortTestbed {
         testbed
     }
 
+    fn get_service_node(&self) -> &Node {
+        (self.testbed.connectors.first()).unwrap_or(&self.testbed.gateways[0])
+    }
+
     fn remove_shared_table(&self) {
         let namespace = std::fs::metadata("/proc/thread-self/ns/net").unwrap().ino();
         let port = self.service.local_addr().unwrap().port();
@@ -37,14 +43,14 @@ impl PortTestbed {
         let _ = std::fs::remove_file(path);
     }
 
-    /// Gives the first gateway a record of `ports` whose hold-down has ended.
+    /// Gives the connector, or else the first gateway, a record of `ports` whose hold-down has ended.
     fn record_used_ports(&self, ports: Range<u16>) {
         let service_port = self.service.local_addr().unwrap().port();
         let lines = ports.map(|port| {
             let source = format!("\"source\":\"127.0.0.1:{port}\"");
             format!("{{{source},\"service_port\":{service_port},\"free_time_s\":5}}\n")
         });
-        let directory = self.testbed.gateways[0].state_directory();
+        let directory = self.get_service_node().state_directory();
         std::fs::create_dir_all(&directory).unwrap();
         std::fs::write(directory.join("udp-ports"), String::from_iter(lines)).unwrap();
     }
@@ -103,7 +109,7 @@ fn a_port_to_which_the_service_still_sends_is_not_reused() {
                 for port in busy_ports.clone() {
                     service.send_to(b"update", ("127.0.0.1", port)).unwrap();
                 }
-                std::thread::sleep(Duration::from_millis(20));
+                sleep(Duration::from_millis(20));
             }
             flows.join().unwrap()
         });
@@ -122,4 +128,119 @@ fn gateways_that_share_no_table_use_different_ports() {
         let [first, second] = [0, 1].map(|index| testbed.collect_source_ports(index));
         assert!(first.is_disjoint(&second), "{first:?} {second:?}");
     });
+}
+
+const DEFAULT_PORTS: Range<u16> = 32768..61000;
+const NAMED_FORWARD_PORT: u16 = 30001;
+/// Longer than a port check.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A service `cluster.test:7000`, and a forward whose deadline is shorter than a port check.
+impl PortTestbed {
+    fn start_with_name(has_connector: bool, used_ports: Range<u16>) -> Self {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let listen = format!("{}:{NAMED_FORWARD_PORT}", testbed.ip());
+        let forwards =
+            toml! { forwards = [{ service = "named", udp_listen = listen, deadline_ms = 1200 }] };
+        testbed.agents[0].merge_config(forwards).unwrap();
+        if has_connector {
+            testbed.add_connectors(1).unwrap();
+            testbed.add_connector_service("named").unwrap();
+        }
+        write_hosts_file(&testbed, &[[127, 0, 0, 1].into()]);
+        let service = bind_socket("127.0.0.1:7000".parse().unwrap());
+        let mut result = Self { testbed, service };
+        result.record_used_ports(used_ports);
+        let testbed = &mut result.testbed;
+        let (node, role) = match testbed.connectors.first_mut() {
+            Some(connector) => (connector, "connector"),
+            None => (&mut testbed.gateways[0], "gateway"),
+        };
+        let services = toml! { services = [{ name = "named", udp = "cluster.test:7000" }] };
+        node.merge_config(services).unwrap();
+        spawn_with_hosts_file(node, role);
+        if has_connector {
+            testbed.gateways[0].start().unwrap();
+        }
+        testbed.agents[0].start().unwrap();
+        let session = if has_connector { "resumable" } else { "plain" };
+        wait_for_status(&testbed.agents[0], "/forwards/4/session", session);
+        result
+    }
+
+    fn send_from(&self, client_port: u16, payload: &[u8]) -> UdpSocket {
+        let ip = self.testbed.ip();
+        let client = bind_socket((ip, client_port).into());
+        client.send_to(payload, (ip, NAMED_FORWARD_PORT)).unwrap();
+        client
+    }
+
+    #[track_caller]
+    fn assert_first_datagrams_arrive(&self, client_ports: Range<u16>) {
+        for port in client_ports {
+            self.send_from(port, &port.to_be_bytes());
+            assert_eq!(receive_datagram(&self.service).0, port.to_be_bytes());
+        }
+    }
+}
+
+/// Waits until 256 ports have been checked, and returns their addresses.
+fn wait_for_listeners() -> Vec<SocketAddr> {
+    let addresses = trenza_cli::testbed::wait_for("256 listeners", || {
+        let filter = "src 127.0.0.1 and sport >= 32768";
+        let text = run_successfully(Command::new("ss").args(["-Hlun", filter]));
+        let addresses = Vec::from_iter(text.split_whitespace().flat_map(str::parse));
+        Ok((addresses.len() >= 256).then_some(addresses))
+    });
+    sleep(CHECK_TIMEOUT);
+    addresses.unwrap()
+}
+
+#[test]
+#[ignore = "needs root"]
+fn flows_wait_for_no_port_check_after_a_restart_or_for_a_new_address() {
+    for has_connector in [false, true] {
+        run_in_namespace("true", || {
+            let mut testbed = PortTestbed::start_with_name(has_connector, DEFAULT_PORTS);
+            wait_for_listeners();
+            testbed.assert_first_datagrams_arrive(21000..21020);
+            testbed.service = bind_socket("127.0.0.101:7000".parse().unwrap());
+            write_hosts_file(&testbed.testbed, &[[127, 0, 0, 101].into()]);
+            // A name with flows is looked up every 2 s.
+            sleep(Duration::from_secs(4));
+            testbed.assert_first_datagrams_arrive(21020..21040);
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_flow_takes_an_unused_port_of_another_block_instead_of_waiting_for_a_check() {
+    let script = "echo 40000 42047 > /proc/sys/net/ipv4/ip_local_port_range";
+    run_in_namespace(script, || {
+        let testbed = PortTestbed::start_with_name(false, 40000..40512);
+        testbed.assert_first_datagrams_arrive(21000..21100);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_port_check_counts_towards_the_deadline_and_no_other_senders_datagram_is_a_reply() {
+    for has_connector in [false, true] {
+        run_in_namespace("true", || {
+            let testbed = PortTestbed::start_with_name(has_connector, DEFAULT_PORTS);
+            let sender = bind_socket("127.0.0.102:7001".parse().unwrap());
+            for address in wait_for_listeners() {
+                sender.send_to(&[0; 65_507], address).unwrap();
+            }
+            testbed.send_from(21000, b"late");
+            let pointer = "/services/4/dropped_datagram_count";
+            wait_for_status(testbed.get_service_node(), pointer, 1);
+            let client = testbed.send_from(21000, b"request");
+            let (payload, source) = receive_datagram(&testbed.service);
+            assert_eq!(payload, b"request");
+            testbed.service.send_to(b"reply", source).unwrap();
+            assert_eq!(receive_datagram(&client).0, b"reply");
+        });
+    }
 }

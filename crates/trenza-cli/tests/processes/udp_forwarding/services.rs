@@ -192,12 +192,13 @@ async fn an_open_flow_keeps_its_service_on_a_new_stream_after_a_reload() {
     let (mut streams, mut sources) = (Vec::new(), HashSet::new());
     let ip = testbed.ip();
     for (port, keys) in [
-        (31000, "udp = 'ADDRESS'"),
+        (31000, "udp = 'ADDRESS', source_addresses = ['SOURCE']"),
         (31001, "udp = 'ADDRESS', proxy_protocol = true"),
         (31002, "connectors = ['ADDRESS']"),
     ] {
         let (gateway, address) = (&mut testbed.gateways[0], format!("{ip}:{port}"));
         let services = format!("services = [{{ name = 'udp-0', {keys} }}]");
+        let services = services.replace("SOURCE", &ip.to_string());
         gateway.remove_config_key("services").unwrap();
         (gateway.merge_config(services.replace("ADDRESS", &address).parse().unwrap())).unwrap();
         gateway.send_signal(Signal::HUP).unwrap();
