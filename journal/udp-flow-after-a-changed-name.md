@@ -6,3 +6,5 @@
 
 **Not fixed.** A flow whose regular replies had stopped was made to look the name up every 3 s, and to follow it. That also took one-way flows from an instance that still ran,
 so it was [removed with the other rules for silence](udp-moves-without-a-fault.md). New flows follow the name.
+
+[Later](udp-flow-missed-a-new-address.md), probes made open flows leave a host that has stopped answering altogether.

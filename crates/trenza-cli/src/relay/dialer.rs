@@ -14,8 +14,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryFutureExt};
 use socket2::Socket;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -81,11 +81,10 @@ impl ServiceDialer {
         let mut attempts = FuturesUnordered::new();
         let mut last_error = ErrorKind::AddrNotAvailable.into();
         loop {
-            attempts.extend(
-                addresses
-                    .next()
-                    .map(|address| self.attempt_tcp(vehicle_name, priority, address)),
-            );
+            attempts.extend(addresses.next().map(|address| {
+                self.attempt_tcp(vehicle_name, priority, address)
+                    .inspect_ok(move |_| self.addresses.promote_address(address))
+            }));
             tokio::select! {
                 biased;
                 result = attempts.next() => match result {
@@ -151,7 +150,6 @@ impl ServiceDialer {
         if let Some(error) = socket.take_error()? {
             return Err(error);
         }
-        self.addresses.promote_address(address);
         Ok(socket)
     }
 

@@ -1,6 +1,7 @@
 //! The addresses and ports that forwards reply from, and that gateways reach services on.
 
 mod absent_peers;
+mod host_outages;
 mod port_reuse;
 mod rejected_connector;
 

@@ -40,8 +40,12 @@ impl AddressCache {
         Self { name, state }
     }
 
+    pub fn parse_literal(&self) -> Option<SocketAddr> {
+        self.name.as_str().parse().ok()
+    }
+
     pub async fn resolve(self: &Arc<Self>) -> io::Result<Vec<SocketAddr>> {
-        if let Ok(address) = self.name.as_str().parse() {
+        if let Some(address) = self.parse_literal() {
             return Ok(vec![address]);
         }
         let mut refresh_start = None;

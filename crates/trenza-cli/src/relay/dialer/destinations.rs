@@ -32,6 +32,9 @@ struct Destination {
     is_listed: bool,
     refusal: Option<RefusalPeriod>,
     reply_time: Option<Instant>,
+    /// The end of the latest round of probes, if that has found its host silent.
+    silence_time: Option<Instant>,
+    socket_count: usize,
 }
 
 /// It ends at a reply, or when a send has caused no error for `error_interval`.
@@ -64,8 +67,13 @@ pub enum Verdict {
 
 impl Destination {
     /// Whether a new socket could use it.
-    fn is_candidate(&self) -> bool {
+    fn is_usable(&self) -> bool {
         self.is_listed && !self.is_unusable
+    }
+
+    /// Whether a flow may move to it.
+    fn is_candidate(&self) -> bool {
+        self.is_usable() && self.silence_time.is_none()
     }
 }
 
@@ -99,8 +107,14 @@ impl Destinations {
             list.retain_mut(|destination| {
                 destination.is_listed = addresses.contains(&destination.address);
                 let is_recent = |period: RefusalPeriod| now - period.last_error < UNLISTED_TIMEOUT;
-                destination.is_listed || destination.refusal.is_some_and(is_recent)
+                destination.is_listed
+                    || destination.socket_count > 0
+                    || destination.refusal.is_some_and(is_recent)
             });
+            // A silent host is the last resort, since a new filter may drop only the probes.
+            if !is_service_refused(list) {
+                list.sort_by_key(|destination| destination.silence_time.is_some());
+            }
             let listed = list.iter().filter(|destination| destination.is_listed);
             listed.map(|destination| destination.address).collect()
         })
@@ -110,6 +124,14 @@ impl Destinations {
         self.update_list(now, |list| {
             let index = find_or_insert(list, address);
             list[index].is_unusable = has_failed;
+        });
+    }
+
+    /// `change` is 1 for a new socket to `address`, and -1 for one that has closed.
+    pub fn update_socket_count(&self, now: Instant, address: SocketAddr, change: isize) {
+        self.update_list(now, |list| {
+            let index = find_or_insert(list, address);
+            list[index].socket_count = list[index].socket_count.saturating_add_signed(change);
         });
     }
 
@@ -128,6 +150,7 @@ impl Destinations {
         history.has_reply = true;
         self.update_destination(now, history.address, |destination| {
             (destination.refusal, destination.reply_time) = (None, Some(now));
+            destination.silence_time = None;
         });
     }
 
@@ -136,14 +159,24 @@ impl Destinations {
         (list.iter()).any(|each| each.address == address && each.reply_time >= Some(time))
     }
 
-    /// The addresses that a new socket could use.
-    pub fn list_candidates(&self) -> Vec<SocketAddr> {
+    /// The addresses that a socket uses, or that a new one could use.
+    pub fn list_probe_targets(&self) -> Vec<SocketAddr> {
         let list = self.list.lock().unwrap();
-        let candidates = list.iter().filter(|each| each.is_candidate());
-        candidates.map(|each| each.address).collect()
+        let targets = (list.iter()).filter(|each| each.is_usable() || each.socket_count > 0);
+        targets.map(|each| each.address).collect()
     }
 
-    /// Records an ICMP error or a host's silence, which recurs within `error_interval` while its cause lasts.
+    /// Records that exactly the hosts of `addresses` are silent.
+    pub fn record_silent_hosts(&self, now: Instant, addresses: &[SocketAddr]) {
+        self.update_list(now, |list| {
+            for destination in list.iter_mut() {
+                destination.silence_time = addresses.contains(&destination.address).then_some(now);
+            }
+            list.sort_by_key(|destination| destination.silence_time.is_some());
+        });
+    }
+
+    /// Records an ICMP error, which recurs within `error_interval` while its cause lasts.
     /// Returns whether every address has refused for [`REFUSAL_TIMEOUT`].
     pub fn record_error(
         &self,
@@ -190,7 +223,8 @@ impl Destinations {
                 return Verdict::Stay;
             };
             let is_due = |period: RefusalPeriod| now - period.last_error >= RETRY_DELAY;
-            match new_refusal.is_some() && best.refusal.is_none_or(is_due) {
+            let is_silent = own.is_some_and(|own| own.silence_time >= Some(history.check_time));
+            match (new_refusal.is_some() || is_silent) && best.refusal.is_none_or(is_due) {
                 true => Verdict::Move,
                 false => Verdict::Stay,
             }
@@ -252,6 +286,8 @@ fn find_or_insert(list: &mut Vec<Destination>, address: SocketAddr) -> usize {
             is_listed: false,
             refusal: None,
             reply_time: None,
+            silence_time: None,
+            socket_count: 0,
         });
         list.len() - 1
     })

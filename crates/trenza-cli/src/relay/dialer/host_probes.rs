@@ -21,7 +21,7 @@ const MAX_TIMEOUT_COUNT: u32 = 3;
 #[derive(Clone, Copy, PartialEq)]
 enum ProbeResult {
     Refused,
-    /// A program listens on the TCP port, and gets no further probe.
+    /// A program listens on the TCP port, and gets a further probe only while a verdict depends on it.
     Accepted,
     /// The probe has timed out, but a flow has had a reply.
     Replied,
@@ -44,6 +44,14 @@ pub struct HostProbes {
 }
 
 impl HostProbes {
+    /// Whether `address` counts as [`ProbeResult::Accepted`] without a probe. While another host's
+    /// probes time out, only its answer can show that this host's own network works.
+    fn skips_probe(&self, address: SocketAddr) -> bool {
+        let is_suspect = |host: &Host| matches!(host.timeout_count, Some(1..MAX_TIMEOUT_COUNT));
+        (self.hosts.get(&address)).is_some_and(|host| host.has_listener)
+            && !self.hosts.values().any(is_suspect)
+    }
+
     /// Returns the addresses that their flows have to leave.
     fn record_round(&mut self, results: &[(SocketAddr, ProbeResult)]) -> Vec<SocketAddr> {
         use ProbeResult::*;
@@ -66,8 +74,11 @@ impl HostProbes {
 }
 
 impl ServiceDialer {
-    /// Each UDP flow runs this, and one at a time sends the probes for all.
+    /// Each UDP flow runs this, and one at a time looks the name up and sends the probes for all.
     pub async fn probe_hosts(&self) -> Infallible {
+        if self.addresses.parse_literal().is_some() {
+            return std::future::pending().await;
+        }
         let mut probes = self.host_probes.lock().await;
         loop {
             if let Some(time) = probes.round_time {
@@ -80,22 +91,24 @@ impl ServiceDialer {
     }
 
     async fn run_probe_round(&self, probes: &mut HostProbes) {
-        let addresses = self.destinations.list_candidates();
-        if addresses.len() < 2 {
-            return;
+        // An open flow has to know the name's current addresses at its first error.
+        if let Ok(addresses) = self.resolve_addresses().await {
+            self.destinations.rank_addresses(Instant::now(), &addresses);
         }
-        let hosts = &probes.hosts;
+        let addresses = self.destinations.list_probe_targets();
+        // An only address gets one probe, so that its silence is evidence once the name has moved.
+        if matches!(&addresses[..], [address] if probes.hosts.contains_key(address)) {
+            return self.destinations.record_silent_hosts(Instant::now(), &[]);
+        }
+        let previous = &*probes;
         let results = join_all(addresses.into_iter().map(|address| async move {
-            match hosts.get(&address).is_some_and(|host| host.has_listener) {
+            match previous.skips_probe(address) {
                 true => (address, ProbeResult::Accepted),
                 false => (address, self.send_probe(address).await),
             }
         }));
         let results = results.await;
-        for address in probes.record_round(&results) {
-            self.destinations
-                .record_error(Instant::now(), address, 2 * PROBE_INTERVAL);
-        }
+        (self.destinations).record_silent_hosts(Instant::now(), &probes.record_round(&results));
     }
 
     async fn send_probe(&self, address: SocketAddr) -> ProbeResult {

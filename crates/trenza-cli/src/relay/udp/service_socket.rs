@@ -186,9 +186,12 @@ impl ConnectedSocket {
         build_header: &HeaderBuilder,
     ) -> io::Result<Self> {
         let (socket, address, port) = dialer.connect_udp(vehicle_name).await?;
+        let header = build_header(address).map_err(io::Error::other)?.into();
+        let socket = DatagramSocket::from_connected(socket)?;
+        (dialer.destinations).update_socket_count(Instant::now(), address, 1);
         Ok(Self {
-            socket: DatagramSocket::from_connected(socket)?,
-            header: build_header(address).map_err(io::Error::other)?.into(),
+            socket,
+            header,
             destinations: Arc::clone(&dialer.destinations),
             history: Mutex::new(SocketHistory::new(Instant::now(), address)),
             port,
@@ -198,13 +201,13 @@ impl ConnectedSocket {
 
 impl Drop for ConnectedSocket {
     fn drop(&mut self) {
+        let (Ok(history), now) = (self.history.get_mut(), Instant::now()) else {
+            return;
+        };
         // The retries of all flows to a stopped service would otherwise use up the ports.
-        if let Ok(history) = self.history.get_mut()
-            && self
-                .destinations
-                .may_have_delivered(Instant::now(), history)
-        {
+        if self.destinations.may_have_delivered(now, history) {
             self.port.record_activity();
         }
+        (self.destinations).update_socket_count(now, history.address, -1);
     }
 }

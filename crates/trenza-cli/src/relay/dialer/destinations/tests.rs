@@ -128,3 +128,23 @@ fn new_flows_do_not_erase_the_refusal_of_an_address_that_is_no_longer_listed() {
     destinations.record_error(now, new, Duration::from_secs(2));
     assert!(destinations.record_error(later, new, Duration::from_secs(2)));
 }
+
+#[test]
+fn a_silent_host_gets_flows_only_after_the_other_has_refused_for_3_s() {
+    let addresses = [0, 1].map(|index| SocketAddr::from(([127, 0, 0, 1], index)));
+    let ([live, silent], interval) = (addresses, Duration::from_secs(2));
+    let (start, destinations) = (Instant::now(), Destinations::default());
+    let history = SocketHistory::new(start, destinations.rank_addresses(start, &addresses)[0]);
+    destinations.record_silent_hosts(start, &[silent]);
+    let now = start + 2 * RETRY_DELAY;
+    destinations.record_error(now, live, interval);
+    assert_eq!(destinations.judge_socket(now, &history), Verdict::Stay);
+    assert_eq!(destinations.rank_addresses(now, &addresses)[0], live);
+
+    let now = now + REFUSAL_TIMEOUT;
+    destinations.record_silent_hosts(now, &[silent]);
+    assert_eq!(destinations.get_refusal_time(), None);
+    destinations.record_error(now, live, interval);
+    assert_eq!(destinations.judge_socket(now, &history), Verdict::Fail);
+    assert_eq!(destinations.rank_addresses(now, &addresses)[0], silent);
+}
