@@ -22,3 +22,25 @@ Test: `without_a_forward_a_close_with_unread_input_is_indistinguishable_from_an_
 
 A second check, by a model, finds that the argument excludes a distinction, but not a delay. The relay could forward bytes that have just arrived and apply the reset 20 ms later,
 as if the close had come then. That was not built: every request that is aborted at once would then be delivered, and a response that needs a retransmission would still be lost.
+
+## The fix
+
+Plain TCP delivers a half-closed message that is aborted at once too, so the two cases need no distinction while a link works. A gateway or connector now forwards the rest of the response
+and its end, and applies the reset once they are acknowledged, or after 1 s. It does so only if
+
+- the FIN came before the reset. One call gets ECONNRESET otherwise, so the errors of the task, of the worker's first failed write and of the socket are all checked;
+- the service had been sent bytes, and had sent some;
+- the last of those arrived at most 250 ms earlier by `TCP_INFO`. A later abort, or one during a pause of the process, discards the bytes as before.
+
+The copy of the response is never restarted, since a cancelled write would leave a gap before a clean end. An agent still resets at once: there, an abort usually cancels a request.
+
+| Lost responses on a 60 ms link | Before | After |
+| --- | --- | --- |
+| An HTTP server's 401, direct | 47 of 60 | 0 |
+| The same through a connector | 39 of 60 | 0 |
+| `response_before_reset` | 40 of 40 | 0 |
+
+**Cost.** A message that a service half-closes and aborts within 250 ms can still leave for 1 s, and its reset is later by a round trip, or by 1 s in an outage.
+A response that takes longer to arrive is still lost with a reset, as it is over plain TCP.
+
+**Tests.** `a_half_closed_response_arrives_although_its_service_closes_with_unread_input` and `response_before_reset`. The two `a_response_that_is_aborted_` tests guard the limits.

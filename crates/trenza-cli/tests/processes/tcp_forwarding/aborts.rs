@@ -135,6 +135,71 @@ fn a_reset_passes_a_draining_gateway_that_takes_no_new_attachment() {
     }
 }
 
+#[test]
+fn a_half_closed_response_arrives_although_its_service_closes_with_unread_input() {
+    for has_connector in [false, true] {
+        let testbed = start_testbed(has_connector);
+        for length in [8, 5000].repeat(10) {
+            let Connection {
+                mut client,
+                mut server,
+                ..
+            } = testbed.connect(0, Service::Records).unwrap();
+            let response = generate_bytes(length);
+            client.write_all(b"body").unwrap();
+            server.read_exact(&mut [0]).unwrap();
+            server.write_all(&response).unwrap();
+            server.shutdown(Shutdown::Write).unwrap();
+            drop(server);
+            let mut received = vec![0; length];
+            client.read_exact(&mut received).unwrap();
+            assert!(received == response);
+            wait_until("a reset", || client.take_error().unwrap().is_some());
+        }
+    }
+}
+
+/// The relay's writes then get EPIPE, as they do after a half-close.
+#[test]
+fn a_response_that_is_aborted_without_a_half_close_has_no_clean_end() {
+    for has_connector in [false, true] {
+        let testbed = start_testbed(has_connector);
+        for _ in 0..30 {
+            let Connection {
+                mut client,
+                mut server,
+                ..
+            } = testbed.connect(0, Service::Records).unwrap();
+            client.write_all(&[0; 60_000]).unwrap();
+            server.read_exact(&mut [0]).unwrap();
+            server.write_all(b"partial").unwrap();
+            abort_socket(server);
+            let error = client.read_to_end(&mut Vec::new()).unwrap_err();
+            assert_eq!(error.kind(), ErrorKind::ConnectionReset);
+        }
+    }
+}
+
+#[test]
+fn a_response_that_is_aborted_at_once_in_an_outage_is_not_delivered() {
+    for has_connector in [false, true] {
+        let mut testbed = start_testbed(has_connector);
+        let open = testbed.connect(0, Service::Records).unwrap();
+        assert_delivery(&open.client, &open.server);
+        set_outages(&mut testbed, &[0], &Direction::BOTH);
+        let node = testbed.connectors.first().unwrap_or(&testbed.gateways[0]);
+        let sent_length = get_status(node)["services"][1]["sent_bytes"].as_u64();
+        write_request(&open.server);
+        wait_for_status(node, "/services/1/sent_bytes", sent_length.unwrap() + 7);
+        abort_socket(open.server);
+        wait_for_status(node, "/services/1/failed_count", 1);
+        wait_for_status(&testbed.gateways[0], "/services/1/active_count", 0);
+
+        set_outages(&mut testbed, &[0], &[]);
+        assert_read_reset(&open.client);
+    }
+}
+
 /// Two ends of a connection without a forward.
 fn create_socket_pair() -> (TcpStream, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
