@@ -20,3 +20,13 @@ A new filter that drops only TCP to one address moves its one-way flows once.
 **Tests.** `open_and_new_flows_leave_an_address_only_once_its_host_is_silent`, and the unit test of `relay::dialer::host_probes`.
 
 An independent check, by a model, read that change: the assertion and its 30 s are the same, and the former trigger now has to pass. The former control, an ICMP error, is no longer in this test.
+
+## Why a fault of UDP alone has no fix
+
+`requests_leave_an_address_that_falls_silent` and `a_one_way_flow_stays_after_a_handshake_of_ten_exchanges` give the gateway equal inputs until it moves, and require opposite results. Only a further packet could separate them:
+
+| Probe | Result |
+| --- | --- |
+| A copy of a datagram, to the other address | A healthy service gets it twice |
+| An empty or invented datagram | The service gets a datagram that no vehicle has sent, and owes it no reply |
+| TCP, ICMP, or UDP to another port | The last would notice the test's filter, but none notices a filter of the service's port, or a hung service |
