@@ -74,7 +74,7 @@ KNOWN_ISSUES = [
     create_check("forwarding.check_connector_behind_rejecting_filter", "the filter looks like a crash"),
     create_check("forwarding.check_readiness_with_hung_remote_service", "the service's kernel acknowledges"),
     create_check("forwarding.check_readiness_with_hung_remote_udp_service", "services give no receipts", strict=True),
-    create_check("forwarding.check_response_before_reset", "the reset discards the response"),
+    pytest.param(["run_check.py", "forwarding.check_response_before_reset"], id="response_before_reset", marks=NEEDS_ROOT),
     create_check("forwarding.check_udp_flow_on_silent_address", "the flow is taken for a one-way flow", strict=True),
     create_check("resets.check_restart_with_new_node_id", "an undecodable connection ID gets no stateless reset"),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
