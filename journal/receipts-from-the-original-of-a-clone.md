@@ -11,6 +11,6 @@ and any other whose generation precedes the last change of the directory's ID. A
 A new marker at each start would be simpler, but would refuse every backup from before a restart.
 
 **Cost.** Two synced writes at each start. A block-level backup from before a restart cannot be told from an abandoned original, and needs the removal of `upload-store`.
-While the store or the state directory is too full for the generation, uploads continue without this protection.
+A store or state directory that was too full for the generation [had no protection at first](receipts-from-the-original-of-a-full-clone.md).
 
 **Tests.** `the_original_of_a_cloned_disk_is_refused`, `the_original_of_a_snapshot_is_refused` and `a_backup_of_the_record_or_the_store_from_before_a_restart_is_accepted`.

@@ -1,5 +1,6 @@
 //! Uploads across a power loss of the store's or the spool's disk.
 
+mod cloned_store;
 mod false_marks;
 mod frozen_store;
 mod overlayfs;

@@ -201,6 +201,8 @@ impl DirectoryStore {
         source_path: &Path,
         on_read: &impl Fn(),
     ) -> Result<String> {
+        // A consumer would otherwise get the file once for each attempt without a receipt.
+        self.root.ensure_generation(root)?;
         let directory = &self.publisher.open_directory(root, upload).await?;
         let link = |key| async move {
             directory
@@ -215,11 +217,12 @@ impl DirectoryStore {
 
     /// Needed before every receipt: the store may be gone by now, or be a copy without the file.
     fn verify_root(&self, root: &RootDirectory) -> Result<()> {
+        let current_root = self.root.open()?;
         ensure!(
-            self.root.open()?.is_same_instance(root),
+            current_root.is_same_instance(root),
             "upload_store was replaced during the upload"
         );
-        Ok(())
+        Ok(self.root.ensure_generation(&current_root)?)
     }
 
     fn delete_work_directory(&self, upload: &Upload) -> Result<()> {

@@ -1,16 +1,18 @@
 //! Distinguishes a directory store from any other directory at its path, such as the mount point
 //! of a file system that is not mounted (journal/receipts-from-a-bare-mount-point.md).
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Component, Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tracing::debug;
 
-use super::generation::{list_generations, write_generation};
+use super::generation::{list_generations, read_change_time, write_generation};
 use super::mounts::{StoreMounts, mark_hidden_stores, split_existing_path};
 use super::restore::{RestoreDetector, has_restored_marker};
 use super::root_directory::{DirectoryId, MountId, RootDirectory};
@@ -46,7 +48,9 @@ struct StoreRecord {
     /// The first `generation` in this directory, if it has replaced one with the same `marker`.
     #[serde(default)]
     min_copy_generation: u64,
-    /// The mount on which this process has written `generation`.
+    /// The result of [`read_change_time`] once `generation` was in the store.
+    generation_time: Option<(i64, i64)>,
+    /// The mount on which this process has written `generation`, once the record has it too.
     #[serde(skip)]
     generation_mount_id: Option<MountId>,
 }
@@ -64,6 +68,13 @@ impl StoreRecord {
         let generation = list_generations(directory, &self.marker)?.into_iter().max();
         Ok((generation.or(has_previous_marker.then_some(0)))
             .is_some_and(|generation| generation < min_generation))
+    }
+
+    /// Whether `directory` lacks a generation because it was cloned without one, and not because it
+    /// has been emptied since.
+    fn has_missed_generation(&self, directory: &RootDirectory) -> io::Result<bool> {
+        Ok(list_generations(directory, &self.marker)?.is_empty()
+            && Some(read_change_time(directory)?) < self.generation_time)
     }
 }
 
@@ -106,6 +117,15 @@ impl StoreRoot {
                 false => description(format!("{error:#}")),
             }
         })
+    }
+
+    /// Fails like a full disk if `directory` had no space for a generation. It may then give no receipt,
+    /// because nothing would distinguish it from a disk of which it is a clone.
+    pub fn ensure_generation(&self, directory: &RootDirectory) -> io::Result<()> {
+        match &*self.verified_record.lock().unwrap() {
+            Some((record, _)) if record.generation_mount_id == Some(directory.mount_id) => Ok(()),
+            _ => Err(Errno::NOSPC.into()),
+        }
     }
 
     fn open_and_verify(&self) -> Result<RootDirectory> {
@@ -164,14 +184,17 @@ impl StoreRoot {
             .generation
             .max(stored_generation.unwrap_or(0))
             .saturating_add(1);
-        match write_generation(directory, &record.marker, generation).map_err(Into::into) {
+        record.generation_mount_id = None;
+        match write_generation(directory, &record.marker, generation) {
             // A full store must open, as in `create_marker`. The next access tries again.
             Err(error) if is_out_of_space(&error) => return Ok(()),
             result => result?,
         }
-        (record.generation, record.generation_mount_id) = (generation, Some(directory.mount_id));
-        // A full state directory need not stop uploads.
-        let _ = write_record(&self.state_directory, record);
+        record.generation = generation;
+        record.generation_time = Some(read_change_time(directory)?);
+        write_record(&self.state_directory, record)
+            .with_context(|| format!("cannot write {RECORD_NAME} in state_directory"))?;
+        record.generation_mount_id = Some(directory.mount_id);
         Ok(())
     }
 
@@ -189,15 +212,17 @@ impl StoreRoot {
         );
         let directory =
             RootDirectory::open(&self.path).map_err(|error| anyhow!("{error}: {advice}"))?;
-        ensure!(
-            !record.supersedes(&directory)?,
-            "the directory is not the store that this gateway has used, but an earlier state of it: {advice}"
-        );
         let tag = directory.read_tag();
         let has_same_tag = tag.is_some() && tag == record.directory_tag;
-        if directory.id.is_same_directory(&record.directory_id)
-            || (has_same_tag && directory.id.may_be_renumbered(&record.directory_id))
-        {
+        let has_recorded_id = directory.id.is_same_directory(&record.directory_id)
+            || (has_same_tag && directory.id.may_be_renumbered(&record.directory_id));
+        let is_earlier_state = record.supersedes(&directory)?
+            || (has_recorded_id && record.has_missed_generation(&directory)?);
+        ensure!(
+            !is_earlier_state,
+            "the directory is not the store that this gateway has used, but an earlier state of it: {advice}"
+        );
+        if has_recorded_id {
             let mut record = record.clone();
             if !directory.id.is_same_directory(&record.directory_id) {
                 record.min_copy_generation = record.generation.saturating_add(1);
@@ -210,7 +235,7 @@ impl StoreRoot {
             {
                 (record.directory_id, record.directory_tag) = (directory.id, tag);
                 record.mount_point.clone_from(&mounts.mount_point);
-                // The next start repeats this, so a full state directory need not stop uploads.
+                // A new mount gets a generation next, which requires the write.
                 let _ = write_record(&self.state_directory, &record);
             }
             if !record.is_marker_unique {
@@ -300,6 +325,7 @@ impl StoreRoot {
             mount_point: mounts.mount_point.clone(),
             generation: 0,
             min_copy_generation: 0,
+            generation_time: None,
             generation_mount_id: None,
         };
         match is_copy {
@@ -353,9 +379,29 @@ fn read_record(path: &Path) -> Result<Option<StoreRecord>> {
 }
 
 fn write_record(state_directory: &Path, record: &StoreRecord) -> Result<()> {
+    let content = serde_json::to_string(record)? + "\n";
+    match replace_record(state_directory, &content) {
+        Err(error) if is_out_of_space(&error) => {
+            overwrite_record(state_directory, content.into()).or(Err(error))
+        }
+        result => result,
+    }
+}
+
+/// Needs no new block. A power loss can leave the record invalid, which stops uploads but loses no file.
+fn overwrite_record(state_directory: &Path, mut content: Vec<u8>) -> io::Result<()> {
+    let mut file = File::options()
+        .write(true)
+        .open(state_directory.join(RECORD_NAME))?;
+    content.resize(content.len().max(file.metadata()?.len() as usize), b' ');
+    file.write_all(&content)?;
+    file.sync_all()
+}
+
+fn replace_record(state_directory: &Path, content: &str) -> Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(state_directory)?;
-    writeln!(file, "{}", serde_json::to_string(record)?)?;
+    file.write_all(content.as_bytes())?;
     file.as_file().sync_all()?;
-    file.persist(state_directory.join(RECORD_NAME))?;
+    (file.persist(state_directory.join(RECORD_NAME))).map_err(io::Error::from)?;
     Ok(fs_err::File::open(state_directory)?.sync_all()?)
 }

@@ -1,0 +1,102 @@
+//! A store's disk is cloned by blocks while the gateway cannot write a generation.
+
+use trenza_cli::testbed::Testbed;
+
+use super::Mount;
+use super::spool_disk::run_script;
+use crate::operations::*;
+
+/// Takes every free block of the working directory's file system.
+const FILL_SCRIPT: &str = "fallocate -l 1G filler || true; sync -f .
+    index=0; while mkdir filler-$index; do index=$((index + 1)); done";
+
+/// Returns stopped nodes, and the mounts of the store and of the gateway's state directory.
+fn create_disk_testbed() -> (Testbed, [Mount; 2]) {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let store = Mount::create(&testbed.directory().join("uploads"));
+    let state = Mount::create(&testbed.gateways[0].state_directory());
+    (testbed, [store, state])
+}
+
+/// Stops the gateway, and starts it on the disk that `script` mounts as the store.
+fn replace_disk(testbed: &mut Testbed, script: &str) {
+    testbed.gateways[0].kill();
+    run_script(testbed.directory(), &format!("umount uploads; {script}"));
+    testbed.start().unwrap();
+}
+
+fn mount_clone(testbed: &mut Testbed) {
+    replace_disk(testbed, "cp uploads.image clone; mount clone uploads");
+}
+
+/// The file is empty, so it needs no block.
+fn gives_receipt(testbed: &Testbed, name: &str) -> bool {
+    let output = create_send_command(testbed, name, b"").output();
+    output.unwrap().status.success()
+}
+
+fn assert_original_refused(testbed: &mut Testbed) {
+    replace_disk(testbed, "mount uploads.image uploads");
+    run_script(testbed.directory(), "rm -rf uploads/filler*");
+    let mut command = create_send_command(testbed, "refused", b"1");
+    assert_failure(&mut command, "but an earlier state of it");
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn the_original_of_a_full_clone_is_refused() {
+    let (mut testbed, [store, _state]) = create_disk_testbed();
+    testbed.start().unwrap();
+    assert!(gives_receipt(&testbed, "first"));
+    run_script(&store.directory, FILL_SCRIPT);
+    mount_clone(&mut testbed);
+    assert!(gives_receipt(&testbed, "second"));
+    assert_original_refused(&mut testbed);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn an_original_that_was_too_full_for_any_generation_is_refused() {
+    let (mut testbed, [store, _state]) = create_disk_testbed();
+    run_script(
+        &store.directory,
+        "mkdir -p ambulance-001 .trenza/v1/ambulance-001",
+    );
+    run_script(&store.directory, FILL_SCRIPT);
+    testbed.start().unwrap();
+    mount_clone(&mut testbed);
+    let mut command = create_send_command(&testbed, "first", b"");
+    let output = command.args(["--timeout-s", "5"]).output().unwrap();
+    assert!(!output.status.success(), "a receipt without a generation");
+    run_script(&store.directory, "rm -r filler*");
+    assert!(gives_receipt(&testbed, "first"));
+    assert_original_refused(&mut testbed);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn the_original_is_refused_although_the_state_directory_is_full() {
+    let (mut testbed, [_store, state]) = create_disk_testbed();
+    testbed.start().unwrap();
+    assert!(gives_receipt(&testbed, "first"));
+    testbed.gateways[0].kill();
+    run_script(&state.directory, FILL_SCRIPT);
+    mount_clone(&mut testbed);
+    assert!(gives_receipt(&testbed, "second"));
+    assert_original_refused(&mut testbed);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_clone_gives_no_receipt_while_the_record_cannot_be_written() {
+    let (mut testbed, [_store, state]) = create_disk_testbed();
+    testbed.start().unwrap();
+    assert!(gives_receipt(&testbed, "first"));
+    run_script(&state.directory, "chattr +i upload-store");
+    mount_clone(&mut testbed);
+    let mut command = create_send_command(&testbed, "second", b"1");
+    assert_failure(&mut command, "cannot write upload-store");
+    run_script(&state.directory, "chattr -i upload-store");
+    run_successfully(&mut command);
+    assert_original_refused(&mut testbed);
+}
