@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 pub const FSTAB_PATH: &str = "/etc/fstab";
+/// From linux/stat.h.
+pub const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
 
 /// A line of `/proc/self/mountinfo` (proc_pid_mountinfo(5)).
 struct Mount {
@@ -76,6 +78,13 @@ impl MountTable {
         }
         Some(mount)
     }
+}
+
+/// An ID of the mount that holds `path`, which Linux never reuses. `None` before Linux 6.8.
+pub fn read_unique_mount_id(path: &Path) -> Option<u64> {
+    let mask = StatxFlags::from_bits_retain(STATX_MNT_ID_UNIQUE);
+    let status = rustix::fs::statx(CWD, path, AtFlags::empty(), mask).ok()?;
+    (status.stx_mask & STATX_MNT_ID_UNIQUE != 0).then_some(status.stx_mnt_id)
 }
 
 fn parse_mount(fields: Vec<&[u8]>) -> Option<Mount> {

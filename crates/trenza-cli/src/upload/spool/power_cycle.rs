@@ -10,7 +10,8 @@ use anyhow::Result;
 use rustix::fs::{major, minor};
 use serde::{Deserialize, Serialize};
 
-use crate::upload::mount_table::MountTable;
+use crate::upload::mount_table::{MountTable, read_unique_mount_id};
+use crate::upload::source::is_on_overlayfs;
 
 /// Changes when the host restarts, the disk is attached again, or the file system is mounted again.
 #[derive(Clone, Deserialize, PartialEq, Serialize)]
@@ -19,21 +20,58 @@ pub struct PowerCycleId {
     /// `None` before Linux 5.15, and for a file system without a block device of its own.
     disk_sequence: Option<u64>,
     mount_sequence: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overlay: Option<OverlayId>,
+}
+
+/// Stands in for the disk of an overlay whose `upperdir` is out of reach. An overlay cannot outlast the
+/// mount of its disk, but Linux has no ID for it that is the same in every mount namespace.
+#[derive(Clone, Deserialize, PartialEq, Serialize)]
+struct OverlayId {
+    /// Of process 1, in clock ticks since the boot. It changes with each start of a container.
+    init_start_time: Option<u64>,
+    /// Identifies the mount namespace, which systemd renews at each start of the agent.
+    root_mount_id: Option<u64>,
+    mount_id: Option<u64>,
+}
+
+impl OverlayId {
+    fn read(path: &Path) -> Self {
+        Self {
+            init_start_time: read_init_start_time(),
+            root_mount_id: read_unique_mount_id("/".as_ref()),
+            mount_id: read_unique_mount_id(path),
+        }
+    }
+
+    fn is_new_mount(&self, earlier_id: &Self) -> bool {
+        let is_new_container = (self.init_start_time.zip(earlier_id.init_start_time))
+            .is_some_and(|(time, earlier_time)| time != earlier_time);
+        let is_same_namespace = self.root_mount_id == earlier_id.root_mount_id;
+        is_new_container || (is_same_namespace && self.mount_id != earlier_id.mount_id)
+    }
 }
 
 impl PowerCycleId {
     /// Whether nothing shows a power loss since `earlier_id`. If its writer could not identify the
-    /// disk, only the boot is comparable.
+    /// disk, only the boot and the overlay are comparable.
     pub fn is_same_cycle(&self, earlier_id: &Self) -> bool {
         match (earlier_id.disk_sequence, earlier_id.mount_sequence) {
-            (None, None) => self.boot_id == earlier_id.boot_id,
+            (None, None) => {
+                let overlay_ids = self.overlay.as_ref().zip(earlier_id.overlay.as_ref());
+                self.boot_id == earlier_id.boot_id
+                    && !overlay_ids.is_some_and(|(id, earlier_id)| id.is_new_mount(earlier_id))
+            }
             _ => self == earlier_id,
         }
     }
 
     pub fn read(directory: &File) -> Result<Self> {
         let boot_id = fs_err::read_to_string("/proc/sys/kernel/random/boot_id")?;
-        let upper_directory = open_upper_directory(directory);
+        let path = format!("/proc/self/fd/{}", directory.as_raw_fd());
+        let upper_directory = open_upper_directory(path.as_ref());
+        let overlay = (upper_directory.is_none() && is_on_overlayfs(directory)?)
+            .then(|| OverlayId::read(path.as_ref()));
         let directory = upper_directory.as_ref().unwrap_or(directory);
         let device = directory.metadata()?.dev();
         let device = format!("/sys/dev/block/{}:{}", major(device), minor(device));
@@ -45,16 +83,23 @@ impl PowerCycleId {
             disk_sequence: disk_sequence.ok().and_then(|text| text.trim().parse().ok()),
             mount_sequence: find_mount_sequence(device.as_ref())
                 .or_else(|| find_btrfs_mount_sequence(directory)),
+            overlay,
         })
     }
 }
 
 /// An overlay has no disk of its own. Returns `None` for other file systems, and where the overlay's
 /// `upperdir` is out of reach, as in a container.
-fn open_upper_directory(directory: &File) -> Option<File> {
-    let path = format!("/proc/self/fd/{}", directory.as_raw_fd());
+fn open_upper_directory(path: &Path) -> Option<File> {
     let table = MountTable::read().ok()?;
-    File::open(table.find_upper_directory(path.as_ref())?).ok()
+    File::open(table.find_upper_directory(path)?).ok()
+}
+
+/// Field 22 of proc_pid_stat(5). Field 2, the name in parentheses, can contain spaces.
+fn read_init_start_time() -> Option<u64> {
+    let status = read_to_string("/proc/1/stat").ok()?;
+    let (_, fields) = status.rsplit_once(')')?;
+    fields.split_whitespace().nth(22 - 3)?.parse().ok()
 }
 
 /// ext4, XFS and F2FS create `/sys/fs/<type>/<device>` at each mount, with a new inode number. A mount

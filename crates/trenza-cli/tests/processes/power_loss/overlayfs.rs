@@ -253,18 +253,47 @@ fn files_share_the_search_of_the_mappings() {
 #[test]
 #[ignore = "needs root and a loop device"]
 fn a_truncated_file_is_marked_if_only_the_disk_below_the_overlay_loses_power() {
-    assert_marked_after_power_loss("$PWD/disk/upper");
+    assert_marked_after_power_loss("$PWD/disk/upper", &[]);
 }
 
 /// As in a container, the agent cannot find the overlay's disk.
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "!unmarked_path.exists()")]
 fn a_truncated_file_is_marked_if_the_disk_below_the_overlay_is_out_of_reach() {
-    assert_marked_after_power_loss("disk/upper");
+    assert_marked_after_power_loss("disk/upper", &[]);
 }
 
-fn assert_marked_after_power_loss(upper_directory: &str) {
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "!unmarked_path.exists()")]
+fn a_truncated_file_is_marked_if_the_overlay_and_the_mount_namespace_are_new() {
+    assert_marked_after_power_loss("disk/upper", &["--mount"]);
+}
+
+/// A container gets a new overlay at each start, whereas a systemd unit gets only a mount namespace.
+#[test]
+#[ignore = "needs root and a loop device"]
+fn an_unlogged_file_is_marked_in_a_new_container_but_not_in_a_new_mount_namespace() {
+    let (mut testbed, mounts) = create_crashed_testbed();
+    let mut start_with_file = |name: &str, options: &[&str]| {
+        let path = mounts[0].directory.join(name);
+        fs::write(&path, name).unwrap();
+        start_wrapped(
+            &mut testbed.agents[0],
+            "agent",
+            Command::new("unshare").args(options),
+        );
+        wait_until("the removal", || !path.exists());
+        testbed.agents[0].kill();
+    };
+    start_with_file("unit", &["--mount"]);
+    start_with_file("container", &["--pid", "--mount-proc", "--kill-child"]);
+    assert!(testbed.get_upload_path(0, "unit").exists());
+    assert_saved_as_truncated(&testbed, "container");
+}
+
+/// `unshare_options` name the namespaces that are new at the agent's second start.
+fn assert_marked_after_power_loss(upper_directory: &str, unshare_options: &[&str]) {
     let mut testbed = create_clean_testbed(1, 1, 200);
     let config = toml::toml! { spool_directory = "outbox" };
     testbed.agents[0].merge_config(config).unwrap();
@@ -286,7 +315,12 @@ fn assert_marked_after_power_loss(upper_directory: &str) {
     run_script(&overlay.directory, "echo content > recording; sync -f .");
     drop(overlay);
     let _mounts = (disk.cut_power(), mount_overlay());
-    testbed.agents[0].start().unwrap();
+    let mut unshare = Command::new("unshare");
+    start_wrapped(
+        &mut testbed.agents[0],
+        "agent",
+        unshare.args(unshare_options),
+    );
     assert_saved_as_truncated(&testbed, "recording");
 }
 

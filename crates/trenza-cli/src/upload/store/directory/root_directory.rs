@@ -11,10 +11,10 @@ use rustix::fs::{AtFlags, StatxFlags, XattrFlags, fgetxattr, fsetxattr, statx};
 use rustix::ioctl::{Getter, Opcode, ioctl, opcode};
 use serde::{Deserialize, Serialize};
 
+use crate::upload::mount_table::STATX_MNT_ID_UNIQUE;
+
 const TAG_ATTRIBUTE: &str = "user.trenza.tag";
 const TAG_LENGTH: usize = 16;
-/// From linux/stat.h.
-const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
 
 /// Identifies the store if its marker has been deleted with the rest of `.trenza`.
 #[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]

@@ -1,0 +1,20 @@
+# A power loss below a container's overlay
+
+**Found by** an independent check of [the spool's marks](truncated-spool-files-kept-their-names.md), by a model.
+
+**How it showed.** The disk below an overlay lost power without a reboot, and an unlogged file was saved under its own name.
+
+**Cause.** The agent finds an overlay's disk through `upperdir`. Where that path is relative or in another mount namespace, it compared only the boot ID.
+
+**Fix.** An overlay holds its disk mounted, so a new mount of the disk means a new overlay. Two things now show one: another start time of process 1, which is a new container; or another mount ID in the same mount namespace.
+The ID of the mount on `/` identifies the namespace. Both IDs are used only since Linux 6.8, which never reuses them.
+
+**Other options.** The mount ID alone changes at each start of a systemd unit, and would mark every open recording on a vehicle with an overlay root. An overlay's device number is reused at once, and its file system ID is persistent.
+`/sys/fs` lists every mounted disk, but not which is the overlay's, so the removal of any USB disk would mark files.
+
+**Cost.** A container's restart counts as a new mount, so a file on its overlay that the agent has not logged gets the marked name. `trenza sync-spool` prevents that, as at a shutdown.
+
+**Limit.** An overlay that is mounted again under the same process 1 is missed if the agent also gets a new mount namespace, or Linux is older than 6.8, and `upperdir` is out of reach. The device number, the inode numbers and the ID in `mountinfo` were all the same after such a mount.
+`a_truncated_file_is_marked_if_the_overlay_and_the_mount_namespace_are_new` is the expected failure.
+
+**Tests.** `a_truncated_file_is_marked_if_the_disk_below_the_overlay_is_out_of_reach` and `an_unlogged_file_is_marked_in_a_new_container_but_not_in_a_new_mount_namespace`.
