@@ -33,7 +33,7 @@ inside the new one, and restores the files once that deletion is reported (`a_wr
 
 **Still open.** The link needs the agent to own the file or be allowed to write it (`fs.protected_hardlinks`). Without a link, the agent's own descriptor would hold the entry. Keeping every such file
 would keep all of them, since the packaged agent can read no producer's mappings, and fill the disk. In those cases, a mapping is missed if its process is hidden or unreadable, it has no page of the first 16 MiB present, and the file has no hole (or the process is hidden, or not the owner).
-`an_unprivileged_agent_waits_for_an_unused_mapping_of_a_written_file` is the expected failure for the name.
+With a link, the name is [now kept for the finished version](unfinished-mapped-file-took-its-name.md).
 
 **Tests.** `power_loss::overlayfs`.
 

@@ -15,8 +15,8 @@ use aws_lc_rs::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use self::writers::has_writer;
 pub use self::writers::is_on_overlayfs;
+use self::writers::{has_other_descriptor, has_writer};
 use super::Manifest;
 use super::name::validate_file;
 
@@ -117,6 +117,12 @@ impl SourceFile {
         Ok(get_change_time(&self.file.metadata()?) != self.initial_change_time)
     }
 
+    /// For a change of the ctime before the first hash.
+    pub fn update_change_time(&mut self) -> io::Result<()> {
+        self.initial_change_time = get_change_time(&self.file.metadata()?);
+        Ok(())
+    }
+
     /// Like [`Self::verify_content`], but only if the ctime has changed since its last success.
     pub async fn verify_if_changed(
         &mut self,
@@ -215,6 +221,10 @@ impl SourceFile {
 
     pub fn is_on_overlayfs(&self) -> io::Result<bool> {
         is_on_overlayfs(&self.file)
+    }
+
+    pub fn has_other_descriptor(&self) -> io::Result<bool> {
+        has_other_descriptor(&self.file)
     }
 
     /// Makes this and all its clones read through `file`, which must be the same inode.

@@ -2,6 +2,7 @@
 
 mod directory;
 mod entries;
+mod former_entry;
 mod own_directories;
 mod power_cycle;
 mod references;

@@ -10,11 +10,16 @@ use super::mappings::has_shared_mapping;
 
 /// Whether any process has `file` open for writing, or mapped from such a descriptor.
 pub fn has_writer(file: &File) -> Result<bool> {
-    let is_open = is_open_for_writing(file).context(
+    let is_open = is_lease_refused(file, libc::F_RDLCK).context(
         "cannot tell whether the file is still being written: the agent must own it or have \
          CAP_LEASE, on a local file system",
     )?;
     Ok(is_open || (is_on_overlayfs(file)? && has_shared_mapping(file)?))
+}
+
+/// Whether the file is open other than as `file`. On overlayfs, a mapping does not count.
+pub fn has_other_descriptor(file: &File) -> io::Result<bool> {
+    is_lease_refused(file, libc::F_WRLCK)
 }
 
 /// On overlayfs, a mapping holds the upper layer's inode, which the lease does not cover.
@@ -22,9 +27,9 @@ pub fn is_on_overlayfs(file: &File) -> io::Result<bool> {
     Ok(rustix::fs::fstatfs(file)?.f_type == libc::OVERLAYFS_SUPER_MAGIC)
 }
 
-/// The kernel refuses a read lease on a file that is open for writing (fcntl(2)). Fails unless this
-/// process owns the file or has `CAP_LEASE`.
-fn is_open_for_writing(file: &File) -> io::Result<bool> {
+/// The kernel refuses a read lease on a file that is open for writing, and a write lease on one that has
+/// any other descriptor (fcntl(2)). Fails unless this process owns the file or has `CAP_LEASE`.
+fn is_lease_refused(file: &File, lease_type: libc::c_int) -> io::Result<bool> {
     /// From `<asm-generic/fcntl.h>`; the libc crate lacks it.
     const F_SETSIG: libc::c_int = 10;
     let run_fcntl = |command, argument: libc::c_int| {
@@ -37,7 +42,7 @@ fn is_open_for_writing(file: &File) -> io::Result<bool> {
     // A writer that arrives during the lease raises a signal. The default, SIGIO, would
     // terminate the process, whereas SIGURG is ignored.
     run_fcntl(F_SETSIG, libc::SIGURG)?;
-    match run_fcntl(libc::F_SETLEASE, libc::F_RDLCK) {
+    match run_fcntl(libc::F_SETLEASE, lease_type) {
         Ok(()) => run_fcntl(libc::F_SETLEASE, libc::F_UNLCK).map(|()| false),
         Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(true),
         Err(error) => Err(error),

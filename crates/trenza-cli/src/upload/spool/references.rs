@@ -14,6 +14,7 @@ use std::sync::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::io::Errno;
 
+use super::SCAN_INTERVAL;
 use super::directory::Directory;
 use crate::upload::source::SourceFile;
 
@@ -86,6 +87,13 @@ impl ReferenceWatch {
         let watches = watches.as_mut().ok_or(ErrorKind::NotFound)?;
         watches.read_events()?;
         Ok(watches.active_ids.contains(&self.0))
+    }
+
+    pub async fn wait_for_release(&self) -> io::Result<()> {
+        while self.has_reference()? {
+            tokio::time::sleep(SCAN_INTERVAL).await;
+        }
+        Ok(())
     }
 }
 

@@ -71,9 +71,7 @@ pub async fn remove_saved_file(
                     .join(&source.name);
             }
             on_wait(waiting_directory.is_some());
-            while watch.has_reference()? {
-                tokio::time::sleep(SCAN_INTERVAL).await;
-            }
+            watch.wait_for_release().await?;
         }
         // Before the hash, which must cover every write of a writer that ends later.
         source.ensure_finished()?;
@@ -90,8 +88,8 @@ pub async fn remove_saved_file(
             }
             (Err(error), None) => Err(error),
         };
-        if let Some(WaitingDirectory { parent, name, .. }) = waiting_directory {
-            let _ = fs::remove_dir(parent.join(name));
+        if let Some(directory) = waiting_directory {
+            directory.remove();
         }
         result
     };
@@ -99,20 +97,28 @@ pub async fn remove_saved_file(
 }
 
 /// Holds one file that a process still uses, so that its name is free in the removal directory.
-struct WaitingDirectory {
+pub struct WaitingDirectory {
     parent: Arc<Directory>,
     name: String,
-    directory: Directory,
+    pub directory: Directory,
 }
 
 impl WaitingDirectory {
     fn create_with_file(parent: Arc<Directory>, file_name: &str) -> io::Result<Self> {
+        let path = parent.join(file_name);
+        Self::create(parent, |directory| {
+            fs::rename(path, directory.join(file_name))
+        })
+    }
+
+    pub fn create(
+        parent: Arc<Directory>,
+        add_file: impl FnOnce(&Directory) -> io::Result<()>,
+    ) -> io::Result<Self> {
         let name = format!("{PROBE_DIRECTORY_PREFIX}{}", generate_tag());
         fs::create_dir(parent.join(&name))?;
-        let move_file = |directory: Directory| {
-            fs::rename(parent.join(file_name), directory.join(file_name)).map(|()| directory)
-        };
-        let directory = (parent.open_subdirectory(&name).and_then(move_file))
+        let directory = (parent.open_subdirectory(&name))
+            .and_then(|directory| add_file(&directory).map(|()| directory))
             .inspect_err(|_| drop(fs::remove_dir(parent.join(&name))))?;
         Ok(Self {
             parent,
@@ -120,9 +126,14 @@ impl WaitingDirectory {
             directory,
         })
     }
+
+    /// Does nothing while the file is still in it.
+    pub fn remove(self) {
+        let _ = fs::remove_dir(self.parent.join(self.name));
+    }
 }
 
-fn remove_file(path: &Path) -> Result<()> {
+pub fn remove_file(path: &Path) -> Result<()> {
     fs::remove_file(path).context("cannot remove the file")
 }
 
@@ -149,7 +160,10 @@ fn remove_from_full_disk(spool: &Directory, source: &SourceFile) -> Result<()> {
 }
 
 /// Returns `None` if the disk has no space for the move.
-fn move_to_removal_directory(spool: &Directory, source: &SourceFile) -> Result<Option<Directory>> {
+pub fn move_to_removal_directory(
+    spool: &Directory,
+    source: &SourceFile,
+) -> Result<Option<Directory>> {
     let old_path = spool.join(&source.name);
     ensure_removable(source, &old_path)?;
     let move_file = || {
@@ -169,7 +183,7 @@ fn move_to_removal_directory(spool: &Directory, source: &SourceFile) -> Result<O
 }
 
 /// Opens the directory, which it creates if that is missing, or if another entry has its name.
-fn create_removal_directory(spool: &Directory) -> io::Result<Directory> {
+pub fn create_removal_directory(spool: &Directory) -> io::Result<Directory> {
     let path = spool.join(REMOVAL_DIRECTORY);
     match spool.open_subdirectory(REMOVAL_DIRECTORY) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -292,7 +306,7 @@ fn restore_entry(spool: &Directory, directory: &Directory, name: &OsStr) {
 }
 
 /// Moves `path` back to `name` in `spool`, or to a new name if a producer may have reused that.
-fn restore_file(spool: &Directory, path: &Path, name: &OsStr) -> Result<()> {
+pub fn restore_file(spool: &Directory, path: &Path, name: &OsStr) -> Result<()> {
     let new_path = spool.join(name);
     let read_id = |path: &Path| {
         path.symlink_metadata()
@@ -314,6 +328,6 @@ fn restore_file(spool: &Directory, path: &Path, name: &OsStr) -> Result<()> {
     .context("cannot move the file back to its name in the spool")
 }
 
-fn generate_tag() -> String {
+pub fn generate_tag() -> String {
     format!("{:012x}", rand::random::<u64>() >> 16)
 }

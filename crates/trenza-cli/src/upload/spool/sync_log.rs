@@ -130,6 +130,14 @@ impl SyncLog {
         Ok(Integrity::PossiblyTruncated)
     }
 
+    /// Keeps the record of a file whose ctime the agent itself has just changed.
+    pub fn update_change_time(&mut self, name: &str) {
+        let state = self.directory.read_state(name);
+        if let Some(state) = state.filter(|_| self.is_complete(name, state)) {
+            self.complete_files.insert(name.to_owned(), state);
+        }
+    }
+
     /// Withdraws the records of those of `names` that have changed. A power loss could otherwise
     /// return such a file to the version that the log calls complete.
     pub fn withdraw_changed_files(&mut self, names: impl IntoIterator<Item: AsRef<OsStr>>) {

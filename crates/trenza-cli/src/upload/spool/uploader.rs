@@ -10,13 +10,14 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::StreamExt;
 use rustix::fs::inotify::WatchFlags;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::{debug, info, warn};
 
 use super::directory::{Directory, REMOVAL_DIRECTORY};
 use super::entries::{Entries, EntryState};
+use super::former_entry::FormerEntry;
 use super::removal::{remove_saved_file, restore_removed_files};
 use super::sync_log::{Integrity, SyncLog};
 use super::watcher::Watcher;
@@ -43,6 +44,14 @@ const TRUNCATION_SUFFIX: &str = ".possibly-truncated";
 #[derive(Debug, thiserror::Error)]
 #[error("the store has failed or has no space for the file, and other files wait")]
 struct SlotReleased;
+
+struct OpenedFile {
+    source: SourceFile,
+    integrity: Integrity,
+    former_entry: Option<FormerEntry>,
+    /// Whether no descriptor explains `former_entry`. A reader must not hold up the upload.
+    is_mapped: bool,
+}
 
 pub struct Uploader {
     settings: Arc<Settings>,
@@ -194,12 +203,25 @@ impl Uploader {
         }
     }
 
-    fn open_finished_file(&self, name: &OsStr) -> Result<(SourceFile, Integrity)> {
-        let source = self.directory.open_source(name)?;
+    fn open_finished_file(&self, name: &OsStr) -> Result<OpenedFile> {
+        let mut source = self.directory.open_source(name)?;
         let fingerprint = self.entries.get_fingerprint(name);
         ensure!(fingerprint == Some(source.fingerprint), FileChanged);
-        let integrity = self.sync_log.lock().unwrap().determine_integrity(&source)?;
-        Ok((source, integrity))
+        // The lock also keeps the watchers from opening the file, which would look like a reader.
+        let mut sync_log = self.sync_log.lock().unwrap();
+        let integrity = sync_log.determine_integrity(&source)?;
+        let mut former_entry = None;
+        if source.is_on_overlayfs()? {
+            former_entry = FormerEntry::replace_entry(&self.directory, &source)?;
+            sync_log.update_change_time(&source.name);
+            source.update_change_time()?;
+        }
+        Ok(OpenedFile {
+            is_mapped: former_entry.is_some() && matches!(source.has_other_descriptor(), Ok(false)),
+            source,
+            integrity,
+            former_entry,
+        })
     }
 
     async fn upload_file(&self, source: &SourceFile) -> Result<Receipt> {
@@ -241,12 +263,36 @@ impl Uploader {
     ) -> Result<()> {
         let (uploader, owned_name) = (Arc::clone(self), name.to_owned());
         let open_file = move || uploader.open_finished_file(&owned_name);
-        let (source, integrity) = spawn_blocking(open_file).await??;
+        let OpenedFile {
+            source,
+            integrity,
+            former_entry,
+            is_mapped,
+        } = spawn_blocking(open_file).await??;
+        let (hash_sender, saved_hash) = oneshot::channel();
+        if let Some(entry) = former_entry {
+            let release = tokio::spawn(entry.wait_for_release(saved_hash));
+            if is_mapped {
+                info!(file = ?name, "a file waits until no process has it mapped");
+                on_wait(false);
+                drop(hash_sender);
+                // A later file with this name must not wait.
+                let has_name = || {
+                    (self.directory.join(name).symlink_metadata())
+                        .is_ok_and(|metadata| source.ensure_same_file(&metadata).is_ok())
+                };
+                while !release.is_finished() && has_name() {
+                    sleep(SCAN_INTERVAL).await;
+                }
+                return Err(FileChanged.into());
+            }
+        }
         let mut upload_source = source.clone();
         if integrity != Integrity::Complete {
             upload_source.name = append_name_suffix(&source.name, TRUNCATION_SUFFIX);
         }
         let receipt = self.upload_file(&upload_source).await?;
+        let _ = hash_sender.send(receipt.sha256);
         let saved_name = &receipt.name;
         if integrity != Integrity::Complete {
             warn!(file = ?name, saved_name, "a power loss may have truncated the file");

@@ -11,7 +11,7 @@ use super::spool_disk::run_script;
 use super::{Mount, start_spool_testbed};
 use crate::operations::*;
 use crate::spool::faults::{
-    assert_saved_as_truncated, assert_spool_works, start_wrapped, wait_for_start,
+    assert_saved_as_truncated, assert_spool_works, create_injector, start_wrapped, wait_for_start,
 };
 use crate::spool::read_saved_files;
 
@@ -218,14 +218,65 @@ fn a_file_that_a_crash_left_in_a_probe_directory_is_uploaded() {
     });
 }
 
-/// The first version takes the name, and the second gets a tagged one.
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the write is lost")]
 fn an_unprivileged_agent_waits_for_an_unused_mapping_of_a_written_file() {
     let (mut testbed, mounts) = create_overlay_testbed();
     start_unprivileged_agent(&mut testbed);
     assert_mapped_write_is_saved(&testbed, &mounts[0].directory, 0, write_content, false);
+}
+
+/// The reader lets the upload begin, so only the second link keeps the file.
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_write_through_an_unused_mapping_beside_a_reader_is_saved() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    start_unprivileged_agent(&mut testbed);
+    let (spool, reader) = (&mounts[0].directory, std::cell::Cell::new(None));
+    let write_and_open = |file: &fs::File| {
+        write_content(file);
+        reader.set(Some(fs::File::open(spool.join("mapped")).unwrap()));
+    };
+    write_through_mapping(spool, 0, write_and_open, false, || {
+        wait_until("the removal", || !spool.join("mapped").exists());
+        reader.take();
+    });
+    wait_until("the second version", || {
+        count_saved_files(&testbed, "x") == 1
+    });
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn an_unused_mapping_delays_no_later_file_with_its_name() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    start_unprivileged_agent(&mut testbed);
+    let spool = &mounts[0].directory;
+    write_through_mapping(spool, 0, write_content, false, || {
+        wait_until("the wait", || {
+            testbed.agents[0].read_log().contains("has it mapped")
+        });
+        run_script(spool, "printf later > .later; mv .later mapped");
+        wait_until("the later file", || {
+            count_saved_files(&testbed, "later") == 1
+        });
+    });
+    wait_until("the first file", || count_saved_files(&testbed, "x") == 1);
+}
+
+/// `fs.protected_hardlinks` refuses the link in this way if the agent may not write the file.
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the last version")]
+fn an_agent_that_cannot_link_a_file_saves_a_write_through_an_unused_mapping() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    testbed.gateways[0].start().unwrap();
+    let mut wrapper = create_injector("linkat", "error=EPERM");
+    wrapper.args(["setpriv", "--bounding-set=-all", "--inh-caps=-all"]);
+    start_wrapped(&mut testbed.agents[0], "agent", &mut wrapper);
+    wait_for_start(&testbed.agents[0]);
+    write_through_mapping(&mounts[0].directory, 0, write_content, false, || ());
+    wait_until("the last version", || count_saved_files(&testbed, "x") == 1);
 }
 
 #[test]
