@@ -11,8 +11,10 @@ A later marker beside the restored ones shows that a node has adopted the copy, 
 
 **Cost.** A node without state misses a `cp -a` over the existing store, as one with state does.
 
-**Still open.** Until the first node has adopted a copy, a consumer that renames or adds files delays that, by up to an hour after its last change. `rsync` also ends each file by renaming one with an old mtime,
-so ignoring renames would give receipts from a paused restore.
+**Renames** still delayed the first node, by up to an hour after the last one. `rsync` also ends each file by renaming one with an old mtime, so ignoring all renames would give receipts from a paused restore.
+`tar` and `cp -a` set the root's mtime last, and its ctime says when. A rename is now ignored if it follows that time and the file was born before it. The files that `rsync` has yet to rename are born later.
+
+**Still open.** A file that a consumer adds has an mtime that no restore has set, exactly like the last file of a `tar` that has failed. Renames count on a file system without birth times, and after `rsync`.
 
 **Tests.** `a_copy_is_adopted_while_a_consumer_removes_files`, `a_new_node_accepts_a_store_whose_mode_was_changed` and `a_new_node_accepts_a_copy_that_another_has_adopted`.
-`a_copy_is_adopted_while_a_consumer_renames_files` is the expected failure.
+`a_copy_is_adopted_while_a_consumer_renames_files` covers renames, and `a_copy_is_adopted_while_a_consumer_adds_files` is the expected failure.

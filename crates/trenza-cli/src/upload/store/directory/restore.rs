@@ -24,6 +24,8 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 const MAX_SAVE_DURATION: Duration = Duration::from_secs(1);
 /// Uploads wait this long for a copy. Then they fail, so that their vehicles try other gateways.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// One rename gives a file and its directory timestamps that differ by at most a tick of the kernel.
+const MAX_RENAME_DURATION: Duration = Duration::from_millis(10);
 /// Each search can list the whole store.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -96,7 +98,12 @@ fn is_being_written(copy: &RootDirectory) -> bool {
         .into_iter()
         .flatten())
     .filter(|entry| entry.depth() != 1 || !entry.file_type().is_dir())
-    .filter_map(|entry| get_recent_ctime(&entry.path().symlink_metadata().ok()?, start_time));
+    .filter_map(|entry| {
+        let metadata = entry.path().symlink_metadata().ok()?;
+        let directory = entry.path().parent()?;
+        get_recent_ctime(&metadata, start_time)
+            .filter(|_| !is_renamed_after_restore(copy, directory, &metadata))
+    });
     let Some(change_time) = change_times.max() else {
         return false;
     };
@@ -132,6 +139,7 @@ fn has_unfinished_directory(copy: &RootDirectory) -> bool {
                 get_write_time(&file)
                     .or_else(|| get_recent_ctime(&file, write_time?))
                     .is_some()
+                    && !is_renamed_after_restore(copy, &path, &file)
             };
             !has_upload
                 && path.is_dir()
@@ -139,6 +147,25 @@ fn has_unfinished_directory(copy: &RootDirectory) -> bool {
                     .filter(Metadata::is_file)
                     .any(is_unfinished)
         })
+}
+
+/// Whether the last change of `file` is a consumer's rename within or into `directory`. A restore sets
+/// the mtime of the root last, so a file that was born before that, and renamed after it, is not its work.
+fn is_renamed_after_restore(copy: &RootDirectory, directory: &Path, file: &Metadata) -> bool {
+    let compare_times = || {
+        let root = copy.join("").metadata().ok().filter(has_restored_mtime)?;
+        let end_time = get_recent_ctime(&root, UNIX_EPOCH)?;
+        let change_time = get_recent_ctime(file, UNIX_EPOCH)?;
+        // A restore that overwrites the file in place leaves the directory unchanged.
+        let entry_time = directory.metadata().ok()?.modified().ok()?;
+        let birth_time = file.created().ok()?;
+        Some(
+            (root.modified().ok()?..=end_time).contains(&birth_time)
+                && end_time < change_time
+                && change_time <= entry_time + MAX_RENAME_DURATION,
+        )
+    };
+    file.is_file() && has_restored_mtime(file) && compare_times() == Some(true)
 }
 
 /// A write, or a change of a directory's entries, sets the mtime and ctime alike.

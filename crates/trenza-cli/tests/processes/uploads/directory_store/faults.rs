@@ -230,7 +230,15 @@ fn a_new_node_accepts_a_copy_that_another_has_adopted() {
 }
 
 #[test]
-#[should_panic(expected = "the consumer is taken for a restore")]
 fn a_copy_is_adopted_while_a_consumer_renames_files() {
     assert_saved_beside_consumer(|testbed| run_shell(testbed, COPY_SCRIPT), rename_file);
+}
+
+#[test]
+#[should_panic(expected = "the consumer is taken for a restore")]
+fn a_copy_is_adopted_while_a_consumer_adds_files() {
+    assert_saved_beside_consumer(
+        |testbed| run_shell(testbed, COPY_SCRIPT),
+        |path| fs::write(path.with_extension("done"), "1"),
+    );
 }
