@@ -65,7 +65,13 @@ Tests: `the_original_under_a_mount_point_is_refused_after_the_loss_of_the_record
 An unprivileged gateway outside the unit cannot write that evidence: a user namespace locks the inherited mounts. An independent check, by a model, noticed that the evidence need not be in the hidden directory.
 Such a gateway now gives the mount point's parent an attribute that names it, and removes that once it has verified a store there without the mount (`an_unprivileged_gateway_refuses_the_original_after_the_loss_of_the_record`).
 If it may not write the parent either, as below a root-owned `/srv`, all that it wrote is absent at that start. The only rule left would refuse every used store at a start without state, and so every new node and every
-container without a lasting state directory. That was rejected. `a_gateway_that_can_mark_nothing_refuses_the_original_after_the_loss_of_the_record` is the expected failure.
+container without a lasting state directory. That was rejected.
+
+That argument overlooked `/var/tmp`, which every user may write and a reboot keeps. Such a gateway now leaves a file there that is named after the mount point, and renews it hourly, since hosts delete old ones. Only a file of its own user counts
+(`a_gateway_that_can_mark_nothing_refuses_the_original_after_the_loss_of_the_record`). A writable directory further above the mount point would have passed that test too, but a real `/srv` has none.
+
+If `/var/tmp` is lost with the state, as in a new container, no fix exists. Nothing that the gateway wrote is then in reach, and the hidden directory is unchanged. That start has exactly the inputs of the documented first start on a directory with `.trenza`, which must give receipts.
+`a_gateway_that_keeps_no_file_of_its_last_run_refuses_the_original` is the expected failure.
 
 ## Empty directories
 

@@ -76,6 +76,7 @@ impl DirectoryStore {
         loop {
             if let Ok(root) = self.root.open() {
                 cleanup::expire_uploads(&root.join(WORK_PREFIX), SystemTime::now());
+                self.root.renew_mount_mark();
             }
             tokio::time::sleep(EXPIRY_INTERVAL).await;
         }

@@ -1,19 +1,26 @@
 //! Finds a missing mount above a store without the gateway's state directory, which may be new.
 
-use std::io::{self, ErrorKind};
+use std::fs;
+use std::io::{self, ErrorKind, Write};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rustix::fs::XattrFlags;
 use rustix::path::Arg;
+use rustix::process::geteuid;
 use rustix::thread::{CapabilitySet, capabilities};
+use sha2::{Digest, Sha256};
 
 use super::root::METADATA_DIRECTORY;
 use crate::upload::mount_table::{FSTAB_PATH, MountTable, read_listed_mount_points};
 
 /// The extended attribute of a directory on which a store was once mounted.
 const MOUNT_POINT_ATTRIBUTE: &str = "user.trenza.mount_point";
+/// Precedes the hash of a mount point whose parent cannot get an attribute. Every user may write
+/// here, and a reboot keeps it.
+const MARK_PATH_PREFIX: &str = "/var/tmp/trenza-mount-point-";
 
 /// What is mounted at and above the path of a store.
 pub struct StoreMounts {
@@ -99,6 +106,14 @@ impl StoreMounts {
                  or, to store files in that directory, remove the attribute with setfattr",
                 path.display()
             );
+            if let Some(mark_path) = find_own_mark(path) {
+                bail!(
+                    "{} has held the store, but is not mounted: mount the store; or, to store \
+                     files in that directory, remove {}",
+                    path.display(),
+                    mark_path.display()
+                );
+            }
         }
         Ok(())
     }
@@ -120,8 +135,8 @@ impl StoreMounts {
         }
     }
 
-    /// Records in its parent that the verified store has a mount point of its own. That stands in for
-    /// [`mark_hidden_stores`] in a process without privileges, if it may write there.
+    /// Records in its parent, or else under [`MARK_PATH_PREFIX`], that the verified store has a mount
+    /// point of its own. That stands in for [`mark_hidden_stores`] in a process without privileges.
     pub fn update_parent_attributes(&self, state_directory: &Path) {
         for (parent, name) in
             (self.unmounted_paths.iter()).filter_map(|path| locate_parent_attribute(path))
@@ -131,14 +146,42 @@ impl StoreMounts {
                 let _ = rustix::fs::removexattr(parent, name);
             }
         }
+        for path in self
+            .unmounted_paths
+            .iter()
+            .filter_map(|path| find_own_mark(path))
+        {
+            let _ = fs::remove_file(path);
+        }
         if let Some(mount_point) = &self.mount_point
             && !can_mount()
             && resolve_links(state_directory).is_ok_and(|path| !path.starts_with(mount_point))
             && let Some((parent, name)) = locate_parent_attribute(mount_point.as_ref())
+            && rustix::fs::getxattr(parent, &name, &mut [0; 1]).is_err()
+            && rustix::fs::setxattr(parent, name, b"1", XattrFlags::empty()).is_err()
         {
-            let _ = rustix::fs::setxattr(parent, name, b"1", XattrFlags::empty());
+            let _ = write_mark(mount_point);
         }
     }
+}
+
+fn build_mark_path(mount_point: &Path) -> PathBuf {
+    let hash = Sha256::digest(mount_point.as_os_str().as_encoded_bytes());
+    format!("{MARK_PATH_PREFIX}{}", hex::encode(hash)).into()
+}
+
+/// Another user's file must not stop uploads.
+fn find_own_mark(mount_point: &Path) -> Option<PathBuf> {
+    let path = build_mark_path(mount_point);
+    (path.symlink_metadata().ok()?.uid() == geteuid().as_raw()).then_some(path)
+}
+
+/// The rename follows no link that another user has put there.
+fn write_mark(mount_point: &str) -> io::Result<()> {
+    let path = build_mark_path(mount_point.as_ref());
+    let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
+    writeln!(file, "{mount_point}")?;
+    Ok(file.persist(path).map(drop)?)
 }
 
 /// The parent of `mount_point`, and the name of its attribute for `mount_point`.

@@ -119,6 +119,16 @@ impl StoreRoot {
         })
     }
 
+    /// Call it after [`Self::open`]. Hosts delete old files in `/var/tmp`, usually after 30 days.
+    pub fn renew_mount_mark(&self) {
+        let verified_record = self.verified_record.lock().unwrap().clone();
+        if let Ok(mounts) = StoreMounts::read(&self.path)
+            && verified_record.is_some_and(|(record, _)| record.mount_point == mounts.mount_point)
+        {
+            mounts.update_parent_attributes(&self.state_directory);
+        }
+    }
+
     /// Fails like a full disk if `directory` had no space for a generation. It may then give no receipt,
     /// because nothing would distinguish it from a disk of which it is a clone.
     pub fn ensure_generation(&self, directory: &RootDirectory) -> io::Result<()> {

@@ -328,17 +328,34 @@ fn a_mount_point_that_hides_a_store_is_refused_after_mark_hidden_stores() {
 }
 
 /// The gateway can mark neither the original, which the mount hides, nor its read-only parent.
-#[test]
-#[should_panic(expected = "a receipt from the original")]
-fn a_gateway_that_can_mark_nothing_refuses_the_original_after_the_loss_of_the_record() {
+/// `setup_script` runs first.
+fn start_below_read_only_parent(setup_script: &str) -> Testbed {
     let mut testbed = create_clean_testbed(1, 1, 200);
     let config = toml! { upload_store = "host/uploads" };
     testbed.gateways[0].merge_config(config).unwrap();
     let script = r#"mkdir -p host/uploads/.trenza && mount --bind -o ro host host &&
         mount -t tmpfs tmpfs host/uploads && exec setpriv --bounding-set=-all --inh-caps=-all "$@""#;
-    start_in_mount_namespace(&mut testbed, script);
+    start_in_mount_namespace(&mut testbed, &format!("{setup_script} && {script}"));
     assert_upload_saved(&testbed, "first");
+    testbed
+}
+
+#[test]
+fn a_gateway_that_can_mark_nothing_refuses_the_original_after_the_loss_of_the_record() {
+    let mut testbed = start_below_read_only_parent("true");
     assert_original_refused_without_record(&mut testbed);
+    let log = testbed.gateways[0].read_log();
+    let prefix = "/var/tmp/trenza-mount-point-";
+    let mark_path = &log[log.find(prefix).unwrap()..][..prefix.len() + 64];
+    fs::remove_file(mark_path).unwrap();
+    assert_upload_saved(&testbed, "fourth");
+}
+
+#[test]
+#[should_panic(expected = "a receipt from the original")]
+fn a_gateway_that_keeps_no_file_of_its_last_run_refuses_the_original() {
+    let script = "mkdir temporary && mount --bind temporary /var/tmp";
+    assert_original_refused_without_record(&mut start_below_read_only_parent(script));
 }
 
 #[test]
