@@ -30,3 +30,15 @@ two directories: the gateway has no list of what a copy should hold, since consu
 **Tests.** `a_copy_gives_no_receipt_while_it_is_being_restored` and `a_copy_gives_no_receipt_while_its_restore_is_interrupted`. `a_restore_into_the_store_replaces_no_saved_file` is the expected failure.
 
 An independent check, by a model, agrees about a store in use: the other program overwrites the only copy after the receipt, and under a promised name. It also found that [consumers were taken for a restore](consumer-taken-for-a-restore.md).
+
+## Why a store in use cannot be protected
+
+The restore may run while no gateway does, so only what exists at the receipt can protect a file. A later attempt tried each such means against `cp -a`, `tar -x` and `rsync -a`, as root and as the file's owner:
+
+| Means | Result |
+| --- | --- |
+| Mode 0444 | The file was replaced in all six runs, with a second link present |
+| The immutable flag | Not tried: it needs `CAP_LINUX_IMMUTABLE`, and stops the consumer's removal too |
+| A second link under `.trenza` | It kept the content in all six, so the table above is wrong about `cp -a`. But the file is gone from the vehicle's directory until a gateway runs, and a consumer's removal frees no space and deletes no data until then. A gateway also cannot tell whether the consumer had taken the file before the restore, and would deliver it twice |
+
+What remains is a name that no backup holds. That breaks the promise of 6fe6360 that a free name is used, on which consumers of recurring files rely.

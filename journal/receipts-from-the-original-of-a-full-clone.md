@@ -14,7 +14,7 @@
 The last rule also covers a clone from before the gateway's first start.
 
 **Other options.** Refusing all uploads while either disk is full would stop a gateway whose logs have filled `/var`, and would leave a reserved upload holding the space that its receipt needs.
-An extended attribute of the root would survive an emptied store without any clock, but ext4 has one block for those of all nodes, and NFSv3 has none.
+Each node's generation as an extended attribute of the root would need no clock, but ext4 has one block for those of all nodes, and NFSv3 has none.
 
 **Cost.** A gateway whose state directory is read-only, or full on a copy-on-write file system, refuses uploads after its next start or a new mount of the store; vehicles then use other gateways.
 A power loss during the write in place can leave an invalid record, which has the same effect until it is removed. So does emptying `.trenza` while the store's clock is behind that of the last start.

@@ -42,3 +42,6 @@ which trusted a truncated file. The three moved tests are as strict as before, b
 
 A second independent check, by a model, looked for evidence that an agent could leave at its stop for the reopened file. A lease ends with its process. Removing the write permission breaks the producer, and does not bind root.
 No open reaches the disk before the journal's commit, so the argument holds.
+
+A later attempt confirmed the argument on ext4: a second after an append of 1 MiB, the disk's image had the same hash as before it. One thing does change that. With `chattr +S` on each logged file, the append reached the disk at once.
+But it ran at 2 MB/s instead of 182, which could stall a recorder, and only a file's owner may set the flag, which the packaged agent is not. It was rejected. With coverage, the agent would have saved that same version under that name before the reopening.

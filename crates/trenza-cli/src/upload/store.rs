@@ -82,7 +82,7 @@ impl Store {
             if let Backend::Directory(directory) = &*expiring_backend {
                 directory.check_root();
                 let _ = check_sender.send(());
-                directory.run_expiry_loop().await;
+                directory.run_maintenance().await;
             }
         });
         if is_first_start {

@@ -72,7 +72,11 @@ impl DirectoryStore {
         }
     }
 
-    pub async fn run_expiry_loop(&self) {
+    pub async fn run_maintenance(&self) {
+        tokio::join!(self.run_expiry_loop(), self.root.watch_path());
+    }
+
+    async fn run_expiry_loop(&self) {
         loop {
             if let Ok(root) = self.root.open() {
                 cleanup::expire_uploads(&root.join(WORK_PREFIX), SystemTime::now());

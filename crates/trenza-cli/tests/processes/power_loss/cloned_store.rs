@@ -100,3 +100,19 @@ fn a_clone_gives_no_receipt_while_the_record_cannot_be_written() {
     run_successfully(&mut command);
     assert_original_refused(&mut testbed);
 }
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn an_original_that_was_emptied_after_the_move_is_refused() {
+    let (mut testbed, [store, _state]) = create_disk_testbed();
+    testbed.start().unwrap();
+    assert!(gives_receipt(&testbed, "first"));
+    mount_clone(&mut testbed);
+    assert!(gives_receipt(&testbed, "second"));
+    run_script(&store.directory, "find . -mindepth 1 -delete");
+    assert!(gives_receipt(&testbed, "third"));
+    let script = "mkdir original; mount uploads.image original
+        find original -mindepth 1 -delete; umount original";
+    run_script(testbed.directory(), script);
+    assert_original_refused(&mut testbed);
+}

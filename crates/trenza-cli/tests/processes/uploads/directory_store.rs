@@ -3,6 +3,7 @@
 mod capacity;
 mod faults;
 mod identity;
+mod restores;
 mod units;
 
 use std::fs;

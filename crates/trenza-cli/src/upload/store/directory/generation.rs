@@ -3,14 +3,23 @@
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
+use rustix::fs::{XattrFlags, getxattr, setxattr};
+use rustix::io::Errno;
 
 use super::ignore_not_found;
 use super::root::MARKER_DIRECTORY;
 use super::root_directory::RootDirectory;
 use super::space::is_out_of_space;
 use crate::upload::source::get_change_time;
+
+/// Holds the time of the last generation of any gateway. It stays when the store is emptied.
+const TIME_ATTRIBUTE: &str = "user.trenza.generation_time";
+
+/// Seconds and nanoseconds since 1970, by the clock of the store's file system.
+pub type StoreTime = (i64, i64);
 
 /// Returns the generations that `store` has for `marker`. A crash can leave more than one.
 pub fn list_generations(store: &RootDirectory, marker: &str) -> io::Result<Vec<u64>> {
@@ -25,8 +34,8 @@ pub fn list_generations(store: &RootDirectory, marker: &str) -> io::Result<Vec<u
         .collect())
 }
 
-/// Creates and syncs `generation`, and then removes the earlier ones.
-pub fn write_generation(store: &RootDirectory, marker: &str, generation: u64) -> Result<()> {
+/// Creates and syncs `generation`, and then removes the earlier ones. Returns the time of that.
+pub fn write_generation(store: &RootDirectory, marker: &str, generation: u64) -> Result<StoreTime> {
     let path = build_path(marker, generation);
     match store.create_directories(&path).map_err(Into::into) {
         // A rename needs no space. It is not the default, because it changes only the ctime, which
@@ -34,7 +43,7 @@ pub fn write_generation(store: &RootDirectory, marker: &str, generation: u64) ->
         Err(error) if is_out_of_space(&error) => {
             let last_generation = list_generations(store, marker)?.into_iter().max();
             let last_path = build_path(marker, last_generation.ok_or(error)?);
-            std::fs::rename(store.join(last_path), store.join(path))?;
+            std::fs::rename(store.join(last_path), store.join(&path))?;
             store.sync_directories(MARKER_DIRECTORY)?;
         }
         result => result?,
@@ -44,12 +53,60 @@ pub fn write_generation(store: &RootDirectory, marker: &str, generation: u64) ->
             let _ = std::fs::remove_dir(store.join(build_path(marker, earlier_generation)));
         }
     }
-    Ok(())
+    // A file server's cached ctime of the directory can precede the birth of its entry.
+    let time = read_change_time(store)?.max(read_birth_time(&store.join(path)).unwrap_or_default());
+    let _ = setxattr(
+        store.join(""),
+        TIME_ATTRIBUTE,
+        &serde_json::to_vec(&time)?,
+        XattrFlags::empty(),
+    );
+    Ok(time)
+}
+
+/// Whether `store`, which has no generation, never had the one of `generation_time`. Otherwise it has
+/// been emptied since.
+pub fn has_missed_generation(
+    store: &RootDirectory,
+    generation_time: StoreTime,
+) -> io::Result<bool> {
+    let mut value = [0; 64];
+    let length = getxattr(store.join(""), TIME_ATTRIBUTE, &mut value).unwrap_or(0);
+    let last_time = serde_json::from_slice::<StoreTime>(&value[..length]);
+    Ok(last_time.is_ok_and(|time| time < generation_time)
+        || read_change_time(store)? < generation_time)
+}
+
+/// Whether `store` has a generation of any gateway but not [`TIME_ATTRIBUTE`], as after `cp -r`.
+pub fn has_lost_time_attribute(store: &RootDirectory) -> bool {
+    let mut entries = store
+        .join(MARKER_DIRECTORY)
+        .read_dir()
+        .into_iter()
+        .flatten()
+        .flatten();
+    getxattr(store.join(""), TIME_ATTRIBUTE, &mut [0; 1]) == Err(Errno::NODATA)
+        && entries.any(|entry| entry.path().extension().is_some())
+}
+
+/// A restore of files renews this time, and a clone keeps it.
+pub fn read_generation_birth_time(
+    store: &RootDirectory,
+    marker: &str,
+    generation: u64,
+) -> Option<StoreTime> {
+    read_birth_time(&store.join(build_path(marker, generation)))
+}
+
+pub fn read_birth_time(path: &Path) -> Option<StoreTime> {
+    let time = path.metadata().ok()?.created().ok()?;
+    let time = time.duration_since(UNIX_EPOCH).ok()?;
+    Some((time.as_secs().try_into().ok()?, time.subsec_nanos().into()))
 }
 
 /// The ctime of the directory that holds the generations, or of the nearest one above it that exists.
 /// Any removal of a generation renews it.
-pub fn read_change_time(store: &RootDirectory) -> io::Result<(i64, i64)> {
+fn read_change_time(store: &RootDirectory) -> io::Result<StoreTime> {
     for path in Path::new(MARKER_DIRECTORY).ancestors() {
         if let Some(metadata) = ignore_not_found(store.join(path).metadata())? {
             return Ok(get_change_time(&metadata));

@@ -41,13 +41,18 @@ impl RestoreDetector {
         let (first_time, last_time) = match self.change_times.take() {
             Some(times) if now - times.1 < MIN_SEARCH_INTERVAL => times,
             _ if is_adopted(copy) => return Ok(()),
-            _ if !has_unfinished_directory(copy) && !is_being_written(copy) => return Ok(()),
+            _ if !has_unfinished_directory(copy)
+                && !is_being_written(copy)
+                && !is_interrupted_sync(copy) =>
+            {
+                return Ok(());
+            }
             times => (times.map_or(now, |times| times.0), Instant::now()),
         };
         self.change_times = Some((first_time, last_time));
         let error = anyhow!(
             "the copy of the store is still being written, or was interrupted; if it is complete, \
-             run `find . -exec touch -ac {{}} +` in it"
+             run `find . -depth -exec touch -ac {{}} +` in it"
         );
         match now - first_time < WAIT_TIMEOUT {
             true => Err(error.context(Cause::StoreBusy)),
@@ -108,7 +113,11 @@ fn is_being_written(copy: &RootDirectory) -> bool {
         return false;
     };
     // Other nodes may be using the copy already, and then it never stays unchanged.
-    let is_in_use = find_last_change(METADATA_DIRECTORY, 0).is_none()
+    let is_restoring_uploads = list_metadata(&copy.join(WORK_PREFIX), 1).any(|metadata| {
+        has_restored_mtime(&metadata) && get_recent_ctime(&metadata, start_time).is_some()
+    });
+    let is_in_use = !is_restoring_uploads
+        && find_last_change(METADATA_DIRECTORY, 0).is_none()
         && find_last_change(WORK_PREFIX, 1)
             .is_some_and(|time| time + MAX_SAVE_DURATION >= change_time);
     !is_in_use
@@ -147,6 +156,31 @@ fn has_unfinished_directory(copy: &RootDirectory) -> bool {
                     .filter(Metadata::is_file)
                     .any(is_unfinished)
         })
+}
+
+/// Finds an unfinished `rsync`, which sets the root's mtime before those below it. When it is interrupted,
+/// it removes its last file, so that only the mtime of one directory shows that.
+fn is_interrupted_sync(copy: &RootDirectory) -> bool {
+    let start_time = SystemTime::now() - MAX_PAUSE_DURATION;
+    let root = copy.join("").metadata().ok().filter(has_restored_mtime);
+    let Some(root_time) = root.and_then(|root| get_recent_ctime(&root, UNIX_EPOCH)) else {
+        return false;
+    };
+    let list_entries = |max_depth| {
+        list_metadata(&copy.join(""), max_depth).chain(list_metadata(&copy.join(WORK_PREFIX), 3))
+    };
+    let is_restored_after_root = |metadata: Metadata| {
+        // A consumer's rename renews a file's ctime.
+        let restore_time = (metadata.created().ok().filter(|_| metadata.is_file()))
+            .or_else(|| get_recent_ctime(&metadata, start_time));
+        has_restored_mtime(&metadata) && restore_time > Some(root_time.max(start_time))
+    };
+    let is_unfinished = |metadata: Metadata| {
+        !has_restored_mtime(&metadata) && get_recent_ctime(&metadata, start_time).is_some()
+    };
+    has_restored_marker(copy)
+        && list_entries(1).any(is_unfinished)
+        && list_entries(2).any(is_restored_after_root)
 }
 
 /// Whether the last change of `file` is a consumer's rename within or into `directory`. A restore sets

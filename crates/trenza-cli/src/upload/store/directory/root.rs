@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -12,12 +13,16 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tracing::debug;
 
-use super::generation::{list_generations, read_change_time, write_generation};
+use super::generation::{
+    StoreTime, has_lost_time_attribute, has_missed_generation, list_generations, read_birth_time,
+    read_generation_birth_time, write_generation,
+};
 use super::mounts::{StoreMounts, mark_hidden_stores, split_existing_path};
 use super::restore::{RestoreDetector, has_restored_marker};
 use super::root_directory::{DirectoryId, MountId, RootDirectory};
 use super::space::{check_free_space, is_out_of_space};
 use crate::upload::Cause;
+use crate::upload::mount_table::read_unique_mount_id;
 
 /// The file in the state directory that holds the [`StoreRecord`].
 const RECORD_NAME: &str = "upload-store";
@@ -27,6 +32,7 @@ pub const METADATA_DIRECTORY: &str = ".trenza";
 pub const MARKER_DIRECTORY: &str = ".trenza/gateways";
 /// While the recorded directory stays at the path, the mount tables are read at most this often.
 const MOUNT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_WATCH_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Deserialize, Serialize)]
 struct StoreRecord {
@@ -38,6 +44,8 @@ struct StoreRecord {
     is_marker_unique: bool,
     /// The marker of release 6fe6360, which copies from before the upgrade have.
     previous_marker: Option<String>,
+    /// The birth time of `previous_marker`. It is earlier in the store's original, and later in its backups.
+    previous_marker_time: Option<StoreTime>,
     directory_id: DirectoryId,
     /// See [`RootDirectory::read_tag`].
     directory_tag: Option<String>,
@@ -48,8 +56,8 @@ struct StoreRecord {
     /// The first `generation` in this directory, if it has replaced one with the same `marker`.
     #[serde(default)]
     min_copy_generation: u64,
-    /// The result of [`read_change_time`] once `generation` was in the store.
-    generation_time: Option<(i64, i64)>,
+    /// When `generation` was written in the store.
+    generation_time: Option<StoreTime>,
     /// The mount on which this process has written `generation`, once the record has it too.
     #[serde(skip)]
     generation_mount_id: Option<MountId>,
@@ -73,8 +81,36 @@ impl StoreRecord {
     /// Whether `directory` lacks a generation because it was cloned without one, and not because it
     /// has been emptied since.
     fn has_missed_generation(&self, directory: &RootDirectory) -> io::Result<bool> {
-        Ok(list_generations(directory, &self.marker)?.is_empty()
-            && Some(read_change_time(directory)?) < self.generation_time)
+        match self.generation_time {
+            Some(time) if list_generations(directory, &self.marker)?.is_empty() => {
+                has_missed_generation(directory, time)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Whether a backup's files have been restored into `directory` since the last generation.
+    fn has_restored_generation(&self, directory: &RootDirectory) -> io::Result<bool> {
+        if self.generation_time.is_none() {
+            return Ok(false);
+        }
+        let generation = list_generations(directory, &self.marker)?.into_iter().max();
+        let birth_time = match generation {
+            Some(generation) if generation > self.generation => None,
+            Some(generation) => read_generation_birth_time(directory, &self.marker, generation),
+            None => match read_marker_time(directory, &self.previous_marker) {
+                // The backup can precede this gateway's first start.
+                None => return Ok(has_restored_marker(directory)),
+                time => time,
+            },
+        };
+        Ok(birth_time > self.generation_time)
+    }
+
+    /// Whether the store was copied from `directory` under release 6fe6360.
+    fn is_copy_of(&self, directory: &RootDirectory) -> bool {
+        let marker_time = read_marker_time(directory, &self.previous_marker);
+        marker_time.is_some() && marker_time < self.previous_marker_time
     }
 }
 
@@ -119,6 +155,31 @@ impl StoreRoot {
         })
     }
 
+    /// Follows a move of the store while this node has no upload. It would otherwise accept the original
+    /// later, although other nodes have given receipts from the copy.
+    pub async fn watch_path(&self) {
+        let (mut verified_id, mut interval) = (None, MOUNT_CHECK_INTERVAL);
+        loop {
+            tokio::time::sleep(interval).await;
+            let start_time = Instant::now();
+            // An open directory would make `umount` fail.
+            let id = (self.path.metadata().ok()).map(|metadata| {
+                let mount_id = read_unique_mount_id(&self.path);
+                (
+                    metadata.dev(),
+                    metadata.ino(),
+                    metadata.created().ok(),
+                    mount_id,
+                )
+            });
+            if id != verified_id && self.has_record() && self.open().is_ok() {
+                verified_id = id;
+            }
+            // The search for a restore can list the whole store.
+            interval = MOUNT_CHECK_INTERVAL + start_time.elapsed().min(MAX_WATCH_DELAY);
+        }
+    }
+
     /// Call it after [`Self::open`]. Hosts delete old files in `/var/tmp`, usually after 30 days.
     pub fn renew_mount_mark(&self) {
         let verified_record = self.verified_record.lock().unwrap().clone();
@@ -161,7 +222,7 @@ impl StoreRoot {
             })?,
             None => {
                 let directory = self.open_or_create(&mounts)?;
-                if has_restored_marker(&directory) {
+                if has_restored_marker(&directory) || has_lost_time_attribute(&directory) {
                     (self.restore_detector.lock().unwrap()).ensure_complete(&directory)?;
                 }
                 self.adopt_directory(directory, &mounts, false)?
@@ -195,13 +256,12 @@ impl StoreRoot {
             .max(stored_generation.unwrap_or(0))
             .saturating_add(1);
         record.generation_mount_id = None;
-        match write_generation(directory, &record.marker, generation) {
+        let time = match write_generation(directory, &record.marker, generation) {
             // A full store must open, as in `create_marker`. The next access tries again.
             Err(error) if is_out_of_space(&error) => return Ok(()),
             result => result?,
-        }
-        record.generation = generation;
-        record.generation_time = Some(read_change_time(directory)?);
+        };
+        (record.generation, record.generation_time) = (generation, Some(time));
         write_record(&self.state_directory, record)
             .with_context(|| format!("cannot write {RECORD_NAME} in state_directory"))?;
         record.generation_mount_id = Some(directory.mount_id);
@@ -226,7 +286,9 @@ impl StoreRoot {
         let has_same_tag = tag.is_some() && tag == record.directory_tag;
         let has_recorded_id = directory.id.is_same_directory(&record.directory_id)
             || (has_same_tag && directory.id.may_be_renumbered(&record.directory_id));
-        let is_earlier_state = record.supersedes(&directory)?
+        let is_restored = has_recorded_id && record.has_restored_generation(&directory)?;
+        let is_backup = is_restored && directory.id.is_same_directory(&record.directory_id);
+        let is_earlier_state = (!is_backup && record.supersedes(&directory)?)
             || (has_recorded_id && record.has_missed_generation(&directory)?);
         ensure!(
             !is_earlier_state,
@@ -234,9 +296,15 @@ impl StoreRoot {
         );
         if has_recorded_id {
             let mut record = record.clone();
+            if is_restored {
+                (self.restore_detector.lock().unwrap()).ensure_complete(&directory)?;
+                record.generation_mount_id = None;
+            }
             if !directory.id.is_same_directory(&record.directory_id) {
                 record.min_copy_generation = record.generation.saturating_add(1);
-                record.generation_mount_id = None;
+                (record.directory_id, record.generation_mount_id) = (directory.id, None);
+                // A read-only snapshot must not replace the original in the record.
+                self.update_generation(&directory, &mut record)?;
             }
             let tag = tag.or_else(|| directory.create_tag());
             if record.mount_point != mounts.mount_point
@@ -262,6 +330,7 @@ impl StoreRoot {
             true => record.is_marker_unique || !may_be_original,
             false => {
                 !may_be_original
+                    && !record.is_copy_of(&directory)
                     && (record.previous_marker.as_ref()).map_or(Ok(false), has_marker)?
             }
         };
@@ -329,6 +398,7 @@ impl StoreRoot {
             path: normalize_path(&self.path)?,
             marker: format!("{:032x}", rand::random::<u128>()),
             is_marker_unique: true,
+            previous_marker_time: read_marker_time(directory, &previous_marker),
             previous_marker,
             directory_id: directory.id,
             directory_tag: directory.create_tag(),
@@ -348,6 +418,10 @@ impl StoreRoot {
         })?;
         Ok(record)
     }
+}
+
+fn read_marker_time(directory: &RootDirectory, marker: &Option<String>) -> Option<StoreTime> {
+    read_birth_time(&directory.join(build_marker_path(marker.as_ref()?)))
 }
 
 fn build_marker_path(marker: &str) -> PathBuf {

@@ -236,6 +236,18 @@ fn a_copy_is_adopted_while_a_consumer_renames_files() {
 
 #[test]
 #[should_panic(expected = "the consumer is taken for a restore")]
+fn a_copy_by_rsync_is_adopted_while_a_consumer_removes_files() {
+    // `rsync` sets no mtime that is right to the second already.
+    let script = "mv uploads original && find original -exec touch -d yesterday {} + &&
+        rsync -a original/ uploads";
+    assert_saved_beside_consumer(
+        |testbed| run_shell(testbed, script),
+        |path| fs::remove_file(path),
+    );
+}
+
+#[test]
+#[should_panic(expected = "the consumer is taken for a restore")]
 fn a_copy_is_adopted_while_a_consumer_adds_files() {
     assert_saved_beside_consumer(
         |testbed| run_shell(testbed, COPY_SCRIPT),

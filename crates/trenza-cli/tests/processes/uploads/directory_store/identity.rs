@@ -12,11 +12,11 @@ use super::{
 };
 use crate::operations::*;
 
-fn assert_upload_refused(testbed: &Testbed, reason: &str) {
+pub fn assert_upload_refused(testbed: &Testbed, reason: &str) {
     assert_failure(&mut create_send_command(testbed, "refused", b"1"), reason);
 }
 
-fn assert_upload_saved(testbed: &Testbed, name: &str) {
+pub fn assert_upload_saved(testbed: &Testbed, name: &str) {
     run_successfully(&mut create_send_command(testbed, name, b"1"));
 }
 
@@ -266,6 +266,26 @@ fn after_an_upgrade_an_earlier_backup_is_accepted() {
 }
 
 #[test]
+fn after_an_upgrade_the_original_of_an_earlier_move_is_refused() {
+    let mut testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "first");
+    edit_record(&mut testbed, |record| {
+        let keys = ["path", "marker", "directory_id", "mount_point"];
+        record
+            .as_object_mut()
+            .unwrap()
+            .retain(|key, _| keys.contains(&key.as_str()));
+    });
+    let script =
+        "mkdir original && mv uploads/.trenza uploads/* original && cp -a original/. uploads";
+    run_shell(&testbed, script);
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+    run_shell(&testbed, "mv uploads copy && mv original uploads");
+    assert_upload_refused(&testbed, "is not the store");
+}
+
+#[test]
 fn the_recorded_directory_is_accepted_if_fstab_is_unreadable() {
     let script = r#"mount -t tmpfs tmpfs /etc && mkdir /etc/fstab && exec "$@""#;
     let testbed = start_with_record(script);
@@ -420,7 +440,7 @@ fn a_copy_gives_no_receipt_while_its_restore_is_interrupted() {
     });
 }
 
-fn assert_stored_length(testbed: &Testbed, length: u64) {
+pub fn assert_stored_length(testbed: &Testbed, length: u64) {
     let files = crate::uploads::list_files(&testbed.get_upload_path(0, ""));
     let is_saved = (files.iter()).any(|path| path.metadata().unwrap().len() == length);
     assert!(is_saved, "the saved file is lost");
@@ -508,6 +528,25 @@ fn the_original_of_a_snapshot_is_refused() {
     );
     testbed.start().unwrap();
     assert_upload_refused(&testbed, "is not the store");
+}
+
+/// A record that names the snapshot would refuse the original.
+#[test]
+fn a_read_only_snapshot_does_not_replace_the_store_in_the_record() {
+    let mut testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "first");
+    edit_record(&mut testbed, |record| {
+        record["directory_id"]["file_system_id"] = 1.into();
+        record["directory_id"]["file_system_uuid"].take();
+    });
+    let path = testbed.gateways[0].state_directory().join("upload-store");
+    let record = fs::read_to_string(&path).unwrap();
+    start_in_mount_namespace(
+        &mut testbed,
+        r#"mount --bind -o ro uploads uploads && exec "$@""#,
+    );
+    assert_upload_refused(&testbed, "Read-only file system");
+    assert_eq!(fs::read_to_string(&path).unwrap(), record);
 }
 
 #[test]

@@ -1,0 +1,135 @@
+//! A store that is moved, or restored from a backup.
+
+use std::fs;
+use std::time::Duration;
+
+use trenza_cli::testbed::{Testbed, Upload};
+
+use super::identity::{assert_stored_length, assert_upload_refused, assert_upload_saved};
+use super::run_shell;
+use crate::operations::*;
+
+/// Returns a stopped gateway, and `backup` with the file `report` and a large one at `large_path`.
+fn create_backup(large_path: &str) -> Testbed {
+    let mut testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "report");
+    testbed.gateways[0].kill();
+    let script = format!(
+        "cp -a uploads backup && cd backup && mkdir -p $(dirname {large_path}) &&
+        truncate -s 20M {large_path} && (cd $(dirname {large_path}) && touch $(seq 300)) &&
+        find . -exec touch -d yesterday {{}} +"
+    );
+    run_shell(&testbed, &script);
+    testbed
+}
+
+/// Another `report` must survive the completion of the restore that `script` begins.
+fn assert_restore_is_awaited(mut testbed: Testbed, script: &str) {
+    run_shell(&testbed, script);
+    // Longer than a complete copy must stay unchanged.
+    std::thread::sleep(Duration::from_secs(6));
+    testbed.start().unwrap();
+    let mut upload = Upload::start(&testbed, 0, "report", 100).unwrap();
+    wait_until("an attempt", || {
+        testbed.gateways[0].read_log().contains("upload failed")
+            || upload.stored_path.exists() && upload.stored_path.metadata().unwrap().len() == 100
+    });
+    run_shell(
+        &testbed,
+        "rsync -a --delete --filter='P /ambulance-001/report*' --filter='P gateways/*' backup/ uploads",
+    );
+    assert!(upload.process.wait_for_exit().unwrap().success());
+    assert_stored_length(&testbed, 100);
+}
+
+/// A failed write ends `rsync` as a signal does: it removes its temporary file.
+const FAILING_RSYNC: &str = "trap '' XFSZ; ulimit -f 1000; ! rsync -a backup/ uploads";
+
+#[test]
+fn a_copy_gives_no_receipt_after_an_interrupted_rsync() {
+    let testbed = create_backup("ambulance-001/large");
+    assert_restore_is_awaited(testbed, &format!("mv uploads original; {FAILING_RSYNC}"));
+}
+
+#[test]
+fn a_copy_gives_no_receipt_after_an_rsync_was_interrupted_in_an_unfinished_upload() {
+    let testbed = create_backup(".trenza/v1/ambulance-001/0/large");
+    assert_restore_is_awaited(testbed, &format!("mv uploads original; {FAILING_RSYNC}"));
+}
+
+#[test]
+fn the_emptied_store_gives_no_receipt_after_an_interrupted_restore() {
+    let testbed = create_backup("ambulance-001/large");
+    let script = format!("find uploads -mindepth 1 -delete; {FAILING_RSYNC}");
+    assert_restore_is_awaited(testbed, &script);
+}
+
+#[test]
+fn a_backup_from_before_a_restart_is_accepted_in_the_emptied_store() {
+    let mut testbed = create_backup("ambulance-001/large");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+    testbed.gateways[0].kill();
+    run_shell(
+        &testbed,
+        "find uploads -mindepth 1 -delete && cp -a backup/. uploads",
+    );
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "third");
+}
+
+/// Another node may have given receipts from the copy meanwhile.
+#[test]
+fn an_idle_gateway_follows_a_move_and_then_refuses_the_original() {
+    let testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "first");
+    let read_record =
+        || fs::read(testbed.gateways[0].state_directory().join("upload-store")).unwrap();
+    let first_record = read_record();
+    run_shell(&testbed, "mv uploads original && cp -a original uploads");
+    wait_until("the adoption", || read_record() != first_record);
+    run_shell(&testbed, "mv uploads copy && mv original uploads");
+    assert_upload_refused(&testbed, "is not the store");
+}
+
+#[test]
+#[should_panic(expected = "a receipt from the original")]
+fn a_gateway_that_was_stopped_throughout_a_move_refuses_the_original() {
+    let mut testbed = start_clean_testbed(2, 1);
+    for gateway in &testbed.gateways {
+        wait_until("the record", || {
+            gateway.state_directory().join("upload-store").exists()
+        });
+    }
+    testbed.gateways[1].kill();
+    assert_upload_saved(&testbed, "first");
+    run_shell(&testbed, "mv uploads original && cp -a original uploads");
+    assert_upload_saved(&testbed, "second");
+    run_shell(&testbed, "mv uploads copy && mv original uploads");
+    testbed.gateways[0].kill();
+    testbed.gateways[1].start().unwrap();
+    let output = create_send_command(&testbed, "third", b"1")
+        .output()
+        .unwrap();
+    assert!(!output.status.success(), "a receipt from the original");
+}
+
+#[test]
+fn a_gateway_without_a_record_waits_for_a_copy_that_keeps_no_mtimes() {
+    let mut testbed = create_backup("ambulance-001/large");
+    let script = "rm -r uploads */upload-store && mkdir -p uploads/ambulance-001 &&
+        cp -r backup/.trenza uploads";
+    run_shell(&testbed, script);
+    let write_file =
+        |testbed: &Testbed| fs::write(testbed.get_upload_path(0, "large"), "1").unwrap();
+    write_file(&testbed);
+    testbed.start().unwrap();
+    let mut upload = Upload::start(&testbed, 0, "report", 100).unwrap();
+    wait_until("an attempt", || {
+        write_file(&testbed);
+        testbed.gateways[0].read_log().contains("being written") || upload.stored_path.exists()
+    });
+    run_shell(&testbed, "cp -r backup/ambulance-001 uploads");
+    assert!(upload.process.wait_for_exit().unwrap().success());
+    assert_stored_length(&testbed, 100);
+}

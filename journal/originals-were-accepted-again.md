@@ -1,0 +1,20 @@
+# Originals were accepted again
+
+**Found by** an independent check of the operator's tools, by a model.
+
+**How it showed.** After a store had moved, its original gave receipts. In the last case the real store was refused instead.
+
+| Trigger | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A second gateway had no upload while the copy was mounted | It looked at the store only once an hour | It calls `stat` each second, and verifies the store after any change | `an_idle_gateway_follows_a_move_and_then_refuses_the_original` |
+| The original of a clone was emptied | An emptied store is accepted | The root has the time of the last generation as an extended attribute, which emptying keeps | `an_original_that_was_emptied_after_the_move_is_refused` |
+| The move happened under 6fe6360 | The original has the earlier marker, as a backup does | The record holds that marker's birth time. An original's is earlier, and a backup's later | `after_an_upgrade_the_original_of_an_earlier_move_is_refused` |
+| One start on a read-only snapshot | The record named the snapshot before its generation failed | The generation is written first | `a_read_only_snapshot_does_not_replace_the_store_in_the_record` |
+
+**Other options** for the idle gateway. Refusing a recorded directory with `user.trenza.mount_point` would stop a store over which another disk had once been mounted by mistake, and needs root on each host.
+If a gateway marked each directory that it refuses, one node with a wrong mount would stop the whole cluster.
+
+**Cost.** A writable copy that is mounted on the store's path is now adopted without any upload, and the original is then refused.
+
+**Still open.** A gateway that is stopped from before the move until the original is back sees an unchanged store. Only the second option would tell it.
+`a_gateway_that_was_stopped_throughout_a_move_refuses_the_original` is the expected failure.
