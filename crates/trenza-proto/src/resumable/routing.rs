@@ -17,6 +17,7 @@ const MOVE_DELAY: Duration = Duration::from_millis(300);
 pub(super) struct Router {
     /// The application's bytes at the start of each attachment.
     pub prefix: Bytes,
+    pub open_time: Instant,
     pub max_retry_delay: Duration,
     /// Whether the gateway of the primary attachment is suspected.
     pub is_primary_suspected: bool,
@@ -45,9 +46,10 @@ struct Target {
 }
 
 impl Router {
-    pub fn new(prefix: Bytes, uses_standby: bool) -> Self {
+    pub fn new(open_time: Instant, prefix: Bytes, uses_standby: bool) -> Self {
         Self {
             prefix,
+            open_time,
             max_retry_delay: MAX_RETRY_DELAY,
             is_primary_suspected: false,
             has_reached_peer: false,
@@ -129,6 +131,13 @@ impl Router {
     pub fn postpone_route(&mut self, now: Instant, route: RouteId) {
         if let Some(target) = self.find_target(route) {
             target.retry_time = now + MIN_RETRY_DELAY;
+        }
+    }
+
+    /// Schedules the next attempt on each route no later than `time`.
+    pub fn limit_retry_time(&mut self, time: Instant) {
+        for target in self.targets.iter_mut().flatten() {
+            target.retry_time = target.retry_time.min(time);
         }
     }
 

@@ -93,6 +93,30 @@ fn only_a_new_stream_fails_after_15_seconds_beyond_a_limit() {
 }
 
 #[test]
+fn the_wait_for_the_first_refusal_counts_towards_the_15_seconds_unless_it_was_an_outage() {
+    for (delay_ms, timeout_ms) in [
+        (0, 15_000),
+        (3500, 15_000),
+        (7700, 15_000),
+        (14_000, 29_000),
+    ] {
+        let mut testbed = create_testbed();
+        let delay = Duration::from_millis(delay_ms);
+        testbed.network.pause_ends = [Instant::NEVER; GATEWAY_COUNT];
+        testbed.run_for(delay);
+        testbed.network.is_acceptor_unreachable = true;
+        for gateway in 0..GATEWAY_COUNT {
+            testbed.apply_fault(Fault::LoseBackend(gateway, Duration::ZERO));
+        }
+        testbed.run_for(Duration::from_millis(timeout_ms - 100) - delay);
+        assert_eq!(get_error(&testbed, CLIENT), None, "{delay:?}");
+        testbed.run_for(SECOND / 5);
+        let error = get_error(&testbed, CLIENT);
+        assert_eq!(error, Some(StreamError::PeerGone), "{delay:?}");
+    }
+}
+
+#[test]
 fn a_report_of_the_acceptors_end_fails_a_stream_unless_the_standby_reaches_it() {
     for standby_refusal in [
         None,

@@ -32,6 +32,9 @@ const MAX_UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(60);
 const LAST_GATEWAY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A longer gap between two such reports, as in an outage, starts that timeout again.
 const MAX_UNREACHABLE_GAP: Duration = Duration::from_secs(6);
+/// A relay may hold an attachment for this long before it knows that the peer is unreachable. That wait
+/// counts towards a new stream's timeout. A longer one may have been an outage.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(9);
 /// After that timeout, the reset is offered this often.
 const UNREACHABLE_RETRY_DELAY: Duration = Duration::from_secs(4);
 
@@ -192,11 +195,20 @@ impl<P> Stream<P> {
             true => MAX_UNREACHABLE_TIMEOUT,
             false => UNREACHABLE_TIMEOUT,
         };
-        if self.record_unreachable(now) >= timeout {
+        if self.is_new()
+            && let Some(router) = &self.router
+            && now - router.open_time <= MAX_REFUSAL_DELAY
+        {
+            self.unreachable_period = Some((router.open_time, now));
+        }
+        let duration = self.record_unreachable(now);
+        if duration >= timeout {
             // The peer may only be paused, and must then learn of the failure.
             self.fail(error, Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE)));
             (self.router.iter_mut())
                 .for_each(|router| router.max_retry_delay = UNREACHABLE_RETRY_DELAY);
+        } else if let Some(router) = &mut self.router {
+            router.limit_retry_time(now + (timeout - duration));
         }
     }
 

@@ -107,7 +107,7 @@ impl<P> Stream<P> {
         stream.send.repeats_fin = kind == StreamKind::Distributed;
         stream.receive.has_many_senders = kind == StreamKind::Distributed;
         stream.confirmation_time = now;
-        stream.router = Some(Router::new(prefix, hedging != Hedging::Off));
+        stream.router = Some(Router::new(now, prefix, hedging != Hedging::Off));
         stream
     }
 
