@@ -12,4 +12,17 @@ that byte streams had. That costs up to eight small frames a second while the ba
 Test: `the_backlog_of_one_direction_does_not_delay_the_confirmation_of_the_other`.
 
 The uplink still waited for 1.1, 1.3, 1.6 and 3.2 s in four runs, against a bound of 1.18 s. At an expiry a hedged stream moves to its standby and
-back, so for a while both attachments hold the backlog, and no report passes it. That part is open.
+back, so for a while both attachments hold the backlog, and no report passes it.
+The connector also fills a new standby attachment that arrives before the new primary.
+
+The client now replaces the standby's attachment when data keeps arriving on both while both answers are 200 ms late. That discards the second copy of the backlog.
+It costs such a flow its hedge for one round trip. In runs of 45 s with the programs:
+
+| | Runs | Worst uplink age, s | Replies delivered |
+| --- | --- | --- | --- |
+| Before | 4 | 1.8 to 4.2 | 728 to 815 |
+| Tried: stay on a standby that has a backlog | 8 | 1.4 to 4.6 | 713 to 829 |
+| Replace the standby's attachment | 12 | 0.26 to 0.41 | 891 to 943 |
+| One gateway, for comparison | 4 | 0.21 to 0.23 | 1,004 to 1,008 |
+
+Test: `reports_still_pass_the_backlog_of_a_hedged_flow_after_its_expiries`.

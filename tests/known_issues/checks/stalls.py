@@ -40,20 +40,6 @@ def check_gateway_crash_on_satellite(has_trigger):
     assert_delivery(flows, satellite.compute_bound(), 20)
 
 
-def check_uplink_beside_backlog_of_replies(has_trigger):
-    """A UDP flow's uplink stays within the bound while its replies exceed the downlink's rate."""
-    service = Service(7000, "realtime", has_connector=True, protocol="udp")
-    testbed, modem = Testbed([service], gateway_count=2), Link(60, 500)
-    testbed.start_agent([modem])
-    vehicle_socket, service_socket = testbed.open_udp_flow(service)
-    uplink = DatagramFlow(vehicle_socket, service_socket, 0.2, 2500)
-    DatagramFlow(service_socket, vehicle_socket, 0.02 if has_trigger else 0.2, 2500)
-    time.sleep(45)
-    assert max(uplink.ages_s) <= modem.compute_bound(), (
-        f"a datagram was {max(uplink.ages_s):.2f} s old"
-    )
-
-
 def check_video_with_repeated_pauses(has_trigger):
     """Video keeps its rate while its gateway's host pauses the process for 300 ms again and again."""
     service = Service(7000, "video", protocol="udp")

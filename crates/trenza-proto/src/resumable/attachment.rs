@@ -16,6 +16,8 @@ const MAX_FRAME_PAYLOAD: u64 = 16 << 10;
 const FLOW_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Shorter activity may be the parts of one message.
 const MIN_FLOW_DURATION: Duration = Duration::from_millis(500);
+/// A shorter delay of an answer, or gap in a backlog's arrival, may be the repair of a loss.
+const BACKLOG_MARGIN: Duration = Duration::from_millis(200);
 
 pub(super) struct Attachment<P> {
     pub pipe: P,
@@ -278,6 +280,13 @@ impl<P> Attachment<P> {
             true => self.align_with_write(self.last_request + FLOW_CHECK_INTERVAL, delay),
             false => Instant::NEVER,
         }
+    }
+
+    /// Whether data keeps arriving while the answer to a request waits behind it.
+    pub fn has_input_backlog(&self, now: Instant) -> bool {
+        let answer_deadline = self.last_request + self.detector.get_rtt() + BACKLOG_MARGIN;
+        self.detector.has_request()
+            && self.has_received_since(answer_deadline.max(now - BACKLOG_MARGIN))
     }
 
     pub fn has_received_since_request(&self) -> bool {

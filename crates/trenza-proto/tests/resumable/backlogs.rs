@@ -80,6 +80,17 @@ fn the_backlog_of_one_direction_does_not_delay_the_confirmation_of_the_other() {
 }
 
 #[test]
+fn reports_still_pass_the_backlog_of_a_hedged_flow_after_its_expiries() {
+    let mut testbed = create_testbed(DATAGRAMS, Hedging::Delayed, ACCEPTOR, 80);
+    let ages = (0..600).map(|_| {
+        testbed.run_for(Duration::from_millis(100));
+        (testbed.applications[CLIENT][0].stream).unconfirmed_age(testbed.network.now)
+    });
+    let worst_age = ages.max().unwrap();
+    assert!(worst_age < Duration::from_millis(1090), "{worst_age:?}");
+}
+
+#[test]
 fn a_stream_with_a_backlog_leaves_a_drained_gateway() {
     for sending_side in [CLIENT, ACCEPTOR] {
         for hedging in [Hedging::Off, Hedging::Delayed] {

@@ -77,6 +77,7 @@ impl<P> Stream<P> {
     /// Client: opens missing attachments, chooses the primary, and closes those that it replaces.
     pub(super) fn update_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
         self.close_unused_report_attachment(pipes);
+        self.close_backlogged_standby(now, pipes);
         while let Some((_, route)) = self.find_missing_route().filter(|(time, _)| *time <= now) {
             self.open_attachment(now, pipes, route);
         }

@@ -44,6 +44,22 @@ impl<P> Stream<P> {
         }
     }
 
+    /// Client: closes a standby attachment that holds a backlog of datagrams beside the primary's, so
+    /// that an empty one replaces it. After an expiry, the peer fills each of them in turn.
+    pub(super) fn close_backlogged_standby(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
+        if self.backlog.is_some()
+            && self.phase == Phase::Open
+            && self.hedger.mode() == Hedging::Delayed
+            && (self.router.as_ref()).is_some_and(|router| router.move_time().is_none())
+            && !self.hedger.has_replacement()
+            && self.attachments.len() == 2
+            && (self.attachments.iter()).all(|each| each.has_input_backlog(now))
+            && let Some(primary) = find_primary(&self.attachments)
+        {
+            self.close_attachment(now, pipes, 1 - primary);
+        }
+    }
+
     /// The peer takes it for a standby, so it must not compete with one or get a copy of each byte.
     fn may_have_report_attachment(&self) -> bool {
         self.hedger.mode() != Hedging::Permanent
