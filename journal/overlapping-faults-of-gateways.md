@@ -13,3 +13,6 @@ since such a stream may only be waiting for its link. The other `realtime` misse
 because a shorter time would reset connections through a paused gateway.
 
 **Tests.** `feeds_continue_within_2_s_after_overlapping_faults_of_gateways`, and `known_issue_streams_continue_within_the_bound_after_overlapping_faults_of_gateways` for the rest.
+
+**Tried later.** With 0.15 s instead of the 0.7 s, video leaves an isolated gateway within the bound. Two faults still stall a `standard` stream for 1.3 and 1.5 s in the first seeds that fail.
+It was not kept: a report that only waits for its link would then make the endpoint replace the standby on which feeds hedge.

@@ -79,7 +79,7 @@ KNOWN_ISSUES = [
     create_check("resets.check_restart_with_new_node_id", "an undecodable connection ID gets no stateless reset"),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
     create_check("resets.check_reset_to_released_peer_during_drain", "the released end needs a new attachment", marks=[NEEDS_RELEASE]),
-    create_check("stalls.check_idle_stream_after_loss_of_connector", "the stream waits for the gateway's timeout"),
+    create_check("stalls.check_idle_stream_after_two_losses_of_connector", "the stream waits for the gateway's timeout"),
     create_check("stalls.check_gateway_crash_on_satellite", "the verdict and the handshake take too many round trips"),
     create_check("stalls.check_video_with_repeated_pauses", "the links stop at their acknowledgment timeout"),
     create_entry("slow_link_failure_with_noq", "run_cargo.py interop noq_tests::known_issue_feed_continues_after_the_failure_of_a_slow_link a gap of", "noq retransmits only when it discards the path"),

@@ -9,14 +9,14 @@ from testbed import Service, Testbed, cut_connector
 DIRECT_FEED, RECORDS = Service(7000, "realtime"), Service(7003, has_connector=True)
 
 
-def check_idle_stream_after_loss_of_connector(has_trigger):
-    """A message to an idle stream arrives within the bound after its gateway has lost the connector."""
-    testbed, modem = Testbed([RECORDS], gateway_count=2), Link(60)
+def check_idle_stream_after_two_losses_of_connector(has_trigger):
+    """A message to an idle stream arrives within the bound after its primary and standby have lost the connector."""
+    testbed, modem = Testbed([RECORDS], gateway_count=3), Link(60)
     testbed.start_agent([modem])
     downlink = Flow(*reversed(testbed.open_connection(RECORDS)))
     time.sleep(5)
-    if has_trigger:
-        cut_connector(testbed.find_gateway(RECORDS), testbed.connectors[0])
+    for gateway in testbed.rank_gateways()[: 2 if has_trigger else 1]:
+        cut_connector(gateway, testbed.connectors[0])
     time.sleep(1)
     downlink.send_message()
     assert_delivery([downlink], modem.compute_bound(), 10)

@@ -6,6 +6,7 @@ mod dialer;
 mod pipe;
 mod plain_udp;
 mod resolver;
+mod silence_notice;
 mod window_budget;
 
 use std::collections::HashMap;
@@ -24,6 +25,7 @@ use self::dialer::Traffic;
 use self::plain_udp::ReplyExpiry;
 pub use self::plain_udp::UdpFlowRoutes;
 use self::resolver::ConnectorName;
+use self::silence_notice::SilenceNotifier;
 use self::window_budget::WindowBudget;
 use crate::config::{ClassName, ConnectorServiceConfig, HostPort, Name};
 use crate::connector::protocol::{InstanceId, RelayHeader};
@@ -136,10 +138,20 @@ impl ConnectorServices {
                 Box::pin(self.open_stream(&service, vehicle, header, Traffic::Resumable)).await?;
             let (name, counters) = (service.config.name.clone(), Arc::clone(&service.counters));
             drop(service);
+            let mut notifier = SilenceNotifier {
+                agent: stream.receive.connection().clone(),
+                connector: Arc::clone(&connector),
+                changes: self.changes.subscribe(),
+            };
             // The end of this stream makes the agent ask for a session again.
             return tokio::select! {
                 result = pipe::join_streams(stream, &mut relayed, &counters, None) => result,
-                () = self.wait_for_better_connector(&name, &connector) => Ok(()),
+                Err(error) = Box::pin(notifier.report_stalls()) => Err(error),
+                () = self.wait_for_better_connector(&name, &connector) => {
+                    // The session's open streams stay on `connector`.
+                    tokio::spawn(async move { notifier.report_current_stall().await });
+                    Ok(())
+                }
             };
         }
         let _permit = match is_plain {

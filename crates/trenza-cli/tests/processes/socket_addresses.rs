@@ -4,6 +4,7 @@ mod absent_peers;
 mod host_outages;
 mod port_reuse;
 mod rejected_connector;
+mod silent_connector;
 
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::MetadataExt;

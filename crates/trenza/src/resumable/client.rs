@@ -14,8 +14,8 @@ use trenza_proto::resumable::{Budget, Counters, Stream};
 
 use super::driver::{Driver, read_clock};
 use super::halves::create_halves;
-use super::pipe::Connections;
-use super::session::{SessionManager, SessionState};
+use super::pipe::{Connections, Pipe};
+use super::session::{SessionManager, SessionState, request_session};
 use super::{
     BudgetLimits, Hedging, Receiver, Rejection, ResumableId, Sender, Session, SessionError,
     SessionId, Stats, StreamError, StreamKind,
@@ -68,6 +68,7 @@ struct ClientState {
     counters: Arc<Counters>,
     connections: watch::Receiver<Connections>,
     session: watch::Sender<SessionState>,
+    session_prefix: Bytes,
     /// Makes the session's task send a request.
     session_demand: Arc<Notify>,
     unreachable: watch::Receiver<Option<u64>>,
@@ -147,6 +148,21 @@ impl Client {
     /// refuses it.
     pub fn repeat_session_request(&self) {
         self.0.session_demand.notify_one();
+    }
+
+    /// Sends a session request through the standby gateway, once there is one. Returns the
+    /// [label](Session::label) of the process that answers, or `None` if the request fails.
+    pub async fn probe_standby(&self) -> Option<Vec<u8>> {
+        let mut connections = self.0.connections.clone();
+        let has_standby = |each: &Connections| each.get_routes().standby.is_some();
+        let Connections { standby, class, .. } =
+            connections.wait_for(has_standby).await.ok()?.clone();
+        let (mut send, receive) = standby?.open_bi().await.ok()?;
+        send.set_class(class);
+        let previous = self.0.session.borrow().get_session_id();
+        let mut pipe = Pipe::new(send, receive);
+        let result = request_session(&mut pipe, &self.0.session_prefix, previous).await;
+        result.ok().map(|(_, label)| label)
     }
 
     /// Gets the [`Connection::id`] each time that a gateway resets a session request with
@@ -276,6 +292,7 @@ impl Client {
             counters,
             connections,
             session,
+            session_prefix: config.session_prefix,
             session_demand,
             unreachable,
             running_streams: watch::Sender::new(()),

@@ -59,9 +59,16 @@ pub(super) enum SessionState {
 }
 
 impl SessionState {
+    pub fn get_session_id(&self) -> Option<SessionId> {
+        match self {
+            Self::Issued(grant) => Some(grant.id),
+            _ => None,
+        }
+    }
+
     /// Returns whether `id` was the current session.
     pub fn invalidate_session(&mut self, id: SessionId) -> bool {
-        let is_current = matches!(self, Self::Issued(grant) if grant.id == id);
+        let is_current = self.get_session_id() == Some(id);
         if is_current {
             *self = Self::Pending;
         }
@@ -182,17 +189,7 @@ impl SessionManager {
     /// Publishes the session that `pipe` gets, and returns when the pipe ends.
     async fn hold_session(&mut self, mut pipe: Pipe) -> io::Result<()> {
         let previous = self.latest_grant.as_ref().map(|grant| grant.id);
-        pipe.write_frame(
-            &self.config.session_prefix,
-            &Frame::SessionRequest {
-                process: *PROCESS_ID,
-                previous,
-            },
-        )
-        .await?;
-        let Frame::Session { id, label } = pipe.read_frame().await? else {
-            return Err(io::ErrorKind::ConnectionRefused.into());
-        };
+        let (id, label) = request_session(&mut pipe, &self.config.session_prefix, previous).await?;
         let continued = self.latest_grant.take().filter(|grant| grant.id == id);
         let next_number = continued.map(|grant| grant.next_number).unwrap_or_default();
         let grant = self.latest_grant.insert(Grant {
@@ -203,5 +200,20 @@ impl SessionManager {
         self.state.send_replace(SessionState::Issued(grant.clone()));
         pipe.wait_until_closed().await;
         Ok(())
+    }
+}
+
+/// Returns the session and the label with which the accepting process answers on `pipe`.
+pub(super) async fn request_session(
+    pipe: &mut Pipe,
+    prefix: &[u8],
+    previous: Option<SessionId>,
+) -> io::Result<(SessionId, Vec<u8>)> {
+    let process = *PROCESS_ID;
+    pipe.write_frame(prefix, &Frame::SessionRequest { process, previous })
+        .await?;
+    match pipe.read_frame().await? {
+        Frame::Session { id, label } => Ok((id, label)),
+        _ => Err(io::ErrorKind::ConnectionRefused.into()),
     }
 }

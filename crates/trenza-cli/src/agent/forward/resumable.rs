@@ -2,14 +2,16 @@
 //! connector.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::FutureExt;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use trenza::resumable::{
     Client, ClientConfig, Receiver, Sender, Session, SessionError, StreamKind,
 };
+use trenza::{ReadExactError, RecvStream};
 
 use super::Forward;
 use super::feed::FeedFlow;
@@ -21,6 +23,8 @@ use crate::relay::tcp;
 use crate::status::SessionState;
 
 pub(super) const SHUTDOWN_REASON: &str = "the agent is stopping";
+/// After a pause of a connector, each gateway hears it and ends its notice within this time.
+const NOTICE_END_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// Starts asking each of the dialer's gateways for a session with the forward's service.
 pub fn create_client(config: &ForwardConfig, dialer: &Arc<Dialer>) -> Result<Client> {
@@ -46,18 +50,47 @@ impl Forward {
         tokio::join!(self.client.wait_until_idle(), self.plain_streams.wait());
     }
 
-    /// A gateway opens a unidirectional stream once a reload has given the service a connector.
+    /// A gateway opens a unidirectional stream once a reload has given the service a connector, and
+    /// while the connector is silent.
     pub(super) async fn follow_announcements(self: Arc<Self>) {
         let mut connections = self.dialer.watch_connection();
         loop {
             let connection = connections.borrow_and_update().clone();
+            let handle_next = async {
+                let stream = connection?.accept_uni().await.ok()?;
+                self.handle_announcement(stream).await;
+                Some(())
+            };
             tokio::select! {
-                Some(_) = async { connection?.accept_uni().await.ok() } => {
-                    self.client.repeat_session_request();
-                }
+                Some(()) = handle_next => {}
                 Ok(()) = connections.changed() => {}
                 else => return,
             }
+        }
+    }
+
+    async fn handle_announcement(&self, mut stream: RecvStream) {
+        let mut instance = InstanceId(Default::default());
+        match stream.read_exact(&mut instance.0).await {
+            Ok(()) => self.handle_silence_notice(stream, instance).await,
+            Err(ReadExactError::FinishedEarly(_)) => self.client.repeat_session_request(),
+            Err(_) => {}
+        }
+    }
+
+    /// Leaves the gateway of `notice` if another one reaches `instance` while the notice lasts. If none
+    /// does, a move would only add handshakes and repeated backlogs to a connector's overload.
+    async fn handle_silence_notice(&self, mut notice: RecvStream, instance: InstanceId) {
+        let connection_id = notice.connection().id();
+        let find_other_route = async {
+            let label = self.client.probe_standby().await;
+            sleep(NOTICE_END_TIMEOUT).await;
+            label.is_some_and(|label| label == instance.0)
+        };
+        tokio::select! {
+            biased;
+            _ = notice.read_with(|_| ()) => {}
+            true = find_other_route => self.dialer.report_refusal(Some(connection_id)),
         }
     }
 

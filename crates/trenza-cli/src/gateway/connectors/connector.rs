@@ -67,6 +67,8 @@ struct State {
     /// When the latest connection with an announcement ended.
     disconnection_time: Option<Instant>,
     is_stalled: bool,
+    /// Whether the stall, or the silence that led to it, has lasted for `LIVENESS_TIMEOUT`.
+    is_silent: bool,
     /// Whether the process was heard after an ICMP error for its port, as behind a firewall's `reject`.
     has_false_icmp_errors: bool,
     /// Whether the latest lookup of the connector's name lacked this address.
@@ -121,6 +123,15 @@ impl Connector {
 
     pub fn has_ended(&self, instance: InstanceId) -> bool {
         self.inspect_state(|state| state.ended_instances.contains(&instance))
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.inspect_state(|state| state.is_stalled)
+    }
+
+    /// The connected process, if it has not answered for `LIVENESS_TIMEOUT`.
+    pub fn get_silent_instance(&self) -> Option<InstanceId> {
+        self.inspect_state(|state| state.latest_instance.filter(|_| state.is_silent))
     }
 
     /// `None` without a connection.
@@ -189,7 +200,7 @@ impl Monitor {
                 if was_connected || state.last_error != error {
                     warn!(address = %self.dialer.address, error, "connector unreachable");
                 }
-                (state.is_stalled, state.last_error) = (false, error);
+                (state.is_stalled, state.is_silent, state.last_error) = (false, false, error);
             });
             if start.elapsed() >= MAX_REDIAL_DELAY {
                 backoff.reset();
@@ -243,14 +254,18 @@ impl Monitor {
 
     async fn detect_stalls(&self, connection: &Connection) -> Result<Infallible> {
         let (mut receive_time, mut silence_start) = (None, Instant::now());
+        let mut stall_start = None;
         loop {
             sleep(STALL_CHECK_INTERVAL).await;
             if get_receive_time(connection) != receive_time {
                 (receive_time, silence_start) = (get_receive_time(connection), Instant::now());
             }
             let is_stalled = connection.is_stalled();
+            stall_start = is_stalled.then(|| stall_start.unwrap_or(silence_start));
             self.update_state(|state| {
                 state.is_stalled = is_stalled;
+                state.is_silent =
+                    stall_start.is_some_and(|time| time.elapsed() >= LIVENESS_TIMEOUT);
                 state.has_false_icmp_errors &= is_stalled;
             });
             // The other datagrams are heartbeats, which carry nothing.
