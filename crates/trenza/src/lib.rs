@@ -28,6 +28,7 @@ mod installation;
 pub mod io;
 mod network;
 mod pause_guard;
+mod process_record;
 // Its items are documented at the crate's root.
 #[doc(hidden)]
 pub mod qlog;

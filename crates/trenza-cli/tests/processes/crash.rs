@@ -1,5 +1,7 @@
 //! Killing, pausing and restarting either side of forwarded TCP connections.
 
+mod node_id;
+
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::thread::sleep;

@@ -55,6 +55,8 @@ pub struct IdCodec {
     cipher: Aes128,
     reset_key: MacKey,
     node_id: u16,
+    /// That of the process which this one has replaced, if it was another.
+    previous_node_id: Option<u16>,
     steering: Steering,
     worker_index: u16,
 }
@@ -73,6 +75,7 @@ impl IdCodec {
             cipher: Aes128::new(&key.into()),
             reset_key: MacKey::new(&derive_key::<32>(secret, b"stateless reset")),
             node_id,
+            previous_node_id: None,
             steering,
             worker_index,
         }
@@ -86,6 +89,10 @@ impl IdCodec {
     /// Makes the reset tokens depend on `name` as well as on the secret.
     pub(crate) fn bind_reset_tokens(&mut self, name: &[u8]) {
         self.reset_key = MacKey::new(&self.reset_key.compute_mac::<32>(name));
+    }
+
+    pub(crate) fn set_previous_node_id(&mut self, node_id: u16) {
+        self.previous_node_id = Some(node_id).filter(|node_id| *node_id != self.node_id);
     }
 
     /// The ID for `id`, steered to this worker. Each field is cut to its limit's width.
@@ -114,13 +121,23 @@ impl IdCodec {
     /// Like [`decode`](Self::decode).
     #[inline]
     pub fn decode_bytes(&self, id: &[u8; LOCAL_ID_LENGTH]) -> Option<LocalId> {
+        self.decode_for_node(id, self.node_id)
+    }
+
+    /// Like [`decode`](Self::decode), for an ID with `previous_node_id`.
+    pub(crate) fn decode_previous_id(&self, id: &ConnectionId) -> Option<LocalId> {
+        self.decode_for_node((&**id).try_into().ok()?, self.previous_node_id?)
+    }
+
+    #[inline]
+    fn decode_for_node(&self, id: &[u8; LOCAL_ID_LENGTH], node_id: u16) -> Option<LocalId> {
         let [FIRST_OCTET, ciphertext @ .., _] = *id else {
             return None;
         };
         let mut block = ciphertext.into();
         self.cipher.decrypt_block(&mut block);
         let plaintext = u128::from_be_bytes(block.into());
-        ((plaintext >> NODE_SHIFT) as u16 == self.node_id).then_some(LocalId {
+        ((plaintext >> NODE_SHIFT) as u16 == node_id).then_some(LocalId {
             handle: ConnectionHandle {
                 slot: (plaintext >> SLOT_SHIFT) as u32 & MAX_SLOT,
                 serial: (plaintext >> SERIAL_SHIFT) as u64 & SERIAL_MASK,

@@ -13,11 +13,19 @@ impl Endpoint {
         self.core.context.codec.bind_reset_tokens(name.as_bytes());
     }
 
-    /// Client: numbers its connections from the random `own_serial`, and sends stateless resets only for those
+    /// Numbers the connections from the random `own_serial`, and sends stateless resets only for those
     /// and for the connections of the processes that had `earlier_serials`. Any other may belong to a live host
-    /// with a copy of the secret. Call it before the first connection.
+    /// with a copy of the secret. A server applies the limit only to its [previous `node_id`](Self::set_previous_node_id).
+    /// Call it before the first connection.
     pub fn limit_stateless_resets(&mut self, own_serial: u64, earlier_serials: &[u64]) {
         (self.core.connections).set_first_serials(own_serial, earlier_serials);
+    }
+
+    /// Server: also sends stateless resets for the connections of an ended process that had `node_id`. Give that
+    /// process's serials to [`limit_stateless_resets`](Self::limit_stateless_resets), or a live node with
+    /// `node_id` and the same secret has its reset tokens revealed (RFC 9000 section 21.11).
+    pub fn set_previous_node_id(&mut self, node_id: u16) {
+        self.core.context.codec.set_previous_node_id(node_id);
     }
 
     /// Client: replaces the random number that tells this process from others. Call it before the first connection.

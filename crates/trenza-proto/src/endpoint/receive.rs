@@ -190,7 +190,8 @@ impl Endpoint {
                 match server.locate_packet(&mut self.core, &mut input, destination) {
                     Ok(local) => local,
                     Err(Outcome::Dropped)
-                        if decoded.is_some() && input.origin == Origin::Network =>
+                        if input.origin == Origin::Network
+                            && (decoded.is_some() || self.core.is_predecessor_id(&destination)) =>
                     {
                         return self.core.send_reset(&input, destination);
                     }
@@ -317,6 +318,12 @@ impl Core {
             length
         });
         Outcome::Consumed
+    }
+
+    /// Whether `id` is from the process with another `node_id` that this one has replaced.
+    fn is_predecessor_id(&self, id: &ConnectionId) -> bool {
+        let local = self.context.codec.decode_previous_id(id);
+        local.is_some_and(|local| self.connections.may_have_created(local.handle))
     }
 
     /// Returns whether `token` belongs to a connection of this endpoint.

@@ -320,3 +320,27 @@ fn a_draining_node_finds_lost_closes_of_connections_with_one_path() {
         assert!(network.borrow_server(pair.server).close_reason().is_some());
     }
 }
+
+#[test]
+fn a_node_with_a_new_node_id_resets_only_the_connections_of_its_predecessor() {
+    for (previous_node_id, earlier_serial, expected) in [
+        (0, 1000, Some(ConnectionError::StatelessReset)),
+        (1, 1000, None),
+        (0, 2000, None),
+    ] {
+        let mut network = Setup::new([build_link(10_000, 30, 0.0)], 1, 2).start();
+        for worker in &mut network.nodes[0].workers {
+            worker.limit_stateless_resets(1000, &[]);
+        }
+        let pair = network.connect(Class::Realtime);
+        network.run_for(Duration::from_secs(5));
+        Arc::make_mut(&mut network.nodes[0].config).node_id = 7;
+        network.restart_node(0);
+        for worker in &mut network.nodes[0].workers {
+            worker.limit_stateless_resets(3000, &[earlier_serial]);
+            worker.set_previous_node_id(previous_node_id);
+        }
+        let error = wait_for_client_error(&mut network, pair, milliseconds(1090));
+        assert_eq!(error, expected);
+    }
+}

@@ -1,5 +1,6 @@
 //! Starting a server: a thread, a runtime, a socket and a protocol endpoint for each worker.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use super::{Endpoint, EndpointState, Role};
 use crate::config::{MAX_WORKER_COUNT, check_transport};
 use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
 use crate::io::{Backend, UdpIo, register_reader};
+use crate::process_record::register_server;
 use crate::secret::load_secret;
 use crate::worker::{Command, Driver, Handler, Inbox, Server, Worker, create_inbox};
 use crate::{Connection, Credentials, EndpointError, PeerIdentity, ServerConfig};
@@ -24,6 +26,8 @@ struct Group {
     reloader: Arc<CredentialReloader>,
     /// Closing one socket of a `SO_REUSEPORT` group would renumber the others.
     _sockets: Vec<OwnedFd>,
+    /// Its lock shows that the connections may be alive.
+    _process_record: Option<File>,
     _running: watch::Sender<()>,
 }
 
@@ -95,8 +99,12 @@ fn start_server(
             .map_err(|error| EndpointError::Config(format!("xdp_interface {name:?}: {error}")))?,
         None => sockets.into_iter().map(Backend::from).collect(),
     };
-    let workers: Vec<_> = (0..proto_config.worker_count)
+    let mut endpoints: Vec<_> = (0..proto_config.worker_count)
         .map(|index| proto::Endpoint::new_server(proto_config.clone(), index, rand::random()))
+        .collect();
+    let process_record = (config.state_directory.as_deref())
+        .and_then(|directory| register_server(&mut endpoints, directory, config.node_id));
+    let workers: Vec<_> = (endpoints.into_iter())
         .map(|endpoint| Worker::new(endpoint, epoch))
         .collect();
     let reloader = CredentialReloader::new(
@@ -114,6 +122,7 @@ fn start_server(
         handler,
         reloader: reloader.clone(),
         _sockets: descriptors,
+        _process_record: process_record,
         _running: running_sender,
     });
     let role = Role::Server {
