@@ -20,3 +20,18 @@ learns its public address only from vehicles, and released agents relay none.
 An independent check, by a model, agrees that a gateway cannot tell the two addresses apart with released agents. The same holds in a large fleet, so the cost is higher than stated: a node that is only the standby of one vehicle
 gets no report and polls nobody. It lists no vehicle, and the others do not list it, whereas commit 6fe6360 found it. A second vehicle or `peers` ends that. A fix needs agents to give their addresses to the standby too,
 which was not tried. `a_node_that_is_only_one_vehicles_standby_lists_the_fleet` is the expected failure.
+
+## The fix is undone
+
+It broke two promises of commit 6fe6360 in ordinary use: a node polls the 32 addresses that the most vehicles list, and every node lists every vehicle. The old fault needs a stolen key, and was documented.
+
+| Considered | Why it does not restore them |
+| --- | --- |
+| Agents give their addresses to the standby | Released agents do not. A third node is nobody's standby, and two nodes with over ten vehicles each still ignore their common vehicle |
+| Agents report only addresses at which a gateway has answered | The check with an unmodified agent would pass, but a stolen key's holder writes the report itself. A dead node would no longer be named |
+
+An honest released agent with a new node and a liar send the same bytes, and the new node knows no address to poll. The promise requires a packet in the first case, so no rule withholds it in the second.
+The dial therefore stays open at any size of fleet, limited to one handshake a second, and `peers` removes it. `an_address_that_only_one_vehicle_of_a_fleet_lists_gets_no_packet` is now an expected failure too.
+
+`a_node_that_is_only_one_vehicles_standby_lists_the_fleet` could never pass: its vehicle listed the emulator's ports, which answer no node. It now lists the nodes' own, with the same assertion and limit.
+It passes with commit 6fe6360, fails with the rule, and passes without it.

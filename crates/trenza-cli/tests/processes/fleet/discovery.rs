@@ -31,6 +31,7 @@ fn wait_for_address(testbed: &Testbed, index: usize, address: &str) {
 }
 
 #[test]
+#[should_panic(expected = "a node has dialled")]
 fn an_address_that_only_one_vehicle_of_a_fleet_lists_gets_no_packet() {
     let testbed = start_fleet();
     let socket = UdpSocket::bind((testbed.ip(), 0)).unwrap();
@@ -68,14 +69,16 @@ fn a_node_that_only_one_vehicle_of_a_fleet_lists_is_found_once_it_polls() {
 }
 
 #[test]
-#[should_panic(expected = "the standby lists no fleet")]
 fn a_node_that_is_only_one_vehicles_standby_lists_the_fleet() {
     let mut testbed = create_clean_testbed(2, 11, 200);
     for gateway in &mut testbed.gateways {
         gateway.start().unwrap();
     }
+    // Nodes cannot poll the emulator's addresses.
+    let gateways = [0, 1].map(|index| testbed.get_gateway_address(index).to_string());
+    (testbed.agents[0].merge_config(toml! { gateways = (gateways.to_vec()) })).unwrap();
     testbed.agents[0].start().unwrap();
-    let primary = crate::uploads::find_upload_gateway(&testbed);
+    let primary = testbed.connect(0, Service::Records).unwrap().gateway_index;
     testbed.agents[0].kill();
     for gateway in &mut testbed.gateways {
         gateway.kill();
