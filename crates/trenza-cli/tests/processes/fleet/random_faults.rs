@@ -90,8 +90,7 @@ fn check_fault(feed: &mut MeasuredFeed, fault: Fault, duration: Duration, stall_
     fault.set_active(feed, index, true);
     let start = Instant::now();
     let (mut check_count, mut previous_alert) = (0, true);
-    // A pause of the machine postpones the checks by its length, and removes none.
-    while start.elapsed() < duration + pauses.get_total() {
+    let mut check_claims = |feed: &MeasuredFeed| {
         let age = feed.get_age();
         let mut claims = list_false_claims(feed, &indices);
         sleep(POLL_INTERVAL);
@@ -108,8 +107,17 @@ fn check_fault(feed: &mut MeasuredFeed, fault: Fault, duration: Duration, stall_
             );
             (check_count, previous_alert) = (check_count + 1, has_alert);
         }
+    };
+    // A pause of the machine postpones the checks by its length, and removes none.
+    while start.elapsed() < duration + pauses.get_total() {
+        check_claims(feed);
     }
     fault.set_active(feed, index, false);
+    // The feed stays old for some time after its fault.
+    wait_until("a feed within its bound", || {
+        check_claims(feed);
+        feed.get_age() < BOUND
+    });
     feed.wait_until_healthy();
     let new_stall_count = feed.count_stalls();
     let max_age = feed.take_max_age();
@@ -158,4 +166,11 @@ fn the_state_agrees_with_the_age_at_the_service() {
             }
         }
     });
+}
+
+#[test]
+fn the_documented_alert_has_the_checked_states() {
+    let states = ALERT_STATES.join("|");
+    let alert = format!("`trenza_vehicles{{state=~\"{states}\"}} > 0`");
+    assert!(include_str!("../../../../../docs/monitoring.md").contains(&alert));
 }
