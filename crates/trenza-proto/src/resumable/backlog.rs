@@ -42,13 +42,15 @@ impl Backlog {
             .push_back((end_offset, now + self.suspend_duration));
     }
 
-    pub fn confirm(&mut self, now: Instant, position: u64) {
+    /// Returns whether `position` completes a datagram that has not expired.
+    pub fn confirm(&mut self, now: Instant, position: u64) -> bool {
         let now = now + self.suspend_duration;
         let count = self.datagrams.partition_point(|(end, _)| *end <= position);
         if count > 0 {
             self.deadline.record_confirmation(now);
         }
         self.remove_oldest(now, count);
+        count > 0
     }
 
     pub fn is_empty(&self) -> bool {

@@ -203,3 +203,26 @@ fn without_peers_a_vehicle_counts_only_on_the_node_that_has_it() {
     });
     wait_for_status(&testbed.gateways[index], "/vehicles/0/state", "unknown");
 }
+
+#[test]
+fn the_age_grows_while_a_connector_confirms_only_the_gaps_of_expired_datagrams() {
+    let check_ages = |seed| {
+        let feed = MeasuredFeed::start(Route::new(true, true), seed, |_| {});
+        feed.set_uplink_rate(8000);
+        for _ in 0..40 {
+            sleep(Duration::from_millis(500));
+            let expected_ms = feed.get_age().as_millis() as f64;
+            let age_ms = get_status(&feed.testbed.agents[0])["realtime"]["age_ms"].as_f64();
+            let expected_ms = expected_ms.min(feed.get_age().as_millis() as f64);
+            assert!(
+                age_ms > Some(expected_ms - 5000.0),
+                "{age_ms:?} for {expected_ms} ms"
+            );
+        }
+    };
+    std::thread::scope(|scope| {
+        for seed in 1..=4 {
+            scope.spawn(move || check_ages(seed));
+        }
+    });
+}

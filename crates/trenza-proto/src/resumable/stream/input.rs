@@ -155,9 +155,11 @@ impl<P> Stream<P> {
                 .pop_front_if(|(end, _)| *end <= position)
                 .is_some()
             {}
+            let start_offset = self.confirmed_offset();
             self.send.confirm(position, has_fin);
             if let Some(backlog) = &mut self.backlog {
-                backlog.confirm(now, position);
+                let has_datagram = backlog.confirm(now, position);
+                (self.write_times).record_confirmation(start_offset, has_datagram);
             }
         }
         let admitted_count = (self.node_writes).partition_point(|(end, _)| *end <= self.send_limit);
