@@ -81,6 +81,8 @@ pub struct MeasuredFeed {
     pub service: Option<Task>,
     pub testbed: Testbed,
     pub route: Route,
+    /// While it is set, the service keeps its sockets and reads nothing.
+    pub is_service_hung: Arc<AtomicBool>,
     arrivals: Arc<Mutex<Arrivals>>,
 }
 
@@ -130,6 +132,7 @@ impl MeasuredFeed {
             service: None,
             testbed,
             route,
+            is_service_hung: Arc::default(),
             arrivals: Arc::new(Mutex::new(arrivals)),
         };
         feed.start_service();
@@ -165,11 +168,12 @@ impl MeasuredFeed {
         let (address, arrivals) = ((self.testbed.ip(), 30002), Arc::clone(&self.arrivals));
         let record_sample = move |sample: &[u8]| arrivals.lock().unwrap().record_sample(sample);
         let mut buffer = [0; SAMPLE_LENGTH];
+        let is_hung = Arc::clone(&self.is_service_hung);
         self.service = Some(if self.route.is_udp {
             let socket = UdpSocket::bind(address).unwrap();
             socket.set_nonblocking(true).unwrap();
             Task::spawn(SAMPLE_INTERVAL / 2, move || {
-                while socket.recv(&mut buffer).is_ok() {
+                while !is_hung.load(Relaxed) && socket.recv(&mut buffer).is_ok() {
                     record_sample(&buffer);
                 }
             })
@@ -177,6 +181,9 @@ impl MeasuredFeed {
             let (listener, mut sockets) = (self.bind_service_listener(), Vec::new());
             listener.set_nonblocking(true).unwrap();
             Task::spawn(SAMPLE_INTERVAL / 2, move || {
+                if is_hung.load(Relaxed) {
+                    return;
+                }
                 sockets.extend(listener.accept().map(|(socket, _)| socket));
                 for socket in &mut sockets {
                     socket.set_nonblocking(true).unwrap();

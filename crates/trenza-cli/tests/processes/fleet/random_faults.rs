@@ -1,5 +1,6 @@
 //! Compares the reported state with the age at the service, under faults in a seeded order.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -32,6 +33,7 @@ enum Fault {
     GatewayCrash,
     GatewayPause,
     ServiceStop,
+    ServiceHang,
     ConnectorCrash,
     ConnectorPause,
 }
@@ -56,6 +58,7 @@ impl Fault {
             Self::GatewayPause => testbed.gateways[index].send_signal(signal).unwrap(),
             Self::ServiceStop if is_active => feed.service = None,
             Self::ServiceStop => feed.start_service(),
+            Self::ServiceHang => feed.is_service_hung.store(is_active, Relaxed),
             Self::ConnectorCrash if is_active => testbed.connectors[0].kill(),
             Self::ConnectorCrash => testbed.connectors[0].start().unwrap(),
             Self::ConnectorPause => testbed.connectors[0].send_signal(signal).unwrap(),
@@ -141,29 +144,37 @@ fn the_state_agrees_with_the_age_at_the_service() {
     let seed = std::env::var("TRENZA_SEED").map_or(1, |seed| seed.parse().unwrap());
     let mut generator = Xoshiro256PlusPlus::seed_from_u64(seed);
     let routes = [(false, false), (false, true), (true, false), (true, true)];
+    let routes = routes.map(|(is_udp, has_connector)| Route::new(is_udp, has_connector));
+    let mut runs = Vec::new();
+    for route in routes {
+        let mut faults = vec![OneLink, Outage, DownlinkOutage, SlowUplink, ServiceStop];
+        faults.extend([GatewayCrash, GatewayPause]);
+        if route.has_connector {
+            faults.extend([ConnectorCrash, ConnectorPause]);
+        }
+        faults.shuffle(&mut generator);
+        runs.extend(
+            faults
+                .chunks(2)
+                .map(|faults| (route, faults.to_vec(), generator.random())),
+        );
+    }
+    runs.extend(routes.map(|route| (route, vec![ServiceHang], generator.random())));
     thread::scope(|scope| {
-        for route in routes.map(|(is_udp, has_connector)| Route::new(is_udp, has_connector)) {
-            let mut faults = vec![OneLink, Outage, DownlinkOutage, SlowUplink, ServiceStop];
-            faults.extend([GatewayCrash, GatewayPause]);
-            if route.has_connector {
-                faults.extend([ConnectorCrash, ConnectorPause]);
-            }
-            faults.shuffle(&mut generator);
-            for faults in faults.chunks(2).map(<[Fault]>::to_vec) {
-                let mut generator = Xoshiro256PlusPlus::seed_from_u64(generator.random());
-                let run_faults = move || {
-                    let mut feed = MeasuredFeed::start(route, generator.random(), |_| {});
-                    let mut stall_count = feed.count_stalls();
-                    feed.take_max_age();
-                    for fault in faults {
-                        let duration_ms = generator.random_range(8500..11_000);
-                        let duration = Duration::from_millis(duration_ms);
-                        stall_count = check_fault(&mut feed, fault, duration, stall_count);
-                    }
-                };
-                let builder = thread::Builder::new().name(format!("seed {seed}, {route:?}"));
-                builder.spawn_scoped(scope, run_faults).unwrap();
-            }
+        for (route, faults, run_seed) in runs {
+            let mut generator = Xoshiro256PlusPlus::seed_from_u64(run_seed);
+            let run_faults = move || {
+                let mut feed = MeasuredFeed::start(route, generator.random(), |_| {});
+                let mut stall_count = feed.count_stalls();
+                feed.take_max_age();
+                for fault in faults {
+                    let duration_ms = generator.random_range(8500..11_000);
+                    let duration = Duration::from_millis(duration_ms);
+                    stall_count = check_fault(&mut feed, fault, duration, stall_count);
+                }
+            };
+            let builder = thread::Builder::new().name(format!("seed {seed}, {route:?}"));
+            builder.spawn_scoped(scope, run_faults).unwrap();
         }
     });
 }
