@@ -26,3 +26,18 @@ The reset of a connection that was opened after another's reset counts like a re
 
 An independent check, by a model, agrees about the remote host, by reasoning. A read shows on the wire only in the advertised window, and a receiver may keep that
 constant or withhold small updates (RFC 9293 section 3.8.6.2.2), so at a feed's rate neither a moving nor a fixed right edge proves anything.
+
+## An attempt for a remote host
+
+A prototype sampled `tcpi_snd_wnd` each second, and called a reader hung once 8 KiB were acknowledged while the window's right edge advanced by at most 2 KiB. It ran for 150 s on Linux 7.3, with an MTU of 1,500,
+20 writes a second and nine patterns of message lengths. Each had a reader, one that stopped at 60 s, and one that never read. It noticed 1 of the 18 hung readers.
+
+| Message length | Last window, with a reader | Stopped at 60 s | Never read |
+| --- | --- | --- | --- |
+| 10 bytes, as in `readiness_with_hung_remote_service` | 65,536 | 65,536 | 65,536 |
+| 200 bytes | 1,050,624 | 1,050,624 | 65,536 |
+| 400 bytes | 1,057,792 | 1,057,792 | 65,536 |
+
+Even 720 kB of unread samples left the window as a reader's. The likely cause is that Linux rounds a window that it may not shrink up to its scale, here 1 KiB, so each shorter segment advances the edge.
+Both services acknowledge every byte with the same window, so no rule at the sender can tell them apart. Longer segments would show it, but collecting them delays the feed, and a probe inside the stream would alter it.
+A UDP receiver sends nothing in either case. Both stay open. A connector on the service's host sees the queue itself.

@@ -11,7 +11,6 @@
 **Cost.** Up to eight more samples in a `realtime` connection's first second, and one for a service that reads at once.
 A service that half-closes each connection, and reads only after the program's FIN, is taken to discard it.
 
-**Not covered.** A service that half-closes and discards is missed if the program closes between two samples, and is `late` only intermittently if its connections are over 2.5 s apart.
-Through a connector, such a service still seemed healthy for 5 s of 30 s in one run.
+A service that half-closes needed [a further fix](healthy-with-a-half-closing-service.md).
 
 **Tests.** `a_falling_delay_lasts_until_its_last_notice_expires`, `a_feed_with_a_connection_for_each_message_is_late_only_while_none_is_read`.

@@ -6,6 +6,7 @@ mod proxy_header;
 mod queue_delay;
 mod reachability;
 mod read_delay;
+mod request_monitor;
 mod socket_limit;
 mod udp_flow;
 
@@ -23,12 +24,15 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use self::delay_notices::NoticeHistory;
-pub use self::delay_notices::{DelayNotice, DelayNotices, NOTICE_INTERVAL, NoticeSubscription};
+pub use self::delay_notices::{
+    DelayNotice, DelayNotices, MAX_DISCARD_INTERVAL, NOTICE_INTERVAL, NoticeSubscription,
+};
 pub use self::plain::{PlainStreams, VehicleStreamId};
 use self::proxy_header::encode_proxy_header;
 use self::queue_delay::QueueDelay;
 use self::reachability::wait_until_unreachable;
-use self::read_delay::{ReadDelay, RequestState};
+use self::read_delay::ReadDelay;
+use self::request_monitor::{MonitoredHalf, RequestMonitor};
 use self::socket_limit::{SocketLimit, SocketPermit};
 use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::daemon::descriptors::check_descriptor;
@@ -43,8 +47,6 @@ use crate::status::ServiceStatus;
 const UNAVAILABLE_DURATION: Duration = Duration::from_secs(10);
 /// A connection attempt that takes longer delays its feed.
 const MIN_CONNECT_DELAY: Duration = Duration::from_millis(250);
-/// The first interval between samples of a new connection, which may last only for a vehicle's RTT.
-const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A UDP flow that has sent nothing for this time is not delayed by its service.
 const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -70,6 +72,18 @@ impl Vehicle {
     fn update_notices<T>(&self, service: &Name, update: impl FnOnce(&mut NoticeHistory) -> T) -> T {
         let mut notices = self.notices.lock().unwrap();
         update(notices.entry(service.clone()).or_default())
+    }
+
+    fn report_delay(&self, notices: &DelayNotices, service: &Name, delay: Duration) {
+        if self.update_notices(service, |history| {
+            history.admit_notice(Instant::now(), delay)
+        }) {
+            notices.publish_notice(&DelayNotice {
+                vehicle: self.name.clone(),
+                service: service.to_string(),
+                delay_ms: delay.as_millis().try_into().unwrap_or(u32::MAX),
+            });
+        }
     }
 
     pub fn reserve_socket(&self, class: ClassName) -> Result<SocketPermit, Refusal> {
@@ -107,7 +121,7 @@ impl Service {
         let _permit = origin.vehicle.reserve_socket(origin.class)?;
         let record = self.counters.start_record();
         // Boxed so that the task of an idle connection keeps no room for it.
-        let socket = Box::pin(async {
+        let (socket, header_length) = Box::pin(async {
             tokio::select! {
                 biased;
                 error = wait_for_failure(send, receive) => Err(error),
@@ -119,20 +133,22 @@ impl Service {
         .await?;
         // The relay closes the socket only as it completes.
         let descriptor = socket.as_raw_fd();
-        let (start, mut request_state) = (Instant::now(), None);
-        // Boxed so that the tasks of other classes keep no room for it.
-        let read_delay = (origin.class == ClassName::Realtime)
-            .then(|| ReadDelay::new(&socket).ok())
+        // Boxed so that the tasks of other classes keep no room for them.
+        let monitor = (origin.class == ClassName::Realtime)
+            .then(|| ReadDelay::new(&socket, header_length).ok())
             .flatten()
-            .map(|delay| {
-                let (vehicle, state) = (&origin.vehicle, &mut request_state);
-                Box::pin(async move {
-                    tokio::select! {
-                        never = self.monitor_request(vehicle, delay.clone(), start, state) => match never {},
-                        error = self.report_read_delay(vehicle, delay) => error,
-                    }
-                })
-            });
+            .map(|delay| Box::new(RequestMonitor::new(self, &origin.vehicle, delay)));
+        let monitor = monitor.as_deref();
+        let read_delay = monitor.map(|monitor| {
+            Box::pin(async move {
+                tokio::select! {
+                    never = monitor.take_samples() => match never {},
+                    error = self.report_read_delay(&origin.vehicle, monitor.delay.clone()) => error,
+                }
+            })
+        });
+        let send = &mut MonitoredHalf(send, monitor);
+        let receive = &mut MonitoredHalf(receive, monitor);
         let result = tokio::select! {
             biased;
             result = tcp::relay(socket, tcp::ProgramRole::Service, send, receive, &self.counters) => result,
@@ -141,46 +157,10 @@ impl Service {
             }
             Some(error) = OptionFuture::from(read_delay) => Err(error.into()),
         };
-        if request_state == Some(RequestState::Discarded) {
-            self.report_unread_request(&origin.vehicle, start);
-        } else if origin.class == ClassName::Realtime && result.is_ok() {
-            self.record_accepted_request(&origin.vehicle, start);
+        if let Some(monitor) = monitor {
+            monitor.record_end(result.is_ok());
         }
         record.finish(result)
-    }
-
-    /// Covers a feed with one connection for each message. Keeps the latest known state in `state`.
-    async fn monitor_request(
-        &self,
-        vehicle: &Vehicle,
-        delay: ReadDelay,
-        start: Instant,
-        state: &mut Option<RequestState>,
-    ) -> Infallible {
-        while *state != Some(RequestState::Accepted) {
-            if state.is_some() && start.elapsed() >= NOTICE_INTERVAL {
-                self.report_unread_request(vehicle, start);
-            }
-            tokio::time::sleep(start.elapsed().clamp(MIN_SAMPLE_INTERVAL, NOTICE_INTERVAL)).await;
-            *state = delay.read_request_state().or(*state);
-        }
-        self.record_accepted_request(vehicle, start);
-        std::future::pending().await
-    }
-
-    fn record_accepted_request(&self, vehicle: &Vehicle, start: Instant) {
-        vehicle.update_notices(&self.config.name, |history| {
-            history.record_accepted_request(start)
-        });
-    }
-
-    fn report_unread_request(&self, vehicle: &Vehicle, start: Instant) {
-        let delay = vehicle.update_notices(&self.config.name, |history| {
-            history.record_unread_request(Instant::now(), start)
-        });
-        if let Some(delay) = delay {
-            self.report_delay(vehicle, delay);
-        }
     }
 
     /// A program may give up before the attempt does, and then never gets a refusal.
@@ -233,14 +213,7 @@ impl Service {
     }
 
     fn report_delay(&self, vehicle: &Vehicle, delay: Duration) {
-        let name = &self.config.name;
-        if vehicle.update_notices(name, |history| history.admit_notice(Instant::now(), delay)) {
-            self.notices.publish_notice(&DelayNotice {
-                vehicle: vehicle.name.clone(),
-                service: name.to_string(),
-                delay_ms: delay.as_millis().try_into().unwrap_or(u32::MAX),
-            });
-        }
+        vehicle.report_delay(&self.notices, &self.config.name, delay);
     }
 
     pub async fn connect_udp(self: &Arc<Self>, origin: &Origin) -> Result<ServiceSocket> {
@@ -267,13 +240,14 @@ impl Service {
         )?)
     }
 
-    async fn connect_tcp(&self, origin: &Origin) -> Result<TcpStream> {
+    /// Also returns the length of the PROXY header, which it has written.
+    async fn connect_tcp(&self, origin: &Origin) -> Result<(TcpStream, usize)> {
         let connection = (self.dialer).connect_tcp(&origin.vehicle.name, origin.class.into());
         let mut socket = self.record_attempt(connection.await)?;
         (origin.vehicle).update_notices(&self.config.name, NoticeHistory::record_connection);
         let header = self.build_proxy_header(origin, socket.peer_addr()?)?;
         socket.write_all(&header).await?;
-        Ok(socket)
+        Ok((socket, header.len()))
     }
 
     fn record_attempt<T>(&self, result: std::io::Result<T>) -> Result<T> {

@@ -17,7 +17,7 @@ use trenza_proto::tls::PeerVerifier;
 use crate::config::Name;
 use crate::protocol::Refusal;
 use crate::relay::poll_budget::PollBudget;
-use crate::service::Vehicle;
+use crate::service::{MAX_DISCARD_INTERVAL, Vehicle};
 
 /// How often expired certificates are noticed, and unused entries removed.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +33,8 @@ struct State {
     verifier: PeerVerifier,
     credentials: HashMap<Chain, Arc<Credential>>,
     accounts: HashMap<Name, Arc<Account>>,
+    /// With the time of the last use. They outlive their accounts, so that successive connections share a history.
+    vehicles: HashMap<Name, (Arc<Vehicle>, Instant)>,
 }
 
 /// A vehicle's verified chain.
@@ -76,6 +78,7 @@ impl Authorizer {
             verifier,
             credentials: HashMap::new(),
             accounts: HashMap::new(),
+            vehicles: HashMap::new(),
         })))
     }
 
@@ -91,9 +94,12 @@ impl Authorizer {
         (state.verifier.verify_vehicle(&chain, now))
             .with_context(|| format!("vehicle {name}"))
             .context(Refusal::Unauthorized)?;
-        let account = state.accounts.entry(name).or_insert_with_key(|name| {
+        let create_vehicle = |name: &Name| (Vehicle::new(name.as_str()), Instant::now());
+        let entry = state.vehicles.entry(name.clone());
+        let vehicle = Arc::clone(&entry.or_insert_with_key(create_vehicle).0);
+        let account = state.accounts.entry(name).or_insert_with(|| {
             Arc::new(Account {
-                vehicle: Vehicle::new(name.as_str()),
+                vehicle,
                 grants: Mutex::default(),
             })
         });
@@ -142,6 +148,12 @@ impl Authorizer {
             state
                 .accounts
                 .retain(|_, account| Arc::strong_count(account) > 1);
+            state.vehicles.retain(|_, (vehicle, use_time)| {
+                if Arc::strong_count(vehicle) > 1 {
+                    *use_time = Instant::now();
+                }
+                use_time.elapsed() < MAX_DISCARD_INTERVAL
+            });
             (
                 state.verifier.clone(),
                 Vec::from_iter(state.credentials.values().cloned()),

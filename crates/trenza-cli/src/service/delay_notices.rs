@@ -15,6 +15,8 @@ use trenza::{Class, Connection};
 pub const NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 /// A program that has more to send tries again within this time.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(15);
+/// Discarded requests that are further apart are separate faults.
+pub const MAX_DISCARD_INTERVAL: Duration = Duration::from_secs(150);
 
 #[derive(Deserialize, Serialize)]
 pub struct DelayNotice {
@@ -95,6 +97,19 @@ pub struct NoticeHistory {
     unread: Option<(Instant, Instant)>,
     /// The start of the newest connection whose request the service has accepted.
     accepted_start: Option<Instant>,
+    discards: Option<DiscardSeries>,
+    /// Whether the latest connection has ended without a sign that the service read its request.
+    pub needs_verification: bool,
+}
+
+/// Successive connections that the service has half-closed without reading.
+#[derive(Clone, Copy)]
+struct DiscardSeries {
+    first_start: Instant,
+    /// The end of the latest one.
+    end_time: Instant,
+    /// For how long from `end_time` the feed counts as delayed.
+    notice_duration: Duration,
 }
 
 impl NoticeHistory {
@@ -127,7 +142,41 @@ impl NoticeHistory {
         (first_start < start).then(|| now - first_start)
     }
 
+    /// For the connection that began at `start` and ended at `now`.
+    pub fn record_discarded_request(&mut self, now: Instant, start: Instant) {
+        if Some(start) < self.accepted_start {
+            return;
+        }
+        let previous =
+            (self.discards).filter(|series| now - series.end_time < MAX_DISCARD_INTERVAL);
+        let duration = previous.map(|series| MAX_RETRY_DELAY.max(2 * (now - series.end_time)));
+        self.needs_verification = true;
+        self.discards = Some(DiscardSeries {
+            first_start: previous.map_or(start, |series| series.first_start.min(start)),
+            end_time: now,
+            notice_duration: duration.unwrap_or_default(),
+        });
+    }
+
+    /// The delay, while the request that was discarded at `end_time` is the latest of several.
+    pub fn get_discard_delay(&self, now: Instant, end_time: Instant) -> Option<Duration> {
+        let series = (self.discards).filter(|series| series.end_time == end_time)?;
+        (now - end_time < series.notice_duration).then(|| now - series.first_start)
+    }
+
     pub fn record_accepted_request(&mut self, start: Instant) {
+        self.end_unread_period(start);
+        self.discards.take_if(|series| series.first_start <= start);
+        self.needs_verification = self.discards.is_some();
+    }
+
+    /// For a connection that has ended cleanly, although no read was seen.
+    pub fn record_unverified_request(&mut self, start: Instant) {
+        self.end_unread_period(start);
+        self.needs_verification = true;
+    }
+
+    fn end_unread_period(&mut self, start: Instant) {
         self.accepted_start = self.accepted_start.max(Some(start));
         self.unread
             .take_if(|(first_start, _)| *first_start <= start);
@@ -135,5 +184,26 @@ impl NoticeHistory {
 
     pub fn record_connection(&mut self) {
         self.silence = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_delay_of_repeated_discards_lasts_until_the_next_request() {
+        let (start, mut history) = (Instant::now(), NoticeHistory::default());
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        history.record_discarded_request(start, start);
+        assert_eq!(history.get_discard_delay(start, start), None);
+        let end_time = get_time(60);
+        history.record_discarded_request(end_time, end_time);
+        history.record_unverified_request(get_time(61));
+        let delays = [125, 180].map(|second| history.get_discard_delay(get_time(second), end_time));
+        assert_eq!(delays, [Some(Duration::from_secs(125)), None]);
+        history.record_accepted_request(get_time(120));
+        assert_eq!(history.get_discard_delay(get_time(125), end_time), None);
+        assert!(!history.needs_verification);
     }
 }

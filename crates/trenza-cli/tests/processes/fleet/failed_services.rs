@@ -1,7 +1,7 @@
 //! Services that take a feed's connection, and not its bytes.
 
 use std::io::{Read, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpStream};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -64,7 +64,7 @@ fn a_feed_is_late_while_its_service_resets_each_connection() {
     let mut sockets = Vec::new();
     // Closing a socket with unread input resets it.
     feed.service = Some(Task::spawn(Duration::from_millis(300), move || {
-        sockets.retain(|socket: &std::net::TcpStream| socket.peek(&mut [0]).is_err());
+        sockets.retain(|socket: &TcpStream| socket.peek(&mut [0]).is_err());
         while let Ok((socket, _)) = listener.accept() {
             socket.set_nonblocking(true).unwrap();
             sockets.push(socket);
@@ -127,4 +127,63 @@ fn a_feed_with_a_connection_for_each_message_is_late_only_while_none_is_read() {
         wait_until(fault, || send_message(fault));
         wait_until("a timely feed", || (0..10).all(|_| !send_message("none")));
     }
+}
+
+/// Replaces the monitor by one with a connection for each message, and the service by one that
+/// half-closes each connection after `close_delay`, and reads it afterwards if `is_reading`.
+fn start_half_closing_service(
+    feed: &mut MeasuredFeed,
+    message_interval: Duration,
+    close_delay: Duration,
+    is_reading: bool,
+) {
+    (feed.monitor, feed.service) = (None, None);
+    let (listener, mut sockets) = (feed.bind_service_listener(), Vec::new());
+    listener.set_nonblocking(true).unwrap();
+    feed.service = Some(Task::spawn(Duration::from_millis(1), move || {
+        if let Ok((mut socket, _)) = listener.accept() {
+            sleep(close_delay);
+            let _ = socket.shutdown(Shutdown::Write);
+            if is_reading {
+                sleep(Duration::from_millis(50));
+                let _ = socket.read_to_end(&mut Vec::new());
+            }
+            sockets.push(socket);
+        }
+    }));
+    let address = (feed.testbed.ip(), 30001);
+    feed.monitor = Some(Task::spawn(message_interval, move || {
+        let mut client = TcpStream::connect(address).unwrap();
+        client.write_all(b"sample").unwrap();
+    }));
+}
+
+fn assert_lasting_readiness(feed: &MeasuredFeed, expected: bool) {
+    let mut start = Instant::now();
+    wait_until(&format!("12 s with readiness {expected}"), || {
+        if feed.is_agent_ready() != expected {
+            start = Instant::now();
+        }
+        start.elapsed() > Duration::from_secs(12)
+    });
+}
+
+#[test]
+fn a_feed_is_late_throughout_while_its_service_half_closes_and_does_not_read() {
+    std::thread::scope(|scope| {
+        for route in [Route::DIRECT_TCP, Route::CONNECTOR_TCP] {
+            for times_ms in [[300, 0], [300, 100], [3500, 0]] {
+                let [interval, close_delay] = times_ms.map(Duration::from_millis);
+                let check_readiness = move || {
+                    let mut feed = MeasuredFeed::start(route, 1, |_| {});
+                    for is_reading in [true, false, true] {
+                        start_half_closing_service(&mut feed, interval, close_delay, is_reading);
+                        assert_lasting_readiness(&feed, is_reading);
+                    }
+                };
+                let builder = std::thread::Builder::new().name(format!("{route:?}, {times_ms:?}"));
+                builder.spawn_scoped(scope, check_readiness).unwrap();
+            }
+        }
+    });
 }
