@@ -134,7 +134,7 @@ impl Link {
             overload: LinkOverload::default(),
             bulk_limit: Default::default(),
             mtu: MtuSearch::default(),
-            reachability: Reachability::default(),
+            reachability: Reachability::new(now),
             reordering: Reordering::default(),
             queue: SendQueue::default(),
             stall_probes: ProbeQueue::default(),

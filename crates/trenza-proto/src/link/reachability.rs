@@ -11,21 +11,38 @@ use crate::Instant;
 
 /// Each probe has 1,200 bytes, and a modem without coverage may queue them.
 pub(crate) const REACHABILITY_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A new link's probes start at this interval, so that the recovery bound has room for three lost ones.
+const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Both connection IDs of a link's probes. An answer echoes it.
 pub(crate) type ProbeNonce = [u8; 8];
 
 #[derive(Default)]
 pub(crate) struct Reachability {
+    creation_time: Instant,
     nonce: Option<ProbeNonce>,
     next_probe_time: Instant,
+    first_probe: Option<Instant>,
     first_answer: Option<Instant>,
     pub(super) last_answer: Instant,
 }
 
 impl Reachability {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            creation_time: now,
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn next_probe_time(&self) -> Instant {
         self.next_probe_time
+    }
+
+    /// When the first answer would have come, if the link had been probed from its creation.
+    pub(crate) fn get_earliest_answer_time(&self) -> Instant {
+        let times = self.first_probe.zip(self.first_answer);
+        self.creation_time + times.map_or(Duration::ZERO, |(probe, answer)| answer - probe)
     }
 
     pub(crate) fn first_answer(&self) -> Option<Instant> {
@@ -35,7 +52,9 @@ impl Reachability {
     /// Returns the nonce if a probe is due, which the caller then sends.
     pub(crate) fn start_probe(&mut self, now: Instant, rng: &mut StdRng) -> Option<ProbeNonce> {
         (self.next_probe_time <= now).then(|| {
-            self.next_probe_time = now + REACHABILITY_PROBE_INTERVAL;
+            let age = now - *self.first_probe.get_or_insert(now);
+            self.next_probe_time =
+                now + (age / 2).clamp(FIRST_PROBE_INTERVAL, REACHABILITY_PROBE_INTERVAL);
             *self.nonce.get_or_insert_with(|| rng.random())
         })
     }

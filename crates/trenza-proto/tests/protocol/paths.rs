@@ -185,12 +185,21 @@ fn the_only_interface_may_restart_faster_than_ids_are_replaced() {
     }
 }
 
-/// An open bug: with loss, the restarts use up the connection IDs, and the last ones are held back.
+#[test]
+fn the_only_interface_may_restart_at_random_on_a_lossy_link() {
+    expect_delivery_after_random_restarts(30, 100);
+}
+
+/// An open bug: the longest uptime that the bound lets a link prove is too short to replace a connection ID.
 #[test]
 #[should_panic(expected = "seeds are past the bound")]
-fn known_issue_the_only_interface_may_restart_at_random_on_a_lossy_link() {
-    let late_seeds = (0..100).filter(|seed| {
-        let (mut rng, rtt) = (StdRng::seed_from_u64(*seed), 30);
+fn known_issue_the_only_interface_may_restart_at_random_on_a_long_link() {
+    expect_delivery_after_random_restarts(650, 5);
+}
+
+fn expect_delivery_after_random_restarts(rtt: u64, seed_count: u64) {
+    let late_seeds = (0..seed_count).filter(|seed| {
+        let mut rng = StdRng::seed_from_u64(*seed);
         let setup = Setup::new([build_link(10_000, rtt, 5.0)], 1, 2);
         let uptimes_ms = (0..60).map(|_| rng.random_range(rtt / 2..3 * rtt));
         !is_delivered_after_restarts(setup.start(), rtt, uptimes_ms)

@@ -11,10 +11,10 @@ use super::PathManager;
 use super::addresses::VALIDATION_TIMEOUT;
 use super::get_challenge_spacing;
 use super::opening::is_healthy;
-use crate::FourTuple;
 use crate::context::{EndpointContext, EndpointEvent};
-use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL};
+use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL, Reachability};
 use crate::path::{Candidate, Path, Validation};
+use crate::{FourTuple, Instant};
 
 /// Half of a path ID's connection IDs, and at least this many, are reserved for links that have
 /// answered a probe.
@@ -23,6 +23,10 @@ const MIN_RESERVED_IDS: usize = 3;
 /// that keeps restarting may answer each probe, but bring no new IDs. The shorter time is within the
 /// recovery bound; the longer one prefers a stall to the loss of the connection.
 const LAST_ID_DELAYS: [Duration; 2] = [Duration::from_secs(5), Duration::from_millis(800)];
+/// Each spare fewer than this requires another `UPTIME_STEP` of a link. One that keeps restarting
+/// therefore soon stops using up IDs.
+const AMPLE_SPARE_COUNT: usize = 9;
+const UPTIME_STEP: Duration = Duration::from_millis(70);
 /// How long an answer shows that a link works.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(700);
 
@@ -109,11 +113,8 @@ impl PathManager<'_> {
         if answer_time.is_none() && self.count_spare_ids(path) <= reserved_count {
             return self.probe_reachability(context, index, link);
         }
-        let first_answer = target.reachability.first_answer();
-        if let Some(delay) = self.find_scarcity_delay()
-            && let stable_time = first_answer.unwrap_or(now) + delay
-            && now < stable_time
-        {
+        let stable_time = self.compute_stable_time(now, &target.reachability);
+        if now < stable_time {
             self.probe_reachability(context, index, link);
             if let Some(checks) = self.paths.get_mut(index).map(Path::get_checks_mut) {
                 checks.next_update_time = checks.next_update_time.min(stable_time);
@@ -139,8 +140,9 @@ impl PathManager<'_> {
         }
     }
 
-    /// The entry of `LAST_ID_DELAYS`, if failed attempts have left so few spares.
-    fn find_scarcity_delay(&self) -> Option<Duration> {
+    /// When a link with `reachability` has been up for long enough to get one of the spares that failed
+    /// attempts have left.
+    fn compute_stable_time(&self, now: Instant, reachability: &Reachability) -> Instant {
         let spare_count: usize = self
             .paths
             .iter()
@@ -151,10 +153,18 @@ impl PathManager<'_> {
             .map(|slot| usize::from(slot.max_remote_count.saturating_sub(1)))
             .sum();
         // One missing spare causes no delay, because the previous migration may have used it.
-        LAST_ID_DELAYS
-            .get(spare_count.checked_sub(1)?)
-            .copied()
-            .filter(|_| spare_count + 1 < max_spare_count)
+        let lost_count = max_spare_count.saturating_sub(spare_count + 1);
+        if lost_count > 0
+            && let Some(delay) = LAST_ID_DELAYS.get(spare_count.saturating_sub(1))
+        {
+            return reachability.first_answer().unwrap_or(now) + *delay;
+        }
+        let mut step_count = AMPLE_SPARE_COUNT.saturating_sub(spare_count);
+        // With our gateway's multipath, only the loss of all path IDs leads to a migration.
+        if !(self.owner.has_fleet_extension && self.ids.is_multipath()) {
+            step_count = step_count.min(lost_count);
+        }
+        reachability.get_earliest_answer_time() + UPTIME_STEP * step_count as u32
     }
 
     fn count_spare_ids(&self, path: &Path) -> usize {
