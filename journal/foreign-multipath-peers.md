@@ -72,3 +72,10 @@ An independent check by a model, which read noq-proto 1.7.0 and ran no experimen
   acknowledgments, and moves two packets for each probe timeout. New data and acknowledgments still take the dead path, so it cannot keep the bound.
 - noq opens paths itself after its NAT traversal or a reported network change. The first is off by default, and the client's application starts both.
 - The test alone would pass if the server never abandoned a path. What no server can do is keep both the path and promise 3.
+
+**Both missed that a path can move.** noq's client takes the local address of a path's newest packet (`local_ip_may_migrate`). A server therefore keeps the last four addresses at which
+a foreign client's paths broke. When no path answers, it challenges them on its first open path, four times in 3 s. The client answers from the link that has returned, and the path moves there.
+These are probing packets, which RFC 9000 section 9 allows a server. An address may have a new owner by then, so it gets at most three times the bytes that it had sent.
+`transfer_survives_a_long_outage_and_the_failure_of_the_other_link` now passes, in 30 of 30 runs.
+
+**Open.** If a NAT has changed or dropped the mapping of the abandoned path, no packet of the server reaches that link (`known_issue_transfer_survives_outages_in_turn_with_a_rebinding`).

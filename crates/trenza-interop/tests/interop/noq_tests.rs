@@ -93,10 +93,20 @@ async fn transfer_survives_a_short_outage_and_the_failure_of_the_other_links(sid
     stream.finish().await;
 }
 
-/// An open bug: the server abandons the paths, and a noq client opens no replacement.
+#[tokio::test]
+async fn transfer_survives_a_long_outage_and_the_failure_of_the_other_link() {
+    expect_echo_after_outages_in_turn(false).await;
+}
+
+/// An open bug: the server knows no address of the returned links, and a noq client sends nothing there.
 #[tokio::test]
 #[should_panic(expected = "no echo on the links that have returned")]
-async fn known_issue_transfer_survives_a_long_outage_and_the_failure_of_the_other_link() {
+async fn known_issue_transfer_survives_outages_in_turn_with_a_rebinding() {
+    expect_echo_after_outages_in_turn(true).await;
+}
+
+/// The server abandons two paths, and a noq client opens no replacement.
+async fn expect_echo_after_outages_in_turn(has_rebinding: bool) {
     let (testbed, peer) = connect_pair(Side::Server).await;
     let mut stream = EchoStream::open(&testbed.connection).await;
     let set_outage = |is_black_hole| {
@@ -108,17 +118,30 @@ async fn known_issue_transfer_survives_a_long_outage_and_the_failure_of_the_othe
     while peer.stats().frame_rx.path_abandon < 2 && Instant::now() < outage_end {
         stream.exchange(TRANSFER_LENGTH / 10).await;
     }
+    if has_rebinding {
+        testbed.rebind_links(RebindMode::Port);
+    }
     set_outage(false);
     testbed.set_black_hole(2, true);
     let echo = timeout(Duration::from_secs(10), stream.exchange(1000)).await;
     assert!(echo.is_ok(), "no echo on the links that have returned");
 }
 
-/// An open bug: noq retransmits the slow path's flight only three probe timeouts after PATH_ABANDON.
+#[tokio::test]
+async fn feed_continues_after_the_failure_of_a_slow_link() {
+    expect_feed_to_leave_a_slow_link(Side::Client).await;
+}
+
+/// An open bug: noq sometimes answers the challenge too late, and the path is abandoned.
 #[tokio::test]
 #[ignore = "tests/known_issues runs it as expected to fail"]
 async fn known_issue_feed_continues_after_the_failure_of_a_slow_link() {
-    let (testbed, _peer) = connect_pair(Side::Client).await;
+    expect_feed_to_leave_a_slow_link(Side::Server).await;
+}
+
+/// noq would retransmit the slow path's flight only three probe timeouts after PATH_ABANDON.
+async fn expect_feed_to_leave_a_slow_link(side: Side) {
+    let (testbed, _peer) = connect_pair(side).await;
     testbed.connection.set_default_class(Class::Realtime);
     let (mut sender, mut receiver) = testbed.connection.open_bi().await.unwrap();
     tokio::spawn(async move {
@@ -139,7 +162,8 @@ async fn known_issue_feed_continues_after_the_failure_of_a_slow_link() {
         longest_gap
     };
     testbed.set_rtt(0, Duration::from_millis(650));
-    testbed.set_black_hole(1, true);
+    // A noq client would open no new path after an outage.
+    testbed.set_black_hole(1, side == Side::Client);
     testbed.set_black_hole(2, true);
     measure_longest_gap(15).await;
     testbed.set_black_hole(1, false);

@@ -1,5 +1,6 @@
 //! The endpoint's record of a connection, and the changes of its role: standby, in service or draining.
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use super::Connection;
@@ -38,8 +39,8 @@ pub(crate) struct Registration {
     pub(crate) gateway: Option<crate::GatewayId>,
     /// Server: established, but the client may still close it as the loser of a handshake race.
     pub(crate) is_tentative: bool,
-    /// The peer, and the key in its member list.
-    pub(crate) peer: Option<(PeerId, usize)>,
+    /// The peer, and one more than the key in its member list. The niche keeps `Connection` in its size class.
+    pub(crate) peer: Option<(PeerId, NonZeroUsize)>,
     /// What the connection has been charged in the memory budget.
     pub(crate) buffered_bytes: u64,
     /// Server: the client's process.

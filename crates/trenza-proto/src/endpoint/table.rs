@@ -149,7 +149,8 @@ impl ConnectionTable {
         if let Some(connection) = self.get_mut(handle)
             && let Some(state) = context.links.peers.get_mut(peer)
         {
-            connection.registration.peer = Some((peer, state.members.insert(handle)));
+            let key = std::num::NonZeroUsize::MIN.saturating_add(state.members.insert(handle));
+            connection.registration.peer = Some((peer, key));
         }
     }
 
@@ -233,7 +234,7 @@ impl ConnectionTable {
         let registration = &mut connection.registration;
         let (peer, key) = registration.peer.take()?;
         let state = context.links.peers.get_mut(peer)?;
-        state.members.try_remove(key);
+        state.members.try_remove(key.get() - 1);
         context
             .memory
             .record_usage(state, &mut registration.buffered_bytes, 0);

@@ -4,6 +4,7 @@ mod address_discovery;
 mod announcement;
 mod candidates;
 mod displacement;
+mod former_addresses;
 mod ids;
 mod manager;
 mod queueing;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::former_addresses::FormerAddresses;
 use super::{Path, PathState};
 use crate::link::{INITIAL_RTT, Link, Links};
 use crate::{Instant, PathId};
@@ -16,6 +17,8 @@ pub(crate) struct PathTable {
     pub(super) allows_migration: bool,
     /// When a path that the peer has abandoned may be replaced; `NEVER` if none waits.
     pub(super) reopen_time: Instant,
+    /// Allocated when a path of a foreign client fails.
+    pub(super) former_addresses: Option<Box<FormerAddresses>>,
     has_single_link: bool,
     /// Not a `Duration`, which would move `Connection` to the allocator's next size class.
     window_rtt_us: u32,
@@ -29,6 +32,7 @@ impl Default for PathTable {
             is_stalled: false,
             allows_migration: true,
             reopen_time: Instant::NEVER,
+            former_addresses: None,
             has_single_link: true,
             window_rtt_us: 0,
         }

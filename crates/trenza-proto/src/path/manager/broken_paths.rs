@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::lifecycle::PATH_UNSTABLE_OR_POOR;
 use super::{PathManager, VALIDATION_TIMEOUT};
 use crate::context::EndpointContext;
-use crate::link::{Link, LinkHealth};
+use crate::link::LinkHealth;
 use crate::path::{Path, PathState, Validation};
 use crate::{Instant, Side};
 
@@ -25,6 +25,7 @@ const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
 impl PathManager<'_> {
     /// Challenges the path at `index` if its link has failed, and abandons it if only others answer.
+    /// A slow one moves to an answering link instead, if it can.
     pub(super) fn check_broken_path(&mut self, context: &mut EndpointContext, index: usize) {
         if self.owner.has_fleet_extension || !self.ids.is_multipath() {
             return;
@@ -36,7 +37,8 @@ impl PathManager<'_> {
             .filter(|(other, _)| *other != index);
         let other_round_trip = others
             .filter_map(|(_, other)| {
-                Some(other.get_link(&context.links)?.health.latest_round_trip())
+                let time = other.get_link(&context.links)?.health.latest_round_trip();
+                Some((time, other.link_id()?))
             })
             .max();
         let silence_start = self.detect_ack_silence(context, index);
@@ -52,7 +54,8 @@ impl PathManager<'_> {
         };
         let (id, probe_timeout) = (path.id, link.probe_timeout());
         let timeout = 2 * probe_timeout + EXTRA_TIMEOUT;
-        let has_other_answered = other_round_trip.is_some_and(|time| {
+        let is_slow = link.rtt.min() >= MIN_SLOW_RTT;
+        let answer = other_round_trip.filter(|&(time, _)| {
             time > silence_start.unwrap_or(link.health.unhealthy_since())
                 && now - time < timeout + ANSWER_MARGIN
         });
@@ -73,7 +76,25 @@ impl PathManager<'_> {
         }
         if now < deadline {
             checks.abandon_time = deadline;
-        } else if has_other_answered {
+            return;
+        }
+        let is_server = context.side == Side::Server;
+        if is_server {
+            self.record_former_address(context, index);
+        }
+        let Some((_, working_link)) = answer else {
+            return self.challenge_former_addresses(now, index);
+        };
+        if is_slow && !is_server && self.migrate_broken_path(context, index, working_link) {
+            return;
+        }
+        if is_slow
+            && is_server
+            && let Some(time) = self.challenge_working_address(context, index, working_link)
+            && let Some(path) = self.paths.get_mut(index).filter(|_| now < time)
+        {
+            path.get_checks_mut().abandon_time = time;
+        } else {
             self.abandon_path(context, id, PATH_UNSTABLE_OR_POOR);
             self.challenge_remaining_paths(context);
         }
@@ -86,10 +107,12 @@ impl PathManager<'_> {
         let link = path.get_link(&context.links)?;
         let rtt = link.rtt.min();
         let links = (self.paths.iter()).filter_map(|other| other.get_link(&context.links));
-        let is_later = |other: &Link| other.ack_arrivals.last_time > link.ack_arrivals.last_time;
-        if rtt < MIN_SLOW_RTT || links.clone().any(is_later) {
+        let last_ack = link.ack_arrivals.last_time;
+        if rtt < MIN_SLOW_RTT || last_ack == Instant::ZERO {
             return None;
         }
+        // The peer adds ACK frames to a packet on another path now and then.
+        let is_latest = (links.clone()).all(|other| other.ack_arrivals.last_time <= last_ack);
         // The faster link's RTT samples may include the way back on the slow one.
         let failures = links
             .filter(|other| other.health.state() == LinkHealth::Failed)
@@ -99,6 +122,7 @@ impl PathManager<'_> {
         let start = failures
             .chain(link.ack_arrivals.silence_start)
             .filter(|start| *start > link.health.last_received())
+            .filter(|start| is_latest || *start - last_ack < rtt)
             .min();
         path.get_link_mut(&mut context.links)?
             .ack_arrivals
@@ -110,7 +134,9 @@ impl PathManager<'_> {
     /// Server: probes the regular links for a while after stream data. More of it may be lost on a broken
     /// path, and the peer may send that again only once the path is abandoned.
     pub(crate) fn verify_foreign_paths(&self, context: &mut EndpointContext) {
-        if context.side == Side::Client || self.paths.len() < 2 {
+        if context.side == Side::Client
+            || (self.paths.len() < 2 && self.paths.former_addresses.is_none())
+        {
             return;
         }
         let regular = self.paths.iter().filter(|path| !path.policy.backup);
