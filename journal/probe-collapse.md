@@ -79,3 +79,8 @@ the limiter for one long backlog, the budget's growth, prompt acknowledgments, a
 
 [The manual](../docs/promises.md#known-violations) has the result on new seeds. After a rebinding, announcements and padded responses for two gateways fill a 256 kbit/s uplink for 600 ms, before any downlink flow can resume.
 Handshakes get 1 to 5 kB/s behind a feed's backlog. Dials that are in progress when a link stalls keep sending 16 kB/s into its queue.
+
+## Short probes in a lossless queue
+
+`known_issue_bytes_in_the_queue_of_a_lossless_link_are_not_probed` stays open. Probes of 16 bytes, while the only link's delay exceeds a late stall, lowered the repeated bytes only from 5,560 to 5,271.
+The 34 short probes repeated about 750 bytes and each advanced the stream by one, so that every acknowledgment caused a long probe once the queue had drained. That change was not kept.

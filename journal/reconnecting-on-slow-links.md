@@ -11,3 +11,7 @@ Seed 8097849 now misses only by 70 ms, as its link recovers from 16 kbit/s.
 on the metered link whenever an acknowledgment is 350 ms late. It waits for the failure of the links to both instead, and takes 7.7 s.
 
 **A crash on 4.6 s** (`gateway_fault_on_long_link`). One modem has 49% loss and then goes down, and the other has an RTT of 4.6 s, on which four round trips take 18.4 s. The run takes 20.6 s against a limit of 20 s.
+
+**A trace of the 75 dials** (seeds 8067711 and 8083119) shows that utilization is not the cause: the uplink is offered 31 to 38 kB/s, against its 32, until the last dial. The feed's backlog takes nearly all
+of it for the first 10 to 15 s, and the live feed 11 kB/s after that. Stall probes of the connections that are open already take 4.5 to 9 kB/s more, which leaves the handshakes under 13 kB/s.
+They could finish sooner only at the expense of the feed or of the open streams' bound, so nothing was changed.

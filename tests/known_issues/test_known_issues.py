@@ -81,7 +81,7 @@ KNOWN_ISSUES = [
     create_check("stalls.check_idle_stream_after_two_losses_of_connector", "the stream waits for the gateway's timeout"),
     create_check("stalls.check_gateway_crash_on_satellite", "the verdict and the handshake take too many round trips"),
     create_check("stalls.check_video_with_repeated_pauses", "the links stop at their acknowledgment timeout"),
-    create_entry("slow_link_failure_with_noq", "run_cargo.py interop noq_tests::known_issue_feed_continues_after_the_failure_of_a_slow_link a gap of", "noq retransmits only when it discards the path"),
+    create_entry("slow_link_failure_with_noq", "run_cargo.py interop noq_tests::known_issue_feed_continues_after_the_failure_of_a_slow_link a gap of", "a noq client may answer too late to keep its path"),
     create_lab_run("weakening_link", "explore 20089054 20005102 20069338", "stalls when a link's rate or RTT changes"),
     create_lab_run("crash_or_partition", "explore 20084182 20031185", "stalls after a crash or a partition"),
     create_lab_run("outages_and_rebindings", "explore 20089500 20030322", "stalls after outages and rebindings"),
