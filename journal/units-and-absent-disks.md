@@ -43,3 +43,9 @@ Tests: `directory_store::units` reads the units and runs the generator. Their be
 
 An independent check, by a model, compared `the_units_have_no_dependency_on_a_disk` with its first form. It is as strict about dependencies, and stricter about the sandbox. It allows two more writable paths, `-/srv` and `-/var/spool`, which are bind mounts;
 only the generator keeps a blocked `/srv` from delaying the start, and the test does not cover that. It exempted `trenza-spool` from `strict`, and no longer does.
+
+## A narrower fallback
+
+A later attempt added `ReadOnlyPaths=` for `/var`, `/opt`, `/mnt`, `/media` and `/run` to the fallback. The gateway started, and `/var/spool` was read-only for it. It was not kept: systemd examines and binds
+each such path as it does a writable one, so by the results above a silent mount on `/mnt` would stop the start, and with it the feeds. That was not measured, because the container has no FUSE device. The fallback gives only
+the access that the user `trenza` has anyway. `known_issue_a_network_store_makes_no_other_directory_writable` stays the expected failure.
