@@ -38,16 +38,28 @@ fn generate_unit_settings(
     fstab_line: &str,
     output_unit: &str,
 ) -> String {
+    run_generator(input_unit, drop_in, fstab_line, "", output_unit)
+}
+
+/// Like [`generate_unit_settings`], with `agent_config` as the content of `agent.toml`.
+fn run_generator(
+    input_unit: &str,
+    drop_in: &str,
+    fstab_line: &str,
+    agent_config: &str,
+    output_unit: &str,
+) -> String {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("override.conf"), drop_in).unwrap();
     let script = r#"mount -t tmpfs tmpfs /run && mount -t tmpfs tmpfs /etc &&
         printf '%s\n' 'nas:/ /remote nfs' '/dev/sdb /local ext4' "$2" > /etc/fstab &&
+        mkdir /etc/trenza && printf %s "$3" > /etc/trenza/agent.toml &&
         ln -s /archive/uploads /run/link && mkdir -p /run/systemd/system/trenza-$1.service.d &&
         cp override.conf /run/systemd/system/trenza-$1.service.d && "$0" ."#;
     let mut command = Command::new("unshare");
     command.args(["-Urm", "sh", "-c", script]);
     command.arg(format!("{PACKAGING_DIRECTORY}/trenza-generator"));
-    command.args([input_unit, fstab_line]);
+    command.args([input_unit, fstab_line, agent_config]);
     run_successfully(command.current_dir(&directory));
     let path = format!("trenza-{output_unit}.service.d/zz-writable-paths.conf");
     let content = fs::read_to_string(directory.path().join(path)).unwrap_or_default();
@@ -147,6 +159,26 @@ fn the_disk_of_a_spool_is_unmounted_after_the_last_sync() {
         assert_eq!(
             generate_unit_settings("agent", &drop_in, "", "spool-mount"),
             expected_settings
+        );
+    }
+}
+
+#[test]
+fn the_disk_of_a_spool_without_a_drop_in_is_unmounted_after_the_last_sync() {
+    for (config, is_ordered) in [
+        ("spool_directory = \"/var/spool/uploads\"\n", true),
+        (
+            " 'spool_directory'='/var/spool/uploads/outbox/' # \"a\"",
+            true,
+        ),
+        ("spool_directory = \"../../var/spool/uploads\"\r\n", true),
+        ("# spool_directory = \"/var/spool/uploads\"", false),
+    ] {
+        let settings = run_generator("agent", "", "", config, "spool-mount");
+        assert_eq!(
+            settings.contains("After=var-spool-uploads.mount"),
+            is_ordered,
+            "{config}"
         );
     }
 }
