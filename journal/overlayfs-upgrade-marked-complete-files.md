@@ -8,6 +8,6 @@
 
 **Fix.** If the logged ID identifies no disk, only the boot IDs are compared.
 
-**Cost.** A power loss of the disk alone, without a reboot, between those two runs is missed, as it was by the earlier one.
+**Cost.** A power loss of the disk alone, without a reboot, between those two runs is missed, as it was by the earlier one. That was [fixed later](upgrade-hid-a-power-loss.md).
 
-**Tests.** `a_log_of_this_boot_that_identifies_no_disk_marks_no_file`.
+**Tests.** `a_log_of_this_mount_that_identifies_no_disk_marks_no_file`.

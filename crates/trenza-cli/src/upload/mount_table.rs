@@ -23,6 +23,8 @@ struct Mount {
     is_whole: bool,
     /// The `upperdir` option of an overlay, as its creator wrote it.
     upper_directory: Option<PathBuf>,
+    /// Likewise its `workdir`.
+    work_directory: Option<PathBuf>,
 }
 
 pub struct MountTable(Vec<Mount>);
@@ -60,6 +62,12 @@ impl MountTable {
         directory.filter(|directory| directory.is_absolute())
     }
 
+    /// The `workdir` of the overlay that holds `path`.
+    pub fn find_work_directory(&self, path: &Path) -> Option<&Path> {
+        let directory = self.find_mount(path)?.work_directory.as_deref();
+        directory.filter(|directory| directory.is_absolute())
+    }
+
     /// The mount that holds `path`. Skips bind mounts of a directory onto itself, which sandboxes
     /// create, and which make a bare mount point look mounted.
     fn find_mount(&self, path: &Path) -> Option<&Mount> {
@@ -93,15 +101,19 @@ fn parse_mount(fields: Vec<&[u8]>) -> Option<Mount> {
     };
     let parse_id = |field| str::from_utf8(field).ok()?.parse().ok();
     let mut options = options.split(|byte| *byte == b',');
+    let find_path = |prefix: &[u8]| {
+        (options.clone())
+            .find_map(|option| option.strip_prefix(prefix))
+            .map(decode_octal_escapes)
+    };
     Some(Mount {
         id: parse_id(id)?,
         parent_id: parse_id(parent_id)?,
         device: device.into(),
         root: decode_octal_escapes(root),
         mount_point: decode_octal_escapes(mount_point),
-        upper_directory: (options.clone())
-            .find_map(|option| option.strip_prefix(b"upperdir="))
-            .map(decode_octal_escapes),
+        upper_directory: find_path(b"upperdir="),
+        work_directory: find_path(b"workdir="),
         is_whole: root == b"/"
             || options.any(|option| option.strip_prefix(b"subvol=") == Some(root)),
     })

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::Result;
 use rustix::fs::{major, minor};
@@ -66,6 +67,15 @@ impl PowerCycleId {
         }
     }
 
+    /// Like [`Self::is_same_cycle`], for a log that was written at `write_time` in the directory `path`.
+    /// If only this ID identifies the disk, the log must be newer than the present mount.
+    pub fn is_cycle_of_log(&self, logged_id: &Self, write_time: SystemTime, path: &Path) -> bool {
+        let has_disk = |id: &Self| id.disk_sequence.or(id.mount_sequence).is_some();
+        self.is_same_cycle(logged_id)
+            && (has_disk(self) == has_disk(logged_id)
+                || read_overlay_mount_time(path).is_some_and(|time| time < write_time))
+    }
+
     pub fn read(directory: &File) -> Result<Self> {
         let boot_id = fs_err::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let path = format!("/proc/self/fd/{}", directory.as_raw_fd());
@@ -93,6 +103,13 @@ impl PowerCycleId {
 fn open_upper_directory(path: &Path) -> Option<File> {
     let table = MountTable::read().ok()?;
     File::open(table.find_upper_directory(path)?).ok()
+}
+
+/// Each mount of an overlay creates `work` in its `workdir` again.
+fn read_overlay_mount_time(path: &Path) -> Option<SystemTime> {
+    let table = MountTable::read().ok()?;
+    let metadata = table.find_work_directory(path)?.join("work").metadata();
+    metadata.ok()?.created().ok()
 }
 
 /// Field 22 of proc_pid_stat(5). Field 2, the name in parentheses, can contain spaces.

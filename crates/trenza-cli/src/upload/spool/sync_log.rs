@@ -73,8 +73,9 @@ impl SyncLog {
                     || directory.is_in_memory()
             }
             Some(content) => {
-                (content.cycle_id.as_ref()).is_some_and(|id| cycle_id.is_same_cycle(id))
-                    && summarized_marks != Some(MarkState::Unlogged)
+                (content.cycle_id.as_ref().zip(content.write_time)).is_some_and(|(id, time)| {
+                    cycle_id.is_cycle_of_log(id, time, &directory.join("."))
+                }) && summarized_marks != Some(MarkState::Unlogged)
             }
         };
         let content = content.unwrap_or_default();

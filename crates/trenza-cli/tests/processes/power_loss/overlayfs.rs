@@ -343,29 +343,35 @@ fn an_unlogged_file_is_marked_in_a_new_container_but_not_in_a_new_mount_namespac
     assert_saved_as_truncated(&testbed, "container");
 }
 
-/// `unshare_options` name the namespaces that are new at the agent's second start.
-fn assert_marked_after_power_loss(upper_directory: &str, unshare_options: &[&str]) {
+fn mount_overlay(testbed: &Testbed, upper_directory: &str) -> Mount {
+    let script = format!("mkdir -p outbox lower disk/upper disk/work
+        mount -t overlay -o lowerdir=lower,upperdir={upper_directory},workdir=$PWD/disk/work overlay outbox");
+    run_script(testbed.directory(), &script);
+    Mount {
+        image: Default::default(),
+        directory: testbed.directory().join("outbox"),
+    }
+}
+
+/// Returns nodes that have saved a file, the mount of the overlay's disk, and that of the overlay.
+fn start_on_separate_disk(upper_directory: &str) -> (Testbed, Mount, Mount) {
     let mut testbed = create_clean_testbed(1, 1, 200);
     let config = toml::toml! { spool_directory = "outbox" };
     testbed.agents[0].merge_config(config).unwrap();
-    let directory = testbed.directory().to_owned();
-    let disk = Mount::create(&directory.join("disk"));
-    let mount_overlay = || {
-        let script = format!("mkdir -p outbox lower disk/upper disk/work
-            mount -t overlay -o lowerdir=lower,upperdir={upper_directory},workdir=disk/work overlay outbox");
-        run_script(&directory, &script);
-        Mount {
-            image: Default::default(),
-            directory: directory.join("outbox"),
-        }
-    };
-    let overlay = mount_overlay();
+    let disk = Mount::create(&testbed.directory().join("disk"));
+    let overlay = mount_overlay(&testbed, upper_directory);
     testbed.start().unwrap();
     assert_spool_works(&testbed, &overlay.directory);
+    (testbed, disk, overlay)
+}
+
+/// `unshare_options` name the namespaces that are new at the agent's second start.
+fn assert_marked_after_power_loss(upper_directory: &str, unshare_options: &[&str]) {
+    let (mut testbed, disk, overlay) = start_on_separate_disk(upper_directory);
     testbed.agents[0].kill();
     run_script(&overlay.directory, "echo content > recording; sync -f .");
     drop(overlay);
-    let _mounts = (disk.cut_power(), mount_overlay());
+    let _mounts = (disk.cut_power(), mount_overlay(&testbed, upper_directory));
     let mut unshare = Command::new("unshare");
     start_wrapped(
         &mut testbed.agents[0],
@@ -416,20 +422,35 @@ fn a_file_that_a_crash_left_with_two_links_is_saved_once() {
     assert_eq!(count_saved_files(&testbed, "linked"), 1);
 }
 
-/// Release 6fe6360 wrote such a log on overlayfs.
+/// Leaves what release 6fe6360 did on overlayfs and btrfs: a log that identifies no disk, and no summary.
+fn convert_to_released_log(testbed: &Testbed) {
+    let script = r#"sed -Ei 's/(_sequence":)[0-9]+/\1null/g' outbox/.trenza-synced"#;
+    run_script(testbed.directory(), script);
+    fs::remove_file(testbed.agents[0].state_directory().join("spool.json")).unwrap();
+}
+
 #[test]
 #[ignore = "needs root and a loop device"]
-fn a_log_of_this_boot_that_identifies_no_disk_marks_no_file() {
-    // The present agent must identify the disk, which a relative `upperdir` prevents.
-    let (mut testbed, mount) = start_spool_testbed();
-    let spool = &mount.directory;
-    testbed.gateways[0].start().unwrap();
-    assert_spool_works(&testbed, spool);
+fn a_log_of_this_mount_that_identifies_no_disk_marks_no_file() {
+    let (mut testbed, _disk, overlay) = start_on_separate_disk("$PWD/disk/upper");
     testbed.agents[0].kill();
-    let script = r#"sed -Ei 's/(_sequence":)[0-9]+/\1null/g' .trenza-synced
-        echo content > upgraded; grep -q 'mount_sequence":null' .trenza-synced"#;
-    run_script(spool, script);
+    convert_to_released_log(&testbed);
+    let path = overlay.directory.join("upgraded");
+    fs::write(&path, "content").unwrap();
     testbed.agents[0].start().unwrap();
-    wait_until("the removal", || !spool.join("upgraded").exists());
+    wait_until("the removal", || !path.exists());
     assert!(testbed.get_upload_path(0, "upgraded").exists());
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_log_of_an_earlier_mount_that_identifies_no_disk_hides_no_power_loss() {
+    let (mut testbed, disk, overlay) = start_on_separate_disk("$PWD/disk/upper");
+    testbed.agents[0].kill();
+    convert_to_released_log(&testbed);
+    run_script(&overlay.directory, "echo content > recording; sync -f .");
+    drop(overlay);
+    let _mounts = (disk.cut_power(), mount_overlay(&testbed, "$PWD/disk/upper"));
+    testbed.agents[0].start().unwrap();
+    assert_saved_as_truncated(&testbed, "recording");
 }

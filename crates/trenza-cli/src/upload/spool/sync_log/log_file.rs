@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::time::SystemTime;
 
 use super::records::{FileRecord, Integrity, Marks};
 use crate::upload::spool::directory::Directory;
@@ -20,6 +21,7 @@ pub type Line = (FileRecord, Integrity);
 pub struct LogContent {
     /// `None` if the first line is unreadable.
     pub cycle_id: Option<PowerCycleId>,
+    pub write_time: Option<SystemTime>,
     pub complete_files: HashMap<String, FileRecord>,
     pub marks: Marks,
 }
@@ -30,7 +32,8 @@ pub fn read_log(directory: &Directory) -> io::Result<Option<LogContent>> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
-    if !file.metadata()?.is_file() {
+    let metadata = file.metadata()?;
+    if !metadata.is_file() {
         return Err(io::Error::other("not a regular file"));
     }
     let mut reader = BufReader::new(file);
@@ -41,6 +44,7 @@ pub fn read_log(directory: &Directory) -> io::Result<Option<LogContent>> {
     };
     let mut content = LogContent {
         cycle_id: read_line()?.and_then(|line| serde_json::from_slice(&line).ok()),
+        write_time: metadata.modified().ok(),
         ..LogContent::default()
     };
     while let Some(line) = read_line()? {

@@ -1,0 +1,16 @@
+# An upgrade hid a power loss
+
+**Found by** an independent check of uploads, by a model.
+
+**How it showed.** The disk below an overlayfs spool lost power under 6fe6360, and the next agent of that boot was the new one. It saved 1 MiB of 2 under the file's name, and removed the file.
+
+**Cause.** That release identified no disk below overlayfs or btrfs, and [such a log was trusted for the whole boot](overlayfs-upgrade-marked-complete-files.md).
+
+**Fix.** An agent that identifies the disk trusts such a log only if it is newer than the overlay's mount. The kernel creates `work` in the `workdir` at each mount, so its birth time is the mount's.
+On btrfs the log is not trusted, as the changelog says.
+
+**Other options.** The times of `/sys/fs/btrfs/<UUID>` are those of its first lookup. The log's inode generation is the same for the first transaction of a mount and for one that the mount replayed.
+
+**Cost.** On btrfs, or without birth times, a file that is open during the upgrade from 6fe6360 gets `.possibly-truncated`. A clock that is set back between the log's last write and the new mount can still hide that one power loss.
+
+**Tests.** `a_log_of_an_earlier_mount_that_identifies_no_disk_hides_no_power_loss`. `a_log_of_this_mount_that_identifies_no_disk_marks_no_file` replaces a test that used ext4, where no release wrote such a log; it has the same assertion on a real overlay.
