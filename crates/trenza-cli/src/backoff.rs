@@ -22,10 +22,15 @@ impl Backoff {
         self.delay = INITIAL_DELAY;
     }
 
+    /// Continues as after `count` more sleeps.
+    pub fn skip_delays(&mut self, count: u32) {
+        self.delay = (self.max_delay).min(self.delay.saturating_mul(2_u32.saturating_pow(count)));
+    }
+
     /// Sleeps for between half of the current delay and all of it, and doubles the delay.
     pub async fn sleep(&mut self) {
         let delay = self.delay.mul_f64(rand::random_range(0.5..1.0));
-        self.delay = self.max_delay.min(self.delay * 2);
+        self.skip_delays(1);
         tokio::time::sleep(delay).await;
     }
 }

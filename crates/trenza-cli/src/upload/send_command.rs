@@ -54,6 +54,7 @@ pub async fn run(arguments: &SendArguments) -> Result<()> {
     let sender = Sender {
         agent: AgentAddress::StateDirectory(state_directory),
         max_store_failure_count: MAX_STORE_FAILURE_COUNT,
+        initial_store_failure_count: 0,
     };
     let files = &arguments.files;
     // The upload reports why a file cannot be read.

@@ -65,6 +65,8 @@ pub struct Sender<'a> {
     pub agent: AgentAddress<'a>,
     /// Attempts that may end with [`FailureKind::NotStored`] before the upload fails.
     pub max_store_failure_count: u32,
+    /// Those of an earlier upload of the file, whose backoff this one continues.
+    pub initial_store_failure_count: u32,
 }
 
 impl Sender<'_> {
@@ -79,7 +81,8 @@ impl Sender<'_> {
         let sha256 = manifest.sha256;
         let mut resume_backoff = Backoff::new(MAX_RESUME_DELAY);
         let mut store_backoff = Backoff::new(MAX_STORE_RETRY_DELAY);
-        let mut store_failure_count = 0;
+        let mut store_failure_count = self.initial_store_failure_count;
+        store_backoff.skip_delays(store_failure_count);
         let mut source = source.clone();
         loop {
             // A verification within an attempt can outlast the agent's timeout for a silent sender.

@@ -11,7 +11,8 @@ use super::directory::Listing;
 use crate::status::SpoolStatus;
 use crate::upload::source::Fingerprint;
 
-/// For this long, a failed file takes no other file's slot: each turn costs a hash of the whole file.
+/// For this long, a failed file takes no slot from one that waits for space: each turn costs a hash
+/// of the whole file.
 const RECENT_FAILURE_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -25,6 +26,8 @@ struct Entry {
     fingerprint: Fingerprint,
     state: EntryState,
     last_failure_time: Option<Instant>,
+    /// Of an upload that has released its slot.
+    store_failure_count: u32,
 }
 
 /// Never locked during disk I/O, because the thread of the feeds reads the status.
@@ -67,6 +70,7 @@ impl Entries {
                     fingerprint,
                     state: EntryState::Waiting,
                     last_failure_time: None,
+                    store_failure_count: 0,
                 };
                 entries.insert(name, entry);
                 continue;
@@ -88,6 +92,21 @@ impl Entries {
 
     pub fn get_fingerprint(&self, name: &OsStr) -> Option<Fingerprint> {
         Some(self.0.lock().unwrap().get(name)?.fingerprint)
+    }
+
+    pub fn set_store_failure_count(&self, name: &OsStr, count: u32) {
+        if let Some(entry) = self.0.lock().unwrap().get_mut(name) {
+            entry.store_failure_count = count;
+        }
+    }
+
+    pub fn take_store_failure_count(&self, name: &OsStr) -> u32 {
+        (self.0.lock().unwrap().get_mut(name))
+            .map_or(0, |entry| std::mem::take(&mut entry.store_failure_count))
+    }
+
+    pub fn has_failed(&self, name: &OsStr) -> bool {
+        (self.0.lock().unwrap().get(name)).is_some_and(|entry| entry.last_failure_time.is_some())
     }
 
     /// Whether this version of the file has failed within `RECENT_FAILURE_DURATION`.

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -34,8 +34,8 @@ const SCAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 const RETRY_DELAY: Duration = Duration::from_secs(300);
 /// With the sender's backoff, these attempts take about 5 minutes.
 const MAX_STORE_FAILURE_COUNT: u32 = 13;
-/// After this many, or after one wait for space, a large file gives its slot to one that has not failed
-/// recently, which the store may have room for.
+/// After this many, a large file gives its slot to one that has not failed, which the store may have room
+/// for. A wait for space sends no content, so it also gives way to a file that has not failed recently.
 const CONTENDED_STORE_FAILURE_COUNT: u32 = 3;
 /// Ends the stored name of a file that a power loss may have truncated.
 const TRUNCATION_SUFFIX: &str = ".possibly-truncated";
@@ -63,6 +63,8 @@ pub struct Uploader {
     has_log_error: AtomicBool,
     /// Whether a file of several parts without a recent failure has found no slot since the last scan.
     is_large_file_waiting: AtomicBool,
+    /// Likewise for one without any failure. The upload that gives way clears it.
+    is_untried_file_waiting: AtomicBool,
 }
 
 impl Uploader {
@@ -85,6 +87,7 @@ impl Uploader {
             sync_log: Mutex::new(sync_log),
             has_log_error: AtomicBool::new(false),
             is_large_file_waiting: AtomicBool::new(false),
+            is_untried_file_waiting: AtomicBool::new(false),
         });
         uploader.flush_log();
         if let Err(error) = restore_removed_files(&uploader.directory) {
@@ -141,6 +144,8 @@ impl Uploader {
                 (self.directory.open_source(name)).is_ok_and(|file| file.ensure_finished().is_ok())
             };
             (self.is_large_file_waiting).store(waiting_names.iter().any(is_finished), Relaxed);
+            waiting_names.retain(|name| !self.entries.has_failed(name));
+            (self.is_untried_file_waiting).store(waiting_names.iter().any(is_finished), Relaxed);
             sleep_until(next_scan).await;
         }
         uploads.shutdown().await;
@@ -224,33 +229,42 @@ impl Uploader {
         })
     }
 
-    async fn upload_file(&self, source: &SourceFile) -> Result<Receipt> {
+    async fn upload_file(&self, name: &OsStr, source: &SourceFile) -> Result<Receipt> {
         let sender = Sender {
             agent: AgentAddress::Local(&self.settings.relay),
             max_store_failure_count: MAX_STORE_FAILURE_COUNT,
+            initial_store_failure_count: self.entries.take_store_failure_count(name),
         };
-        let is_refused = AtomicBool::new(false);
+        let failure_count = AtomicU32::new(sender.initial_store_failure_count);
+        let (is_refused, lacks_space) = (AtomicBool::new(false), AtomicBool::new(false));
         let on_event = |event: UploadEvent<'_>| match event {
             UploadEvent::Hashing => {}
             UploadEvent::Acknowledged(_) | UploadEvent::Saved(_) => {
-                is_refused.store(false, Relaxed)
+                is_refused.store(false, Relaxed);
+                lacks_space.store(false, Relaxed);
             }
             UploadEvent::StoreFailed(count) => {
+                failure_count.store(count, Relaxed);
                 is_refused.store(count >= CONTENDED_STORE_FAILURE_COUNT, Relaxed);
             }
             UploadEvent::Retrying(reason) => {
-                is_refused.fetch_or(reason.contains(SPACE_WAIT_REASON), Relaxed);
+                lacks_space.fetch_or(reason.contains(SPACE_WAIT_REASON), Relaxed);
                 debug!(file = source.name, reason, "upload attempt failed");
             }
         };
+        let must_release_slot = || {
+            (lacks_space.load(Relaxed) && self.is_large_file_waiting.load(Relaxed))
+                || (is_refused.load(Relaxed) && self.is_untried_file_waiting.swap(false, Relaxed))
+        };
         let wait_for_contention = async {
-            while !(is_refused.load(Relaxed) && self.is_large_file_waiting.load(Relaxed)) {
+            while !must_release_slot() {
                 sleep(SCAN_INTERVAL).await;
             }
         };
         tokio::select! {
             result = sender.upload(source, on_event) => result,
             () = wait_for_contention, if source.fingerprint.size > PART_LENGTH => {
+                self.entries.set_store_failure_count(name, failure_count.load(Relaxed));
                 Err(SlotReleased.into())
             }
         }
@@ -291,7 +305,7 @@ impl Uploader {
         if integrity != Integrity::Complete {
             upload_source.name = append_name_suffix(&source.name, TRUNCATION_SUFFIX);
         }
-        let receipt = self.upload_file(&upload_source).await?;
+        let receipt = self.upload_file(name, &upload_source).await?;
         let _ = hash_sender.send(receipt.sha256);
         let saved_name = &receipt.name;
         if integrity != Integrity::Complete {
