@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use super::MAX_FILE_SIZE;
 
 /// `NAME_MAX` of common file systems.
-const MAX_NAME_LENGTH: usize = 255;
+pub const MAX_NAME_LENGTH: usize = 255;
 
 /// Checks the limits on a file, so that its name is one path segment in every store.
 pub fn validate_file(name: &str, size: u64) -> Result<()> {

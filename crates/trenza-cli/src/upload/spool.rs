@@ -7,6 +7,7 @@ mod own_directories;
 mod power_cycle;
 mod references;
 mod removal;
+mod restored_name;
 mod sync_log;
 mod temporary_names;
 mod uploader;

@@ -113,6 +113,37 @@ fn a_file_that_a_crash_left_in_removal_is_uploaded_again() {
     assert_eq!(read_saved_files(&testbed), ["new", "old"]);
 }
 
+/// Restarts the agent with a saved file in the removal directory, and a later one at its `name`.
+fn assert_restored_file_is_stored_once(name: &str) {
+    let (mut testbed, spool) = create_spool_testbed();
+    fs::write(spool.join(name), "old").unwrap();
+    testbed.start().unwrap();
+    wait_until("the removal", || {
+        testbed.get_upload_path(0, name).exists() && !spool.join(name).exists()
+    });
+    testbed.agents[0].kill();
+    fs::write(spool.join(".trenza-removing").join(name), "old").unwrap();
+    fs::write(spool.join(name), "new").unwrap();
+    testbed.agents[0].start().unwrap();
+    wait_until("the receipts", || {
+        let status = get_status(&testbed.agents[0]);
+        status["uploads"]["saved_count"].as_u64() >= Some(2)
+            && status["spool"]["pending_count"] == 0
+    });
+    assert_eq!(read_saved_files(&testbed), ["new", "old"], "a second copy");
+}
+
+#[test]
+fn a_saved_file_whose_name_is_reused_during_a_restart_is_stored_once() {
+    assert_restored_file_is_stored_once("recording.ts");
+}
+
+#[test]
+#[should_panic(expected = "a second copy")]
+fn a_saved_file_whose_long_name_is_reused_during_a_restart_is_stored_once() {
+    assert_restored_file_is_stored_once(&"n".repeat(227));
+}
+
 #[test]
 fn a_backlog_of_large_files_delays_neither_small_files_nor_send() {
     let (mut testbed, spool) = create_spool_testbed();

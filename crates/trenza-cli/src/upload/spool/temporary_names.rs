@@ -5,6 +5,8 @@ use std::ffi::OsStr;
 use anyhow::{Result, anyhow, bail, ensure};
 use serde::Deserialize;
 
+use super::restored_name::get_original_name;
+
 /// Listed in docs/uploads.md.
 const DEFAULT_PATTERNS: [&str; 27] = [
     ".*",
@@ -129,7 +131,7 @@ impl TemporaryNames {
     }
 
     pub fn contains(&self, name: &OsStr) -> bool {
-        let name = name.to_string_lossy().to_lowercase();
+        let name = get_original_name(&name.to_string_lossy()).to_lowercase();
         (self.0.iter().flat_map(|pattern| &pattern.0)).any(|pattern| pattern.matches(&name))
     }
 }

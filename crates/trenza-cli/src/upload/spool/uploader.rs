@@ -19,6 +19,7 @@ use super::directory::{Directory, REMOVAL_DIRECTORY};
 use super::entries::{Entries, EntryState};
 use super::former_entry::FormerEntry;
 use super::removal::{remove_saved_file, restore_removed_files};
+use super::restored_name::get_original_name;
 use super::sync_log::{Integrity, SyncLog};
 use super::watcher::Watcher;
 use super::{SCAN_INTERVAL, Settings};
@@ -302,8 +303,9 @@ impl Uploader {
             }
         }
         let mut upload_source = source.clone();
+        upload_source.name = get_original_name(&source.name).to_owned();
         if integrity != Integrity::Complete {
-            upload_source.name = append_name_suffix(&source.name, TRUNCATION_SUFFIX);
+            upload_source.name = append_name_suffix(&upload_source.name, TRUNCATION_SUFFIX);
         }
         let receipt = self.upload_file(name, &upload_source).await?;
         let _ = hash_sender.send(receipt.sha256);
