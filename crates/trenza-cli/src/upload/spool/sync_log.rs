@@ -38,6 +38,8 @@ pub struct SyncLog {
     spool_path: String,
     cycle_id: PowerCycleId,
     complete_files: HashMap<String, FileState>,
+    /// A later file with the same name withdraws a record, which stays true of a file in the removal directory.
+    withdrawn_files: HashSet<FileRecord>,
     marks: Marks,
     has_unlogged_marks: bool,
     failed_sync_count: usize,
@@ -79,13 +81,16 @@ impl SyncLog {
             }
         };
         let content = content.unwrap_or_default();
+        let mut withdrawn_files = content.withdrawn_files;
+        retain_removed_files(&mut withdrawn_files, &directory)?;
         let (mut complete_files, mut marks) = (HashMap::new(), Marks::default());
         for (name, state) in list_all_files(&directory)? {
             let file = FileRecord::new(name, state);
             let record = content.complete_files.get(&file.name);
             match state.filter(|state| record.is_some_and(|record| record.describes(state))) {
                 Some(state) => drop(complete_files.insert(file.name, state)),
-                None if !has_all_marks || content.marks.matches(&file) => marks.insert(file),
+                None if content.marks.matches(&file) => marks.insert(file),
+                None if !has_all_marks && !withdrawn_files.contains(&file) => marks.insert(file),
                 None => {}
             }
         }
@@ -97,6 +102,7 @@ impl SyncLog {
             spool_path,
             cycle_id,
             complete_files,
+            withdrawn_files,
             has_unlogged_marks: !marks.is_empty(),
             marks,
             failed_sync_count: 0,
@@ -235,7 +241,9 @@ impl SyncLog {
     fn withdraw_records(&mut self, names: impl IntoIterator<Item = String>) {
         let withdraw = |name| {
             let state = self.complete_files.remove(&name)?;
-            Some((FileRecord::new(name, Some(state)), Integrity::Withdrawn))
+            let record = FileRecord::new(name, Some(state));
+            self.withdrawn_files.insert(record.clone());
+            Some((record, Integrity::Withdrawn))
         };
         let lines: Vec<_> = names.into_iter().filter_map(withdraw).collect();
         if !lines.is_empty() {
@@ -305,11 +313,18 @@ impl SyncLog {
         let files = list_all_files(&self.directory)?.into_iter();
         let names: HashSet<_> = files.map(|(name, _)| name).collect();
         (self.complete_files).retain(|name, _| names.contains(OsStr::new(name)));
+        retain_removed_files(&mut self.withdrawn_files, &self.directory)?;
+        let withdrawn_lines =
+            (self.withdrawn_files.iter()).map(|record| (record.clone(), Integrity::Withdrawn));
         let complete_lines = (self.complete_files.iter())
             .map(|(name, state)| (FileRecord::new(name, Some(*state)), Integrity::Complete));
         let mark_lines = (self.marks.get_records().iter())
             .map(|record| (record.clone(), Integrity::PossiblyTruncated));
-        let lines: Vec<_> = complete_lines.chain(mark_lines).collect();
+        // A withdrawal cancels every earlier record of its name.
+        let lines: Vec<_> = withdrawn_lines
+            .chain(complete_lines)
+            .chain(mark_lines)
+            .collect();
         self.rewrite_threshold = 2 * lines.len() + MIN_REWRITE_THRESHOLD;
         let file = LogFile::create(&self.directory, &self.cycle_id, &lines)?;
         self.has_unlogged_marks = false;
@@ -342,19 +357,30 @@ impl SyncLog {
 /// reads the spool twice, so that a concurrent rename hides no file; most files thus appear twice.
 fn list_all_files(directory: &Directory) -> io::Result<Listing> {
     let mut files = directory.list_entries()?;
-    let removed_files = (directory.open_subdirectory(REMOVAL_DIRECTORY))
-        .and_then(|directory| list_removed_files(&directory));
-    match removed_files {
-        Ok(removed_files) => files.extend(removed_files),
-        // Unlike these, a lasting error also keeps the files from being restored.
-        Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
-            return Err(error);
-        }
-        Err(_) => {}
-    }
+    files.extend(list_removal_directory(directory)?);
     files.extend(directory.list_entries()?);
     files.retain(|(name, state)| {
         name != LOG_NAME && name != TEMPORARY_LOG_NAME && state.is_none_or(|state| state.is_regular)
     });
     Ok(files)
+}
+
+fn list_removal_directory(spool: &Directory) -> io::Result<Listing> {
+    (spool.open_subdirectory(REMOVAL_DIRECTORY))
+        .and_then(|directory| list_removed_files(&directory))
+        .or_else(|error| match error.raw_os_error() {
+            // Unlike these, a lasting error also keeps the files from being restored.
+            Some(libc::EMFILE | libc::ENFILE) => Err(error),
+            _ => Ok(Listing::new()),
+        })
+}
+
+/// Keeps the `records` of files that are only in the removal directory, where no producer reopens them.
+fn retain_removed_files(records: &mut HashSet<FileRecord>, spool: &Directory) -> io::Result<()> {
+    let files = list_removal_directory(spool)?.into_iter();
+    *records = (files.map(|(name, state)| FileRecord::new(name, state)))
+        .filter(|file| records.contains(file))
+        .filter(|file| *file != FileRecord::new(&file.name, spool.read_state(&file.name)))
+        .collect();
+    Ok(())
 }

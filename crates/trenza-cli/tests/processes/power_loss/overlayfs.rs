@@ -454,3 +454,44 @@ fn a_log_of_an_earlier_mount_that_identifies_no_disk_hides_no_power_loss() {
     testbed.agents[0].start().unwrap();
     assert_saved_as_truncated(&testbed, "recording");
 }
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_start_after_a_power_loss_marks_only_the_unlogged_file_of_the_probe_directories() {
+    let (mut testbed, disk, overlay) = start_on_separate_disk("$PWD/disk/upper");
+    let path = overlay.directory.join("vitals");
+    let readers = ["0", "1", "2"].map(|content| {
+        let temporary_path = path.with_extension("tmp");
+        fs::write(&temporary_path, content).unwrap();
+        let reader = fs::File::open(&temporary_path).unwrap();
+        fs::rename(temporary_path, &path).unwrap();
+        wait_until("the removal", || {
+            count_saved_files(&testbed, content) == 1 && !path.exists()
+        });
+        reader
+    });
+    testbed.agents[0].kill();
+    drop(readers);
+    run_successfully(&mut testbed.agents[0].create_command("sync-spool"));
+    let script = "cd .trenza-removing; mkdir .trenza-probe-0; printf report > .trenza-probe-0/report; sync -f .";
+    run_script(&overlay.directory, script);
+    drop(overlay);
+    let _mounts = (disk.cut_power(), mount_overlay(&testbed, "$PWD/disk/upper"));
+    testbed.agents[0].start().unwrap();
+    assert_saved_as_truncated(&testbed, "report");
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    assert_eq!(
+        read_saved_files(&testbed),
+        ["0", "1", "2", "probe", "report"]
+    );
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_in_a_probe_directory_is_uploaded_in_a_new_power_cycle_without_a_log() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    let script = "mkdir -p .trenza-removing/.trenza-probe-0; echo content > .trenza-removing/.trenza-probe-0/report";
+    run_script(&mounts[0].directory, script);
+    testbed.start().unwrap();
+    assert_saved_as_truncated(&testbed, "report");
+}

@@ -1,6 +1,6 @@
 //! Reads and writes the log's file (docs/stored-formats.md).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -23,6 +23,7 @@ pub struct LogContent {
     pub cycle_id: Option<PowerCycleId>,
     pub write_time: Option<SystemTime>,
     pub complete_files: HashMap<String, FileRecord>,
+    pub withdrawn_files: HashSet<FileRecord>,
     pub marks: Marks,
 }
 
@@ -54,7 +55,10 @@ pub fn read_log(directory: &Directory) -> io::Result<Option<LogContent>> {
         };
         match integrity {
             Integrity::Complete => drop(content.complete_files.insert(record.name.clone(), record)),
-            Integrity::Withdrawn => drop(content.complete_files.remove(&record.name)),
+            Integrity::Withdrawn => {
+                content.complete_files.remove(&record.name);
+                content.withdrawn_files.insert(record);
+            }
             Integrity::PossiblyTruncated => content.marks.insert(record),
         }
     }
