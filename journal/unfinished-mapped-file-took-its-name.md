@@ -10,7 +10,7 @@
 The probe gives the file a new entry, so a later probe would miss the same mapping. A second link therefore stays in `.trenza-removing` until the former entry is released, and returns to the spool unless its content has a receipt.
 That covers a mapping beside a reader, and a restart during the wait. In both, the unfinished version still takes the name.
 
-**Cost.** On overlayfs, about ten more directory operations for each file, between two of which its name is absent. Nothing more is synced or hashed. A reader's unused mapping delays the upload, as a used one did, and is logged.
+**Cost.** On overlayfs, about ten more directory operations for each file, between two of which its name is absent. Nothing more is synced or hashed. An unused mapping of a [hidden reader](mapped-reader-blocked-an-upload.md) delays the upload, as a used one did, and is logged.
 
 **Still open: a file that the agent may not link.** Nothing that was considered sees its mapping and keeps its data:
 

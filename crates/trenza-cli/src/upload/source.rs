@@ -15,6 +15,7 @@ use aws_lc_rs::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
+use self::mappings::{MappedAccess, find_mapped_access};
 pub use self::writers::is_on_overlayfs;
 use self::writers::{has_other_descriptor, has_writer};
 use super::Manifest;
@@ -225,6 +226,11 @@ impl SourceFile {
 
     pub fn has_other_descriptor(&self) -> io::Result<bool> {
         has_other_descriptor(&self.file)
+    }
+
+    /// Whether the file is on overlayfs, and mapped by visible processes that cannot write it.
+    pub fn has_mapped_reader(&self) -> Result<bool> {
+        Ok(self.is_on_overlayfs()? && find_mapped_access(&self.file)? == MappedAccess::Read)
     }
 
     /// Makes this and all its clones read through `file`, which must be the same inode.

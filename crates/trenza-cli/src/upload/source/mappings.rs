@@ -1,6 +1,6 @@
 //! Whether another process has mapped a file (journal/spool-removed-a-mapped-file-on-overlayfs.md).
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
@@ -20,8 +20,18 @@ const MAX_PROBE_LENGTH: u64 = 16 << 20;
 /// Its lock also keeps two threads from taking each other's [`Probe`] for a producer's mapping.
 static SNAPSHOT: Mutex<Option<Snapshot>> = Mutex::new(None);
 
+/// What other processes can do to a file through their mappings.
+#[derive(PartialEq)]
+pub enum MappedAccess {
+    None,
+    /// The readers' pages may conceal those of a writer in a hidden process.
+    Read,
+    /// Includes a mapping of unknown kind.
+    Write,
+}
+
 /// Uses the mappings of the processes that are readable, and the file's pages for the others.
-pub fn has_shared_mapping(file: &File) -> Result<bool> {
+pub fn find_mapped_access(file: &File) -> Result<MappedAccess> {
     let mut cache = SNAPSHOT.lock().unwrap();
     let snapshot = match cache.take() {
         Some(snapshot) if snapshot.end_time.elapsed() < MAX_SNAPSHOT_AGE => snapshot,
@@ -47,16 +57,25 @@ pub fn has_shared_mapping(file: &File) -> Result<bool> {
         );
     }
     let probe = Probe::map(file, metadata.size()).context("cannot map the file")?;
-    if snapshot.shared_file_ids.contains(&probe.read_file_id()?) {
-        return Ok(true);
+    if let Some(mappings) = snapshot.mappings.get(&probe.read_file_id()?) {
+        if (mappings.iter()).any(|(process_id, mapping)| mapping.can_write(*process_id)) {
+            return Ok(MappedAccess::Write);
+        }
+        if unreadable_process.is_none() {
+            return Ok(MappedAccess::Read);
+        }
     }
-    match (probe.has_shared_page(), unreadable_process) {
-        (result, Some(process_id)) => result.with_context(|| describe_doubt(process_id)),
-        (result, None) => Ok(result.unwrap_or(false)),
-    }
+    let has_shared_page = match (probe.has_shared_page(), unreadable_process) {
+        (result, Some(process_id)) => result.with_context(|| describe_doubt(process_id))?,
+        (result, None) => result.unwrap_or(false),
+    };
+    Ok(match has_shared_page {
+        true => MappedAccess::Write,
+        false => MappedAccess::None,
+    })
 }
 
-/// Afterwards, [`has_shared_mapping`] uses no snapshot from before this call. The wait lets
+/// Afterwards, [`find_mapped_access`] uses no snapshot from before this call. The wait lets
 /// concurrent callers share the next one.
 pub async fn expire_snapshot() {
     let call_time = Instant::now();
@@ -68,7 +87,8 @@ pub async fn expire_snapshot() {
 struct Snapshot {
     start_time: Instant,
     end_time: Instant,
-    shared_file_ids: HashSet<String>,
+    /// For each file ID, the mappings with the IDs of their processes.
+    mappings: HashMap<String, Vec<(u32, Mapping)>>,
     /// For each user ID, a process whose mappings this one may not read.
     unreadable_processes: HashMap<u32, u32>,
 }
@@ -76,17 +96,22 @@ struct Snapshot {
 impl Snapshot {
     fn read() -> io::Result<Self> {
         let start_time = Instant::now();
-        let (mut shared_file_ids, mut unreadable_processes) = (HashSet::new(), HashMap::new());
+        let mut mappings: HashMap<_, Vec<_>> = HashMap::new();
+        let mut unreadable_processes = HashMap::new();
         for process in fs_err::read_dir("/proc")? {
             let process = process?;
             let Ok(process_id) = process.file_name().to_string_lossy().parse::<u32>() else {
                 continue;
             };
             match fs::read(process.path().join("maps")) {
-                Ok(maps) => shared_file_ids.extend(
-                    parse_mappings(&String::from_utf8_lossy(&maps))
-                        .filter_map(|mapping| mapping.is_shared.then_some(mapping.file_id)),
-                ),
+                Ok(maps) => {
+                    for (file_id, mapping) in parse_mappings(&String::from_utf8_lossy(&maps)) {
+                        mappings
+                            .entry(file_id)
+                            .or_default()
+                            .push((process_id, mapping));
+                    }
+                }
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => unreadable_processes
                     .extend(process.metadata().map(|status| (status.uid(), process_id))),
                 // The process has exited.
@@ -97,7 +122,7 @@ impl Snapshot {
         Ok(Self {
             start_time,
             end_time: Instant::now(),
-            shared_file_ids,
+            mappings,
             unreadable_processes,
         })
     }
@@ -134,8 +159,8 @@ impl Probe {
     fn read_file_id(&self) -> Result<String> {
         let maps = fs_err::read("/proc/self/maps")?;
         let mapping = parse_mappings(&String::from_utf8_lossy(&maps))
-            .find(|mapping| mapping.start_address == self.address.addr());
-        Ok(mapping.context("/proc/self/maps lacks a mapping")?.file_id)
+            .find(|(_, mapping)| mapping.start_address == self.address.addr());
+        Ok(mapping.context("/proc/self/maps lacks a mapping")?.0)
     }
 
     /// Whether a page is present in another mapping too (proc_pid_pagemap(5)).
@@ -176,18 +201,32 @@ fn open_pagemap() -> io::Result<fs_err::File> {
 /// A line of `/proc/<pid>/maps` (proc_pid_maps(5)).
 struct Mapping {
     start_address: usize,
+    end_address: usize,
     is_shared: bool,
-    file_id: String,
 }
 
-fn parse_mappings(maps: &str) -> impl Iterator<Item = Mapping> {
+impl Mapping {
+    /// `mprotect` can make a shared mapping writable if its descriptor was, which the mode of its link
+    /// shows (proc_pid_map_files(5)).
+    fn can_write(&self, process_id: u32) -> bool {
+        let (start, end) = (self.start_address, self.end_address);
+        let path = format!("/proc/{process_id}/map_files/{start:x}-{end:x}");
+        self.is_shared
+            && !fs::symlink_metadata(path).is_ok_and(|link| link.permissions().readonly())
+    }
+}
+
+/// Yields each mapping of a file with the file's ID, which is its device and inode.
+fn parse_mappings(maps: &str) -> impl Iterator<Item = (String, Mapping)> {
     maps.lines().filter_map(|line| {
         let mut fields = line.split_ascii_whitespace();
-        let (start_address, _) = fields.next()?.split_once('-')?;
-        Some(Mapping {
+        let (start_address, end_address) = fields.next()?.split_once('-')?;
+        let mapping = Mapping {
             start_address: usize::from_str_radix(start_address, 16).ok()?,
+            end_address: usize::from_str_radix(end_address, 16).ok()?,
             is_shared: fields.next()?.ends_with('s'),
-            file_id: format!("{} {}", fields.nth(1)?, fields.next()?),
-        })
+        };
+        let (device, inode) = (fields.nth(1)?, fields.next()?);
+        (inode != "0").then(|| (format!("{device} {inode}"), mapping))
     })
 }

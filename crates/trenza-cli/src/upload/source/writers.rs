@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 
 use anyhow::{Context, Result};
 
-use super::mappings::has_shared_mapping;
+use super::mappings::{MappedAccess, find_mapped_access};
 
 /// Whether any process has `file` open for writing, or mapped from such a descriptor.
 pub fn has_writer(file: &File) -> Result<bool> {
@@ -14,7 +14,7 @@ pub fn has_writer(file: &File) -> Result<bool> {
         "cannot tell whether the file is still being written: the agent must own it or have \
          CAP_LEASE, on a local file system",
     )?;
-    Ok(is_open || (is_on_overlayfs(file)? && has_shared_mapping(file)?))
+    Ok(is_open || (is_on_overlayfs(file)? && find_mapped_access(file)? == MappedAccess::Write))
 }
 
 /// Whether the file is open other than as `file`. On overlayfs, a mapping does not count.

@@ -54,7 +54,7 @@ pub async fn remove_saved_file(
             watch = spawn_blocking(create_watch).await??;
         }
         source.wait_for_writer_detection().await?;
-        if let Some(watch) = watch
+        if let Some(watch) = &watch
             && let Some(parent) = removal_directory.clone()
             && watch.has_reference()?
         {
@@ -72,6 +72,17 @@ pub async fn remove_saved_file(
             }
             on_wait(waiting_directory.is_some());
             watch.wait_for_release().await?;
+            source.wait_for_writer_detection().await?;
+        } else if watch.is_none() && source.has_mapped_reader()? {
+            // Only the file's pages show a hidden writer, once no reader shares them.
+            info!(
+                file = source.name,
+                "a saved file waits until no process has it mapped"
+            );
+            on_wait(false);
+            while source.has_mapped_reader()? {
+                tokio::time::sleep(SCAN_INTERVAL).await;
+            }
         }
         // Before the hash, which must cover every write of a writer that ends later.
         source.ensure_finished()?;

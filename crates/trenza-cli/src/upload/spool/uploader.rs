@@ -50,7 +50,7 @@ struct OpenedFile {
     source: SourceFile,
     integrity: Integrity,
     former_entry: Option<FormerEntry>,
-    /// Whether no descriptor explains `former_entry`. A reader must not hold up the upload.
+    /// Whether no reader, which must not hold up the upload, explains `former_entry`.
     is_mapped: bool,
 }
 
@@ -223,7 +223,9 @@ impl Uploader {
             source.update_change_time()?;
         }
         Ok(OpenedFile {
-            is_mapped: former_entry.is_some() && matches!(source.has_other_descriptor(), Ok(false)),
+            is_mapped: former_entry.is_some()
+                && matches!(source.has_other_descriptor(), Ok(false))
+                && !source.has_mapped_reader().unwrap_or(false),
             source,
             integrity,
             former_entry,

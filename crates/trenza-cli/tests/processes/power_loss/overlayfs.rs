@@ -495,3 +495,45 @@ fn a_file_in_a_probe_directory_is_uploaded_in_a_new_power_cycle_without_a_log() 
     testbed.start().unwrap();
     assert_saved_as_truncated(&testbed, "report");
 }
+
+/// Requires the upload of a file while a reader has it mapped with `flags`, without a descriptor.
+fn assert_saved_beside_mapped_reader(testbed: &Testbed, spool: &Path, owner: u32, flags: i32) {
+    let (name, path) = (format!("report-{flags}"), spool.join(".report"));
+    fs::write(&path, "content").unwrap();
+    std::os::unix::fs::chown(&path, Some(owner), None).unwrap();
+    let file = fs::File::open(&path).unwrap();
+    let (address, flags) = (std::ptr::null_mut(), flags | libc::MAP_POPULATE);
+    // SAFETY: the kernel chooses a free address.
+    let mapping = unsafe { libc::mmap(address, 1, libc::PROT_READ, flags, file.as_raw_fd(), 0) };
+    assert_ne!(mapping, libc::MAP_FAILED);
+    drop(file);
+    fs::rename(path, spool.join(&name)).unwrap();
+    wait_until("the mapped file's receipt", || {
+        testbed.get_upload_path(0, &name).exists()
+    });
+    // SAFETY: there is no reference to the mapping.
+    unsafe { libc::munmap(mapping, 1) };
+    wait_until("the removal", || {
+        !spool.join(&name).exists()
+            && spool.join(".trenza-removing").read_dir().unwrap().count() == 0
+    });
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_read_only_mapping_delays_no_upload() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    testbed.start().unwrap();
+    for flags in [libc::MAP_PRIVATE, libc::MAP_SHARED] {
+        assert_saved_beside_mapped_reader(&testbed, &mounts[0].directory, 61_234, flags);
+    }
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the mapped file's receipt")]
+fn a_read_only_mapping_that_the_agent_cannot_inspect_delays_no_upload() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    start_unprivileged_agent(&mut testbed);
+    assert_saved_beside_mapped_reader(&testbed, &mounts[0].directory, 0, libc::MAP_PRIVATE);
+}

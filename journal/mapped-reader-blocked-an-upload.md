@@ -1,0 +1,16 @@
+# A reader's mapping blocked an upload
+
+**Found by** an independent check of uploads, by a model.
+
+**How it showed.** On overlayfs, a finished file that a viewer had mapped read-only was not saved in 45 s, without a failure or a log line.
+
+**Cause.** Any page that another process had mapped counted as a hidden writer's, and so did any shared mapping.
+
+**Fix.** A private mapping is a reader's, and so is a shared one whose link in `/proc/<pid>/map_files` shows a read-only descriptor. If the file has only such mappings, and every process of its owner is readable, it is uploaded.
+A reader's pages could conceal a writer in another PID namespace, so the removal still waits for the reader, also if the agent cannot link the file.
+
+**Cost.** Beside such a reader, a hidden writer's unfinished version can take the file's name. A search of `/proc` keeps 32 bytes for each mapping of a file.
+
+**Still open.** The mapping of a process that the agent may not inspect. `pagemap` shows that a page is shared, but not with what access, and ignoring it would save unfinished files under their names.
+
+**Tests.** `a_read_only_mapping_delays_no_upload`, and the expected failure `a_read_only_mapping_that_the_agent_cannot_inspect_delays_no_upload`.
