@@ -7,7 +7,7 @@
 **Cause.** Since [a failed file competes for a slot again after 60 s](failed-file-starved-behind-oversized-files.md), some file always did, and each turn began a new backoff.
 
 **Fix.** A refused file gives way only to one that has never failed, and only one does so in each scan. Its next turn continues its backoff and its count of 13 attempts, so new recordings do not restart them.
-A wait for space sends no content and has no limit, so it still gives way to failed files. The same case now sends MEASURED MB; the first minutes include one turn for each file.
+A wait for space sends no content and has no limit, so it still gives way to failed files. The same case now sends 80, 66, 18, 4 and 2 MB; the first minutes include one turn for each file.
 
 **Cost.** A file that has failed waits up to about 5 minutes for each three refused files ahead of it.
 
