@@ -20,3 +20,5 @@ The ranges cover a cloned machine that starts once with the original's `node_id`
 
 **Tests.** `crash::node_id`, which replays a captured packet to a copy and to a restart, and `a_node_with_a_new_node_id_resets_only_the_connections_of_its_predecessor`.
 They replace the expected failure `restart_with_new_node_id`, which failed in 3 of 3 runs before the fix and in none after it.
+`new_node_id_in_copied_directory` is the expected failure for the rest.
+`trenza-lab explore --first-seed 31000000 --count 800` had no failure with this fix and that of [confirmed gaps](ready-with-only-gaps-confirmed.md), without them, or at commit 6fe6360.

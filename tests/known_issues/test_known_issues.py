@@ -76,6 +76,7 @@ KNOWN_ISSUES = [
     create_check("forwarding.check_readiness_with_hung_remote_udp_service", "services give no receipts", strict=True),
     pytest.param(["run_check.py", "forwarding.check_response_before_reset"], id="response_before_reset", marks=NEEDS_ROOT),
     create_check("forwarding.check_udp_flow_on_silent_address", "the flow is taken for a one-way flow", strict=True),
+    create_check("resets.check_new_node_id_in_copied_directory", "the original may be alive"),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
     create_check("resets.check_reset_to_released_peer_during_drain", "the released end needs a new attachment", marks=[NEEDS_RELEASE]),
     create_check("stalls.check_idle_stream_after_two_losses_of_connector", "the stream waits for the gateway's timeout"),
