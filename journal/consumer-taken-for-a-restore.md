@@ -13,6 +13,7 @@ A later marker beside the restored ones shows that a node has adopted the copy, 
 
 **Renames** still delayed the first node, by up to an hour after the last one. `rsync` also ends each file by renaming one with an old mtime, so ignoring all renames would give receipts from a paused restore.
 `tar` and `cp -a` set the root's mtime last, and its ctime says when. A rename is now ignored if it follows that time and the file was born before it. The files that `rsync` has yet to rename are born later.
+The rename must follow by a second. At first it need not, and `a_copy_gives_no_receipt_while_its_restore_is_interrupted` failed once: a `cp` right after `tar` can create its file in the same tick.
 
 **Still open.** A file that a consumer adds has an mtime that no restore has set, exactly like the last file of a `tar` that has failed. Renames count on a file system without birth times, and after `rsync`.
 

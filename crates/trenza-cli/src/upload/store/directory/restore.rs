@@ -26,6 +26,8 @@ const MAX_SAVE_DURATION: Duration = Duration::from_secs(1);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// One rename gives a file and its directory timestamps that differ by at most a tick of the kernel.
 const MAX_RENAME_DURATION: Duration = Duration::from_millis(10);
+/// A file that another step of a restore creates at once can be born in the same tick as the first ends.
+const MIN_RENAME_DELAY: Duration = Duration::from_secs(1);
 /// Each search can list the whole store.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -195,7 +197,7 @@ fn is_renamed_after_restore(copy: &RootDirectory, directory: &Path, file: &Metad
         let birth_time = file.created().ok()?;
         Some(
             (root.modified().ok()?..=end_time).contains(&birth_time)
-                && end_time < change_time
+                && end_time + MIN_RENAME_DELAY < change_time
                 && change_time <= entry_time + MAX_RENAME_DURATION,
         )
     };
