@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
@@ -109,9 +109,12 @@ impl S3Store {
         let create = |key| async move {
             let _slot = self.small_file_slots.acquire().await?;
             let (path, options) = (Path::parse(key)?, PutMode::Create.into());
-            match is_created(self.objects.put_opts(&path, content.clone(), options).await)? {
-                true => Ok(KeyContent::Same),
-                false => self.compare_object(&path, upload).await,
+            let is_new = is_created(self.objects.put_opts(&path, content.clone(), options).await)?;
+            // Any page with an ETag passes for a successful write, such as a proxy's maintenance page.
+            match (is_new, self.compare_object(&path, upload).await?) {
+                (false, content) => Ok(content),
+                (true, KeyContent::Same | KeyContent::Unreadable) => Ok(KeyContent::Same),
+                (true, _) => bail!("S3 has accepted {path}, but does not return its content"),
             }
         };
         upload.publish(create).await

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use axum::http::{Method, StatusCode};
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use tokio::runtime::Runtime;
 use trenza_cli::testbed::{Testbed, Upload};
 
@@ -44,6 +44,22 @@ fn describe_object(size: usize) -> Response {
     (headers, vec![0; size]).into_response()
 }
 
+/// Answers a GET as that of a range which covers all of `content`.
+fn serve_content(method: Method, content: Vec<u8>) -> Response {
+    let mut response = describe_object(content.len());
+    if method != Method::GET {
+        return response;
+    }
+    let range = format!("bytes 0-{}/{}", content.len() - 1, content.len());
+    *response.body_mut() = content.into();
+    (
+        StatusCode::PARTIAL_CONTENT,
+        [("content-range", range)],
+        response,
+    )
+        .into_response()
+}
+
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[test]
@@ -74,15 +90,36 @@ fn a_file_whose_name_an_archived_object_has_gets_its_other_name() {
 
 #[test]
 fn a_write_that_takes_longer_than_the_request_timeout_is_completed() {
-    let (testbed, _server) = start_with_mock(1, Duration::from_secs(2), |_, _| async {
+    let (testbed, _server) = start_with_mock(1, Duration::from_secs(2), |method, _| async move {
+        if method != Method::PUT {
+            return serve_content(method, vec![1; MIB]);
+        }
         tokio::time::sleep(Duration::from_secs(3)).await;
         describe_object(0)
     });
     run_successfully(&mut create_send_command(
         &testbed,
         "scan.dcm",
-        &generate_bytes(MIB),
+        &vec![1; MIB],
     ));
+}
+
+#[test]
+fn a_maintenance_page_gives_no_receipt() {
+    let (testbed, _server) = start_with_mock(1, DEFAULT_TIMEOUT, |method, path| async move {
+        match path.contains("redirected") {
+            true => Redirect::to("/maintenance.html").into_response(),
+            false => serve_content(method, b"<html>".into()),
+        }
+    });
+    // Both have the page's size.
+    let names = ["redirected.txt", "rewritten.txt"];
+    let _uploads = names.map(|name| Upload::start(&testbed, 0, name, 6).unwrap());
+    wait_until("the failures", || {
+        let log = testbed.gateways[0].read_log();
+        (names.iter()).all(|name| log.contains(&format!("{name}, but does not return its content")))
+    });
+    wait_for_status(&testbed.gateways[0], "/uploads/saved_count", 0);
 }
 
 #[test]

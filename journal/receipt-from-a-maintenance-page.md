@@ -1,0 +1,16 @@
+# A proxy's maintenance page gave a receipt
+
+**Found by** an independent check of uploads to S3, by a model.
+
+**How it showed.** A reverse proxy before S3 answered 303 with the location of a static page. `trenza send` printed "saved" for a file of at most 1 MiB, the spool deleted its file, and S3 had neither.
+
+**Cause.** The HTTP client follows a 303 with a GET, and `object_store` takes any success with an ETag for a completed write. A proxy that serves the page in place has the same effect.
+A larger file was safe: its parts are read back and hashed, and its completion needs an XML answer.
+
+**Fix.** A small file is read back and hashed too. If it is absent or differs, the attempt fails and the vehicle keeps the file. A 403 on that read leaves the write's answer standing, since a bucket may archive new objects at once.
+
+**Rejected.** Refusing redirects misses the page that is served in place, and S3 itself uses 307. Comparing only the size fails for a file of the page's size.
+
+**Cost.** One HEAD and one GET for each small file. A consumer that removes an object within those two round trips gets it a second time.
+
+**Tests.** `a_maintenance_page_gives_no_receipt`. The mock of `a_write_that_takes_longer_than_the_request_timeout_is_completed` described every object as empty; it now serves the file, and delays each write as before.
