@@ -18,7 +18,7 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, Error, ServerConfig};
 
 use crate::crypto::AES_128_GCM_SUITE;
-pub use revocation::{encode_pem_sections, encode_revocation_lists};
+pub use revocation::{encode_pem_sections, encode_revocation_lists, is_self_signed};
 pub use server::ServerTls;
 use ticket_store::TicketStore;
 use ticketer::Ticketer;

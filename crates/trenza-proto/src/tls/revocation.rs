@@ -282,6 +282,14 @@ pub(crate) fn has_valid_signature(key: &[u8], data: &[u8], signature: &[u8]) -> 
     })
 }
 
+/// Whether `certificate` has a valid signature by its own key.
+pub fn is_self_signed(certificate: &CertificateDer<'static>) -> bool {
+    parse_certificate(certificate).is_some_and(|parsed| {
+        let (key, data) = (parsed.public_key().raw, parsed.tbs_certificate.as_ref());
+        has_valid_signature(key, data, &parsed.signature_value.data)
+    })
+}
+
 pub(crate) fn find_subject_key_id<'a>(certificate: &X509Certificate<'a>) -> Option<&'a [u8]> {
     (certificate.extensions().iter()).find_map(|extension| match extension.parsed_extension() {
         ParsedExtension::SubjectKeyIdentifier(id) => Some(id.0),

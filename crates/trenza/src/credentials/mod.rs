@@ -20,9 +20,9 @@ use tokio::sync::watch;
 use trenza_proto::tls::build_client_tls;
 
 use self::pem::read_sections;
-use self::saved_certificates::{AUTHORITIES_NAME, CERTIFICATE_NAME, SavedCertificates};
+use self::saved_certificates::{AUTHORITIES_NAME, CERTIFICATE_NAME};
 use self::saved_lists::SavedLists;
-use self::selection::has_valid_chain;
+use self::selection::{has_damaged_authority, has_valid_chain};
 use crate::{Credentials, EndpointError};
 
 pub(crate) use monitor::CredentialMonitor;
@@ -110,7 +110,9 @@ impl CredentialFiles {
             let saved_path = path.exists().then(|| state_directory.join(saved_name));
             std::iter::once(path.to_owned()).chain(saved_path)
         };
-        let saved = SavedCertificates::load(state_directory);
+        let saved_authorities =
+            read_sections(&state_directory.join(AUTHORITIES_NAME), "CERTIFICATE")
+                .unwrap_or_default();
         for ca in list_paths(&self.ca, AUTHORITIES_NAME) {
             let candidates =
                 list_paths(&self.certificate, CERTIFICATE_NAME).flat_map(|certificate| {
@@ -124,8 +126,7 @@ impl CredentialFiles {
             // Intact authorities apply even if the own certificate is not theirs: the others may be compromised.
             let usable = candidates.filter(|credentials| {
                 build_client_tls(credentials).is_ok()
-                    && (has_valid_chain(credentials)
-                        || !saved.detect_damaged_authority(credentials))
+                    && !has_damaged_authority(credentials, &saved_authorities)
             });
             if let Some(credentials) = usable.min_by_key(|each| !has_valid_chain(each)) {
                 return Ok(credentials);

@@ -12,8 +12,6 @@ use crate::Credentials;
 
 pub(super) const AUTHORITIES_NAME: &str = "applied-ca.pem";
 pub(super) const CERTIFICATE_NAME: &str = "applied-certificate.pem";
-/// A DER certificate ends with its signature, which is longer than this for every supported algorithm.
-const SIGNATURE_SUFFIX_LENGTH: usize = 32;
 
 pub(super) struct SavedCertificates {
     state_directory: PathBuf,
@@ -31,16 +29,6 @@ impl SavedCertificates {
                 .map(|name| (name, read_file(name).unwrap_or_default())),
             has_failed: false,
         }
-    }
-
-    /// Whether an authority of `credentials` has the signature of a saved one, but other contents.
-    pub fn detect_damaged_authority(&self, credentials: &Credentials) -> bool {
-        let [(_, saved_authorities), _] = &self.files;
-        credentials.authorities.iter().any(|authority| {
-            let suffix = authority.last_chunk::<SIGNATURE_SUFFIX_LENGTH>();
-            (saved_authorities.iter())
-                .any(|saved| saved != authority && saved.last_chunk() == suffix)
-        })
     }
 
     /// Writes the files that differ from `credentials`. It blocks, and logs the first of consecutive failures.

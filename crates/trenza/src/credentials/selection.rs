@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use rustls::CertificateError;
 use rustls::pki_types::CertificateDer;
 use trenza_proto::Side;
-use trenza_proto::tls::{PeerRoles, PeerVerifier};
+use trenza_proto::tls::{PeerRoles, PeerVerifier, is_self_signed};
 
 use super::pem::read_sections;
 use crate::{CredentialFiles, Credentials, EndpointError, PeerIdentity};
@@ -140,6 +140,11 @@ impl FileSelector {
             Ok(identity) => (read.certificates, read.private_key) = identity,
             Err(error) => errors.push(error),
         }
+        if has_damaged_authority(&read, &current.authorities) {
+            read.authorities.clone_from(&current.authorities);
+            let error = io::Error::other("it holds a damaged copy of an authority that is in use");
+            errors.push(EndpointError::from_file(&self.files.ca, error));
+        }
         let lists = self
             .files
             .read_own_lists()
@@ -181,6 +186,26 @@ pub(super) fn has_valid_chain(credentials: &Credentials) -> bool {
     ]
     .into_iter()
     .any(|role| verify_role(role).is_ok())
+}
+
+/// Whether an authority of `read` has the signature of one in `previous`, but other contents.
+pub(super) fn has_damaged_authority(
+    read: &Credentials,
+    previous: &[CertificateDer<'static>],
+) -> bool {
+    /// A DER certificate ends with its signature, which is longer than this for every supported algorithm.
+    const SUFFIX_LENGTH: usize = 32;
+    let mut absent = previous
+        .iter()
+        .filter(|each| !read.authorities.contains(each));
+    absent.any(|original| {
+        let suffix = original.last_chunk::<SUFFIX_LENGTH>();
+        // Without evidence for `original`, the file may be its repair.
+        read.authorities
+            .iter()
+            .any(|copy| copy.last_chunk() == suffix)
+            && (is_self_signed(original) || !has_valid_chain(read))
+    })
 }
 
 /// Whether `read` has the newest authority of `current`, which a foreign or an outdated file does not.

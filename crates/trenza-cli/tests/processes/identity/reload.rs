@@ -281,30 +281,30 @@ fn a_process_restarts_with_its_saved_certificates_if_their_files_are_unusable() 
     assert_failure(&mut testbed.agents[0].create_command("agent"), "pki/");
 }
 
-#[test]
-fn a_process_restarts_with_its_saved_certificates_if_a_bit_of_their_files_has_changed() {
+/// The certificate at `path`, with one other bit in its signature, or in the key of an authority.
+fn damage_certificate(testbed: &Testbed, path: &str) -> String {
     /// Precedes a P-256 public key in a certificate.
     const KEY_HEADER: &[u8] = b"\x03\x42\x00\x04";
+    let certificate = CertificateDer::from_pem_file(testbed.directory().join(path));
+    let mut der = certificate.unwrap().to_vec();
+    let key_index = der.windows(4).position(|bytes| bytes == KEY_HEADER);
+    let index = match path.ends_with("/ca.pem") {
+        true => key_index.unwrap() + 20,
+        false => der.len() - 5,
+    };
+    der[index] ^= 1;
+    encode_pem_sections("CERTIFICATE", &[der])
+}
+
+#[test]
+fn a_process_restarts_with_its_saved_certificates_if_a_bit_of_their_files_has_changed() {
     let mut testbed = start_clean_testbed(1, 1);
     for path in [
         "pki/ambulance-001.pem",
         "pki/gateway.test.pem",
         "pki/ca.pem",
     ] {
-        let certificate = CertificateDer::from_pem_file(testbed.directory().join(path));
-        let mut der = certificate.unwrap().to_vec();
-        // The signature of an authority is never verified, so its key is changed instead.
-        let index = match path {
-            "pki/ca.pem" => {
-                der.windows(4)
-                    .position(|bytes| bytes == KEY_HEADER)
-                    .unwrap()
-                    + 20
-            }
-            _ => der.len() - 5,
-        };
-        der[index] ^= 1;
-        replace_file(&testbed, path, &encode_pem_sections("CERTIFICATE", &[der]));
+        replace_file(&testbed, path, &damage_certificate(&testbed, path));
         testbed.gateways[0].start().unwrap();
         // The second start needs the saved copy as well.
         for _ in 0..2 {
@@ -312,4 +312,29 @@ fn a_process_restarts_with_its_saved_certificates_if_a_bit_of_their_files_has_ch
         }
         wait_for_log(&testbed.agents[0], REFUSAL);
     }
+}
+
+#[test]
+fn a_second_authority_can_be_repaired_but_not_damaged() {
+    let mut testbed = start_clean_testbed(1, 1);
+    run_cert(&testbed, "init --directory other");
+    let intact = read_files(&testbed, &["pki/ca.pem", "other/ca.pem"]);
+    let damaged =
+        read_files(&testbed, &["pki/ca.pem"]) + &damage_certificate(&testbed, "other/ca.pem");
+    replace_file(&testbed, "pki/ca.pem", &damaged);
+    testbed.gateways[0].start().unwrap();
+    replace_file(&testbed, "pki/ca.pem", &intact);
+    run_cert(
+        &testbed,
+        "issue --role vehicle --name ambulance-001 --directory other",
+    );
+    copy_pair(&testbed, "other/ambulance-001", "pki/ambulance-001");
+    testbed.gateways[0].start().unwrap();
+    assert_new_agent_connects(&mut testbed, 0);
+
+    replace_file(&testbed, "pki/ca.pem", &damaged);
+    wait_for_log(&testbed.gateways[0], "a damaged copy of an authority");
+    assert_new_agent_connects(&mut testbed, 0);
+    testbed.gateways[0].start().unwrap();
+    assert_new_agent_connects(&mut testbed, 0);
 }
