@@ -6,10 +6,12 @@
 
 **Cause.** Any page that another process had mapped counted as a hidden writer's, and so did any shared mapping.
 
-**Fix.** A private mapping is a reader's, and so is a shared one whose link in `/proc/<pid>/map_files` shows a read-only descriptor. If the file has only such mappings, and every process of its owner is readable, it is uploaded.
+**Fix.** A private mapping is a reader's, and so is a shared one that lacks the flag `mw` in `/proc/<pid>/smaps`. If the file has only such mappings, and every process of its owner is readable, it is uploaded.
 A reader's pages could conceal a writer in another PID namespace, so the removal still waits for the reader, also if the agent cannot link the file.
 
-**Cost.** Beside such a reader, a hidden writer's unfinished version can take the file's name. A search of `/proc` keeps 32 bytes for each mapping of a file.
+**Failed attempt.** The mode of the link in `/proc/<pid>/map_files` is cheaper to read, but the test failed in some runs beside others, apparently because the kernel keeps the mode of an earlier mapping at the same addresses.
+
+**Cost.** Beside such a reader, a hidden writer's unfinished version can take the file's name. A search of `/proc` keeps 24 bytes for each mapping of a file.
 
 **Still open.** The mapping of a process that the agent may not inspect. `pagemap` shows that a page is shared, but not with what access, and ignoring it would save unfinished files under their names.
 

@@ -201,18 +201,27 @@ fn open_pagemap() -> io::Result<fs_err::File> {
 /// A line of `/proc/<pid>/maps` (proc_pid_maps(5)).
 struct Mapping {
     start_address: usize,
-    end_address: usize,
+    is_writable: bool,
     is_shared: bool,
 }
 
 impl Mapping {
-    /// `mprotect` can make a shared mapping writable if its descriptor was, which the mode of its link
-    /// shows (proc_pid_map_files(5)).
+    /// `mprotect` can make a shared mapping writable if it has the flag `mw` (proc_pid_smaps(5)).
     fn can_write(&self, process_id: u32) -> bool {
-        let (start, end) = (self.start_address, self.end_address);
-        let path = format!("/proc/{process_id}/map_files/{start:x}-{end:x}");
-        self.is_shared
-            && !fs::symlink_metadata(path).is_ok_and(|link| link.permissions().readonly())
+        let has_write_flag = || {
+            let content = fs::read(format!("/proc/{process_id}/smaps")).ok()?;
+            let content = String::from_utf8_lossy(&content);
+            let prefix = format!("{:08x}-", self.start_address);
+            let mut lines = content
+                .lines()
+                .skip_while(|line| !line.starts_with(&prefix));
+            Some(
+                lines
+                    .find(|line| line.starts_with("VmFlags:"))?
+                    .contains(" mw"),
+            )
+        };
+        self.is_shared && (self.is_writable || has_write_flag().unwrap_or(true))
     }
 }
 
@@ -220,11 +229,12 @@ impl Mapping {
 fn parse_mappings(maps: &str) -> impl Iterator<Item = (String, Mapping)> {
     maps.lines().filter_map(|line| {
         let mut fields = line.split_ascii_whitespace();
-        let (start_address, end_address) = fields.next()?.split_once('-')?;
+        let (start_address, _) = fields.next()?.split_once('-')?;
+        let permissions = fields.next()?;
         let mapping = Mapping {
             start_address: usize::from_str_radix(start_address, 16).ok()?,
-            end_address: usize::from_str_radix(end_address, 16).ok()?,
-            is_shared: fields.next()?.ends_with('s'),
+            is_writable: permissions.contains('w'),
+            is_shared: permissions.ends_with('s'),
         };
         let (device, inode) = (fields.nth(1)?, fields.next()?);
         (inode != "0").then(|| (format!("{device} {inode}"), mapping))
