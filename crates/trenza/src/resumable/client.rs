@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use trenza_proto::resumable::{Budget, Counters, Stream};
 
 use super::driver::{Driver, read_clock};
@@ -24,6 +24,8 @@ use crate::{Class, Connection, ConnectionError, Endpoint};
 
 /// The least time between the starts of two dials.
 const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// How often `deliver_resets` examines which classes the working links permit.
+const RESET_CLASS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The settings of a [`Client`].
 #[derive(Clone, Debug)]
@@ -74,6 +76,8 @@ struct ClientState {
     unreachable: watch::Receiver<Option<u64>>,
     /// Each stream's task holds a receiver.
     running_streams: watch::Sender<()>,
+    /// Replaces the class of the new attachments of failed streams, which carry no application data.
+    reset_class: watch::Sender<Class>,
     drivers: Mutex<HashMap<ResumableId, Driver>>,
     _tasks: JoinSet<()>,
 }
@@ -200,6 +204,16 @@ impl Client {
         self.0.running_streams.closed().await;
     }
 
+    /// Like [`wait_until_idle`](Self::wait_until_idle), for a process that is about to exit. While no working
+    /// link permits the client's class, its resets are sent in another class.
+    pub async fn deliver_resets(&self) {
+        while (timeout(RESET_CLASS_CHECK_INTERVAL, self.wait_until_idle()).await).is_err() {
+            let connections = self.0.connections.borrow().clone();
+            // An unchanged class is sent too, for the streams that have failed meanwhile.
+            (self.0.reset_class).send_replace(select_reset_class(&connections));
+        }
+    }
+
     pub(super) fn open_stream(
         &self,
         id: ResumableId,
@@ -225,11 +239,8 @@ impl Client {
         let run_stream = driver.run();
         tokio::spawn(async move {
             // It ends once the endpoint has stopped, which fails the stream.
-            let follow_connections = async {
-                while connections.changed().await.is_ok() {
-                    driver.set_connections(connections.borrow_and_update().clone());
-                }
-            };
+            let follow_connections =
+                update_stream_routes(&driver, connections, shared.reset_class.subscribe());
             tokio::select! {
                 biased;
                 () = follow_connections => {}
@@ -296,6 +307,7 @@ impl Client {
             session_demand,
             unreachable,
             running_streams: watch::Sender::new(()),
+            reset_class: watch::Sender::new(config.class),
             drivers: Mutex::default(),
             _tasks: tasks,
         }))
@@ -308,6 +320,40 @@ impl fmt::Debug for Client {
             .debug_tuple("Client")
             .field(&self.stats())
             .finish()
+    }
+}
+
+/// The class that most of `connections` can send. Their own class wins a tie.
+fn select_reset_class(connections: &Connections) -> Class {
+    let rank_class = |class: &Class| {
+        let usable = (connections.primary.iter().chain(&connections.standby))
+            .filter(|each| !each.is_stalled() && each.rate_estimate(*class) > 0);
+        (usable.count(), *class == connections.class)
+    };
+    (Class::ALL.into_iter().max_by_key(rank_class)).unwrap_or(connections.class)
+}
+
+/// Passes each change of `connections` to `driver`, until their sender is dropped.
+async fn update_stream_routes(
+    driver: &Driver,
+    mut connections: watch::Receiver<Connections>,
+    mut reset_class: watch::Receiver<Class>,
+) {
+    let mut class = connections.borrow().class;
+    loop {
+        tokio::select! {
+            result = connections.changed() => if result.is_err() { return },
+            Ok(()) = reset_class.changed() => {}
+        }
+        let previous_class = class;
+        if driver.lock().stream.error().is_some() {
+            class = *reset_class.borrow();
+        }
+        let latest = connections.borrow_and_update().clone();
+        driver.set_connections(Connections { class, ..latest });
+        if class != previous_class {
+            driver.update(|stream, _| stream.repeat_reset());
+        }
     }
 }
 

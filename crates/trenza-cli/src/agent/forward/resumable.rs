@@ -47,10 +47,10 @@ impl Forward {
         self.flush_feed_marker().await;
         self.shutdown.cancel();
         self.plain_streams.close();
-        tokio::join!(self.client.wait_until_idle(), self.plain_streams.wait());
+        tokio::join!(self.client.deliver_resets(), self.plain_streams.wait());
     }
 
-    /// A gateway opens a unidirectional stream once a reload has given the service a connector, and
+    /// A gateway opens a unidirectional stream once the service has a new or returned connector, and
     /// while the connector is silent.
     pub(super) async fn follow_announcements(self: Arc<Self>) {
         let mut connections = self.dialer.watch_connection();

@@ -89,9 +89,9 @@ fn an_agent_that_restarts_or_stops_resets_both_programs() {
     wait_for_status(&testbed.connectors[0], "/resumable/stream_count", 0);
 }
 
-#[test]
-fn an_agent_that_stops_on_a_link_that_bars_a_class_resets_its_service() {
-    let mut testbed = create_testbed(1, 0.0);
+/// Opens a `standard` connection, and then fails every link but one that permits only `realtime`.
+fn open_barred_connection(gateway_count: u8) -> (Testbed, Connection) {
+    let mut testbed = create_testbed(gateway_count, 0.0);
     testbed.add_connectors(1).unwrap();
     let agent = &mut testbed.agents[0];
     let text = std::fs::read_to_string(agent.config_path()).unwrap();
@@ -103,6 +103,22 @@ fn an_agent_that_stops_on_a_link_that_bars_a_class_resets_its_service() {
     let connection = testbed.connect(0, Service::Records).unwrap();
     sleep(Duration::from_secs(3));
     set_outages(&mut testbed, &[0, 2, 3], &Direction::BOTH);
+    (testbed, connection)
+}
+
+#[test]
+fn an_agent_that_stops_on_a_link_that_bars_a_class_resets_its_service() {
+    let (testbed, connection) = open_barred_connection(1);
+    testbed.agents[0].send_signal(Signal::TERM).unwrap();
+    assert_read_reset(&connection.server);
+}
+
+#[test]
+fn an_agent_that_stops_after_its_gateways_crash_resets_a_barred_class() {
+    let (mut testbed, connection) = open_barred_connection(2);
+    sleep(Duration::from_secs(3));
+    let index = testbed.find_gateway(0, Service::Records).unwrap();
+    testbed.gateways[index].kill();
     testbed.agents[0].send_signal(Signal::TERM).unwrap();
     assert_read_reset(&connection.server);
 }

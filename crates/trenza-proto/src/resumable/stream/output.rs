@@ -72,6 +72,11 @@ impl<P> Stream<P> {
             .min(self.discard_time.unwrap_or(Instant::NEVER))
     }
 
+    /// Client: makes the next `transmit` of a reset stream replace its unanswered attachments.
+    pub fn repeat_reset(&mut self) {
+        self.discard_time = None;
+    }
+
     /// Returns the next timeout, or the index of an attachment whose pipe has failed.
     fn write_attachments(
         &mut self,
