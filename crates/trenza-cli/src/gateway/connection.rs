@@ -35,6 +35,8 @@ struct Session {
     notices: OnceLock<Box<NoticeSubscription>>,
     /// The service for which the agent was told that it has no connector.
     plain_service: Mutex<Option<Name>>,
+    /// Announces the connector that the latest refused session request has lacked.
+    announcement_task: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
 /// Serves `connection` until it closes or the agent retires it.
@@ -57,6 +59,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         udp_routes: UdpFlowRoutes::default(),
         notices: OnceLock::new(),
         plain_service: Mutex::default(),
+        announcement_task: Mutex::default(),
         limits: node.fleet.register_connection(name.as_str()),
         node,
         connection,
@@ -99,6 +102,13 @@ async fn confirm_after_pauses(connection: Connection) {
     }
 }
 
+/// An empty unidirectional stream makes the agent ask for a session again.
+async fn send_announcement(connection: &Connection) {
+    if let Ok(mut send) = Box::pin(connection.open_uni()).await {
+        let _ = send.finish();
+    }
+}
+
 impl Session {
     async fn serve_stream(self: Arc<Self>, mut stream: Stream) {
         let result = match read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await {
@@ -133,20 +143,31 @@ impl Session {
         }
     }
 
-    /// After a reload that gives `plain_service` a connector, an empty unidirectional stream makes
-    /// the agent ask for a session again.
+    /// Announces each reload that gives `plain_service` a connector.
     async fn announce_new_connector(&self) -> Infallible {
         let mut reloads = self.node.reloads.subscribe();
         while reloads.changed().await.is_ok() {
             let has_connector = |name: &mut Name| self.node.connector_services.has_service(name);
             let service = self.plain_service.lock().unwrap().take_if(has_connector);
-            if service.is_some()
-                && let Ok(mut send) = Box::pin(self.connection.open_uni()).await
-            {
-                let _ = send.finish();
+            if service.is_some() {
+                send_announcement(&self.connection).await;
             }
         }
         std::future::pending().await
+    }
+
+    /// Ends the agent's retry delay once `service` has a connector again. One that is connected already
+    /// has caused the refusal, so the delay applies to it.
+    fn announce_returning_connector(&self, service: Name) {
+        let (node, connection) = (Arc::clone(&self.node), self.connection.clone());
+        let vehicle = Arc::clone(&self.limits.vehicle);
+        let task = tokio::spawn(async move {
+            let services = &node.connector_services;
+            if services.wait_for_connector(&service, &vehicle.name).await {
+                send_announcement(&connection).await;
+            }
+        });
+        *self.announcement_task.lock().unwrap() = Some(AbortOnDropHandle::new(task));
     }
 
     /// Gives the gateway's direction, flow control updates included, the class of the forward.
@@ -254,6 +275,10 @@ impl Session {
             .connection
             .peer_identity()
             .context("the connection has no peer")?;
+        let session_service = match &*request {
+            Request::Session { service, .. } => Some(service.clone()),
+            _ => None,
+        };
         let header = Box::new(RelayHeader {
             certificates: identity
                 .certificates
@@ -265,9 +290,14 @@ impl Session {
             confirms_vehicle: matches!(*request, Request::Tcp { .. }),
             request: *request,
         });
-        self.node
-            .connector_services
+        let result = (self.node.connector_services)
             .relay_stream(&origin.vehicle, header, &self.udp_routes, stream)
-            .await
+            .await;
+        if let (Some(service), Err(error)) = (session_service, &result)
+            && let Some(Refusal::ConnectorUnreachable) = error.downcast_ref()
+        {
+            self.announce_returning_connector(service);
+        }
+        result
     }
 }

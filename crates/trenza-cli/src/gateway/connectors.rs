@@ -116,6 +116,21 @@ impl ConnectorServices {
         self.find_service(name).is_some()
     }
 
+    /// Waits until the service `name` has a connector for the sessions of `vehicle_name`, or is removed.
+    /// Returns whether it had to wait.
+    pub async fn wait_for_connector(&self, name: &Name, vehicle_name: &str) -> bool {
+        let mut changes = self.changes.subscribe();
+        let is_unreachable = || {
+            self.find_service(name)
+                .is_some_and(|service| service.select_connector(vehicle_name).is_err())
+        };
+        let mut has_waited = false;
+        while is_unreachable() && changes.changed().await.is_ok() {
+            has_waited = true;
+        }
+        has_waited
+    }
+
     /// Whether `request` belongs to a connector.
     pub fn accepts_request(&self, request: &Request) -> bool {
         self.find_target(request).is_some()

@@ -9,8 +9,11 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use toml::{Table, toml};
-use trenza::{Class, ClientConfig, CredentialFiles, Endpoint};
-use trenza_cli::testbed::{Node, Service, WAIT_TIMEOUT};
+use trenza::resumable::CODE_PEER_UNREACHABLE;
+use trenza::{
+    Class, ClientConfig, Connection, CredentialFiles, Endpoint, ReadError, RecvStream, SendStream,
+};
+use trenza_cli::testbed::{Node, Service, Testbed, WAIT_TIMEOUT};
 
 use super::{add_forward, create_connector_testbed, start_connector_testbed};
 use crate::operations::*;
@@ -116,13 +119,7 @@ fn the_proxy_header_names_the_vehicle() {
     }
 }
 
-/// The streams are those of an agent that knows no resumable streams.
-#[test]
-fn plain_streams_reach_a_service_behind_a_connector() {
-    let mut testbed = create_connector_testbed(1, 1);
-    let service = bind_socket(add_forward(&mut testbed, "udp", "video", 0, Table::new())[1]);
-    testbed.connectors[0].start().unwrap();
-    testbed.gateways[0].start().unwrap();
+async fn connect_as_vehicle(testbed: &Testbed) -> Connection {
     let pki = testbed.directory().join("pki");
     let files = CredentialFiles {
         ca: pki.join("ca.pem"),
@@ -130,21 +127,54 @@ fn plain_streams_reach_a_service_behind_a_connector() {
         private_key: pki.join("ambulance-001.key"),
         revocation_list: None,
     };
+    let config = ClientConfig::new([testbed.get_gateway_address(0)], "gateway.test", files);
+    let endpoint = Endpoint::client(config).unwrap();
+    endpoint.connect(Class::Standard).await.unwrap()
+}
+
+async fn send_request(
+    connection: &Connection,
+    request: &str,
+    payload: &[u8],
+) -> (SendStream, RecvStream) {
+    let (mut send, receive) = connection.open_bi().await.unwrap();
+    let length = (request.len() as u32).to_be_bytes();
+    let bytes = [&length, request.as_bytes(), payload].concat();
+    send.write_all(&bytes).await.unwrap();
+    (send, receive)
+}
+
+#[test]
+fn a_gateway_announces_the_connector_for_which_it_has_refused_a_session() {
+    let mut testbed = create_connector_testbed(1, 1);
+    testbed.gateways[0].start().unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let config = ClientConfig::new([testbed.get_gateway_address(0)], "gateway.test", files);
-        let connection = Endpoint::client(config)
-            .unwrap()
-            .connect(Class::Standard)
-            .await
-            .unwrap();
-        let open_stream = async |request: &str, payload: &[u8]| {
-            let (mut send, receive) = connection.open_bi().await.unwrap();
-            let length = (request.len() as u32).to_be_bytes();
-            send.write_all(&[&length, request.as_bytes(), payload].concat())
-                .await
-                .unwrap();
-            (send, receive)
-        };
+        let connection = connect_as_vehicle(&testbed).await;
+        let request = r#"{"type":"session","service":"records","class":"standard"}"#;
+        let (_send, mut receive) = send_request(&connection, request, b"").await;
+        let result = receive.read_with(|_| ()).await;
+        assert!(matches!(
+            result,
+            Err(ReadError::Reset(CODE_PEER_UNREACHABLE))
+        ));
+        testbed.connectors[0].start().unwrap();
+        let result = tokio::time::timeout(WAIT_TIMEOUT, connection.accept_uni()).await;
+        let mut announcement = result.expect("no announcement").unwrap();
+        assert_eq!(announcement.read_to_end(100).await.unwrap(), b"");
+    });
+}
+
+/// The streams are those of an agent that knows no resumable streams.
+#[test]
+fn plain_streams_reach_a_service_behind_a_connector() {
+    let mut testbed = create_connector_testbed(1, 1);
+    let service = bind_socket(add_forward(&mut testbed, "udp", "video", 0, Table::new())[1]);
+    testbed.connectors[0].start().unwrap();
+    testbed.gateways[0].start().unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let connection = connect_as_vehicle(&testbed).await;
+        let open_stream =
+            async |request: &str, payload: &[u8]| send_request(&connection, request, payload).await;
 
         let (mut send, mut receive) = open_stream(
             r#"{"type":"tcp","service":"records","class":"standard"}"#,
