@@ -55,13 +55,14 @@ def drop_packets(selector):
     add_filter_rule("input", f"{selector} drop")
 
 
-def cut_connector(gateway, connector):
-    """Drops the packets between a gateway and a connector, from the gateway's next packet on."""
+def cut_connector(gateway, connector, delay_s=0):
+    """Drops the packets between a gateway and a connector, once `delay_s` has passed and the gateway has sent one."""
     mark = gateway.index * 16 + connector.index + 1
     add_filter_rule(
         "output",
         f"meta skgid {gateway.group_id} ip daddr 127.5.0.{connector.index + 1} ct mark set {mark}",
     )
+    time.sleep(delay_s)
     drop_packets(f"ct mark {mark}")
 
 

@@ -9,6 +9,24 @@ from testbed import Service, Testbed, cut_connector
 DIRECT_FEED, RECORDS = Service(7000, "realtime"), Service(7003, has_connector=True)
 
 
+def check_idle_stream_after_loss_of_connector(has_trigger, cut_delay_s=0):
+    """A message to an idle stream arrives within the bound after its gateway has lost the connector."""
+    testbed, modem = Testbed([RECORDS], gateway_count=2), Link(60)
+    testbed.start_agent([modem])
+    downlink = Flow(*reversed(testbed.open_connection(RECORDS)))
+    time.sleep(5)
+    if has_trigger:
+        cut_connector(testbed.find_gateway(RECORDS), testbed.connectors[0], cut_delay_s)
+    time.sleep(1 - cut_delay_s)
+    downlink.send_message()
+    assert_delivery([downlink], modem.compute_bound(), 10)
+
+
+def check_idle_stream_at_loss_of_connector(has_trigger):
+    """The same holds for a message that is sent at the time of the loss, not 1 s later."""
+    check_idle_stream_after_loss_of_connector(has_trigger, cut_delay_s=1)
+
+
 def check_idle_stream_after_two_losses_of_connector(has_trigger):
     """A message to an idle stream arrives within the bound after its primary and standby have lost the connector."""
     testbed, modem = Testbed([RECORDS], gateway_count=3), Link(60)
@@ -38,6 +56,37 @@ def check_gateway_crash_on_satellite(has_trigger):
     for gateway in gateways[:2] if has_trigger else []:
         gateway.stop_process()
     assert_delivery(flows, satellite.compute_bound(), 20)
+
+
+def check_class_failover_on_satellite(has_trigger):
+    """New connections work within the bound after their class's only link has lost the gateway."""
+    service = Service(7001)
+    testbed = Testbed([DIRECT_FEED, service], gateway_count=2)
+    modem, satellite = Link(70), Link(650, 1000, is_backup=True)
+    testbed.start_agent([Link(30, classes=["realtime"]), modem, satellite])
+    start_flows(testbed.open_connection(DIRECT_FEED))
+    start_flows(testbed.open_connection(service))
+    time.sleep(3)
+    modem.is_blocked = True
+    time.sleep(8)
+    if has_trigger:
+        satellite.blocked_gateways.add(testbed.find_gateway(service).index)
+    time.sleep(satellite.compute_bound())
+    testbed.assert_new_connection(service, 1)
+
+
+def check_uplink_beside_backlog_of_replies(has_trigger):
+    """A UDP flow's uplink stays within the bound while its replies exceed the downlink's rate."""
+    service = Service(7000, "realtime", has_connector=True, protocol="udp")
+    testbed, modem = Testbed([service], gateway_count=2), Link(60, 500)
+    testbed.start_agent([modem])
+    vehicle_socket, service_socket = testbed.open_udp_flow(service)
+    uplink = DatagramFlow(vehicle_socket, service_socket, 0.2, 2500)
+    DatagramFlow(service_socket, vehicle_socket, 0.02 if has_trigger else 0.2, 2500)
+    time.sleep(45)
+    assert max(uplink.ages_s) <= modem.compute_bound(), (
+        f"a datagram was {max(uplink.ages_s):.2f} s old"
+    )
 
 
 def check_video_with_repeated_pauses(has_trigger):
