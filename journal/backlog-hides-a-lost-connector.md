@@ -32,3 +32,7 @@ The fix works with a connector of commit 6fe6360. Its agents and gateways behave
 
 **Open.** If the standby has lost the connector too, that looks like a pause (`idle_stream_after_two_losses_of_connector`). A library's own gateway sends no notice
 (`an_upload_with_a_backlog_leaves_a_gateway_that_has_lost_the_acceptor`).
+
+**An independent check, by a model,** found that these tests assert no bound. `idle_stream_after_loss_of_connector` does, for a message 1 s after the cut, which waited 0.32 to 0.89 s in 20 runs.
+A message at the time of the cut waits 1.34 to 1.74 s against 1.18 s (`idle_stream_at_loss_of_connector`, open). The two waits that rule out a pause take 0.9 s, and the notice, probe, handshake
+and attachment about five round trips. Shorter waits were not tried, since a connector's pause could then move the fleet.
