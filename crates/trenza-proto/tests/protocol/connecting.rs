@@ -240,3 +240,38 @@ fn server_stops_sending_to_a_client_that_is_silent_after_its_handshake() {
         events.any(|(.., event)| matches!(event, Event::Connection(_, ConnectionEvent::Path(_))))
     }));
 }
+
+#[test]
+fn dial_retries_a_gateway_that_refused_while_the_others_are_silent() {
+    for (node_count, drain_ms, downtime_ms) in [(2, 4000, 0), (2, 3300, 2000), (8, 4000, 500)] {
+        let mut network = Setup::new([build_link(10_000, 30, 0.0)], node_count, 1).start();
+        (network.nodes[1..].iter_mut()).for_each(|node| node.workers.clear());
+        network.connect(Class::Standard);
+        let now = network.instant();
+        network.nodes[0].workers[0].start_draining(now);
+        let dial = network.client.connect(now, Class::Realtime);
+        network.run_for(milliseconds(drain_ms));
+        network.nodes[0].workers.clear();
+        network.run_for(milliseconds(downtime_ms));
+        network.restart_node(0);
+        let start = network.now;
+        network.wait_for_dial(dial, Class::Realtime).unwrap();
+        let delay = network.now - start;
+        assert!(delay < milliseconds(2500), "{node_count} nodes: {delay:?}");
+    }
+}
+
+#[test]
+fn dials_leave_a_gateway_that_answers_probes_but_no_handshake() {
+    let mut network = Setup::new([build_link(10_000, 30, 0.0)], 3, 1).start();
+    network.connect(Class::Standard);
+    network.connect_standby();
+    network.run_for(Duration::from_secs(5));
+    network.nodes[0].max_datagram_size = 1172;
+    for (class, max_delay_ms) in [(Class::Realtime, 4000), (Class::Bulk, 200)] {
+        let start = network.now;
+        network.connect(class);
+        let delay = network.now - start;
+        assert!(delay < milliseconds(max_delay_ms), "{class:?}: {delay:?}");
+    }
+}

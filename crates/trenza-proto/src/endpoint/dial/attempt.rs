@@ -25,6 +25,23 @@ use crate::{
 const FIRST_DIAL_TIMEOUT: Duration = Duration::from_millis(450);
 const LATER_DIAL_TIMEOUT: Duration = Duration::from_millis(1050);
 const LATER_GATEWAY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A refusal may end within an application's dial, as when a draining gateway restarts.
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+impl Attempt {
+    /// Whether the link has worked since `start_time`, and its gateway has reported no overload.
+    fn had_working_link(&self, core: &Core) -> bool {
+        let links = &core.context.links;
+        let link = (links.find(self.gateway, self.route)).and_then(|link| links.get(link));
+        link.is_some_and(|link| {
+            link.is_working()
+                && link.working_since() <= self.start_time
+                && link.health.latest_round_trip() > self.start_time
+                && !link.overload.has_report_beyond(self.start_time)
+                && !link.overload.was_recently_severe(core.context.now)
+        })
+    }
+}
 
 impl Client {
     pub(super) fn start_attempt(
@@ -214,15 +231,16 @@ impl Client {
         let now = core.context.now;
         // The next dials need not wait for the gateways that did not answer this one.
         let tried = dial.attempts.iter().map(|attempt| attempt.gateway);
-        for gateway in tried.take_while(|gateway| *gateway != winner.gateway) {
-            if !core.is_answering(gateway) && !self.directory.is_same_node(gateway, winner.gateway)
-            {
+        let silent = (tried.take_while(|gateway| *gateway != winner.gateway))
+            .filter(|gateway| !core.is_answering(*gateway));
+        for gateway in silent.chain(dial.timed_out.iter().map(|(gateway, _)| *gateway)) {
+            if !self.directory.is_same_node(gateway, winner.gateway) {
                 self.directory.avoid_node(now, gateway);
             }
         }
         let is_usable = self.find_answering_primary(core).is_some_and(|primary| {
             primary == winner.gateway
-                || !(self.directory.is_avoided(now, primary) || dial.rejected.contains(&primary))
+                || !(self.directory.is_avoided(now, primary) || dial.has_rejected(primary))
         });
         if !is_usable && !self.directory.has_primary_changed_after(winner.start_time) {
             self.change_primary(core, winner.gateway);
@@ -252,6 +270,12 @@ impl Client {
             self.dials
                 .refusals
                 .record_failure(core.context.now, attempt.route.remote, error);
+            if *error == ConnectionError::ConnectTimeout
+                && attempt.had_working_link(core)
+                && !(self.directory).has_handshake_since(attempt.route, attempt.start_time)
+            {
+                dial.timed_out.push((gateway, core.context.now));
+            }
         }
         dial.attempts.retain(|attempt| attempt.handle != handle);
         if dial.attempts.is_empty() {
@@ -284,15 +308,17 @@ impl Client {
     ) {
         let gateways = self.order_gateways(core.context.now);
         let dial = &mut self.dials.active[position];
-        if !dial.rejected.contains(&gateway) {
-            dial.rejected.push(gateway);
-        }
+        let retry_time = match dial.purpose {
+            Purpose::Application => core.context.now + REFUSAL_RETRY_DELAY,
+            _ => Instant::NEVER,
+        };
+        dial.rejected.retain(|(other, _)| *other != gateway);
+        dial.rejected.push((gateway, retry_time));
         dial.error = error;
         dial.next_attempt_time = Instant::ZERO;
-        if !gateways
-            .iter()
-            .any(|gateway| dial.may_try(&self.directory, *gateway))
-        {
+        if !gateways.iter().any(|gateway| {
+            dial.targets.contains(&self.directory, *gateway) && !dial.has_rejected(*gateway)
+        }) {
             dial.deadline = core.context.now;
         }
     }

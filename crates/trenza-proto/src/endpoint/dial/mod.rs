@@ -9,6 +9,7 @@ mod routes;
 mod window;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -31,6 +32,8 @@ const PROGRESS_MARGIN: Duration = Duration::from_millis(250);
 /// An unanswered Initial packet on a healthy link was lost, and is sent again, or waits in a busy
 /// gateway's queue, which a competing handshake would only lengthen.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a dial prefers other gateways to one with which a handshake has timed out on a working link.
+const DEMOTION_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 struct Attempt {
@@ -69,8 +72,11 @@ pub(super) struct Dial {
     deadline: Instant,
     attempts: SmallVec<[Attempt; 2]>,
     next_attempt_time: Instant,
-    /// Gateways that refused, or whose certificate was refused, with the last such error.
-    rejected: SmallVec<[PeerId; 2]>,
+    /// Gateways that refused, or whose certificate was refused, and when each may be tried again.
+    rejected: SmallVec<[(PeerId, Instant); 2]>,
+    /// Gateways whose handshake has timed out on a working link, and when. The route may drop full-size packets.
+    timed_out: Vec<(PeerId, Instant)>,
+    /// The latest refusal, if any.
     error: ConnectionError,
 }
 
@@ -122,6 +128,7 @@ impl Dials {
             attempts: SmallVec::new(),
             next_attempt_time: Instant::ZERO,
             rejected: SmallVec::new(),
+            timed_out: Vec::new(),
             error: ConnectionError::ConnectTimeout,
         };
         if !dial.follows_primary() {
@@ -191,8 +198,13 @@ impl Targets {
 }
 
 impl Dial {
-    fn may_try(&self, directory: &Directory, gateway: PeerId) -> bool {
-        self.targets.contains(directory, gateway) && !self.rejected.contains(&gateway)
+    fn may_try(&self, now: Instant, directory: &Directory, gateway: PeerId) -> bool {
+        self.targets.contains(directory, gateway)
+            && !(self.rejected.iter()).any(|(other, time)| *other == gateway && now < *time)
+    }
+
+    fn has_rejected(&self, gateway: PeerId) -> bool {
+        self.rejected.iter().any(|(other, _)| *other == gateway)
     }
 
     /// Whether the dial is one of those that share the primary gateway, and wait for each other.
@@ -246,6 +258,11 @@ impl Dial {
             })
     }
 
+    fn is_demoted(&self, now: Instant, gateway: PeerId) -> bool {
+        (self.timed_out.iter())
+            .any(|(other, time)| *other == gateway && now - *time < DEMOTION_PERIOD)
+    }
+
     /// Until when an attempt that is being answered makes another one unnecessary.
     fn get_progress_deadline(&self, core: &Core) -> Instant {
         let handshakes = self
@@ -283,7 +300,7 @@ impl Client {
             ) {
                 let mut targets = self.order_gateways(now);
                 targets.retain(|gateway| {
-                    dial.may_try(&self.directory, *gateway)
+                    dial.may_try(now, &self.directory, *gateway)
                         && !core.has_established_member(*gateway)
                 });
                 let tried = dial.attempts.iter().map(|attempt| attempt.gateway);
@@ -432,6 +449,11 @@ impl Endpoint {
     /// alert from either side.
     pub fn has_refused_handshake(&self) -> bool {
         matches!(&self.role, Role::Client(client) if !client.dials.refusals.is_empty())
+    }
+
+    /// Client: whether a handshake has authenticated a gateway at `address`.
+    pub fn is_address_verified(&self, address: SocketAddr) -> bool {
+        matches!(&self.role, Role::Client(client) if client.directory.is_verified(address))
     }
 
     /// Client: cancels a dial. Its result may already be queued as an event.

@@ -47,7 +47,7 @@ impl Client {
             gateways.extend(unlisted);
         }
         gateways.retain(|gateway| {
-            dial.may_try(&self.directory, *gateway)
+            dial.may_try(now, &self.directory, *gateway)
                 && (!is_connected(*gateway) || self.search.includes_connected_gateways(now))
         });
         if let (Purpose::Standby, Targets::Only(order)) = (dial.purpose, &dial.targets) {
@@ -59,7 +59,12 @@ impl Client {
         {
             gateways.sort_by_key(|gateway| Reverse(core.get_service_level(*gateway, dial.class)));
         }
-        gateways.sort_by_key(|gateway| is_connected(*gateway));
+        gateways.sort_by_key(|gateway| {
+            (
+                dial.has_rejected(*gateway) || dial.is_demoted(now, *gateway),
+                is_connected(*gateway),
+            )
+        });
         gateways
     }
 
@@ -75,6 +80,7 @@ impl Client {
         let is_answering = |gateway: PeerId| {
             dial.purpose == Purpose::Application
                 && core.is_answering(gateway)
+                && !dial.is_demoted(core.context.now, gateway)
                 && !self.is_class_unserved(core, gateway, dial.class)
         };
         let next =
@@ -146,7 +152,7 @@ impl Client {
             if matches!(
                 dial.purpose,
                 Purpose::Application | Purpose::Search | Purpose::Standby
-            ) && dial.may_try(&self.directory, request.gateway)
+            ) && dial.may_try(now, &self.directory, request.gateway)
                 && dial.get_progress_deadline(core) <= now
                 && !dial.attempts.iter().any(is_retry)
                 && (dial.purpose != Purpose::Application || classes.contains(dial.class))
@@ -222,6 +228,9 @@ impl Client {
             .filter_map(|(interface, policy)| {
                 let stage = match find_link(measured, interface) {
                     _ if policy.backup => Stage::Backup,
+                    Some(link) if link.is_undersized() && dial.purpose == Purpose::Application => {
+                        Stage::Backup
+                    }
                     Some(link) if link.health.state() == LinkHealth::Healthy => {
                         Stage::Healthy(link.rtt.smoothed())
                     }

@@ -140,7 +140,7 @@ impl Directory {
             .find(|gateway| self.candidates[*gateway].address == address)
     }
 
-    fn is_verified(&self, address: SocketAddr) -> bool {
+    pub(super) fn is_verified(&self, address: SocketAddr) -> bool {
         self.find_candidate(address)
             .is_some_and(|gateway| !self.candidates[gateway].handshakes.is_empty())
     }
