@@ -138,13 +138,15 @@ impl Resolver {
         let name = &entry.name;
         let (mut previous, mut has_failed) = (Vec::new(), false);
         let mut answers = Vec::new();
+        // Limits the link lookups for a name without a verified address, whose node may be down for long.
+        let (mut link_lookup_time, mut backoff) = (Instant::now(), RETRY_INTERVAL);
         loop {
             let earlier_answers = std::mem::take(&mut answers);
             // Only a handshake tells which answer is right, so a wrong one must not replace the others.
             let mut apply_answer = |answer: Vec<SocketAddr>| {
                 answers.extend(answer);
                 let mut addresses = answers.clone();
-                if !self.has_working_link() {
+                if !self.has_working_link() || !self.has_verified_address(&answers) {
                     addresses.extend_from_slice(&earlier_answers);
                 }
                 self.apply_answer(&entry, addresses, &mut previous);
@@ -155,8 +157,17 @@ impl Resolver {
             if result.is_ok() {
                 sleep(LINK_LOOKUP_DELAY).await;
             }
+            // Another gateway's working link does not show that the system's answer is right.
+            let is_verified =
+                (result.as_ref()).is_ok_and(|answer| self.has_verified_address(answer));
             if !self.has_working_link() {
-                self.query_links(name, apply_answer).await;
+                (link_lookup_time, backoff) = (start, RETRY_INTERVAL);
+                self.query_links(name, true, apply_answer).await;
+            } else if !is_verified && link_lookup_time <= start {
+                link_lookup_time = start + backoff;
+                backoff = REFRESH_INTERVAL.min(2 * backoff);
+                self.query_links(name, !self.has_regular_link(), apply_answer)
+                    .await;
             }
             let error = result.err().filter(|_| answers.is_empty());
             if let (false, Some(error)) =
@@ -166,22 +177,30 @@ impl Resolver {
             }
             sleep_until(start + RETRY_INTERVAL).await;
             while !has_failed && self.has_working_link() && start.elapsed() < REFRESH_INTERVAL {
+                if self.has_verified_address(&answers) {
+                    backoff = RETRY_INTERVAL;
+                } else if link_lookup_time <= Instant::now() {
+                    break;
+                }
                 sleep(RETRY_INTERVAL).await;
             }
         }
     }
 
-    /// Passes each answer for `name` to `apply_answer`. Returns only once the system's lookup has ended,
+    /// Passes each answer for `name` to `apply_answer`. Returns the system's answer, and always waits for it,
     /// so that its threads do not accumulate.
     async fn resolve_name(
         &self,
         name: &str,
         mut apply_answer: impl FnMut(Vec<SocketAddr>),
-    ) -> io::Result<()> {
+    ) -> io::Result<Vec<SocketAddr>> {
         let mut system_lookup = pin!(resolve_host(name));
         let link_lookups = async {
             sleep(LINK_LOOKUP_DELAY).await;
-            while !self.query_links(name, &mut apply_answer).await {
+            while !self
+                .query_links(name, !self.has_working_link(), &mut apply_answer)
+                .await
+            {
                 sleep(RETRY_INTERVAL).await;
             }
         };
@@ -189,14 +208,18 @@ impl Resolver {
             result = &mut system_lookup => result,
             () = link_lookups => system_lookup.await,
         };
-        result.map(apply_answer)
+        result.inspect(|answer| apply_answer(answer.clone()))
     }
 
-    /// Returns whether a link has answered. A backup link may be metered, so it is used only while no
-    /// gateway answers.
-    async fn query_links(&self, name: &str, mut apply_answer: impl FnMut(Vec<SocketAddr>)) -> bool {
-        let is_connected = self.has_working_link();
-        let links = (self.links.iter()).filter(|link| !(link.backup && is_connected));
+    /// Returns whether a link has answered. A backup link may be metered, so it is used only if
+    /// `includes_backups`.
+    async fn query_links(
+        &self,
+        name: &str,
+        includes_backups: bool,
+        mut apply_answer: impl FnMut(Vec<SocketAddr>),
+    ) -> bool {
+        let links = (self.links.iter()).filter(|link| includes_backups || !link.backup);
         let sources = links.map(|link| &link.source);
         let sources = Vec::from_iter(sources.filter(|source| !matches!(source, LinkSource::Any)));
         let mut has_answer = false;
@@ -230,6 +253,17 @@ impl Resolver {
                 self.publish_addresses(&state.endpoint);
             }
         });
+    }
+
+    fn has_verified_address(&self, answer: &[SocketAddr]) -> bool {
+        let state = self.worker.lock_state();
+        let mut addresses = answer.iter().copied().map(canonicalize_address);
+        addresses.any(|address| state.endpoint.is_address_verified(address))
+    }
+
+    fn has_regular_link(&self) -> bool {
+        let state = self.worker.lock_state();
+        (state.endpoint.link_stats()).any(|link| is_working(&link) && !link.backup)
     }
 
     fn has_working_link(&self) -> bool {

@@ -60,27 +60,33 @@ fn a_name_is_resolved_beside_a_link_that_drops_or_rejects_packets() {
     }
 }
 
-#[test]
-#[ignore = "needs root"]
-fn a_name_is_resolved_beside_a_captive_portal_that_answers_first() {
-    // Link 1 has the best route, and only link 2 reaches the gateway.
-    for portal_index in [1, 3] {
-        let (network, directory) = (Network::new(), tempfile::tempdir().unwrap());
-        (1..=3).for_each(|index| network.add_modem(index));
-        network.carrier.run_script(&format!(
+/// Link 1 has the best route, and only link 2 reaches the gateway.
+fn build_network_with_portal(portal_index: u8) -> Network {
+    let network = Network::new();
+    (1..=3).for_each(|index| network.add_modem(index));
+    network.carrier.run_script(&format!(
             "nft 'table ip portal {{
                  chain dns {{ type nat hook prerouting priority -100; iif cell{portal_index} udp dport 53 redirect; }}
                  chain in {{ type filter hook forward priority 0; iif {{ cell1, cell3 }} drop; }}
              }}'"
         ));
-        for (namespace, address, delay_ms) in [
-            (&network.carrier, Ipv4Addr::new(10, portal_index, 0, 1), 0),
-            (&network.gateway, GATEWAY_IP, 50),
-        ] {
-            let socket = namespace.enter(|| UdpSocket::bind((address, 53)).unwrap());
-            let delay = Duration::from_millis(delay_ms);
-            std::thread::spawn(move || answer_queries(&socket, address, delay));
-        }
+    for (namespace, address, delay_ms) in [
+        (&network.carrier, Ipv4Addr::new(10, portal_index, 0, 1), 0),
+        (&network.gateway, GATEWAY_IP, 50),
+    ] {
+        let socket = namespace.enter(|| UdpSocket::bind((address, 53)).unwrap());
+        let delay = Duration::from_millis(delay_ms);
+        std::thread::spawn(move || answer_queries(&socket, address, delay));
+    }
+    network
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_name_is_resolved_beside_a_captive_portal_that_answers_first() {
+    for portal_index in [1, 3] {
+        let network = build_network_with_portal(portal_index);
+        let directory = tempfile::tempdir().unwrap();
         network.vehicle.enter(|| {
             set_name_server(&directory);
             network.run_endpoints(&[1, 2, 3].map(name_interface), async |client, server| {
@@ -89,4 +95,22 @@ fn a_name_is_resolved_beside_a_captive_portal_that_answers_first() {
             });
         });
     }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_name_is_resolved_beside_a_captive_portal_while_another_gateway_answers() {
+    let (network, directory) = (build_network_with_portal(1), tempfile::tempdir().unwrap());
+    let socket = (network.gateway).enter(|| UdpSocket::bind((GATEWAY_IP, 4434)).unwrap());
+    socket.set_nonblocking(true).unwrap();
+    network.vehicle.enter(|| {
+        set_name_server(&directory);
+        network.run_endpoints(&[1, 2].map(name_interface), async |client, server| {
+            let _pair = Pair::connect(&client, &server).await;
+            (client.set_gateways(["192.0.2.2:4433", "gateway.test:4434"])).unwrap();
+            // A client dials each new gateway once, to announce its instance.
+            let socket = tokio::net::UdpSocket::from_std(socket).unwrap();
+            socket.recv(&mut [0; 1500]).await.unwrap();
+        });
+    });
 }
