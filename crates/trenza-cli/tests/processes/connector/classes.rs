@@ -3,10 +3,13 @@
 use std::io::Write;
 use std::time::Duration;
 
-use toml::Table;
+use rustix::process::Signal;
+use toml::{Table, toml};
 use trenza_cli::testbed::Service;
 
+use super::gateway_faults::{WARM_UP_DURATION, create_cluster};
 use super::{add_forward, create_connector_testbed};
+use crate::operations::assert_read_reset;
 use crate::operations::{retry_interrupted, wait_for_status, wait_until};
 use crate::udp_forwarding::bind_socket;
 
@@ -47,4 +50,28 @@ fn downloads_that_fill_their_budget_leave_that_of_realtime_datagrams() {
         retry_interrupted(|| client.recv(&mut buffer)).unwrap();
         assert_eq!(buffer, [index; 1000]);
     }
+}
+
+#[test]
+fn a_reset_reaches_the_standby_gateway_over_a_link_that_bars_its_class() {
+    let mut testbed = create_cluster(1, 0);
+    let agent = &mut testbed.agents[0];
+    let text = std::fs::read_to_string(agent.config_path()).unwrap();
+    let mut links = text.parse::<Table>().unwrap()["links"].clone();
+    for index in [1, 2] {
+        (links[index].as_table_mut().unwrap()).extend(toml! { classes = ["realtime"] });
+    }
+    agent.remove_config_key("links").unwrap();
+    agent.merge_config(toml! { links = links }).unwrap();
+    testbed.start().unwrap();
+    let connection = testbed.connect(0, Service::Records).unwrap();
+    std::thread::sleep(2 * WARM_UP_DURATION);
+    let gateway_index = testbed.find_gateway(0, Service::Records).unwrap();
+    testbed
+        .network
+        .set_outage(0, 0, &trenza_emulator::Direction::BOTH);
+    std::thread::sleep(2 * WARM_UP_DURATION);
+    testbed.gateways[gateway_index].kill();
+    testbed.agents[0].send_signal(Signal::TERM).unwrap();
+    assert_read_reset(&connection.server);
 }
