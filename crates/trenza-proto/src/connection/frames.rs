@@ -76,7 +76,7 @@ impl Connection {
             } => return Err(decode_close(code, frame_type, reason)),
             Frame::PathChallenge(data) => {
                 if let Some(mut validator) = self.borrow_path_validator(arrival.path_index) {
-                    validator.queue_response(context, arrival.route, data);
+                    validator.queue_response(context, arrival.route, data, arrival.packet_length);
                 }
             }
             Frame::PathResponse(data) => self.borrow_path_manager().handle_response(context, data),

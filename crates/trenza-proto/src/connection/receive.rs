@@ -13,6 +13,7 @@ use crate::{ConnectionError, FourTuple, Side};
 pub(super) struct Arrival {
     pub(super) path_index: usize,
     pub(super) route: FourTuple,
+    pub(super) packet_length: usize,
     /// Cleared by a frame that could not be stored; the packet is then not acknowledged.
     pub(super) is_stored: bool,
     /// From a RECEIVE_TIME frame, for the next ACK frame.
@@ -127,6 +128,7 @@ impl Connection {
         let mut arrival = Arrival {
             path_index: index,
             route: source.route,
+            packet_length: packet.len(),
             is_stored: true,
             receive_time: None,
             requests_immediate_ack: false,
@@ -155,6 +157,11 @@ impl Connection {
         if let Some(path) = self.paths.get(index) {
             if let Some(link) = path.link_id().filter(|_| path.route() == source.route) {
                 context.links.on_packet_received(now, link, packet.len());
+                if arrival.is_probing
+                    && let Some(link) = context.links.get_mut(link)
+                {
+                    link.health.on_probe_received(packet.len());
+                }
             }
             if !path.is_ack_left_to_group(now) {
                 arrival.scope = UpdateScope::Connection;

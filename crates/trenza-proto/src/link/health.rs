@@ -46,6 +46,7 @@ pub(crate) struct Health {
     recovery_time: Option<Instant>,
     /// When `latest_delivered` last advanced.
     last_progress: Instant,
+    received_probe_bytes: u64,
     last_probe: Instant,
     last_received: Instant,
     /// Packets received since the last probe or round trip.
@@ -73,6 +74,7 @@ impl Health {
             latest_round_trip: Instant::ZERO,
             recovery_time: None,
             last_progress: Instant::ZERO,
+            received_probe_bytes: 0,
             last_probe: now,
             last_received: Instant::ZERO,
             received_count: 0,
@@ -163,6 +165,15 @@ impl Health {
             .recovery_time
             .filter(|time| !self.has_delivered_since(*time));
         self.last_progress - start.unwrap_or(Instant::NEVER)
+    }
+
+    /// The bytes of the peer's probing packets (RFC 9000 section 9.1), such as padded challenges.
+    pub(crate) fn received_probe_bytes(&self) -> u64 {
+        self.received_probe_bytes
+    }
+
+    pub(crate) fn on_probe_received(&mut self, length: usize) {
+        self.received_probe_bytes += length as u64;
     }
 
     pub(crate) fn last_progress(&self) -> Instant {

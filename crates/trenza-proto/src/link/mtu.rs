@@ -70,6 +70,12 @@ impl MtuSearch {
         self.undersized.start_suspicion(now);
     }
 
+    /// Keeps packets small until a probe of the base size is acknowledged.
+    pub(crate) fn mark_undersized(&mut self, now: Instant) {
+        self.suspect_base_size(now);
+        self.expire_suspicion(now, Duration::ZERO);
+    }
+
     pub(crate) fn on_padded_challenge_answered(&mut self) {
         self.undersized.end_suspicion();
     }

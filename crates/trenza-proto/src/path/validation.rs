@@ -142,25 +142,32 @@ impl Validation {
 
 /// The challenges that wait for their one response each.
 #[derive(Debug, Default)]
-pub(crate) struct Responses(SmallVec<[u64; 2]>);
+pub(crate) struct Responses {
+    pending: SmallVec<[u64; 2]>,
+    /// Server: our client's latest challenge had no padding, so it takes the link for undersized.
+    pub(super) is_unpadded: bool,
+}
 
 impl Responses {
     pub(super) fn push(&mut self, data: u64) {
-        self.0.push(data);
+        self.pending.push(data);
     }
 
     /// Removes the responses that fill a quarter of a packet of `packet_length` bytes, or all.
     pub(super) fn take(&mut self, packet_length: usize) -> SmallVec<[u64; 2]> {
-        let count = self.0.len().min(packet_length / (4 * RESPONSE_LENGTH));
-        self.0.drain(..count).collect()
+        let count = self
+            .pending
+            .len()
+            .min(packet_length / (4 * RESPONSE_LENGTH));
+        self.pending.drain(..count).collect()
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.0.len() >= MAX_QUEUED_RESPONSES
+        self.pending.len() >= MAX_QUEUED_RESPONSES
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.pending.is_empty()
     }
 }
 

@@ -6,7 +6,7 @@ use trenza_emulator::{LinkConfig, RebindMode};
 use trenza_proto::{Class, SendDatagramError};
 
 use crate::feed::{Feed, get_recovery_bound, measure_rate};
-use crate::network::{Network, Setup, build_link};
+use crate::network::{Network, Setup, build_link, count_validated_paths};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The smallest IPv4 MTU that QUIC works on.
@@ -292,4 +292,61 @@ fn slow_validation_of_a_full_size_link_limits_its_packets_only_briefly() {
     }
     let mut links = network.nodes[0].workers[0].link_stats();
     assert!(links.all(|link| !link.undersized && link.mtu >= 1200));
+}
+
+#[test]
+fn feeds_continue_after_the_interface_of_an_undersized_link_restarts() {
+    for mtus in [[1200, 1200], [576, 576], [1200, 1500], [1500, 1200]] {
+        for (rtt_ms, message_length) in [(30, 100), (30, 1000), (200, 100), (650, 100)] {
+            let mut config = build_link(10_000, rtt_ms, 0.0);
+            let mut network = Setup::new([config.clone()], 1, 1).start();
+            let pairs = [Class::Realtime, Class::Standard].map(|class| network.connect(class));
+            let mut feeds =
+                [(0, true), (0, false), (1, true), (1, false)].map(|(index, is_uplink)| {
+                    Feed::start(
+                        &mut network,
+                        pairs[index],
+                        is_uplink,
+                        message_length,
+                        SECOND / 10,
+                    )
+                });
+            [config.uplink.mtu, config.downlink.mtu] = mtus;
+            network.links[0].set_config(network.now, config);
+            crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
+            for round in 0..12 {
+                network.set_link_up(0, true);
+                if round % 3 > 0 {
+                    network.links[0].rebind(network.now, RebindMode::AddressAndPort);
+                }
+                let age = crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
+                assert!(
+                    age < get_recovery_bound(rtt_ms),
+                    "{message_length} bytes, {rtt_ms} ms, MTUs {mtus:?}, round {round}: {age:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn link_that_never_passed_full_packets_is_used_only_once_the_other_fails() {
+    for mtus in [[1200, 1200], [1200, 1500], [1500, 1200]] {
+        for delay_s in [2, 9, 11, 15, 40, 100] {
+            let mut configs = [10, 70].map(|rtt_ms| build_link(10_000, rtt_ms, 0.0));
+            [configs[0].uplink.mtu, configs[0].downlink.mtu] = mtus;
+            let mut network = Setup::new(configs, 1, 1).start();
+            let pair = network.connect(Class::Realtime);
+            let mut feeds =
+                [true, false].map(|is_uplink| Feed::start_monitor(&mut network, pair, is_uplink));
+            crate::feed::run_feeds(&mut network, &mut feeds, delay_s * SECOND);
+            assert_eq!(count_validated_paths(network.borrow_client(pair.client)), 1);
+            network.set_black_hole(1, true);
+            let age = crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
+            assert!(age < 3 * SECOND / 2, "MTUs {mtus:?}, {delay_s} s: {age:?}");
+            network.links[0].set_config(network.now, build_link(10_000, 10, 0.0));
+            crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
+            assert_eq!(list_undersized(&network), [false, false]);
+        }
+    }
 }

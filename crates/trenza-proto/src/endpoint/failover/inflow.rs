@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::link::{Link, Links, PeerId};
+use crate::link::{Links, PeerId};
 use crate::{Class, Instant};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -15,7 +15,7 @@ const MIN_RATE: f64 = 4000.0;
 /// Measures the regular links that permit one class. Data on the others delays none of its acknowledgments.
 #[derive(Default)]
 pub(super) struct InflowMeter {
-    /// The time of the latest sample, and the bytes that the links had received.
+    /// The time of the latest sample, and the bytes that the links had received in non-probing packets.
     sample: Option<(Instant, u64)>,
     is_flowing: bool,
 }
@@ -41,7 +41,9 @@ impl InflowMeter {
         }
         let regular = (links.list_peer_links(gateway))
             .filter(|link| !link.policy().backup && link.policy().classes.contains(class));
-        let byte_count = regular.map(Link::received_bytes).sum();
+        let byte_count = regular
+            .map(|link| link.received_bytes() - link.health.received_probe_bytes())
+            .sum();
         let previous = self.sample.replace((now, byte_count));
         self.is_flowing = previous.is_some_and(|(time, previous_count)| {
             byte_count.saturating_sub(previous_count) as f64 > MIN_RATE * (now - time).as_secs_f64()

@@ -160,7 +160,10 @@ impl PathValidator<'_> {
                     .mark_validated(context.now, link, Some(context.now - challenge.time));
             }
             if let Some(link) = self.path.get_link_mut(&mut context.links) {
-                link.set_mtu_validated(true);
+                match challenge.is_padded {
+                    true => link.set_mtu_validated(true),
+                    false => link.mtu.mark_undersized(context.now),
+                }
             }
             return Some(ValidatedAddress::Own);
         }

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::{PathValidator, get_challenge_spacing};
 use crate::context::EndpointContext;
-use crate::link::{BASE_MTU, Link, REACHABILITY_PROBE_INTERVAL};
+use crate::link::{BASE_MTU, Link, Links, REACHABILITY_PROBE_INTERVAL};
 use crate::path::{
     Candidate, MIN_AMPLIFICATION_BUDGET, Path, PathState, SentChallenge, Validation,
 };
@@ -16,7 +16,7 @@ use crate::{FourTuple, Instant, Side};
 
 const PADDED_LENGTH: usize = BASE_MTU as usize;
 /// For a link that may drop padded packets. Any IPv4 path carries it (RFC 791).
-const UNPADDED_LENGTH: usize = 548;
+pub(super) const UNPADDED_LENGTH: usize = 548;
 /// A validation that has taken this many probe timeouts may be failing because of its padding.
 const PADDED_TIMEOUT_COUNT: u32 = 3;
 /// Beyond this RTT without any queue, the recovery bound has room for only one probe timeout.
@@ -75,6 +75,22 @@ pub(super) fn may_drop_padding(link: &Link, duration: Duration) -> bool {
         false => PADDED_TIMEOUT_COUNT,
     };
     link.mtu.is_undersized() || duration > timeout_count * link.probe_timeout()
+}
+
+/// Client: whether the new `link` answers only small packets, and a class that it permits has no other.
+/// Beside another link it stays unused, because it would drop large datagrams.
+pub(super) fn needs_unpadded_validation(links: &Links, link: &Link) -> bool {
+    let has_validated_link = |class| {
+        links.list_peer_links(link.peer()).any(|other| {
+            other.is_working()
+                && other.validation.is_validated()
+                && other.policy().classes.contains(class)
+        })
+    };
+    link.is_working()
+        && !link.validation.is_validated()
+        && link.health.last_progress() - link.working_since() > link.probe_timeout()
+        && !link.policy().classes.iter().all(has_validated_link)
 }
 
 /// Returns the data of a new challenge, if one is due.
@@ -189,7 +205,17 @@ impl PathValidator<'_> {
             return None;
         }
         let checks = path.checks.as_mut()?;
-        let challenge = start_challenge(context, checks.validation.as_mut(), true);
+        let is_unpadded = match context.side {
+            Side::Client => {
+                self.owner.has_fleet_extension
+                    && needs_unpadded_validation(&context.links, context.links.get(link)?)
+            }
+            Side::Server => checks.responses.is_unpadded && !checks.responses.is_empty(),
+        };
+        // A server's challenge tests the MTU, so it waits for the next packet.
+        let validation =
+            (checks.validation.as_mut()).filter(|_| !is_unpadded || context.side == Side::Client);
+        let challenge = start_challenge(context, validation, !is_unpadded);
         if let Some(age) = challenge.and_then(|_| checks.validation.as_ref()?.get_age(now)) {
             context
                 .links
@@ -197,7 +223,10 @@ impl PathValidator<'_> {
                 .challenges
                 .record_recheck(now - age);
         }
-        let mut max_length = PADDED_LENGTH;
+        let mut max_length = match is_unpadded {
+            true => UNPADDED_LENGTH,
+            false => PADDED_LENGTH,
+        };
         // Our gateway follows a rebinding only after a response, so that must pass an undersized link.
         // While the client validates the link itself, its packets test the MTU.
         if context.side == Side::Client
@@ -248,6 +277,7 @@ impl PathValidator<'_> {
             (candidate.validation.as_ref()).and_then(|validation| validation.get_age(context.now));
         let limit = match link.filter(|_| is_rebinding) {
             Some(link) if may_drop_padding(link, age.unwrap_or_default()) => UNPADDED_LENGTH,
+            _ if candidate.responses.is_unpadded => UNPADDED_LENGTH,
             _ => PADDED_LENGTH,
         };
         let max_length = candidate.amplification_budget.min(limit as u64) as usize;

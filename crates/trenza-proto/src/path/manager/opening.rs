@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::challenges::needs_unpadded_validation;
 use super::{PathManager, VALIDATION_TIMEOUT, get_challenge_spacing};
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkId, ProbeRole};
@@ -129,6 +130,9 @@ impl PathManager<'_> {
             return;
         };
         let probe_timeout = self.owner.get_standard_timeout(context, path.link_id());
+        let is_unpadded = self.owner.has_fleet_extension
+            && (path.get_link(&context.links))
+                .is_some_and(|link| needs_unpadded_validation(&context.links, link));
         let Some(link) = path.get_link_mut(&mut context.links) else {
             return;
         };
@@ -147,8 +151,8 @@ impl PathManager<'_> {
             };
             path.announcement.start(0);
             path.get_checks_mut().validation = Some(Validation::new(1, probe_timeout, timeout));
-        } else if link.is_working()
-            && context.now - link.working_since() < VALIDATION_TIMEOUT
+        } else if (is_unpadded
+            || link.is_working() && context.now - link.working_since() < VALIDATION_TIMEOUT)
             && let Some(checks) = &mut path.checks
             && let Some(validation) = &mut checks.validation
         {

@@ -1,6 +1,7 @@
 //! Which challenges are accepted. Each accepted one gets its one response at once (RFC 9000 section
 //! 8.2.2). A packet with any other is discarded unprocessed, so the peer sees a loss.
 
+use super::challenges::UNPADDED_LENGTH;
 use super::{PacketSource, PathValidator};
 use crate::context::EndpointContext;
 use crate::path::PathState;
@@ -88,7 +89,11 @@ impl PathValidator<'_> {
         context: &mut EndpointContext,
         route: FourTuple,
         data: u64,
+        packet_length: usize,
     ) {
+        let is_unpadded = context.side == Side::Server
+            && self.owner.has_fleet_extension
+            && packet_length <= UNPADDED_LENGTH;
         let path = &mut *self.path;
         if path.route == route
             && let Some(link) = path.get_link_mut(&mut context.links)
@@ -109,8 +114,13 @@ impl PathValidator<'_> {
                 link.reserve_validation_packet(context.now);
             }
             responses.push(data);
+            responses.is_unpadded = is_unpadded;
+            if is_unpadded {
+                link.mtu.mark_undersized(context.now);
+            }
         } else if let Some(candidate) = path.find_candidate_mut(route) {
             candidate.responses.push(data);
+            candidate.responses.is_unpadded = is_unpadded;
         }
     }
 }

@@ -137,11 +137,12 @@ impl PathValidator<'_> {
         if is_padded || existing.is_none() {
             // A queue at the gateway explains a slow validation too, and small packets would lengthen it.
             let old = rebound.and_then(|old| context.links.get(old));
+            let is_late = old.is_some_and(|old| {
+                may_drop_padding(old, delay) && old.overload.get_queue_delay(now).is_zero()
+            });
             let is_size_suspect = self.owner.has_fleet_extension
                 && !is_padded
-                && old.is_some_and(|old| {
-                    may_drop_padding(old, delay) && old.overload.get_queue_delay(now).is_zero()
-                });
+                && (is_late || candidate.responses.is_unpadded);
             let link = context.links.get_mut(link)?;
             link.set_mtu_validated(is_padded);
             if is_size_suspect {
