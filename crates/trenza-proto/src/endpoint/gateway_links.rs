@@ -29,16 +29,33 @@ impl Client {
     ) -> Option<FourTuple> {
         let families = self.interfaces[usize::from(interface.0)].families?;
         let link = links.find_on_interface(gateway, interface);
+        // With no healthy link left, a verdict may precede the failure of a slow backup.
+        let has_failed = |link: &Link| {
+            !link.is_working()
+                || link.policy().backup
+                    && (links.list_peer_links(gateway))
+                        .all(|each| each.health.state() != LinkHealth::Healthy)
+        };
         let current = link
             .and_then(|link| links.get(link))
             .map(|link| CurrentAddress {
                 address: link.route().remote,
-                failure_time: (!link.is_working()).then(|| link.health.unhealthy_since()),
+                failure_time: has_failed(link).then(|| link.health.unhealthy_since()),
             });
         let candidate = match current {
             None => (self.find_failed_alias(links, gateway, interface)).unwrap_or(gateway),
             Some(_) => gateway,
         };
+        // If an alias has a failed link at the same address, no dial can try the own address of `gateway`.
+        // The link therefore returns to it.
+        let current = current.filter(|current| {
+            let alias = self.directory.find_candidate(current.address);
+            let link = (alias.filter(|alias| *alias != gateway && current.failure_time.is_some()))
+                .and_then(|alias| links.get(links.find_on_interface(alias, interface)?));
+            link.is_none_or(|link| {
+                link.route().remote != current.address || link.health.state() != LinkHealth::Failed
+            })
+        });
         Some(FourTuple {
             interface,
             local_ip: None,

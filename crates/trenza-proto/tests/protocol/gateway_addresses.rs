@@ -7,7 +7,7 @@ use trenza_proto::{Class, Families, InterfaceId};
 
 use crate::feed::{Feed, get_recovery_bound, run_feeds};
 use crate::network::{
-    Network, Setup, build_link, get_node_address, get_node_ipv6_address, milliseconds,
+    Network, Pair, Setup, build_link, get_node_address, get_node_ipv6_address, milliseconds,
 };
 use crate::standby::{build_cluster, is_draining};
 
@@ -169,4 +169,122 @@ fn link_that_only_receives_changes_to_the_node_s_other_address() {
 #[test]
 fn change_to_the_other_address_on_a_lossy_link_closes_no_connection() {
     expect_receiver_to_change_addresses(300, 5.0, Duration::from_secs(6));
+}
+
+fn start_with_both_families(mut setup: Setup) -> Network {
+    for (node, addresses) in setup.client.gateways.iter_mut().enumerate() {
+        addresses.push(get_node_ipv6_address(node));
+    }
+    let mut network = setup.start();
+    let families = Families {
+        ipv4: true,
+        ipv6: true,
+    };
+    for link in 0..network.links.len() as u16 {
+        (network.client).set_interface(network.instant(), InterfaceId(link), Some(families));
+    }
+    network
+}
+
+/// Two dual-stack nodes. The returned connection has stayed on node 1 while node 0 became the primary again.
+fn connect_to_former_primary(setup: Setup) -> (Network, Pair) {
+    let mut network = start_with_both_families(setup);
+    network.nodes[0].workers.clear();
+    let [pair, movable] = [Class::Realtime; 2].map(|class| network.connect(class));
+    network.borrow_client(movable.client).set_movable(true);
+    network.restart_node(0);
+    network.connect_standby();
+    network.run_for(Duration::from_secs(50));
+    (network.client).release_connection(network.instant(), movable.client);
+    assert_eq!(pair.server.node, 1);
+    assert_eq!(network.connect(Class::Standard).server.node, 0);
+    (network, pair)
+}
+
+#[test]
+fn link_to_a_former_primary_changes_to_the_node_s_other_address() {
+    for blocked_nodes in [1..2, 0..2] {
+        let setup = Setup::new([build_link(10_000, 40, 0.0)], 2, 1);
+        let (mut network, pair) = connect_to_former_primary(setup);
+        let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+        for get_address in [get_node_address, get_node_ipv6_address].repeat(2) {
+            network.blocked_routes.clear();
+            run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+            network.blocked_routes = (blocked_nodes.clone())
+                .flat_map(|node| Direction::BOTH.map(|each| (0, get_address(node), each)))
+                .collect();
+            let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(12));
+            assert!(age < milliseconds(2000), "{blocked_nodes:?}: {age:?}");
+        }
+    }
+}
+
+#[test]
+fn backup_link_to_a_former_primary_finds_the_node_s_other_address() {
+    let links = [40, 650].map(|rtt_ms| build_link(10_000, rtt_ms, 0.0));
+    let mut setup = Setup::new(links, 2, 1);
+    setup.client.interfaces[1].backup = true;
+    let (mut network, pair) = connect_to_former_primary(setup);
+    (network.blocked_routes)
+        .extend([0, 1].map(|node| (1, get_node_address(node), Direction::Uplink)));
+    let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(120));
+    network.set_black_hole(0, true);
+    let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(20));
+    assert!(age < get_recovery_bound(650), "{age:?}");
+}
+
+#[test]
+fn backup_link_changes_to_the_node_s_other_address_before_a_verdict() {
+    for backup_rtt_ms in [70, 650] {
+        let links = [40, backup_rtt_ms].map(|rtt_ms| build_link(10_000, rtt_ms, 0.0));
+        let mut setup = Setup::new(links, 2, 1);
+        setup.client.interfaces[1].backup = true;
+        let mut network = start_with_both_families(setup);
+        network.set_link_up(0, true);
+        let (pair, _) = (network.connect(Class::Realtime), network.connect_standby());
+        let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+        run_feeds(&mut network, &mut feeds, Duration::from_secs(10));
+        // Link 0 has only IPv4.
+        (network.blocked_routes)
+            .extend([0, 1].map(|link| (link, get_node_address(0), Direction::Uplink)));
+        let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(20));
+        assert!(
+            age < milliseconds(1500 + 3 * backup_rtt_ms),
+            "{backup_rtt_ms} ms: {age:?}"
+        );
+    }
+}
+
+#[test]
+fn connections_to_both_addresses_of_a_node_survive_the_failure_of_either() {
+    for node_count in [1, 2] {
+        let mut network =
+            start_with_both_families(Setup::new([build_link(10_000, 40, 0.0)], node_count, 1));
+        let gateways = network.client.list_gateway_addresses();
+        let addresses = [get_node_address(0), get_node_ipv6_address(0)];
+        let pairs = addresses.map(|address| {
+            (network.client).set_gateways(network.instant(), vec![vec![address]]);
+            network.connect(Class::Realtime)
+        });
+        network.client.set_gateways(network.instant(), gateways);
+        network.client.connect_standby(network.instant());
+        let mut feeds = pairs.map(|pair| Feed::start_monitor(&mut network, pair, true));
+        assert!(addresses.iter().all(|address| {
+            network
+                .client
+                .link_stats()
+                .any(|link| link.route.remote == *address)
+        }));
+        for address in addresses.repeat(2) {
+            network.blocked_routes.clear();
+            run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+            network.blocked_routes = Vec::from(Direction::BOTH.map(|each| (0, address, each)));
+            let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(12));
+            assert!(
+                age < get_recovery_bound(40),
+                "{node_count} nodes, {address}: {age:?}"
+            );
+        }
+    }
 }

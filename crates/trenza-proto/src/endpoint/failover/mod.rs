@@ -21,7 +21,7 @@ pub(super) use self::echo::{EchoProber, EchoRequest};
 use self::evidence::{Evidence, SLOT_DURATION};
 use self::inflow::InflowMeter;
 pub(super) use self::search::Search;
-use self::shortfall::Shortfall;
+use self::shortfall::{Shortfall, can_carry_data};
 use super::Core;
 use super::client::Client;
 use super::directory::Gateways;
@@ -109,6 +109,7 @@ impl Client {
                 self.gateways[gateway].unserved_classes = ClassSet::EMPTY;
                 continue;
             }
+            self.replace_failed_routes(core, gateway);
             let (shortfall, change_time) = self.find_shortfall(core, gateway);
             deadline = deadline.min(change_time);
             let Some(shortfall) = shortfall else {
@@ -126,9 +127,11 @@ impl Client {
             let comparison = self.compare_gateways(core, gateway, &mut monitor);
             (core.context.links.peers)
                 .update_peer(gateway, |peer| peer.is_suspected = comparison.is_suspected);
-            if comparison.has_answer && !std::mem::replace(&mut monitor.has_checked_addresses, true)
+            if (comparison.has_answer
+                || self.has_answering_alias(core, gateway, monitor.start_time))
+                && !std::mem::replace(&mut monitor.has_checked_addresses, true)
             {
-                self.check_silent_gateway(core, gateway);
+                self.check_silent_gateway(core, gateway, monitor.start_time);
             }
             for class in Class::ALL {
                 monitor.inflow[class.index()].update_sample(
@@ -179,10 +182,18 @@ impl Client {
         monitor: &mut FailoverMonitor,
     ) -> Comparison {
         let connected: Gateways = self.list_alternatives(core, gateway).collect();
-        let checked: SmallVec<[InterfaceId; 4]> = (self.list_interfaces())
-            .map(|(interface, _)| interface)
-            .filter(|interface| self.dials.has_answered_address_check(core, *interface))
-            .collect();
+        // A slow link may still be changing to the node's other address when a fast one has its evidence.
+        let has_handshake = (self.list_interfaces())
+            .filter(|(_, policy)| monitor.shortfall.is_relevant(*policy))
+            .any(|(interface, _)| {
+                let links = &core.context.links;
+                let link =
+                    (links.find_on_interface(gateway, interface)).and_then(|id| links.get(id));
+                self.dials.has_answered_address_check(core, interface)
+                    || link.is_some_and(|link| {
+                        (self.directory).has_handshake_since(link.route(), monitor.start_time)
+                    })
+            });
         let uncarried = self.list_uncarried_classes(core, gateway);
         let (now, links) = (core.context.now, &mut core.context.links);
         let has_backup =
@@ -249,11 +260,7 @@ impl Client {
                     answer >= monitor.start_time && now - answer < MAX_ANSWER_AGE + 2 * rtt;
                 comparison.is_suspected |= comparison.has_answer && evidence.is_indicative();
                 // A gateway whose packets arrive is alive, and may only be validating a new address.
-                let has_recent_packet = last_activity > evidence.first_answer()
-                    || checked.contains(&interface)
-                    || own.and_then(|own| links.get(own)).is_some_and(|own| {
-                        (self.directory).has_handshake_since(own.route(), monitor.start_time)
-                    });
+                let has_recent_packet = last_activity > evidence.first_answer() || has_handshake;
                 let timeout = FAILURE_TIMEOUT.max(FAILURE_TIMEOUT / 2 + 4 * rtt);
                 if evidence.is_conclusive(timeout * (1 + u32::from(has_recent_packet))) {
                     comparison.successor = Some(other.peer());
@@ -280,7 +287,7 @@ impl Client {
         let links = core.context.links.list_peer_links(gateway);
         let carried: ClassSet = links
             .filter(|link| {
-                link.is_working() && link.health.latest_round_trip() >= monitor.start_time
+                can_carry_data(link) && link.health.latest_round_trip() >= monitor.start_time
             })
             .flat_map(|link| link.policy().classes.iter())
             .collect();

@@ -33,7 +33,12 @@ impl Shortfall {
 fn is_suitable(link: &Link, class: Class) -> bool {
     !link.policy().backup
         && link.policy().classes.contains(class)
-        && (class == Class::Realtime || !link.is_undersized())
+        && (class == Class::Realtime && link.validation.is_validated() || !link.is_undersized())
+}
+
+/// Whether `link` works, and not only for the small probes beside a validation that keeps failing.
+pub(super) fn can_carry_data(link: &Link) -> bool {
+    link.is_working() && (link.validation.is_validated() || !link.is_undersized())
 }
 
 /// From when no link to `gateway` that passes `filter` counts as working.
@@ -53,7 +58,7 @@ impl Core {
     /// Whether any link to `gateway` works and permits `class`, even a backup or an undersized one.
     fn carries_class(&self, gateway: PeerId, class: Class) -> bool {
         let mut links = self.context.links.list_peer_links(gateway);
-        links.any(|link| link.is_working() && link.policy().classes.contains(class))
+        links.any(|link| can_carry_data(link) && link.policy().classes.contains(class))
     }
 
     /// Orders gateways by their links for `class`. A greater level is better.
