@@ -19,3 +19,9 @@ An earlier gateway pads its response, so a link may still stay unvalidated; it t
 With only the downlink limited, the takeover from a failed link took up to 1.2 s at an RTT of 10 ms: padded challenges use up the gateway's amplification budget, so it answers few probes.
 
 **Tests.** `feeds_continue_after_the_interface_of_an_undersized_link_restarts` and `link_that_never_passed_full_packets_is_used_only_once_the_other_fails`.
+
+## Random schedules
+
+With the fixes to dials, address checks and [challenges](challenges-counted-as-data.md), 12 of 10,000 schedules from seed 785000000 fail, against 14 on 959df59 and 11 on 6fe6360.
+Ten of those 14 are stalls, as are all of the others. One of the two further stalls also occurs on the code just before these fixes. The other, 785007432, misses its bound by 52 ms.
+With 60 other seeds, that schedule fails three times both with and without them.
