@@ -2,18 +2,20 @@
 //! version takes the file's name (journal/unfinished-mapped-file-took-its-name.md).
 
 use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tracing::warn;
 
 use super::directory::{Directory, REMOVAL_DIRECTORY};
-use super::references::ReferenceWatch;
+use super::references::{PROBE_DIRECTORY_PREFIX, ReferenceWatch};
 use super::removal::{
-    WaitingDirectory, create_removal_directory, generate_tag, move_to_removal_directory,
-    remove_file, restore_file,
+    WaitingDirectory, create_removal_directory, generate_tag, remove_file, restore_file,
 };
 use crate::upload::source::SourceFile;
 
@@ -41,17 +43,30 @@ impl FormerEntry {
             return Ok(None);
         };
         let watch_references = || {
-            // A file that cannot be moved is still uploaded.
-            let Ok(Some(directory)) = move_to_removal_directory(spool, source) else {
+            let directory = &link_directory.parent;
+            let (spool_path, path) = (spool.join(name), directory.join(name));
+            // A symbolic link keeps the name in use, since its absence tells a producer of a receipt.
+            let target = format!("{REMOVAL_DIRECTORY}/{}/{name}", link_directory.name);
+            if symlink(target, &path).is_err() {
                 return Ok(None);
-            };
-            let path = directory.join(name);
+            }
+            // A file that cannot be moved is still uploaded.
+            if exchange_entries(&spool_path, &path).is_err() {
+                return remove_file(&path).map(|()| None);
+            }
             let create_watch = || {
                 // A producer may just have renamed another file over it.
                 source.ensure_same_file(&path.symlink_metadata()?)?;
-                anyhow::Ok(ReferenceWatch::create(&directory, source, &generate_tag())?)
+                anyhow::Ok(ReferenceWatch::create(directory, source, &generate_tag())?)
             };
             let watch = create_watch();
+            if is_placeholder(&spool_path)
+                && exchange_entries(&spool_path, &path).is_ok()
+                && is_placeholder(&path)
+            {
+                return remove_file(&path).and(watch);
+            }
+            // A producer has removed or replaced the symbolic link.
             restore_file(spool, &path, name.as_ref()).and(watch)
         };
         match watch_references() {
@@ -96,5 +111,27 @@ impl FormerEntry {
             Ok(())
         };
         spawn_blocking(remove_or_restore).await?
+    }
+}
+
+fn exchange_entries(path: &Path, other_path: &Path) -> rustix::io::Result<()> {
+    renameat_with(CWD, path, CWD, other_path, RenameFlags::EXCHANGE)
+}
+
+/// Whether `path` is a symbolic link of [`FormerEntry::replace_entry`].
+fn is_placeholder(path: &Path) -> bool {
+    let prefix = format!("{REMOVAL_DIRECTORY}/{PROBE_DIRECTORY_PREFIX}");
+    (path.read_link()).is_ok_and(|target| target.to_string_lossy().starts_with(&prefix))
+}
+
+/// Frees the names of the files that a crash has left in the removal directory.
+pub fn remove_placeholders(spool: &Directory) {
+    let removal_directory = spool.open_subdirectory(REMOVAL_DIRECTORY);
+    for directory in removal_directory.iter().chain([spool]) {
+        for (name, _) in directory.list_entries().unwrap_or_default() {
+            if is_placeholder(&directory.join(&name)) {
+                let _ = fs::remove_file(directory.join(name));
+            }
+        }
     }
 }

@@ -109,8 +109,8 @@ pub async fn remove_saved_file(
 
 /// Holds one file that a process still uses, so that its name is free in the removal directory.
 pub struct WaitingDirectory {
-    parent: Arc<Directory>,
-    name: String,
+    pub parent: Arc<Directory>,
+    pub name: String,
     pub directory: Directory,
 }
 
@@ -171,10 +171,7 @@ fn remove_from_full_disk(spool: &Directory, source: &SourceFile) -> Result<()> {
 }
 
 /// Returns `None` if the disk has no space for the move.
-pub fn move_to_removal_directory(
-    spool: &Directory,
-    source: &SourceFile,
-) -> Result<Option<Directory>> {
+fn move_to_removal_directory(spool: &Directory, source: &SourceFile) -> Result<Option<Directory>> {
     let old_path = spool.join(&source.name);
     ensure_removable(source, &old_path)?;
     let move_file = || {

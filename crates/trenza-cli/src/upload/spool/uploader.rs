@@ -17,7 +17,7 @@ use tracing::{debug, info, warn};
 
 use super::directory::{Directory, REMOVAL_DIRECTORY};
 use super::entries::{Entries, EntryState};
-use super::former_entry::FormerEntry;
+use super::former_entry::{FormerEntry, remove_placeholders};
 use super::removal::{remove_saved_file, restore_removed_files};
 use super::restored_name::get_original_name;
 use super::sync_log::{Integrity, SyncLog};
@@ -91,6 +91,7 @@ impl Uploader {
             is_untried_file_waiting: AtomicBool::new(false),
         });
         uploader.flush_log();
+        remove_placeholders(&uploader.directory);
         if let Err(error) = restore_removed_files(&uploader.directory) {
             warn!(%error, "cannot use {REMOVAL_DIRECTORY}");
         }

@@ -264,6 +264,24 @@ fn an_unused_mapping_delays_no_later_file_with_its_name() {
     wait_until("the first file", || count_saved_files(&testbed, "x") == 1);
 }
 
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_keeps_its_name_during_the_probe_and_after_a_crash_in_it() {
+    let (mut testbed, mounts) = create_crashed_testbed();
+    let path = mounts[0].directory.join("report");
+    fs::write(&path, "content").unwrap();
+    let mut strace = create_injector("linkat", "delay_enter=3s");
+    start_wrapped(&mut testbed.agents[0], "agent", &mut strace);
+    wait_until("the probe", || path.is_symlink() || !path.exists());
+    assert_eq!(fs::read(&path).expect("the name is absent"), b"content");
+    testbed.agents[0].kill();
+    testbed.agents[0].start().unwrap();
+    wait_until("the receipt and the removal", || {
+        testbed.get_upload_path(0, "report").exists() && path.symlink_metadata().is_err()
+    });
+    assert_eq!(count_saved_files(&testbed, "content"), 1);
+}
+
 /// `fs.protected_hardlinks` refuses the link in this way if the agent may not write the file.
 #[test]
 #[ignore = "needs root and a loop device"]
