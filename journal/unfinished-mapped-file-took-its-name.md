@@ -13,6 +13,8 @@ That covers a mapping beside a reader, and a restart during the wait. In both, t
 **A fault of that fix.** At first the name was absent during the probe, which looks like a receipt, and a test that polled for the removal failed once. The file is now exchanged for a symbolic link to its second link, and back;
 a start removes one that a crash has left (`a_file_keeps_its_name_during_the_probe_and_after_a_crash_in_it`). Exchanging the two hard links would be simpler, but Linux does nothing for two names of one inode.
 
+The wait also relied on one search for readers, and `a_read_only_mapping_delays_no_upload` failed once. By the code, a reader's child that calls exec during the search counts as a writer. The wait now repeats the search.
+
 **Cost.** On overlayfs, about ten more directory operations for each file, during which its name is a symbolic link to it. A producer that renames the file just then leaves a dangling link, and the file is saved under its earlier name. Nothing more is synced or hashed. An unused mapping of a [hidden reader](mapped-reader-blocked-an-upload.md) delays the upload, as a used one did, and is logged.
 
 **Still open: a file that the agent may not link.** Nothing that was considered sees its mapping and keeps its data:

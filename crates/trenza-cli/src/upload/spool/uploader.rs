@@ -299,7 +299,11 @@ impl Uploader {
                     (self.directory.join(name).symlink_metadata())
                         .is_ok_and(|metadata| source.ensure_same_file(&metadata).is_ok())
                 };
-                while !release.is_finished() && has_name() {
+                // A reader whose child has just called exec looks like a writer until the next search.
+                while !release.is_finished()
+                    && has_name()
+                    && !source.has_mapped_reader().unwrap_or(false)
+                {
                     sleep(SCAN_INTERVAL).await;
                 }
                 return Err(FileChanged.into());
