@@ -21,9 +21,9 @@ An independent check, by a model, agrees that a gateway cannot tell the two addr
 gets no report and polls nobody. It lists no vehicle, and the others do not list it, whereas commit 6fe6360 found it. A second vehicle or `peers` ends that. A fix needs agents to give their addresses to the standby too,
 which was not tried. `a_node_that_is_only_one_vehicles_standby_lists_the_fleet` is the expected failure.
 
-## The fix is undone
+## Undone, and restored
 
-It broke two promises of commit 6fe6360 in ordinary use: a node polls the 32 addresses that the most vehicles list, and every node lists every vehicle. The old fault needs a stolen key, and was documented.
+Commit d885637 removed the rule, because it narrows two promises of commit 6fe6360: a node polls the 32 addresses that the most vehicles list, and every node lists every vehicle. The old fault needs a stolen key, and was documented.
 
 | Considered | Why it does not restore them |
 | --- | --- |
@@ -31,7 +31,7 @@ It broke two promises of commit 6fe6360 in ordinary use: a node polls the 32 add
 | Agents report only addresses at which a gateway has answered | The check with an unmodified agent would pass, but a stolen key's holder writes the report itself. A dead node would no longer be named |
 
 An honest released agent with a new node and a liar send the same bytes, and the new node knows no address to poll. The promise requires a packet in the first case, so no rule withholds it in the second.
-The dial therefore stays open at any size of fleet, limited to one handshake a second, and `peers` removes it. `an_address_that_only_one_vehicle_of_a_fleet_lists_gets_no_packet` is now an expected failure too.
+One of the two bugs therefore stays. The rule is back, because any one of 2,400 keys could otherwise direct the gateways' packets, whereas the node is missing only while a single vehicle lists it. `peers` removes both.
 
 `a_node_that_is_only_one_vehicles_standby_lists_the_fleet` could never pass: its vehicle listed the emulator's ports, which answer no node. It now lists the nodes' own, with the same assertion and limit.
 It passes with commit 6fe6360, fails with the rule, and passes without it.

@@ -88,6 +88,8 @@ pub struct Cluster {
     runtime: Handle,
     addresses: Mutex<Addresses>,
     peers: Mutex<BTreeMap<String, Peer>>,
+    /// Each node that polls this one holds a clone from its second poll on. A node polls itself only once.
+    pollers: Arc<()>,
     next_unverified_dial: tokio::sync::Mutex<Instant>,
 }
 
@@ -106,6 +108,7 @@ impl Cluster {
             runtime,
             addresses: Mutex::default(),
             peers: Mutex::default(),
+            pollers: Arc::default(),
             next_unverified_dial: Instant::now().into(),
         });
         cluster.set_peers(config);
@@ -182,6 +185,7 @@ impl Cluster {
         verifier.verify_cluster_node(&identity.certificates, verifier.current_time()?)?;
         let (mut send, mut receive) = timeout(MESSAGE_TIMEOUT, connection.accept_bi()).await??;
         let (node_id, mut version) = (self.fleet.node_id, None);
+        let mut poller = None;
         while let Ok(request) = timeout(
             MESSAGE_TIMEOUT,
             read_message(&mut receive, MAX_MESSAGE_LENGTH),
@@ -189,6 +193,9 @@ impl Cluster {
         .await
         {
             let PollRequest { mut gateways } = request?;
+            if version.is_some() {
+                poller.get_or_insert_with(|| Arc::clone(&self.pollers));
+            }
             gateways.truncate(MAX_GATEWAY_COUNT);
             if !gateways.is_empty() {
                 self.addresses.lock().unwrap().from_peer = gateways;
@@ -216,6 +223,7 @@ impl Cluster {
         let vehicles = self.fleet.table.lock().unwrap().list_vehicles();
         let mut addresses = self.addresses.lock().unwrap();
         addresses.from_vehicles = select_addresses(&vehicles);
+        self.remove_unconfirmed_addresses(&mut addresses.from_vehicles);
         let expected: BTreeSet<_> = match (
             &addresses.configured,
             &addresses.from_vehicles.addresses[..],
@@ -245,6 +253,24 @@ impl Cluster {
             });
             peer.is_rare = is_rare;
         }
+    }
+
+    /// Keeps those that have answered, and all of them while a node whose address is unknown polls this one.
+    fn remove_unconfirmed_addresses(&self, listed: &mut ListedAddresses) {
+        let (mut node_ids, mut answered_addresses) = (BTreeSet::new(), BTreeSet::new());
+        for (address, peer) in &*self.peers.lock().unwrap() {
+            let state = peer.state.lock().unwrap();
+            node_ids.extend(state.answer.map(|(node_id, _)| node_id));
+            if state.answer.is_some() || state.is_own_address {
+                answered_addresses.insert(address.clone());
+            }
+        }
+        let poller_count = Arc::strong_count(&self.pollers) - 1;
+        listed.addresses.retain(|address| {
+            poller_count > node_ids.len()
+                || !listed.unconfirmed_addresses.contains(address)
+                || answered_addresses.contains(&address.to_string())
+        });
     }
 
     async fn follow_peer(

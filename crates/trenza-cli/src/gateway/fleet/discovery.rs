@@ -1,7 +1,7 @@
 //! Finds the other nodes' addresses in the vehicles' reports, which are not trusted.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
@@ -19,6 +19,8 @@ pub struct ListedAddresses {
     pub addresses: Vec<SocketAddr>,
     /// Those that so few vehicles list that they count as nodes only once they have answered.
     pub rare_addresses: Vec<SocketAddr>,
+    /// Those that one vehicle lists and at least `RARE_VOTE_RATIO` others do not. That vehicle's key may be stolen.
+    pub unconfirmed_addresses: Vec<SocketAddr>,
 }
 
 /// Whether a vehicle whose packets come from `source` can have a gateway at `address`.
@@ -39,8 +41,10 @@ pub fn select_addresses(vehicles: &[Arc<VehicleStatus>]) -> ListedAddresses {
     let recent = (vehicles.iter()).filter(|v| Some(v.packet_time_ms + MAX_VOTE_AGE_MS) > latest_ms);
     let lists = recent.filter_map(|vehicle| Some(&vehicle.report.as_ref()?.gateways));
     let mut vote_counts = HashMap::<SocketAddr, usize>::new();
+    let has_quorum = lists.clone().count() > RARE_VOTE_RATIO;
     // A vehicle's only address is that of the node to which it reports.
-    for address in lists.filter(|addresses| addresses.len() > 1).flatten() {
+    let lists = lists.filter(|addresses| addresses.len() > 1);
+    for address in lists.flat_map(BTreeSet::from_iter) {
         *vote_counts.entry(*address).or_default() += 1;
     }
     let mut addresses = Vec::from_iter(vote_counts.keys().copied());
@@ -48,7 +52,9 @@ pub fn select_addresses(vehicles: &[Arc<VehicleStatus>]) -> ListedAddresses {
     addresses.truncate(MAX_GATEWAY_COUNT);
     let max_count = vote_counts.values().copied().max().unwrap_or(0);
     let is_rare = |address: &SocketAddr| vote_counts[address] * RARE_VOTE_RATIO <= max_count;
+    let is_unconfirmed = |address: &SocketAddr| has_quorum && vote_counts[address] == 1;
     ListedAddresses {
+        unconfirmed_addresses: addresses.iter().copied().filter(is_unconfirmed).collect(),
         rare_addresses: addresses.iter().copied().filter(is_rare).collect(),
         addresses,
     }
