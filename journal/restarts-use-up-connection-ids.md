@@ -34,3 +34,8 @@ Counting only the spares that the remaining paths had lost left 97 in the first 
 **Cost.** A connection without a free path ID reaches a link that has just come up as much as 490 ms later. A silent new link gets about three more probes of 1,200 bytes.
 
 **Open** on long links (`known_issue_the_only_interface_may_restart_at_random_on_a_long_link`). Replacing an ID takes over three round trips, and the bound leaves under a second to observe the link.
+
+**Random schedules.** Of the 10,000 from seed 782000000, 11 fail with this change and those to [the backup's standby](idle-backup-beside-a-lossy-modem.md), against 12 on 6fe6360 and 12 before them.
+Two of the latter were `false_saved_bytes`, which these changes do not concern, so there is one more stall. Its schedule, 782009501, fails on 4 of 300 seeds before and on 3 after.
+
+The first version took an outage before a link's first answer for the probe's round trip, and so delayed a link that had long been up (`outage_before_the_first_answer_counts_as_uptime`). The counts are of that version.

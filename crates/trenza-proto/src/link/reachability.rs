@@ -13,6 +13,8 @@ use crate::Instant;
 pub(crate) const REACHABILITY_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A new link's probes start at this interval, so that the recovery bound has room for three lost ones.
 const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A later first answer shows an outage, which counts as uptime of the interface.
+const MAX_ANSWER_DELAY: Duration = Duration::from_millis(700);
 
 /// Both connection IDs of a link's probes. An answer echoes it.
 pub(crate) type ProbeNonce = [u8; 8];
@@ -42,7 +44,8 @@ impl Reachability {
     /// When the first answer would have come, if the link had been probed from its creation.
     pub(crate) fn get_earliest_answer_time(&self) -> Instant {
         let times = self.first_probe.zip(self.first_answer);
-        self.creation_time + times.map_or(Duration::ZERO, |(probe, answer)| answer - probe)
+        let delay = times.map_or(Duration::ZERO, |(probe, answer)| answer - probe);
+        self.creation_time + delay.min(MAX_ANSWER_DELAY)
     }
 
     pub(crate) fn first_answer(&self) -> Option<Instant> {
@@ -67,5 +70,21 @@ impl Reachability {
             self.last_answer = now;
         }
         is_answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn outage_before_the_first_answer_counts_as_uptime() {
+        let mut reachability = Reachability::new(Instant::ZERO);
+        let nonce = reachability.start_probe(Instant::ZERO, &mut StdRng::seed_from_u64(0));
+        let answer_time = Instant::ZERO + Duration::from_secs(5);
+        assert!(reachability.accept_answer(answer_time, &nonce.unwrap()));
+        assert!(reachability.get_earliest_answer_time() < Instant::ZERO + Duration::from_secs(1));
     }
 }
