@@ -9,6 +9,7 @@ mod name;
 mod receiver;
 pub mod send_command;
 mod sender;
+mod sender_check;
 mod slots;
 mod source;
 mod spool;

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::{debug, info, warn};
 
 use super::name::validate_file;
+use super::sender_check::{SenderCheck, confirm_vehicle};
 use super::store::Store;
 use super::transfer::{Progress, Transfer};
 use super::{Cause, FailureKind, Manifest, Reply, UploadCounters, compute_buffer_cost};
@@ -118,6 +119,9 @@ impl UploadReceiver {
             .ok())
         .context("the vehicle has too many uploads in progress")
         .context(Cause::Interrupted)?;
+        // An attempt that waited during a pause takes no slot until its vehicle has answered.
+        let pause_guard = stream.receive.connection().create_pause_guard();
+        confirm_vehicle(&pause_guard).await?;
         let needs_slot = manifest.has_several_parts() && store.reads_in_bursts();
         let window_slot = needs_slot.then(|| self.window_slots.try_acquire());
         if matches!(window_slot, Some(Err(_))) {
@@ -125,14 +129,19 @@ impl UploadReceiver {
         }
         let (transfer, content_sender, progress) = Transfer::new();
         stream.receive.set_sink(&content_sender);
-        let mut attempt = pin!(store.spawn_attempt(vehicle, manifest, transfer)?);
+        let (sender_check, check_requests) = SenderCheck::new();
+        let mut attempt = pin!(store.spawn_attempt(vehicle, manifest, transfer, sender_check)?);
         let mut first_progress = progress.clone();
-        let send_content = async {
-            let mut offset = 0;
-            if manifest.has_several_parts() {
-                offset = first_progress.wait_for_report().await?;
-            }
-            (content_sender.send_content(&mut stream.receive, manifest.size - offset)).await
+        let watch_stream = async {
+            let send_content = async {
+                let mut offset = 0;
+                if manifest.has_several_parts() {
+                    offset = first_progress.wait_for_report().await?;
+                }
+                (content_sender.send_content(&mut stream.receive, manifest.size - offset)).await
+            };
+            let _ = send_content.await;
+            stream.receive.failed().await
         };
         let slot_progress = progress.clone();
         let slot_loss = async {
@@ -146,9 +155,12 @@ impl UploadReceiver {
         let run_attempt = async {
             let _guard = attempt_end.drop_guard_ref();
             tokio::select! {
+                biased;
                 result = &mut attempt => result,
-                // The store notices missing content. With all of it, it finishes without the sender.
-                _ = send_content => attempt.await,
+                // The store notices missing content, and its checks fail once these futures are
+                // dropped. A reset that precedes the vehicle's answer has to be seen first.
+                _ = watch_stream => attempt.await,
+                _ = check_requests.answer_requests(|| confirm_vehicle(&pause_guard)) => attempt.await,
                 // A window cannot shrink, so the sender must continue on a new stream.
                 Some(()) = slot_loss => attempt.await,
             }

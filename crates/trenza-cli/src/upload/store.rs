@@ -26,6 +26,7 @@ pub use self::isolation::forward_wakes;
 use self::runtime::{StoreRuntime, THREAD_COUNT};
 use self::s3::S3Store;
 use super::name::insert_name_tag;
+use super::sender_check::SenderCheck;
 use super::transfer::Transfer;
 use super::{Cause, Manifest, PART_LENGTH};
 use crate::backoff::Backoff;
@@ -41,6 +42,11 @@ const MAX_CONFLICT_COUNT: usize = 8;
 const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(2);
 /// A first start waits this long, so that a store that answers exists once the gateway is ready.
 const ADOPTION_TIMEOUT: Duration = Duration::from_millis(500);
+
+tokio::task_local! {
+    /// The check of the task's upload, for the S3 client's own retries of a conditional write.
+    static SENDER_CHECK: SenderCheck;
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("the content does not match its SHA-256 hash")]
@@ -109,6 +115,7 @@ impl Store {
         vehicle: &str,
         manifest: &Manifest,
         transfer: Transfer,
+        sender_check: SenderCheck,
     ) -> Result<impl Future<Output = Result<String>> + use<>> {
         // Each would hold its buffers for as long as the store blocks.
         let mut attempts = self.stalled_attempts.lock().unwrap();
@@ -121,10 +128,15 @@ impl Store {
             vehicle: vehicle.to_owned(),
             manifest: manifest.clone(),
             heartbeat: Heartbeat::new(Arc::clone(&self.io_count)),
+            sender_check,
         });
         let (backend, saved_upload) = (Arc::clone(&self.backend), Arc::clone(&upload));
-        let mut task =
-            (self.runtime).spawn(async move { backend.save_file(&saved_upload, transfer).await });
+        let mut task = self.runtime.spawn(async move {
+            let save = backend.save_file(&saved_upload, transfer);
+            SENDER_CHECK
+                .scope(saved_upload.sender_check.clone(), save)
+                .await
+        });
         let stalled_attempts = Arc::clone(&self.stalled_attempts);
         Ok(async move {
             tokio::select! {
@@ -189,6 +201,7 @@ struct Upload {
     vehicle: String,
     manifest: Manifest,
     heartbeat: Heartbeat,
+    sender_check: SenderCheck,
 }
 
 /// What a key holds, compared with an upload.
@@ -259,7 +272,15 @@ impl Upload {
             }
             let mut backoff = Backoff::new(MAX_CONFLICT_DELAY);
             for _ in 0..MAX_CONFLICT_COUNT {
-                content = create_if_absent(self.build_key(&name)).await?;
+                (self
+                    .heartbeat
+                    .wait_for_sender(self.sender_check.confirm_sender()))
+                .await?;
+                content = match create_if_absent(self.build_key(&name)).await {
+                    Ok(content) => content,
+                    // A check that fails within the S3 client is no failure of the store.
+                    Err(error) => return self.sender_check.confirm_sender().await.and(Err(error)),
+                };
                 match content {
                     KeyContent::Same => return Ok(name),
                     KeyContent::Different | KeyContent::Unreadable => continue 'names,

@@ -311,3 +311,36 @@ fn s3_requests_of_one_upload_overlap() {
         "{MAX_COUNTS:?}"
     );
 }
+
+#[test]
+#[ignore = "needs SeaweedFS; scripts/test runs it"]
+fn s3_retries_save_no_copy_of_a_file_that_has_grown() {
+    // Each conditional request waits until the channel that it sends is dropped, and then fails.
+    let (pause_sender, pauses) = mpsc::channel();
+    let (testbed, server) = start_proxied_testbed(move |request_line| {
+        let is_conditional = is_completion(request_line)
+            || request_line == "PUT /fleet/uploads/ambulance-001/ecg.dat";
+        is_conditional.then(|| {
+            let (resume_sender, resume_receiver) = mpsc::channel::<()>();
+            drop(pause_sender.send(resume_sender));
+            let _ = resume_receiver.recv();
+            503
+        })
+    });
+    let (agent, gateway) = (&testbed.agents[0], &testbed.gateways[0]);
+    for size in [100, 2 * MIB] {
+        let mut upload = Upload::start(&testbed, 0, "ecg.dat", size).unwrap();
+        let pause = pauses.recv_timeout(WAIT_TIMEOUT).unwrap();
+        std::fs::write(&upload.source_path, generate_bytes(2 * size)).unwrap();
+        assert!(!upload.process.wait_for_exit().unwrap().success());
+        wait_for_status(agent, "/uploads/active_count", 0);
+        // This upload follows the reset on the same connection.
+        run_successfully(&mut create_send_command(&testbed, "other", b"other"));
+        drop(pause);
+        wait_until("the end of the attempt", || {
+            assert!(pauses.try_recv().is_err(), "the write was repeated");
+            get_status(gateway)["uploads"]["active_count"] == 0
+        });
+    }
+    assert_eq!(server.list_keys("uploads/ambulance-001").len(), 1);
+}

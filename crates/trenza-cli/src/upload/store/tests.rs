@@ -82,7 +82,10 @@ struct Attempt {
 impl Attempt {
     async fn start(store: &Store, manifest: &Manifest) -> Self {
         let (transfer, sender, mut progress) = Transfer::new();
-        let task = tokio::spawn(store.spawn_attempt(VEHICLE, manifest, transfer).unwrap());
+        let (sender_check, check_requests) = SenderCheck::new();
+        tokio::spawn(check_requests.answer_requests(|| async { Ok(()) }));
+        let attempt = store.spawn_attempt(VEHICLE, manifest, transfer, sender_check);
+        let task = tokio::spawn(attempt.unwrap());
         let (mut offset, size) = (0, manifest.size);
         if manifest.has_several_parts() {
             offset = progress.wait_for_report().await.unwrap();

@@ -76,3 +76,22 @@ fn send_fails_after_a_write_through_a_memory_mapping() {
         }
     }
 }
+
+#[test]
+fn a_gateway_that_resumes_saves_no_copy_of_a_file_that_has_grown() {
+    let testbed = start_clean_testbed(1, 1);
+    let (agent, gateway) = (&testbed.agents[0], &testbed.gateways[0]);
+    run_successfully(&mut create_send_command(&testbed, "first", b"first"));
+    gateway.send_signal(Signal::STOP).unwrap();
+    let mut command = create_send_command(&testbed, "ecg.dat", b"short");
+    let mut process = agent.spawn_logged(&mut command).unwrap();
+    wait_for_status(agent, "/uploads/active_count", 1);
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    let mut command = create_send_command(&testbed, "ecg.dat", b"short and complete");
+    assert_eq!(process.wait_for_exit().unwrap().code(), Some(1));
+    wait_for_status(agent, "/uploads/active_count", 0);
+
+    gateway.send_signal(Signal::CONT).unwrap();
+    let output = run_successfully(&mut command);
+    assert_eq!(output.rsplit('"').nth(1), Some("ecg.dat"));
+}

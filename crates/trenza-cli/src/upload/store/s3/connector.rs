@@ -10,6 +10,8 @@ use object_store::client::{
 };
 use object_store::{ClientOptions, HeaderMap, HeaderValue};
 
+use crate::upload::store::SENDER_CHECK;
+
 /// S3 documents that CompleteMultipartUpload "could take several minutes".
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The slowest link to S3, in bytes per second, on which a repeated write does not time out.
@@ -26,8 +28,26 @@ impl HttpConnector for ConditionalConnector {
         let mut headers = HeaderMap::new();
         headers.insert("if-none-match", HeaderValue::from_static("*"));
         let options = options.clone().with_default_headers(headers);
-        connect_with_timeout(options, COMPLETION_TIMEOUT)
+        let client = connect_with_timeout(options, COMPLETION_TIMEOUT)?;
+        Ok(HttpClient::new(ConditionalService(client)))
     }
+}
+
+#[derive(Debug)]
+struct ConditionalService(HttpClient);
+
+#[async_trait::async_trait]
+impl HttpService for ConditionalService {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        confirm_sender().await?;
+        self.0.execute(request).await
+    }
+}
+
+/// Precedes each request that gives a file its name. object_store does not retry this error's kind.
+async fn confirm_sender() -> Result<(), HttpError> {
+    (SENDER_CHECK.get().confirm_sender().await)
+        .map_err(|error| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(error)))
 }
 
 fn connect_with_timeout(
@@ -83,6 +103,10 @@ impl Drop for PendingWrite<'_> {
 #[async_trait::async_trait]
 impl HttpService for LinkService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_conditional = request.headers().contains_key("if-none-match");
+        if is_conditional {
+            confirm_sender().await?;
+        }
         let (length, pending_bytes) = (request.body().content_length(), &*self.link.pending_bytes);
         pending_bytes.fetch_add(length, Relaxed);
         let _pending_write = PendingWrite(pending_bytes, length);
@@ -90,6 +114,9 @@ impl HttpService for LinkService {
         let response = match self.client.execute(request.clone()).await {
             // Each PUT of the store is conditional, or writes the only content that its key can have.
             Err(error) if error.kind() == HttpErrorKind::Timeout && request.method() == "PUT" => {
+                if is_conditional {
+                    confirm_sender().await?;
+                }
                 let transfer_time_s = pending_bytes.load(Relaxed) / MIN_LINK_RATE;
                 let timeout = start_time.elapsed() + Duration::from_secs(transfer_time_s as u64);
                 let retry = tokio::time::timeout(timeout, self.retry_client.execute(request));
