@@ -36,6 +36,8 @@ pub(super) struct ReceiveBuffer {
     received_offset: u64,
     has_fin: bool,
     is_fin_read: bool,
+    /// Whether reports omit the end, although it has arrived.
+    pub is_fin_deferred: bool,
     /// The highest limit that the peer may know.
     granted_limit: u64,
     window: u64,
@@ -57,6 +59,7 @@ impl ReceiveBuffer {
             received_offset: 0,
             has_fin: false,
             is_fin_read: false,
+            is_fin_deferred: false,
             granted_limit: INITIAL_WINDOW,
             window: INITIAL_WINDOW,
             growth_limit: 0,
@@ -94,6 +97,7 @@ impl ReceiveBuffer {
     pub fn get_confirmed_position(&self) -> u64 {
         match self.kind {
             StreamKind::Distributed if !self.is_fin_read => self.read_offset(),
+            _ if self.is_fin_deferred => self.received_offset,
             _ => self.received_position(),
         }
     }

@@ -230,7 +230,11 @@ impl Acceptor {
             Admission::New(driver) => driver.clone(),
         };
         drop(table);
-        driver.lock().pause_timer = self.pause_timer.get().cloned();
+        if let Some(timer) = self.pause_timer.get().cloned() {
+            let mut state = driver.lock();
+            state.pause_timer = Some(Arc::clone(&timer));
+            (state.stream).set_pause_source(move || timer.find_pause_end());
+        }
         let (table, owner, run_stream) = (Arc::clone(&self.table), owner.to_owned(), driver.run());
         let registration =
             scopeguard::guard((), move |()| drop(table.lock().remove_stream(&owner, id)));
@@ -267,7 +271,7 @@ impl fmt::Debug for Acceptor {
 /// Other nodes may read the same bytes, so store them by the peer's identity, [`Receiver::id`] and
 /// the offsets of [`Receiver::read_with_offset`]. The client forgets a byte once any node has read
 /// it. In the other direction, every node must write the same bytes at the same offsets, starting
-/// at [`Sender::skip_confirmed`].
+/// at [`Sender::skip_confirmed`]. After a pause of this node, reads wait for the client's answer.
 ///
 /// Both halves fail with [`StreamError::Detached`](super::StreamError::Detached) when the stream
 /// leaves this node. Dropping one before its end ends only this attachment, once the client knows
@@ -277,7 +281,9 @@ pub async fn accept_distributed(
     send: SendStream,
     receive: RecvStream,
 ) -> Result<(Sender, Receiver), AcceptError> {
+    let worker = Arc::clone(&receive.connection().0.worker);
     let mut pipe = Pipe::new(send, receive);
+    pipe.worker = Some(worker);
     let Frame::Attach(
         attach @ Attach {
             kind: StreamKind::Distributed,
@@ -289,9 +295,10 @@ pub async fn accept_distributed(
     };
     let driver = Driver::new(Stream::accept(read_clock(), &attach, Arc::default()));
     driver.attach(&attach, pipe);
-    let halves = create_halves(&driver);
+    let (sender, mut receiver) = create_halves(&driver);
+    receiver.confirms_before_read = true;
     tokio::spawn(driver.run());
-    Ok(halves)
+    Ok((sender, receiver))
 }
 
 async fn read_first_frame(pipe: &mut Pipe) -> io::Result<Frame> {

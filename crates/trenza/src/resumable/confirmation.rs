@@ -57,25 +57,25 @@ impl Driver {
     }
 
     pub(crate) async fn confirm_peer(&self) -> Result<(), StreamError> {
-        poll_fn(|context| {
-            let mut state = self.lock();
-            let pause_end = state.find_pause_end();
-            let poll = state.stream.poll_confirmation(pause_end);
-            if poll.is_pending() {
-                state.add_end_waiter(context.waker());
-                // A flush wakes the waiters of a half-closed stream, so one for each poll would spin.
-                if state.unconfirmed_pause_end.replace(pause_end) != Some(pause_end) {
-                    state.stream.request_confirmation(pause_end);
-                    state.flush(read_clock());
-                }
-            }
-            poll
-        })
-        .await
+        poll_fn(|context| self.lock().poll_confirmation(context)).await
     }
 }
 
 impl State {
+    pub fn poll_confirmation(&mut self, context: &Context) -> Poll<Result<(), StreamError>> {
+        let pause_end = self.find_pause_end();
+        let poll = self.stream.poll_confirmation(pause_end);
+        if poll.is_pending() {
+            self.add_end_waiter(context.waker());
+            // A flush wakes the waiters of a half-closed stream, so one for each poll would spin.
+            if self.unconfirmed_pause_end.replace(pause_end) != Some(pause_end) {
+                self.stream.request_confirmation(pause_end);
+                self.flush(read_clock());
+            }
+        }
+        poll
+    }
+
     pub fn is_peer_confirmed(&self) -> bool {
         self.stream.poll_confirmation(self.find_pause_end()) == Poll::Ready(Ok(()))
     }

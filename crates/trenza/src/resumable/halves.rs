@@ -30,6 +30,9 @@ pub struct Sender {
 /// Dropped before it has returned every byte and the end has arrived, it resets both directions with code 0.
 pub struct Receiver {
     driver: Driver,
+    /// Set on a node of a distributed stream. Its client forgets the bytes that were read, so they
+    /// would be lost if the pause guard failed only after the read.
+    pub(super) confirms_before_read: bool,
 }
 
 pub(super) fn create_halves(driver: &Driver) -> (Sender, Receiver) {
@@ -40,6 +43,7 @@ pub(super) fn create_halves(driver: &Driver) -> (Sender, Receiver) {
         },
         Receiver {
             driver: driver.clone(),
+            confirms_before_read: false,
         },
     )
 }
@@ -193,9 +197,12 @@ impl Receiver {
     fn poll_input<T>(
         &mut self,
         context: &Context,
-        read: impl FnOnce(&mut Stream<Pipe>) -> Poll<T>,
-    ) -> Poll<T> {
+        read: impl FnOnce(&mut Stream<Pipe>) -> Poll<Result<T, StreamError>>,
+    ) -> Poll<Result<T, StreamError>> {
         let mut state = self.driver.lock();
+        if self.confirms_before_read {
+            ready!(state.poll_confirmation(context))?;
+        }
         let poll = read(&mut state.stream);
         match poll {
             Poll::Pending => state.reader = Some(context.waker().clone()),

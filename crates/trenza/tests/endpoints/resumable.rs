@@ -1,6 +1,7 @@
 //! Resumable streams through two servers that share one acceptor.
 
 mod endings;
+mod pauses;
 
 use std::sync::Arc;
 use std::time::Duration;

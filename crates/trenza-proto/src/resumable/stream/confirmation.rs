@@ -38,6 +38,33 @@ impl<P> Stream<P> {
         }
     }
 
+    /// For pipes whose input can be stale after a pause, and lack the reset that followed it.
+    /// `find_pause_end` returns the end of the last one. The stream then closes only after the
+    /// peer has answered, since a closed stream counts as confirmed.
+    pub fn set_pause_source(
+        &mut self,
+        find_pause_end: impl Fn() -> Option<Instant> + Send + Sync + 'static,
+    ) {
+        self.find_pause_end = Some(Box::new(find_pause_end));
+    }
+
+    /// The report of the end waits too: with it, the peer could see a clean end and leave unconfirmed.
+    pub(super) fn defer_unconfirmed_fin(&mut self, now: Instant) {
+        let is_closing =
+            self.phase == Phase::Open && self.receive.has_fin() && self.send.is_finished();
+        let Some(find_pause_end) = self.find_pause_end.as_ref().filter(|_| is_closing) else {
+            return;
+        };
+        if let Some(pause_end) = find_pause_end().filter(|time| *time > self.confirmation_time) {
+            self.receive.is_fin_deferred = true;
+            self.request_confirmation(pause_end);
+        } else if std::mem::take(&mut self.receive.is_fin_deferred) {
+            for attachment in &mut self.attachments {
+                attachment.report_time = now;
+            }
+        }
+    }
+
     /// Asks for a report on each attachment that has not done so since `time`.
     pub fn request_confirmation(&mut self, time: Instant) {
         self.required_confirmation_time = time;

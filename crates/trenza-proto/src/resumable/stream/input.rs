@@ -33,6 +33,7 @@ impl<P> Stream<P> {
                 Err(error) => self.handle_pipe_error(now, pipes, index, error),
             }
         }
+        self.defer_unconfirmed_fin(now);
         if self.receive.received_position() > previous_position {
             self.schedule_standby_reports();
         }

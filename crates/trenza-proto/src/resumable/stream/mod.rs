@@ -73,6 +73,8 @@ pub struct Stream<P> {
     confirmation_time: Instant,
     /// The application waits until `confirmation_time` has reached this.
     required_confirmation_time: Instant,
+    /// Returns the end of the process's last pause.
+    find_pause_end: Option<Box<dyn Fn() -> Option<Instant> + Send + Sync>>,
     error: Option<StreamError>,
     phase: Phase,
 }
@@ -163,6 +165,7 @@ impl<P> Stream<P> {
             discard_time: None,
             confirmation_time: now - MAX_ACCEPT_DELAY,
             required_confirmation_time: Instant::ZERO,
+            find_pause_end: None,
             error: None,
             phase: Phase::Open,
         }
