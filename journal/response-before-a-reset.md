@@ -23,10 +23,10 @@ Test: `without_a_forward_a_close_with_unread_input_is_indistinguishable_from_an_
 A second check, by a model, finds that the argument excludes a distinction, but not a delay. The relay could forward bytes that have just arrived and apply the reset 20 ms later,
 as if the close had come then. That was not built: every request that is aborted at once would then be delivered, and a response that needs a retransmission would still be lost.
 
-## The fix
+## A fix that was withdrawn
 
-Plain TCP delivers a half-closed message that is aborted at once too, so the two cases need no distinction while a link works. A gateway or connector now forwards the rest of the response
-and its end, and applies the reset once they are acknowledged, or after 1 s. It does so only if
+Plain TCP delivers a half-closed message that is aborted at once too, so the two cases need no distinction while a link works. A gateway or connector forwarded the rest of the response
+and its end, and applied the reset once they were acknowledged, or after 1 s. It did so only if
 
 - the FIN came before the reset. One call gets ECONNRESET otherwise, so the errors of the task, of the worker's first failed write and of the socket are all checked;
 - the service had been sent bytes, and had sent some;
@@ -43,4 +43,18 @@ The copy of the response is never restarted, since a cancelled write would leave
 **Cost.** A message that a service half-closes and aborts within 250 ms can still leave for 1 s, and its reset is later by a round trip, or by 1 s in an outage.
 A response that takes longer to arrive is still lost with a reset, as it is over plain TCP.
 
-**Tests.** `a_half_closed_response_arrives_although_its_service_closes_with_unread_input` and `response_before_reset`. The two `a_response_that_is_aborted_` tests guard the limits.
+## Why it was withdrawn
+
+An independent check of that change, by a model, let a service write, half-close and abort in an outage, with no unread input.
+
+| Aborted messages that arrived with a clean end | With the change | Without |
+| --- | --- | --- |
+| The outage ends after 0.3 s | 8 of 8 | 0 of 8 |
+| The connector is also paused for 5 s, which holds its reset back | 16 of 16, over 4.3 s after the abort | 0 of 8 |
+
+The change was incomplete too. After a client had half-closed a request of 200 kB, 14 to 18 of 20 responses were still lost: the socket is then in CLOSING, where a reset gives ECONNRESET.
+
+A shorter delay, or one only while a link seems to work, would not help. The relay's socket is the same in both cases, so whatever sends this response after the reset also sends an aborted message,
+and an outage is noticed only later. A lost response is an error that the client sees, and a delivered abort is a wrong answer. The reset therefore wins again.
+
+**Tests.** `no_byte_of_a_half_closed_response_leaves_after_its_abort` fails with the change. `response_before_reset` and `response_after_client_half_close` are expected to fail.

@@ -151,7 +151,7 @@ impl Service {
         let receive = &mut MonitoredHalf(receive, monitor);
         let result = tokio::select! {
             biased;
-            result = tcp::relay(socket, tcp::ProgramRole::Service, send, receive, &self.counters) => result,
+            result = tcp::relay(socket, send, receive, &self.counters) => result,
             error = wait_until_unreachable(descriptor, origin.class) => {
                 self.record_attempt(Err(error))
             }

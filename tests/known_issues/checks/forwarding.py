@@ -30,6 +30,17 @@ from testbed import (
 RECORDS = Service(7000)
 
 
+def deliver_response(service_socket, vehicle_socket):
+    """Responds, half-closes and closes. Returns whether the response has arrived."""
+    service_socket.sendall(b"response")
+    service_socket.shutdown(socket.SHUT_WR)
+    service_socket.close()
+    try:
+        return vehicle_socket.recv(100) == b"response"
+    except ConnectionResetError:
+        return False
+
+
 def check_response_before_reset(has_trigger):
     """A half-closed response arrives although its service then closes with unread input, as over plain TCP."""
     testbed, request_count, lost_count = Testbed([RECORDS]), 40, 0
@@ -38,13 +49,22 @@ def check_response_before_reset(has_trigger):
         vehicle_socket, service_socket = testbed.open_connection(RECORDS)
         vehicle_socket.sendall(b"body")
         service_socket.recv(4, socket.MSG_PEEK if has_trigger else 0)
-        service_socket.sendall(b"response")
-        service_socket.shutdown(socket.SHUT_WR)
-        service_socket.close()
-        try:
-            lost_count += vehicle_socket.recv(100) != b"response"
-        except ConnectionResetError:
-            lost_count += 1
+        lost_count += not deliver_response(service_socket, vehicle_socket)
+    assert lost_count == 0, f"{lost_count} of {request_count} responses were lost"
+
+
+def check_response_after_client_half_close(has_trigger):
+    """Likewise after the client has half-closed a request that exceeds the service's receive buffer."""
+    testbed, request_count, lost_count = Testbed([RECORDS]), 20, 0
+    testbed.start_agent([Link(40, 50_000)])
+    for _ in range(request_count):
+        vehicle_socket, service_socket = testbed.open_connection(RECORDS)
+        vehicle_socket.sendall(bytes(200_000))
+        vehicle_socket.shutdown(socket.SHUT_WR)
+        while service_socket.recv(100) and not has_trigger:
+            pass
+        time.sleep(0.4)
+        lost_count += not deliver_response(service_socket, vehicle_socket)
     assert lost_count == 0, f"{lost_count} of {request_count} responses were lost"
 
 

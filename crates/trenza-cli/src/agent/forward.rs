@@ -151,14 +151,7 @@ impl Forward {
         feed_flow: &FeedFlow<'_>,
     ) -> Result<()> {
         let mut sender = feed_flow.track_sender(sender);
-        tcp::relay(
-            socket,
-            tcp::ProgramRole::Client,
-            &mut sender,
-            receiver,
-            &self.counters,
-        )
-        .await
+        tcp::relay(socket, &mut sender, receiver, &self.counters).await
     }
 
     fn record_close(&self, client: SocketAddr, result: Result<()>) {

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use futures_util::{FutureExt, TryFutureExt};
 use socket2::{SockRef, Socket};
 use tokio::io::{Interest, ReadBuf};
@@ -33,17 +33,6 @@ const MESSAGE_LENGTH: usize = 1024;
 const MAX_CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The value of `tcpi_state` after the peer's FIN.
 const TCP_CLOSE_WAIT: u8 = 8;
-/// A reset waits for a half-closed response only if it follows the last byte within this time.
-const MAX_RESPONSE_AGE_MS: u32 = 250;
-/// It then waits for the response's acknowledgment for at most this long.
-const MAX_RESET_DELAY: Duration = Duration::from_secs(1);
-
-/// What is at the other end of a relay's socket.
-#[derive(Clone, Copy, PartialEq)]
-pub enum ProgramRole {
-    Client,
-    Service,
-}
 
 /// Creates a socket whose peer gets a reset if the process dies or drops it, until [`relay`] has
 /// finished. Accepted sockets inherit these options from a listening one.
@@ -69,50 +58,9 @@ struct SocketSink {
     /// Whether the relay's FIN followed the program's, and no byte was outstanding. The program can
     /// then no longer abort, and a reset only shows that its kernel has discarded the closed socket.
     ignores_reset: AtomicBool,
-    role: ProgramRole,
-    is_reset_deferred: AtomicBool,
 }
 
 impl SocketSink {
-    /// Returns whether `error` belongs to a reset that has to follow the service's response, as
-    /// after a close with unread input (journal/response-before-a-reset.md).
-    fn defer_reset(&self, error: &io::Error) -> bool {
-        let is_deferred = self.is_reset_deferred.load(Relaxed)
-            || (self.role == ProgramRole::Service
-                && self.has_fin_before_reset(error)
-                && read_tcp_info(self.socket.as_raw_fd()).is_ok_and(|info| {
-                    info.tcpi_data_segs_out > 0
-                        && info.tcpi_data_segs_in > 0
-                        && info.tcpi_last_data_recv <= MAX_RESPONSE_AGE_MS
-                }));
-        self.is_reset_deferred.store(is_deferred, Relaxed);
-        is_deferred
-    }
-
-    /// Without a FIN, exactly one call gets ECONNRESET (`tcp_reset`). All others get EPIPE, or
-    /// ENOTCONN from `shutdown`.
-    fn has_fin_before_reset(&self, error: &io::Error) -> bool {
-        let write_error = self.write_error.lock().unwrap();
-        let pending_error = check_socket(&self.socket).err();
-        let mut codes = [Some(error), write_error.as_ref(), pending_error.as_ref()]
-            .into_iter()
-            .filter_map(|error| error?.raw_os_error())
-            .filter(|code| *code != libc::ENOTCONN);
-        codes.next() == Some(libc::EPIPE) && codes.all(|code| code == libc::EPIPE)
-    }
-
-    /// Returns `result`, but after a deferred reset leaves [`copy_to_stream`] time to complete.
-    async fn delay_error(&self, result: Result<()>, guard: &DeliveryGuard) -> Result<()> {
-        if let Err(error) = &result
-            && !guard.has_sent_end.load(Relaxed)
-            && (error.downcast_ref()).is_some_and(|error| self.defer_reset(error))
-        {
-            // Boxed so that the task of an idle connection keeps no room for it.
-            Box::pin(tokio::time::sleep(MAX_RESET_DELAY)).await;
-        }
-        result
-    }
-
     fn check_error(&self) -> io::Result<()> {
         match check_socket(&self.socket) {
             Err(_) if self.ignores_reset.load(Relaxed) => Ok(()),
@@ -150,7 +98,7 @@ impl StreamSink for SocketSink {
                 return length;
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            Err(error) => _ = write_error.get_or_insert(error),
+            Err(error) => *write_error = Some(error),
         }
         0
     }
@@ -165,7 +113,6 @@ pub fn check_socket(socket: &TcpStream) -> io::Result<()> {
 /// this resets `send` itself, since a finished stream that is dropped continues its delivery.
 pub async fn relay(
     socket: TcpStream,
-    role: ProgramRole,
     send: &mut impl ByteSender,
     receive: &mut impl ByteReceiver,
     counters: &Arc<TrafficCounters>,
@@ -176,8 +123,6 @@ pub async fn relay(
         counters: Arc::clone(counters),
         write_error: Mutex::default(),
         ignores_reset: AtomicBool::new(false),
-        role,
-        is_reset_deferred: AtomicBool::new(false),
     });
     receive.set_sink(&sink);
     let socket = &sink.socket;
@@ -185,24 +130,17 @@ pub async fn relay(
         pause_guard: receive.create_pause_guard(),
         has_sent_end: AtomicBool::new(false),
     };
-    let wait_for_reset = async {
-        let error = sink.wait_for_error().await;
-        sink.delay_error(Err(error.into()), &guard).await
-    };
     let both_directions = async {
         tokio::try_join!(
             copy_to_stream(&sink, send).inspect_ok(|()| guard.has_sent_end.store(true, Relaxed)),
-            async {
-                sink.delay_error(copy_to_socket(receive, &sink, &guard).await, &guard)
-                    .await
-            },
+            copy_to_socket(receive, &sink, &guard),
         )
     };
     let result = tokio::select! {
         biased;
         // Notices a reset while neither direction is reading or writing the socket. It comes first
         // because Linux keeps the bytes and the FIN readable that a program has since aborted.
-        Err(error) = wait_for_reset => Err(error),
+        error = sink.wait_for_error() => Err(error.into()),
         result = both_directions => result,
     };
     result.inspect_err(|_| send.reset(0))?;
@@ -242,17 +180,14 @@ async fn copy_to_stream(sink: &SocketSink, send: &mut impl ByteSender) -> Result
         }
         has_backlog = length >= Some(MESSAGE_LENGTH);
     }
-    let error = (sink.check_error().err()).or_else(|| sink.write_error.lock().unwrap().take());
-    if let Some(error) = error.filter(|error| !sink.defer_reset(error)) {
-        return Err(error.into());
-    }
+    sink.check_error()?;
+    sink.write_error
+        .lock()
+        .unwrap()
+        .take()
+        .map_or(Ok(()), Err)?;
     send.finish()?;
-    send.finished().await?;
-    ensure!(
-        !sink.is_reset_deferred.load(Relaxed),
-        "the service reset the connection after its response"
-    );
-    Ok(())
+    send.finished().await
 }
 
 /// Moves up to `MESSAGE_LENGTH` bytes, and returns their number, or `None` if there were none to read.

@@ -135,27 +135,21 @@ fn a_reset_passes_a_draining_gateway_that_takes_no_new_attachment() {
     }
 }
 
+/// The pause only ensures that the reset arrives before the relay has read a byte.
 #[test]
-fn a_half_closed_response_arrives_although_its_service_closes_with_unread_input() {
+fn no_byte_of_a_half_closed_response_leaves_after_its_abort() {
     for has_connector in [false, true] {
         let testbed = start_testbed(has_connector);
-        for length in [8, 5000].repeat(10) {
-            let Connection {
-                mut client,
-                mut server,
-                ..
-            } = testbed.connect(0, Service::Records).unwrap();
-            let response = generate_bytes(length);
-            client.write_all(b"body").unwrap();
-            server.read_exact(&mut [0]).unwrap();
-            server.write_all(&response).unwrap();
-            server.shutdown(Shutdown::Write).unwrap();
-            drop(server);
-            let mut received = vec![0; length];
-            client.read_exact(&mut received).unwrap();
-            assert!(received == response);
-            wait_until("a reset", || client.take_error().unwrap().is_some());
-        }
+        let node = testbed.connectors.first().unwrap_or(&testbed.gateways[0]);
+        let open = testbed.connect(0, Service::Records).unwrap();
+        assert_delivery(&open.client, &open.server);
+        pause_node(node);
+        write_request(&open.server);
+        abort_socket(open.server);
+        sleep(Duration::from_millis(50));
+
+        node.send_signal(Signal::CONT).unwrap();
+        assert_read_reset(&open.client);
     }
 }
 
