@@ -17,7 +17,7 @@ Tests met that because all of them used 127.0.0.1, whose table in `/dev/shm` out
 and a testbed or namespace removes its tables.
 
 **Cost.** Up to 256 sockets for each source address and service port accept one datagram from any host. That port is then chosen last but not held, since a port scan could otherwise use up the pool.
-Flows still wait up to 1.5 s just after a start, after such a scan, and beyond 256 in 1.5 s. One whose wait exceeds both its deadline and 1 s drops all that it has received meanwhile.
+Flows still wait up to 1.5 s just after a start, after such a scan, and beyond 256 in 1.5 s. One whose wait exceeded both its deadline and 1 s dropped all that it had received meanwhile, which was [a regression](udp-timely-datagrams-dropped-at-a-slow-opening.md).
 
 **Tests.** In `socket_addresses::port_reuse`: `flows_wait_for_no_port_check_after_a_restart_or_for_a_new_address`, `a_flow_takes_an_unused_port_of_another_block_instead_of_waiting_for_a_check`
 and `a_port_check_counts_towards_the_deadline_and_no_other_senders_datagram_is_a_reply`.

@@ -17,8 +17,7 @@ use super::protocol::{
 };
 use crate::config::{ClassName, Name, Protocol};
 use crate::protocol::{Refusal, Request, Stream, read_message, write_message};
-use crate::relay::read_boot_time;
-use crate::relay::udp::{FlowSocket, ResumableFlow, read_clock};
+use crate::relay::udp::{EarlyInput, FlowSocket, ResumableFlow, read_clock};
 use crate::service::{Origin, PlainStreams, Service};
 
 /// Serves `connection` until it closes.
@@ -210,13 +209,17 @@ impl ResumableRequest {
     ) -> Result<()> {
         let _permit = self.origin.vehicle.reserve_socket(self.class)?;
         let record = service.counters.start_record();
-        let start_time = read_boot_time();
-        let socket = Arc::new(service.connect_udp(&self.origin).await?);
+        let (mut early_input, guard) = (EarlyInput::default(), receiver.create_pause_guard());
+        let open = Box::pin(service.connect_udp(&self.origin));
+        // A later read repeats the stream's end or error.
+        let datagrams = stream::unfold(&mut *receiver, |receiver| async move {
+            Some((receiver.read_datagram().await.ok()??, receiver))
+        });
+        let socket = Arc::new(early_input.read_during(open, datagrams, guard).await?);
         let flow = ResumableFlow {
             socket: &FlowSocket::Service(Arc::clone(&socket)),
             class: self.class,
             expiry,
-            start_time,
             counters: &service.counters,
             is_active: &AtomicBool::default(),
         };
@@ -228,7 +231,7 @@ impl ResumableRequest {
         });
         tokio::select! {
             biased;
-            result = flow.relay(replies, sender, receiver) => result?,
+            result = flow.relay(replies, sender, receiver, early_input) => result?,
             error = socket.wait_for_refusal() => return Err(error),
             never = service.monitor_udp_flow(&self.origin.vehicle, self.class, &socket) => match never {},
         }

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod decoder;
+mod early_input;
 mod hold_timer;
 mod neighbours;
 mod read_ahead;
@@ -25,6 +26,7 @@ pub use self::backlog::{
     Backlog, QueueBudget, QueueReceiver, QueueSender, convert_expiry, estimate_rtt, read_clock,
 };
 use self::decoder::StreamDelivery;
+pub use self::early_input::EarlyInput;
 use self::hold_timer::HoldTimer;
 use self::read_ahead::ReadAheadBudget;
 pub use self::resumable::ResumableFlow;
@@ -146,18 +148,20 @@ impl Flow<'_> {
     }
 
     /// Delivers a stream whose first datagram has `first_index`. Those before `next_index` were
-    /// delivered from an earlier stream, and are skipped. `start_time` is that of the stream's arrival.
+    /// delivered from an earlier stream, and are skipped. `early_input` was read from `receive`.
     pub async fn copy_to_socket(
         &self,
         receive: &mut RecvStream,
         first_index: u64,
         next_index: &mut u64,
-        start_time: Duration,
+        early_input: EarlyInput,
     ) -> Result<()> {
         let writer = DatagramWriter::new(&self.socket, self.request.class, self.counters);
         let delivery = StreamDelivery::new(writer, &self.is_active, first_index, next_index);
-        let timer = HoldTimer::new(convert_expiry(self.request), start_time);
-        delivery.run(receive, &self.socket, timer).await
+        let timer = HoldTimer::new(convert_expiry(self.request), early_input.end_time);
+        delivery
+            .run(receive, &self.socket, timer, early_input)
+            .await
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use anyhow::Result;
+use futures_util::stream::unfold;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use trenza::{Connection, StreamId};
@@ -12,7 +13,8 @@ use super::udp_flow::UdpFlow;
 use super::{Origin, Service, Services};
 use crate::config::{Name, Protocol};
 use crate::protocol::{Stream, UdpRequest};
-use crate::relay::read_boot_time;
+use crate::relay::stream::ByteReceiver;
+use crate::relay::udp::EarlyInput;
 
 /// A stream between a vehicle and a gateway.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -68,15 +70,25 @@ impl PlainStreams {
         id: VehicleStreamId,
         stream: &mut Stream,
     ) -> Result<()> {
-        let start_time = read_boot_time();
         // An open flow keeps its service, whatever a reload has changed.
         let service = match self.find_udp_flow(request, id).await {
             Some(flow) if !flow.socket.is_refused() => Arc::clone(&flow.service),
             _ => self.services.find(&request.service, Protocol::Udp)?,
         };
         let relay = async {
-            let flow = self.open_udp_flow(&service, request, origin, id).await?;
-            flow.relay(request, StreamId(id.stream), stream, start_time)
+            let (mut early_input, guard) =
+                (EarlyInput::default(), stream.receive.create_pause_guard());
+            let open = Box::pin(self.open_udp_flow(&service, request, origin, id));
+            let flow = if request.carries_uplink() {
+                // A later read repeats the stream's end or error.
+                let chunks = unfold(&mut stream.receive, |receive| async move {
+                    Some((receive.read_with(<[u8]>::to_vec).await.ok()??, receive))
+                });
+                early_input.read_during(open, chunks, guard).await?
+            } else {
+                open.await?
+            };
+            flow.relay(request, StreamId(id.stream), stream, early_input)
                 .await
         };
         // A flow counts once, although each direction has a stream.

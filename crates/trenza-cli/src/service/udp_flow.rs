@@ -12,7 +12,9 @@ use trenza::{Connection, RecvStream, SendStream, StreamId};
 
 use super::{Service, SocketPermit, Vehicle};
 use crate::protocol::{Stream, UdpRequest};
-use crate::relay::udp::{self, Backlog, DeadlineExceeded, Flow, FlowSocket, ServiceSocket};
+use crate::relay::udp::{
+    self, Backlog, DeadlineExceeded, EarlyInput, Flow, FlowSocket, ServiceSocket,
+};
 
 pub struct UdpFlow {
     pub socket: Arc<ServiceSocket>,
@@ -88,13 +90,13 @@ impl UdpFlow {
     }
 
     /// Relays the directions that `request` names on `stream`.
-    /// `id` is the stream's ID on the vehicle's connection, and `start_time` the time of its arrival.
+    /// `id` is the stream's ID on the vehicle's connection, and `early_input` was read from it.
     pub async fn relay(
         self: &Arc<Self>,
         request: &UdpRequest,
         id: StreamId,
         stream: &mut Stream,
-        start_time: Duration,
+        early_input: EarlyInput,
     ) -> Result<()> {
         let flow = Flow {
             request,
@@ -105,7 +107,7 @@ impl UdpFlow {
         let stop = CancellationToken::new();
         let receive = async {
             if request.carries_uplink() {
-                let task = self.deliver_datagrams(&flow, &mut stream.receive, start_time);
+                let task = self.deliver_datagrams(&flow, &mut stream.receive, early_input);
                 self.uplink_stream.run_until_replaced(id, task).await?;
             } else {
                 udp::wait_for_end(&mut stream.receive).await?;
@@ -147,12 +149,12 @@ impl UdpFlow {
         &self,
         flow: &Flow<'_>,
         receive: &mut RecvStream,
-        start_time: Duration,
+        early_input: EarlyInput,
     ) -> Result<()> {
         let mut next_index = self.next_index.lock().await;
         let first_index = flow.request.resume.and_then(|point| point.first_index);
         let first_index = first_index.unwrap_or(*next_index);
-        flow.copy_to_socket(receive, first_index, &mut next_index, start_time)
+        flow.copy_to_socket(receive, first_index, &mut next_index, early_input)
             .await
     }
 

@@ -21,10 +21,9 @@ use super::feed::FeedFlow;
 use super::resumable::SHUTDOWN_REASON;
 use crate::backoff::Backoff;
 use crate::protocol::{EXPIRY_CODE, Request, ResumePoint, Stream, UdpRequest, find_error_code};
-use crate::relay::read_boot_time;
 use crate::relay::udp::{
-    self, Backlog, DatagramSocket, DeadlineExceeded, Flow, FlowSocket, Peer, QueueBudget,
-    ResumableFlow,
+    self, Backlog, DatagramSocket, DeadlineExceeded, EarlyInput, Flow, FlowSocket, Peer,
+    QueueBudget, ResumableFlow,
 };
 use crate::status::SessionState;
 
@@ -206,7 +205,6 @@ impl Forward {
             socket: &flow.socket,
             class: self.config.class,
             expiry,
-            start_time: read_boot_time(),
             counters: &self.counters,
             is_active: &flow.is_active,
         };
@@ -217,7 +215,7 @@ impl Forward {
             ready(is_late)
         });
         tokio::select! {
-            result = flow.relay(datagrams, &mut sender, &mut receiver) => result?,
+            result = flow.relay(datagrams, &mut sender, &mut receiver, EarlyInput::default()) => result?,
             () = self.shutdown.cancelled() => bail!(SHUTDOWN_REASON),
         }
         Ok(sender.finish()?)
@@ -300,7 +298,7 @@ async fn follow_reply_streams(
                     &mut stream.receive,
                     first_index,
                     reply_count,
-                    read_boot_time(),
+                    EarlyInput::default(),
                 )
                 .await
             {

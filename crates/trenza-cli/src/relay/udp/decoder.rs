@@ -15,7 +15,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use trenza::{RecvStream, StreamSink};
 
 use super::writer::WriteBlock;
-use super::{DatagramWriter, FlowSocket, HEADER_LENGTH, HoldTimer, ReadAheadBudget};
+use super::{DatagramWriter, EarlyInput, FlowSocket, HEADER_LENGTH, HoldTimer};
 use crate::relay::stream::{ByteReceiver, confirm_stream};
 
 /// The timeout of a flush timer that is not in use.
@@ -78,8 +78,19 @@ impl<'a> StreamDelivery<'a> {
         receive: &mut RecvStream,
         socket: &FlowSocket,
         mut timer: HoldTimer,
+        mut early_input: EarlyInput,
     ) -> Result<()> {
         let guard = receive.create_pause_guard();
+        let (late, timely) = early_input.take_chunks(&timer);
+        for input in late {
+            self.access(|decoder| decoder.discard_frames(&input));
+        }
+        let mut early_bytes = Vec::from_iter(timely.into_iter().flatten());
+        if !early_bytes.is_empty() {
+            // A reset discards these bytes, as it does unread ones.
+            receive.failed().now_or_never().map_or(Ok(()), Err)?;
+            self.access(|decoder| decoder.has_read_ahead = true);
+        }
         receive.set_sink(&self.decoder);
         loop {
             let flush_time = poll_fn(|context| self.access(|decoder| decoder.poll_timer(context)));
@@ -87,6 +98,7 @@ impl<'a> StreamDelivery<'a> {
             let mut has_waited = false;
             let (mut buffer, has_ended) = tokio::select! {
                 biased;
+                () = async {}, if !early_bytes.is_empty() => (std::mem::take(&mut early_bytes), false),
                 result = receive.read_with(<[u8]>::to_vec) => match result? {
                     Some(input) => (input, false),
                     None => (Vec::new(), true),
@@ -97,7 +109,7 @@ impl<'a> StreamDelivery<'a> {
                 timer.restart();
             }
             timer.record_read();
-            let (mut offset, mut budget) = (0, ReadAheadBudget::default());
+            let (mut offset, mut budget) = (0, std::mem::take(&mut early_input.budget));
             loop {
                 let mut input = &buffer[offset..];
                 if timer.check_expiry() {

@@ -61,6 +61,11 @@ impl HoldTimer {
         intervals.len()
     }
 
+    /// Whether a datagram that has waited since `arrival_time`, a time since boot, is late.
+    pub fn is_late(&self, arrival_time: Duration) -> bool {
+        read_boot_time() - arrival_time > self.deadline
+    }
+
     pub fn check_expiry(&mut self) -> bool {
         self.check_time = read_boot_time();
         self.check_time - self.start_time > self.deadline

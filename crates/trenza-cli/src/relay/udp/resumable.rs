@@ -14,7 +14,7 @@ use trenza::resumable::{Expiry, Receiver, Sender};
 use trenza_proto::Instant;
 
 use super::writer::WriteBlock;
-use super::{DatagramWriter, FlowSocket, HoldTimer, ReadAheadBudget, read_clock};
+use super::{DatagramWriter, EarlyInput, FlowSocket, HoldTimer, read_clock};
 use crate::config::ClassName;
 use crate::relay::TrafficCounters;
 
@@ -26,8 +26,6 @@ pub struct ResumableFlow<'a> {
     pub socket: &'a FlowSocket,
     pub class: ClassName,
     pub expiry: Expiry,
-    /// The time since boot from which received datagrams may have been waiting.
-    pub start_time: Duration,
     pub counters: &'a Arc<TrafficCounters>,
     /// Set at each datagram from the peer; the owner clears it to detect an idle flow.
     pub is_active: &'a AtomicBool,
@@ -53,12 +51,14 @@ impl Datagram {
 
 impl ResumableFlow<'_> {
     /// Relays both directions until the peer ends the flow. `datagrams` are the local program's
-    /// payloads, with their arrival times; their end finishes `sender`.
+    /// payloads, with their arrival times; their end finishes `sender`. `early_input` was read from
+    /// `receiver`.
     pub async fn relay(
         &self,
         datagrams: impl Stream<Item = (Vec<u8>, Instant)>,
         sender: &mut Sender,
         receiver: &mut Receiver,
+        early_input: EarlyInput,
     ) -> Result<()> {
         let send = async {
             tokio::select! {
@@ -71,7 +71,7 @@ impl ResumableFlow<'_> {
         };
         tokio::select! {
             biased;
-            result = self.deliver_datagrams(receiver) => result,
+            result = self.deliver_datagrams(receiver, early_input) => result,
             result = send => result,
         }
     }
@@ -92,11 +92,21 @@ impl ResumableFlow<'_> {
         Ok(())
     }
 
-    async fn deliver_datagrams(&self, receiver: &mut Receiver) -> Result<()> {
+    async fn deliver_datagrams(
+        &self,
+        receiver: &mut Receiver,
+        mut early_input: EarlyInput,
+    ) -> Result<()> {
         let guard = receiver.create_pause_guard();
         let mut writer = DatagramWriter::new(self.socket, self.class, self.counters);
-        let mut timer = HoldTimer::new(self.expiry, self.start_time);
-        let (mut waiting, mut budget) = (VecDeque::new(), ReadAheadBudget::default());
+        let mut timer = HoldTimer::new(self.expiry, early_input.end_time);
+        let (late, timely) = early_input.take_chunks(&timer);
+        writer.discard_datagrams(late.len());
+        drop(late);
+        let mut waiting: VecDeque<_> = Result::from_iter(timely.into_iter().map(Datagram::parse))?;
+        let mut budget = early_input.budget;
+        // A reset discards those datagrams, as it does unread ones.
+        receiver.failed().now_or_never().map_or(Ok(()), Err)?;
         loop {
             if waiting.is_empty() {
                 if std::mem::take(&mut budget).has_length() {

@@ -244,3 +244,32 @@ fn a_port_check_counts_towards_the_deadline_and_no_other_senders_datagram_is_a_r
         });
     }
 }
+
+/// The datagrams are 100 ms apart, which exceeds the largest interval that their headers hold.
+#[test]
+#[ignore = "needs root"]
+fn a_port_check_drops_only_the_datagrams_that_it_makes_late() {
+    for has_connector in [false, true] {
+        run_in_namespace("true", || {
+            let testbed = PortTestbed::start_with_name(has_connector, DEFAULT_PORTS);
+            let sender = bind_socket("127.0.0.102:7001".parse().unwrap());
+            for address in wait_for_listeners() {
+                sender.send_to(b"scan", address).unwrap();
+            }
+            let ip = testbed.testbed.ip();
+            let client = bind_socket((ip, 21000).into());
+            // The check takes 1.5 s, and the deadline is 1.2 s.
+            for index in 0..=13 {
+                client.send_to(&[index], (ip, NAMED_FORWARD_PORT)).unwrap();
+                sleep(Duration::from_millis(100));
+            }
+            let first_index = receive_datagram(&testbed.service).0[0];
+            assert!((1..=12).contains(&first_index), "{first_index}");
+            for index in first_index + 1..=13 {
+                assert_eq!(receive_datagram(&testbed.service).0, [index]);
+            }
+            let pointer = "/services/4/dropped_datagram_count";
+            wait_for_status(testbed.get_service_node(), pointer, first_index);
+        });
+    }
+}
