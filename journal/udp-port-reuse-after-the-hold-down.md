@@ -27,9 +27,9 @@ borrows from another quarter has only the listening.
 **Tests.** `socket_addresses::port_reuse`. `udp_port_reuse_after_silence` shows the rest.
 
 An independent check, by a model, agrees by reasoning. A late datagram has the same addresses as a reply to the port's new flow, and its payload is opaque.
-The only other answer is never to reuse a port, which would end a service's new flows for good after 28,232 for each source address.
+With shared source addresses, the only other answer is never to reuse a port, which would end a service's new flows for good after 28,232 for each source address.
 
-## Why the rest has no fix
+## Why the rest has no fix while vehicles share source addresses
 
 In `udp_port_reuse_after_silence`, one vehicle has had every port and the service stays silent until a second vehicle's request has left from one of them. The service then sends to that port.
 In another run it sends the same bytes at the same time as a reply to the request. The gateway's inputs are equal in both runs, so it delivers both datagrams or drops both. It can only keep the port from the second vehicle:
@@ -39,5 +39,8 @@ In another run it sends the same bytes at the same time as a reply to the reques
 | A port belongs to one vehicle for good | 28 vehicles that each once had their 1,024 sources would end the service for all others. The test's second vehicle gets no flow |
 | A vehicle prefers its own earlier ports | It would make the case rare for small users, but not exclude it. Each vehicle would need its own listeners, and both tables an owner. Not built |
 | More ports, or a longer hold-down or listening | The same two runs exist with more flows, or a longer silence |
+
+An independent check, by a model, points out that this assumes a finite pool that vehicles share. A source address for each vehicle would exclude the case, since a late datagram could then reach only its own vehicle.
+That needs an IPv6 prefix that is routed to the node, or 127.0.0.0/8 for a local service, and an assignment that outlasts restarts. It is not built, and cannot be the default for a remote IPv4 service.
 
 A service excludes it by ending a subscription that is not renewed within 120 s, as it must behind any NAT.
