@@ -1,5 +1,7 @@
 """Stalls past promise 3's bound, and the cost of an idle backup link."""
 
+import socket
+import struct
 import time
 
 from flows import DatagramFlow, Flow, assert_delivery, start_flows
@@ -103,3 +105,29 @@ def check_video_with_repeated_pauses(has_trigger):
     assert max(video.ages_s) <= 3, (
         f"a frame was {max(video.ages_s):.1f} s old, against a deadline of 3 s"
     )
+
+
+def check_aborts_of_a_barred_class(has_trigger):
+    """Aborted connections cause no lasting traffic on a link that bars their class."""
+    testbed, modem = Testbed([RECORDS], gateway_count=2), Link(40)
+    metered = Link(70, is_backup=True, classes=["realtime"])
+    testbed.start_agent([modem, metered])
+    time.sleep(3)
+    modem.is_blocked = True
+    time.sleep(5)
+
+    def measure_bytes():
+        start_count = metered.byte_count
+        time.sleep(21)
+        return metered.byte_count - start_count
+
+    idle_bytes = measure_bytes()
+    for _ in range(50 if has_trigger else 0):
+        with socket.create_connection(("127.3.0.1", RECORDS.port)) as client:
+            client.setsockopt(
+                socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+            )
+            time.sleep(0.1)
+    time.sleep(3)
+    extra_bytes = measure_bytes() - idle_bytes
+    assert extra_bytes < 30_000, f"the link carried {extra_bytes} bytes more than idle"

@@ -1,17 +1,11 @@
 //! What a resumable stream needs to know about the connection of one attachment.
 
 use super::ConnectionRef;
+use crate::StreamId;
 use crate::resumable::HopStatus;
 use crate::scheduler::Ranking;
-use crate::{Class, StreamId};
 
 impl ConnectionRef<'_> {
-    /// Whether a working path permits `class`.
-    pub fn has_path_for(&self, class: Class) -> bool {
-        let (paths, links) = (&self.connection.paths, &self.context.links);
-        (Ranking::for_data(self.context.now, paths, links, class).best()).is_some()
-    }
-
     /// The progress of stream `id`, and the link that carries it. `None` once the sending half or
     /// the connection is gone.
     pub fn hop_status(&self, id: StreamId) -> Option<HopStatus> {

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use trenza_proto::Instant;
-use trenza_proto::resumable::{Attach, Stream, StreamError};
+use trenza_proto::resumable::{Attach, Stream};
 
 use super::pause_timer::PauseTimer;
 use super::pipe::{Connections, Pipe, TaskPipes};
@@ -211,14 +211,12 @@ impl State {
 
     fn split(&mut self) -> (&mut Stream<Pipe>, TaskPipes<'_>) {
         let context = Context::from_waker(&self.task);
-        let is_reset = matches!(self.stream.error(), Some(StreamError::LocallyReset(_)));
         (
             &mut self.stream,
             TaskPipes {
                 context,
                 connections: &self.connections,
                 has_opened: false,
-                is_reset,
             },
         )
     }

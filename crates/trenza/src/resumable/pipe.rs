@@ -142,8 +142,6 @@ pub(super) struct TaskPipes<'a> {
     pub connections: &'a Connections,
     /// Whether a pipe was opened, which has no registered waker until it has been read.
     pub has_opened: bool,
-    /// A new pipe then carries no data, so it may use a link that bars the stream's class.
-    pub is_reset: bool,
 }
 
 impl Pipes<Pipe> for TaskPipes<'_> {
@@ -187,11 +185,7 @@ impl Pipes<Pipe> for TaskPipes<'_> {
         else {
             return None;
         };
-        let own_class = self.connections.class;
-        let permitted = std::iter::once(own_class).chain(Class::ALL).find(|class| {
-            self.is_reset && connection.inspect(|connection, _| connection.has_path_for(*class))
-        });
-        send.set_class(permitted.unwrap_or(own_class));
+        send.set_class(self.connections.class);
         self.has_opened = true;
         Some(Pipe::with_hop(send, receive))
     }
