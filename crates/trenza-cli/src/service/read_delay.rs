@@ -14,6 +14,7 @@ use crate::relay::tcp::{count_unacknowledged_bytes, read_tcp_info};
 /// Further writes share the latest entry.
 const MAX_WRITE_COUNT: usize = 64;
 /// Values of `tcpi_state`.
+const TCP_ESTABLISHED: u8 = 1;
 const TCP_FIN_WAIT1: u8 = 4;
 const TCP_FIN_WAIT2: u8 = 5;
 const TCP_CLOSE: u8 = 7;
@@ -25,7 +26,7 @@ const TCP_LAST_ACK: u8 = 9;
 pub enum RequestState {
     /// It has read or sent a byte, or its socket is not in this network namespace.
     Accepted,
-    /// It has done neither, and the program has ended its direction.
+    /// It has done neither, and its own direction is open.
     Unread,
     /// It has done neither, and has ended its own direction.
     Discarded,
@@ -99,6 +100,7 @@ impl ReadDelay {
             // After both FINs, the kernel no longer shows the service's queue.
             TCP_CLOSE | TCP_LAST_ACK => None,
             _ if unread_length < sent_length => Some(RequestState::Accepted),
+            TCP_ESTABLISHED if sent_length > 0 => Some(RequestState::Unread),
             TCP_FIN_WAIT2 if sent_length > 1 => Some(RequestState::Unread),
             TCP_CLOSE_WAIT if sent_length > 0 => Some(RequestState::Discarded),
             _ => None,

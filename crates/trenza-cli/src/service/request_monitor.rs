@@ -2,10 +2,11 @@
 //! (journal/healthy-with-unread-requests.md, journal/healthy-with-a-half-closing-service.md).
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures_util::{FutureExt, TryFutureExt};
 use tokio::time::sleep;
 use trenza::{PauseGuard, StreamSink};
 
@@ -17,12 +18,16 @@ use crate::relay::stream::{ByteReceiver, ByteSender};
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// The longest that the end of a request waits for the service to read its start.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// A request that is reset after it has been unread for this time counts as discarded.
+const MIN_ABORT_DELAY: Duration = Duration::from_millis(900);
 
 pub struct RequestMonitor<'a> {
     service: &'a Service,
     vehicle: &'a Arc<Vehicle>,
     pub delay: ReadDelay,
     start: Instant,
+    /// The time of the first sample with a state. A connection may be idle before its request.
+    request_time: OnceLock<Instant>,
     /// The latest known state.
     state: Mutex<Option<RequestState>>,
 }
@@ -34,6 +39,7 @@ impl<'a> RequestMonitor<'a> {
             vehicle,
             delay,
             start: Instant::now(),
+            request_time: OnceLock::new(),
             state: Mutex::default(),
         }
     }
@@ -43,17 +49,19 @@ impl<'a> RequestMonitor<'a> {
             sleep((self.start.elapsed()).clamp(MIN_SAMPLE_INTERVAL, NOTICE_INTERVAL)).await;
             match self.update_state() {
                 Some(RequestState::Accepted) => break,
-                Some(_) if self.start.elapsed() >= NOTICE_INTERVAL => self.report_unread_request(),
+                Some(_) if self.get_request_time().elapsed() >= NOTICE_INTERVAL => {
+                    self.report_unread_request()
+                }
                 _ => {}
             }
         }
-        self.update_history(|history| history.record_accepted_request(self.start));
+        self.update_history(|history| history.record_accepted_request(self.get_request_time()));
         std::future::pending().await
     }
 
     /// The relay has ended, and has closed the socket.
     pub fn record_end(&self, is_complete: bool) {
-        let (state, start) = (*self.state.lock().unwrap(), self.start);
+        let (state, start) = (*self.state.lock().unwrap(), self.get_request_time());
         match state {
             Some(RequestState::Accepted) => {
                 self.update_history(|history| history.record_accepted_request(start));
@@ -61,6 +69,9 @@ impl<'a> RequestMonitor<'a> {
             Some(RequestState::Discarded) => self.report_discarded_request(),
             _ if is_complete => {
                 self.update_history(|history| history.record_unverified_request(start));
+            }
+            Some(RequestState::Unread) if start.elapsed() >= MIN_ABORT_DELAY => {
+                self.report_discarded_request();
             }
             _ => {}
         }
@@ -87,9 +98,18 @@ impl<'a> RequestMonitor<'a> {
     fn update_state(&self) -> Option<RequestState> {
         let mut state = self.state.lock().unwrap();
         if *state != Some(RequestState::Accepted) {
-            *state = self.delay.read_request_state().or(*state);
+            // The service may have read an `Unread` request since the previous sample.
+            let previous = state.filter(|state| *state == RequestState::Discarded);
+            *state = self.delay.read_request_state().or(previous);
+            if state.is_some() {
+                self.request_time.get_or_init(Instant::now);
+            }
         }
         *state
+    }
+
+    fn get_request_time(&self) -> Instant {
+        *self.request_time.get().unwrap_or(&self.start)
     }
 
     fn update_history<T>(&self, update: impl FnOnce(&mut NoticeHistory) -> T) -> T {
@@ -97,8 +117,8 @@ impl<'a> RequestMonitor<'a> {
     }
 
     fn report_unread_request(&self) {
-        let now = Instant::now();
-        let delay = self.update_history(|history| history.record_unread_request(now, self.start));
+        let (now, start) = (Instant::now(), self.get_request_time());
+        let delay = self.update_history(|history| history.record_unread_request(now, start));
         if let Some(delay) = delay {
             self.service.report_delay(self.vehicle, delay);
         }
@@ -106,8 +126,8 @@ impl<'a> RequestMonitor<'a> {
 
     /// The notices continue until the next connection's result, which may be long after this one's end.
     fn report_discarded_request(&self) {
-        let time = Instant::now();
-        self.update_history(|history| history.record_discarded_request(time, self.start));
+        let (time, start) = (Instant::now(), self.get_request_time());
+        self.update_history(|history| history.record_discarded_request(time, start));
         let (vehicle, name) = (Arc::clone(self.vehicle), self.service.config.name.clone());
         let notices = Arc::clone(&self.service.notices);
         tokio::spawn(async move {
@@ -124,6 +144,13 @@ impl<'a> RequestMonitor<'a> {
 /// Either half of a stream, which tells its monitor of a response and of the request's end.
 pub struct MonitoredHalf<'a, H>(pub &'a mut H, pub Option<&'a RequestMonitor<'a>>);
 
+/// Takes the last sample before the relay resets the service's connection.
+fn sample_at_failure(monitor: Option<&RequestMonitor<'_>>) {
+    if let Some(monitor) = monitor {
+        monitor.update_state();
+    }
+}
+
 impl<H: ByteSender> ByteSender for MonitoredHalf<'_, H> {
     fn write(&mut self, data: &[u8]) -> impl Future<Output = Result<usize>> + Send {
         if let Some(monitor) = self.1.take() {
@@ -137,7 +164,8 @@ impl<H: ByteSender> ByteSender for MonitoredHalf<'_, H> {
     }
 
     fn finished(&self) -> impl Future<Output = Result<()>> + Send {
-        self.0.finished()
+        let monitor = self.1;
+        (self.0.finished()).inspect_err(move |_| sample_at_failure(monitor))
     }
 
     fn reset(&mut self, code: u64) {
@@ -150,7 +178,8 @@ impl<H: ByteReceiver> ByteReceiver for MonitoredHalf<'_, H> {
         &mut self,
         consume: impl FnOnce(&[u8]) -> R + Send,
     ) -> Result<Option<R>> {
-        if let Some(result) = self.0.read_with(consume).await? {
+        let result = self.0.read_with(consume).await;
+        if let Some(result) = result.inspect_err(|_| sample_at_failure(self.1))? {
             return Ok(Some(result));
         }
         if let Some(monitor) = self.1.take() {
@@ -161,7 +190,8 @@ impl<H: ByteReceiver> ByteReceiver for MonitoredHalf<'_, H> {
     }
 
     fn failed(&self) -> impl Future<Output = anyhow::Error> + Send {
-        self.0.failed()
+        let monitor = self.1;
+        (self.0.failed()).inspect(move |_| sample_at_failure(monitor))
     }
 
     fn create_pause_guard(&self) -> PauseGuard {

@@ -187,3 +187,31 @@ fn a_feed_is_late_throughout_while_its_service_half_closes_and_does_not_read() {
         }
     });
 }
+
+#[test]
+fn a_feed_is_late_while_its_clients_await_replies_from_a_hung_service() {
+    let testbed = start_clean_testbed(1, 1);
+    let mut open_sockets = Vec::new();
+    let mut send_request = |fault: &str| {
+        let mut client = testbed.dial(0, Service::Monitor).unwrap();
+        let mut server = testbed.accept(Service::Monitor).unwrap();
+        client.write_all(b"sample").unwrap();
+        server.peek(&mut [0]).unwrap();
+        if fault == "none" {
+            server.read_exact(&mut [0; 6]).unwrap();
+        }
+        sleep(Duration::from_secs(1));
+        match fault {
+            "abort" => (socket2::SockRef::from(&client).set_linger(Some(Duration::ZERO))).unwrap(),
+            _ => open_sockets.push(client),
+        }
+        open_sockets.push(server);
+        get_status(&testbed.agents[0])["realtime"]["age_ms"].as_f64() > Some(3000.0)
+    };
+    for fault in ["hang", "abort"] {
+        wait_until(fault, || send_request(fault));
+        wait_until("a timely feed", || {
+            !send_request("none") && !is_agent_late(&testbed)
+        });
+    }
+}
