@@ -10,7 +10,7 @@ A queue that is merely not empty would make every busy service late, and a fixed
 
 **Cost.** Five system calls a second for each such flow, and up to ten times as many for 1.5 s after a sample that is not empty. A service that never reads a flow's keep-alives makes it `late`, as with TCP.
 
-**Not covered.** A service on another host, whose kernel sends the same packets, none, whether or not it reads. A service that reads [too slowly](healthy-with-a-slow-udp-service.md) is reported without interruption only once its queue overflows.
+**Not covered.** A service on another host, whose kernel sends the same packets, none, whether or not it reads. A service that reads [too slowly](healthy-with-a-slow-udp-service.md) or [stays behind](healthy-with-a-udp-backlog.md) needed further fixes.
 
 **Tests.** `a_udp_feed_is_late_while_its_service_does_not_read`, and the unit tests of `service::queue_delay` and `relay::peer_socket`.
 

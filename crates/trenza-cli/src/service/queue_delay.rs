@@ -1,8 +1,11 @@
 //! Measures for how long a UDP service on this host has not kept up with its datagrams.
 
+mod backlog;
+
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use self::backlog::Backlog;
 use super::NOTICE_INTERVAL;
 use crate::relay::peer_socket::{DatagramQueue, is_local_address, read_peer_datagram_queue};
 
@@ -17,6 +20,7 @@ pub struct QueueDelay {
     /// The service's address, and whether it is local.
     locality: Option<(SocketAddr, bool)>,
     period: Option<UnreadPeriod>,
+    backlog: Backlog,
 }
 
 /// Successive samples in which the queue was not empty, and became shorter only after an overflow.
@@ -46,6 +50,7 @@ impl QueueDelay {
     pub fn choose_interval(&self) -> Duration {
         let interval = match &self.period {
             Some(period) if period.sample_count < MIN_SAMPLE_COUNT => SHORT_INTERVAL,
+            _ if self.backlog.has_distinct_release(MIN_SAMPLE_COUNT as usize) => SHORT_INTERVAL,
             _ => NOTICE_INTERVAL,
         };
         interval - SHORT_INTERVAL / 2 + SHORT_INTERVAL.mul_f64(rand::random())
@@ -64,6 +69,16 @@ impl QueueDelay {
     }
 
     fn record_sample(&mut self, now: Instant, queue: DatagramQueue) -> Duration {
+        self.backlog.record_sample(now, queue.allocated_bytes);
+        let period_duration = self.update_period(now, queue);
+        match self.backlog.estimate_age() {
+            Some((release_time, age)) => age.max(period_duration.min(now - release_time)),
+            None => period_duration,
+        }
+    }
+
+    /// Returns the duration of the [`UnreadPeriod`], once it has enough samples.
+    fn update_period(&mut self, now: Instant, queue: DatagramQueue) -> Duration {
         self.period.take_if(|period| !period.admit_sample(queue));
         if queue.allocated_bytes == 0 {
             return Duration::ZERO;
@@ -110,15 +125,75 @@ mod tests {
         assert_eq!(compute_max_delay_s(|_| (800, 0)), 0);
     }
 
+    /// The range of the delays from 10 to 60 s, for 10 bytes of arrivals in each interval. The service
+    /// is `lag` intervals behind, and its reads are released every `batch_length` intervals.
+    fn compute_delay_range_ms(lag: u32, batch_length: u32, has_drops: bool) -> [u128; 2] {
+        let (start, mut delay) = (Instant::now(), QueueDelay::default());
+        let delays = Vec::from_iter((0..600).map(|index| {
+            let queue = DatagramQueue {
+                allocated_bytes: 10 * (lag + index % batch_length),
+                drop_count: index * u32::from(has_drops),
+            };
+            (delay.record_sample(start + index * SHORT_INTERVAL, queue)).as_millis()
+        }));
+        [delays[100..].iter().min(), delays[100..].iter().max()].map(|delay| *delay.unwrap())
+    }
+
+    #[test]
+    fn the_delay_of_a_constant_backlog_is_its_age() {
+        for (lag, batch_length, has_drops) in [
+            (25, 8, false),
+            (30, 30, false),
+            (6, 6, false),
+            (30, 10, true),
+        ] {
+            let expected = u128::from(lag - 2) * 100..=u128::from(lag) * 100;
+            for delay_ms in compute_delay_range_ms(lag, batch_length, has_drops) {
+                assert!(expected.contains(&delay_ms), "{delay_ms} ms for lag {lag}");
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "no delay")]
+    fn known_issue_a_backlog_that_is_released_in_short_batches_has_a_delay() {
+        assert!(compute_delay_range_ms(12, 4, false)[0] > 0, "no delay");
+    }
+
+    #[test]
+    fn a_long_queue_of_random_lengths_has_no_delay() {
+        use rand::{Rng, SeedableRng};
+
+        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+        let (start, mut delay) = (Instant::now(), QueueDelay::default());
+        for index in 0..36_000 {
+            let queue = DatagramQueue {
+                allocated_bytes: 150_000 + rng.next_u32() % 50_000,
+                drop_count: 0,
+            };
+            assert!(
+                delay
+                    .record_sample(start + index * SHORT_INTERVAL, queue)
+                    .is_zero()
+            );
+        }
+    }
+
     #[test]
     fn reads_end_no_delay_while_the_queue_stays_long_and_overflows() {
+        assert_eq!(compute_max_delay_s(|index| (30 + index % 3, index / 3)), 10);
+        assert_eq!(
+            compute_max_delay_s(|index| (30 + index % 3, index.min(1))),
+            0
+        );
+        // With distinct releases, the delay is the age of 30 bytes at 1 byte in each interval.
         assert_eq!(
             compute_max_delay_s(|index| (30 + index % 10, index / 10)),
-            10
+            3
         );
         assert_eq!(
             compute_max_delay_s(|index| (30 + index % 5, index.min(1))),
-            0
+            2
         );
         assert_eq!(compute_max_delay_s(|index| (1 + index % 10, index)), 0);
     }

@@ -1,0 +1,92 @@
+//! Estimates the age of a UDP queue that its service reads but does not empty
+//! (journal/healthy-with-a-udp-backlog.md).
+//!
+//! Linux releases the memory of read datagrams in batches (`udp_rmem_release`). If few samples show a
+//! shorter queue, each of them is one batch, and their sum is what the service has read.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+const MAX_SAMPLE_COUNT: usize = 128;
+/// The random lengths of a busy service's queue fall in at most `MAX_RELEASE_COUNT` of
+/// `WINDOW_LENGTH` intervals with a probability below 1e-6.
+const WINDOW_LENGTH: usize = 32;
+const MAX_RELEASE_COUNT: usize = 7;
+
+/// The time and the allocated bytes of each sample since the queue was last empty. Newest first.
+#[derive(Default)]
+pub struct Backlog(VecDeque<(Instant, u32)>);
+
+/// Two successive samples.
+struct SampleInterval {
+    start: Instant,
+    duration: Duration,
+    start_bytes: f64,
+    growth_bytes: f64,
+}
+
+impl SampleInterval {
+    fn has_release(&self) -> bool {
+        self.growth_bytes < 0.0
+    }
+}
+
+impl Backlog {
+    pub fn record_sample(&mut self, now: Instant, allocated_bytes: u32) {
+        if allocated_bytes == 0 {
+            *self = Self::default();
+        } else {
+            self.0.truncate(MAX_SAMPLE_COUNT - 1);
+            self.0.push_front((now, allocated_bytes));
+        }
+    }
+
+    /// Whether one of the latest `interval_count` intervals has a release, and the samples show each release.
+    pub fn has_distinct_release(&self, interval_count: usize) -> bool {
+        let count_releases = |count| {
+            let intervals = self.iter_intervals().take(count);
+            intervals.filter(SampleInterval::has_release).count()
+        };
+        count_releases(interval_count) > 0 && count_releases(WINDOW_LENGTH) <= MAX_RELEASE_COUNT
+    }
+
+    /// The time of the latest release, and a low estimate of the oldest datagram's age at that time.
+    pub fn estimate_age(&self) -> Option<(Instant, Duration)> {
+        if self.0.len() <= WINDOW_LENGTH || !self.has_distinct_release(WINDOW_LENGTH) {
+            return None;
+        }
+        // Arrivals hide a part of each release. Their highest rate gives the lowest age.
+        let arrival_rate = (self.iter_intervals())
+            .map(|interval| interval.growth_bytes / interval.duration.as_secs_f64())
+            .fold(0.0, f64::max);
+        let mut intervals = (self.iter_intervals())
+            .skip_while(|interval| !interval.has_release())
+            .peekable();
+        let release_time = (intervals.peek()).map(|interval| interval.start + interval.duration)?;
+        let (mut released_bytes, mut arrival_time) = (0.0, release_time);
+        for interval in intervals {
+            if interval.has_release() {
+                released_bytes +=
+                    arrival_rate * interval.duration.as_secs_f64() - interval.growth_bytes;
+            }
+            if released_bytes >= interval.start_bytes {
+                break;
+            }
+            arrival_time = interval.start;
+        }
+        Some((release_time, release_time - arrival_time))
+    }
+
+    /// Newest first.
+    fn iter_intervals(&self) -> impl Iterator<Item = SampleInterval> {
+        let pairs = self.0.iter().zip(self.0.iter().skip(1));
+        pairs.map(
+            |(&(end, end_bytes), &(start, start_bytes))| SampleInterval {
+                start,
+                duration: end - start,
+                start_bytes: start_bytes.into(),
+                growth_bytes: f64::from(end_bytes) - f64::from(start_bytes),
+            },
+        )
+    }
+}
