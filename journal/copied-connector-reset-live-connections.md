@@ -1,0 +1,20 @@
+# A connector on a copied state directory reset the original's connections
+
+**Found by** an independent check of the operator's tools, by a model. A relay duplicated a gateway's packets to the copy for 0.2 s. Its answers were valid stateless resets, and ended a plain stream.
+
+**Cause.** Every connector had `node_id` 0, so the copy took the original's connection IDs for its own (RFC 9000 section 21.11).
+
+**Fix.** `connector-node` holds a `node_id`, with that file's inode and birth time and the `listen` address. If one of the three differs, the connector chooses another `node_id` at random.
+A restart or a reboot changes none of them. A directory without the file keeps 0, so an upgrade after a crash still resets the old connections.
+
+| Considered | Result |
+| --- | --- |
+| Only the serial numbers in [`server-process`](restart-with-a-new-node-id.md) | That record ends with the boot, so a rebooted connector would reset nothing |
+| The device number, host name or machine ID | A reboot or a new container can change each |
+
+**Cost.** One synced write at the first start. After a crash, a connector whose directory was then restored or moved to another file system sends no stateless resets, so gateways learn of the restart from a new handshake.
+
+**Still open.** A copy that was made before the upgrade, and a disk image with the same `listen`, such as a wildcard address, cannot be told from the original after a reboot:
+`known_issue_a_copy_of_an_earlier_releases_directory_gets_another_node_id`.
+
+**Tests.** `a_rebooted_connector_resets_old_connections_and_a_copy_resets_none`, and `a_restart_keeps_the_node_id_and_a_copy_gets_another`.
