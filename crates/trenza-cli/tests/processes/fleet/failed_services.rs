@@ -215,3 +215,24 @@ fn a_feed_is_late_while_its_clients_await_replies_from_a_hung_service() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the feed of a hung service is timely")]
+fn known_issue_a_feed_is_late_while_its_clients_reset_early_at_a_hung_service() {
+    let testbed = start_clean_testbed(1, 1);
+    let mut open_sockets = Vec::new();
+    for _ in 0..100 {
+        let mut client = testbed.dial(0, Service::Monitor).unwrap();
+        let server = testbed.accept(Service::Monitor).unwrap();
+        client.write_all(b"sample").unwrap();
+        server.peek(&mut [0]).unwrap();
+        sleep(Duration::from_millis(100));
+        (socket2::SockRef::from(&client).set_linger(Some(Duration::ZERO))).unwrap();
+        open_sockets.push(server);
+    }
+    let age_ms = get_status(&testbed.agents[0])["realtime"]["age_ms"].as_f64();
+    assert!(
+        age_ms > Some(5000.0),
+        "the feed of a hung service is timely"
+    );
+}
