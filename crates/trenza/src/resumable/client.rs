@@ -65,6 +65,7 @@ impl ClientConfig {
 pub struct Client(Arc<ClientState>);
 
 struct ClientState {
+    endpoint: Endpoint,
     hedging: Hedging,
     budget: Arc<Budget>,
     counters: Arc<Counters>,
@@ -156,17 +157,40 @@ impl Client {
 
     /// Sends a session request through the standby gateway, once there is one. Returns the
     /// [label](Session::label) of the process that answers, or `None` if the request fails.
+    /// If the client's own connection is to that gateway, it dials another one for the request.
     pub async fn probe_standby(&self) -> Option<Vec<u8>> {
-        let mut connections = self.0.connections.clone();
-        let has_standby = |each: &Connections| each.get_routes().standby.is_some();
-        let Connections { standby, class, .. } =
-            connections.wait_for(has_standby).await.ok()?.clone();
-        let (mut send, receive) = standby?.open_bi().await.ok()?;
+        let class = self.0.connections.borrow().class;
+        let connection = self.connect_to_other_gateway().await?;
+        let (mut send, receive) = connection.open_bi().await.ok()?;
         send.set_class(class);
         let previous = self.0.session.borrow().get_session_id();
         let mut pipe = Pipe::new(send, receive);
         let result = request_session(&mut pipe, &self.0.session_prefix, previous).await;
         result.ok().map(|(_, label)| label)
+    }
+
+    async fn connect_to_other_gateway(&self) -> Option<Connection> {
+        let mut connections = self.0.connections.clone();
+        let Connections { standby, class, .. } =
+            (connections.wait_for(|each| each.standby.is_some()).await)
+                .ok()?
+                .clone();
+        let avoided = Vec::from_iter(standby?.gateway());
+        let wait_for_standby = async {
+            let is_independent = |each: &Connections| each.get_routes().standby.is_some();
+            connections
+                .wait_for(is_independent)
+                .await
+                .ok()?
+                .standby
+                .clone()
+        };
+        tokio::select! {
+            biased;
+            standby = wait_for_standby => standby,
+            // A refusal or a slow handshake has put the client on the standby's gateway.
+            Ok(connection) = self.0.endpoint.connect_avoiding(class, &avoided) => Some(connection),
+        }
     }
 
     /// Gets the [`Connection::id`] each time that a gateway resets a session request with
@@ -277,23 +301,24 @@ impl Client {
         let manager = SessionManager::new(&config);
         let (session, session_demand) = (manager.state.clone(), Arc::clone(&manager.demand));
         let unreachable = manager.unreachable.subscribe();
-        let endpoint = endpoint.clone();
+        let task_endpoint = endpoint.clone();
         tasks.spawn(async move {
             let follow_connections = async {
                 tokio::join!(
                     follow_primary(primary, &publisher),
-                    follow_standby(&endpoint, &publisher),
+                    follow_standby(&task_endpoint, &publisher),
                     manager.run(publisher.subscribe()),
                 )
             };
             tokio::select! {
                 biased;
                 _ = follow_connections => {}
-                () = endpoint.wait_until_stopped() => {}
+                () = task_endpoint.wait_until_stopped() => {}
             }
         });
         let counters = Arc::<Counters>::default();
         Self(Arc::new(ClientState {
+            endpoint: endpoint.clone(),
             hedging: if config.class == Class::Realtime {
                 config.hedging
             } else {

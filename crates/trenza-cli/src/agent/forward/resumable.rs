@@ -82,15 +82,22 @@ impl Forward {
     /// does, a move would only add handshakes and repeated backlogs to a connector's overload.
     async fn handle_silence_notice(&self, mut notice: RecvStream, instance: InstanceId) {
         let connection_id = notice.connection().id();
-        let find_other_route = async {
+        let leave_gateway = async {
             let label = self.client.probe_standby().await;
             sleep(NOTICE_END_TIMEOUT).await;
-            label.is_some_and(|label| label == instance.0)
+            if label.is_none_or(|label| label != instance.0) {
+                return std::future::pending().await;
+            }
+            // If every gateway has refused recently, the first dial can return to this one.
+            loop {
+                self.dialer.report_refusal(Some(connection_id));
+                sleep(NOTICE_END_TIMEOUT).await;
+            }
         };
         tokio::select! {
             biased;
             _ = notice.read_with(|_| ()) => {}
-            true = find_other_route => self.dialer.report_refusal(Some(connection_id)),
+            () = leave_gateway => {}
         }
     }
 

@@ -36,8 +36,8 @@ fn assert_early_move(testbed: &Testbed, connection: &Connection, deliver: impl F
     let port = (testbed.get_connector_address(connection.gateway_index)).port();
     run_successfully(Command::new("nft").arg(format!(
         "table inet test {{
-            chain output {{ type filter hook output priority 0; skgid {group_id} udp dport {port} ct mark set 1; }};
-            chain input {{ type filter hook input priority 0; ct mark 1 drop; }};
+            chain output {{ type filter hook output priority 0; skgid {group_id} udp dport {port} ct mark set {group_id}; }};
+            chain input {{ type filter hook input priority 0; ct mark {group_id} drop; }};
         }}"
     )));
     let log_length = testbed.gateways[index].read_log().len();
@@ -77,11 +77,17 @@ fn an_upload_with_a_backlog_leaves_a_gateway_that_has_lost_its_connector() {
         );
         let upload = expected.clone();
         std::thread::spawn(move || client.write_all(&upload));
-        let mut received = vec![0; 1_050_000];
-        let (before, after) = received.split_at_mut(1_000_000);
-        (&connection.server).read_exact(before).unwrap();
+        let (mut server, mut received) = (&connection.server, vec![0; 1_000_000]);
+        server.read_exact(&mut received).unwrap();
         assert_early_move(&testbed, &connection, || {
-            (&connection.server).read_exact(after).unwrap();
+            // The bytes that arrived while the filter was being installed show no move.
+            server.set_nonblocking(true).unwrap();
+            let error = server.read_to_end(&mut received).unwrap_err();
+            assert_eq!(error.kind(), std::io::ErrorKind::WouldBlock);
+            server.set_nonblocking(false).unwrap();
+            let offset = received.len();
+            received.resize(offset + 50_000, 0);
+            server.read_exact(&mut received[offset..]).unwrap();
         });
         assert!(expected.starts_with(&received));
     });
@@ -103,4 +109,24 @@ fn no_forward_moves_while_its_connector_is_paused() {
     let is_move = |line: &str| line.contains("connected") && line.contains("records");
     assert!(!log.lines().any(is_move), "{log}");
     assert_delivery(&connection.server, &connection.client);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_stream_leaves_the_standbys_gateway_if_that_has_lost_its_connector() {
+    run_in_namespace("true", || {
+        let testbed = start_testbed(1);
+        let connection = testbed.connect(0, Service::Records).unwrap();
+        assert_delivery(&connection.server, &connection.client);
+        // One of these moves starts at the standby's gateway.
+        for _ in 0..2 {
+            for gateway in &testbed.gateways {
+                wait_for_status(gateway, "/connectors/0/state", "connected");
+            }
+            assert_early_move(&testbed, &connection, || {
+                std::thread::sleep(Duration::from_secs(1));
+                assert_delivery(&connection.server, &connection.client);
+            });
+        }
+    });
 }
