@@ -19,3 +19,10 @@ The S3 client repeats requests itself, so its HTTP service asks too, through a t
 The copy is then the whole file as it was when its last byte was sent.
 
 **Tests.** `a_gateway_that_resumes_saves_no_copy_of_a_file_that_has_grown` and `s3_retries_save_no_copy_of_a_file_that_has_grown`.
+
+**An independent check, by a model,** agrees that no exchange closes that window: the file can change after the sender's last message, and the gateway cannot tell that run from one without a change.
+A further round trip would cover a reset that a loss of coverage delays, but not a change during the write itself.
+Removing the copy after a late reset is unsafe: another attempt with the same name and content may have a receipt for it.
+
+The promise that no truncated copy is saved therefore still fails in this case, and a narrower sentence does not fix it.
+It is a known issue, and `s3_saves_no_copy_of_a_file_that_grows_during_the_last_write` is expected to fail.

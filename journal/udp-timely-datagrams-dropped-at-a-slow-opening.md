@@ -17,3 +17,6 @@ The intervals in the datagrams' headers were no alternative. They saturate at 65
 **Cost.** The waiting bytes use the read-ahead budget: 4 MiB for a flow, and 128 MiB for a process. A flow that exhausts it, and then waits for a further deadline, still drops all that it has received.
 
 **Test.** `a_port_check_drops_only_the_datagrams_that_it_makes_late`.
+
+**Open.** `a_slow_opening_beyond_the_read_ahead_budget_drops_no_timely_datagram` shows that cost, and is expected to fail; its counterpart within the budget passes.
+Unread datagrams have no arrival time, so keeping them would deliver late ones. Evicting the oldest chunks to keep reading needs a plain stream's decoder before its socket exists, and was not built.

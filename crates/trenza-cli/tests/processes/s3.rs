@@ -344,3 +344,30 @@ fn s3_retries_save_no_copy_of_a_file_that_has_grown() {
     }
     assert_eq!(server.list_keys("uploads/ambulance-001").len(), 1);
 }
+
+#[test]
+#[ignore = "needs SeaweedFS; scripts/test runs it"]
+#[should_panic(expected = "a short copy has the file's name")]
+fn s3_saves_no_copy_of_a_file_that_grows_during_the_last_write() {
+    // The conditional request waits until the channel that it sends is dropped.
+    let (pause_sender, pauses) = mpsc::channel();
+    let (testbed, server) = start_proxied_testbed(move |request_line| {
+        if request_line == "PUT /fleet/uploads/ambulance-001/ecg.dat" {
+            let (resume_sender, resume_receiver) = mpsc::channel::<()>();
+            drop(pause_sender.send(resume_sender));
+            let _ = resume_receiver.recv();
+        }
+        None
+    });
+    let mut upload = Upload::start(&testbed, 0, "ecg.dat", 100).unwrap();
+    let pause = pauses.recv_timeout(WAIT_TIMEOUT).unwrap();
+    std::fs::write(&upload.source_path, generate_bytes(200)).unwrap();
+    assert!(!upload.process.wait_for_exit().unwrap().success());
+    drop((pause, pauses));
+    wait_for_status(&testbed.gateways[0], "/uploads/active_count", 0);
+    let keys = server.list_keys("uploads/ambulance-001");
+    assert!(
+        keys.is_empty(),
+        "a short copy has the file's name: {keys:?}"
+    );
+}

@@ -187,3 +187,6 @@ impl ResumableFlow<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

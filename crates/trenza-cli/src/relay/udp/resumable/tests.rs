@@ -1,0 +1,137 @@
+//! Which datagrams a flow drops when its task reads them late.
+
+use std::net::UdpSocket;
+use std::task::{Wake, Waker};
+
+use futures_util::stream;
+use tokio::sync::{Notify, mpsc};
+use trenza::resumable::{self, Accepted, Acceptor, AcceptorConfig, Client, StreamKind};
+use trenza::{Class, ClientConfig, Endpoint, LinkConfig, LinkSource, ServerConfig};
+use trenza_proto::pki::{Authority, Role};
+
+use super::*;
+use crate::relay::udp::{DatagramSocket, Peer};
+
+const EXPIRY: Expiry = Expiry {
+    deadline: Duration::from_secs(3),
+    max_extension: Duration::ZERO,
+};
+/// Exceeds the deadline of `EXPIRY`.
+const READ_DELAY: Duration = Duration::from_secs(4);
+
+/// Returns a client, its halves of a datagram stream, and the server's halves.
+async fn open_stream() -> (Client, (Sender, Receiver), (Sender, Receiver)) {
+    let authority = Authority::generate().unwrap();
+    let issue_credentials = |role| authority.issue_credentials(role, "node.test").unwrap();
+    let config = ServerConfig {
+        worker_count: 1,
+        ..ServerConfig::new(([127, 0, 0, 1], 0).into(), issue_credentials(Role::Gateway))
+    };
+    let server = Endpoint::server(config).unwrap();
+    let address = server.local_address().unwrap();
+    let mut config = ClientConfig::new([address], "node.test", issue_credentials(Role::Vehicle));
+    config.links = vec![LinkConfig::new("lo", LinkSource::Address(address.ip()))];
+    let endpoint = Endpoint::client(config).unwrap();
+    let (stream_sender, mut streams) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        let acceptor = Acceptor::new(AcceptorConfig::default());
+        let connection = server.accept().await.unwrap();
+        while let Ok((send, receive)) = connection.accept_bi().await {
+            let (acceptor, stream_sender) = (acceptor.clone(), stream_sender.clone());
+            tokio::spawn(async move {
+                if let Ok(Accepted::Stream {
+                    sender, receiver, ..
+                }) = acceptor.accept("node.test", b"", send, receive).await
+                {
+                    let _ = stream_sender.send((sender, receiver));
+                }
+            });
+        }
+    });
+    let client = Client::new(&endpoint, resumable::ClientConfig::new(Class::Standard));
+    let session = client.session().await.unwrap();
+    let halves = session.open_stream(Vec::new().into(), StreamKind::Datagrams(EXPIRY));
+    (client, halves, streams.recv().await.unwrap())
+}
+
+/// Relays a stream to its end, and returns whether a datagram was delivered.
+async fn relay_stream(
+    (mut sender, mut receiver): (Sender, Receiver),
+    early_input: EarlyInput,
+) -> bool {
+    let service = UdpSocket::bind("127.0.0.1:0").unwrap();
+    service
+        .set_read_timeout(Some(Duration::from_secs(1)))
+        .unwrap();
+    let socket = DatagramSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let peer = Peer {
+        remote: service.local_addr().unwrap(),
+        local_ip: None,
+    };
+    let flow = ResumableFlow {
+        socket: &FlowSocket::Forward(Arc::new(socket), peer),
+        class: ClassName::Standard,
+        expiry: EXPIRY,
+        counters: &Arc::default(),
+        is_active: &AtomicBool::default(),
+    };
+    let relay = flow.relay(stream::pending(), &mut sender, &mut receiver, early_input);
+    relay.await.unwrap();
+    service.recv(&mut [0; 16]).is_ok()
+}
+
+struct WakeSignal(Notify);
+
+impl Wake for WakeSignal {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+/// Polls `read` once, sends the stream's last datagram, and waits until `read` is woken.
+async fn send_unread_datagram(sender: &mut Sender, read: impl Future) {
+    let signal = Arc::new(WakeSignal(Notify::new()));
+    let waker = Waker::from(Arc::clone(&signal));
+    let poll = pin!(read).poll(&mut std::task::Context::from_waker(&waker));
+    assert!(poll.is_pending());
+    sender.send_datagram(b"\0\0payload").unwrap();
+    sender.finish().unwrap();
+    signal.0.notified().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "an expired datagram was delivered")]
+async fn a_datagram_that_expires_between_its_arrival_and_its_read_is_dropped() {
+    let (_client, (mut sender, _receiver), halves) = open_stream().await;
+    let mut relay = pin!(relay_stream(halves, EarlyInput::default()));
+    send_unread_datagram(&mut sender, &mut relay).await;
+    sleep(READ_DELAY).await;
+    assert!(!relay.await, "an expired datagram was delivered");
+}
+
+/// Returns whether a datagram is delivered that arrives as the flow's socket opens, `READ_DELAY`
+/// after `backlog_count` datagrams of 32 KiB.
+async fn relay_after_slow_opening(backlog_count: usize) -> bool {
+    let (_client, (mut sender, _receiver), mut halves) = open_stream().await;
+    let (mut early_input, guard) = (EarlyInput::default(), halves.1.create_pause_guard());
+    let backlog = stream::repeat(vec![0; 32 << 10]).take(backlog_count);
+    // The delay starts at the first poll, which follows the read of the backlog.
+    let open = async { sleep(READ_DELAY).await };
+    early_input.read_during(open, backlog, guard).await;
+    send_unread_datagram(&mut sender, halves.1.read_datagram()).await;
+    relay_stream(halves, early_input).await
+}
+
+#[tokio::test]
+async fn a_slow_opening_within_the_read_ahead_budget_drops_no_timely_datagram() {
+    assert!(relay_after_slow_opening(127).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a timely datagram was dropped")]
+async fn a_slow_opening_beyond_the_read_ahead_budget_drops_no_timely_datagram() {
+    assert!(
+        relay_after_slow_opening(128).await,
+        "a timely datagram was dropped"
+    );
+}
