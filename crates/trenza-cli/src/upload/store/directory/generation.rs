@@ -55,13 +55,20 @@ pub fn write_generation(store: &RootDirectory, marker: &str, generation: u64) ->
     }
     // A file server's cached ctime of the directory can precede the birth of its entry.
     let time = read_change_time(store)?.max(read_birth_time(&store.join(path)).unwrap_or_default());
-    let _ = setxattr(
-        store.join(""),
-        TIME_ATTRIBUTE,
-        &serde_json::to_vec(&time)?,
-        XattrFlags::empty(),
-    );
+    let _ = write_time_attribute(store, time);
     Ok(time)
+}
+
+/// Repeats the write if another gateway has begun a generation, because it may have replaced a later time.
+fn write_time_attribute(store: &RootDirectory, mut time: StoreTime) -> Result<()> {
+    loop {
+        let value = serde_json::to_vec(&time)?;
+        setxattr(store.join(""), TIME_ATTRIBUTE, &value, XattrFlags::empty())?;
+        match read_change_time(store)? {
+            change_time if change_time > time => time = change_time,
+            _ => return Ok(()),
+        }
+    }
 }
 
 /// Whether `store`, which has no generation, never had the one of `generation_time`. Otherwise it has

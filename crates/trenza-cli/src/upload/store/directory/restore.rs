@@ -44,6 +44,7 @@ impl RestoreDetector {
             Some(times) if now - times.1 < MIN_SEARCH_INTERVAL => times,
             _ if is_adopted(copy) => return Ok(()),
             _ if !has_unfinished_directory(copy)
+                && !has_unfinished_work_file(copy)
                 && !is_being_written(copy)
                 && !is_interrupted_sync(copy) =>
             {
@@ -160,6 +161,20 @@ fn has_unfinished_directory(copy: &RootDirectory) -> bool {
         })
 }
 
+/// Finds a `tar` that has failed in an unfinished upload: it then sets the mtime of the directory, but not
+/// that of the file. A gateway sets neither.
+fn has_unfinished_work_file(copy: &RootDirectory) -> bool {
+    let start_time = SystemTime::now() - MAX_PAUSE_DURATION;
+    let find_failure_time = |path: &Path| {
+        let file = (path.symlink_metadata().ok())
+            .filter(|file| file.is_file() && !has_restored_mtime(file))?;
+        let directory = path.parent()?.metadata().ok().filter(has_restored_mtime)?;
+        get_recent_ctime(&directory, get_recent_ctime(&file, start_time)?)
+    };
+    let mut entries = WalkDir::new(copy.join(WORK_PREFIX)).into_iter().flatten();
+    has_restored_marker(copy) && entries.any(|entry| find_failure_time(entry.path()).is_some())
+}
+
 /// Finds an unfinished `rsync`, which sets the root's mtime before those below it. When it is interrupted,
 /// it removes its last file, so that only the mtime of one directory shows that.
 fn is_interrupted_sync(copy: &RootDirectory) -> bool {
@@ -175,14 +190,21 @@ fn is_interrupted_sync(copy: &RootDirectory) -> bool {
         // A consumer's rename renews a file's ctime.
         let restore_time = (metadata.created().ok().filter(|_| metadata.is_file()))
             .or_else(|| get_recent_ctime(&metadata, start_time));
-        has_restored_mtime(&metadata) && restore_time > Some(root_time.max(start_time))
+        // The link that publishes a gateway's file also sets only its ctime.
+        has_restored_mtime(&metadata)
+            && metadata.modified().is_ok_and(|time| time < root_time)
+            && restore_time > Some(root_time.max(start_time))
     };
+    let restore_times = list_markers(copy).filter_map(|marker| get_restore_time(&marker));
+    let Some(copy_time) = restore_times.min() else {
+        return false;
+    };
+    // An entry from before the copy, such as `lost+found`, is not part of it.
     let is_unfinished = |metadata: Metadata| {
-        !has_restored_mtime(&metadata) && get_recent_ctime(&metadata, start_time).is_some()
+        !has_restored_mtime(&metadata)
+            && get_recent_ctime(&metadata, start_time.max(copy_time.min(root_time))).is_some()
     };
-    has_restored_marker(copy)
-        && list_entries(1).any(is_unfinished)
-        && list_entries(2).any(is_restored_after_root)
+    list_entries(1).any(is_unfinished) && list_entries(2).any(is_restored_after_root)
 }
 
 /// Whether the last change of `file` is a consumer's rename within or into `directory`. A restore sets

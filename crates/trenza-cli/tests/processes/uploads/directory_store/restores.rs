@@ -8,6 +8,7 @@ use trenza_cli::testbed::{Testbed, Upload};
 use super::identity::{assert_stored_length, assert_upload_refused, assert_upload_saved};
 use super::run_shell;
 use crate::operations::*;
+use crate::spool::faults::{create_injector, start_wrapped};
 
 /// Returns a stopped gateway, and `backup` with the file `report` and a large one at `large_path`.
 fn create_backup(large_path: &str) -> Testbed {
@@ -132,4 +133,66 @@ fn a_gateway_without_a_record_waits_for_a_copy_that_keeps_no_mtimes() {
     run_shell(&testbed, "cp -r backup/ambulance-001 uploads");
     assert!(upload.process.wait_for_exit().unwrap().success());
     assert_stored_length(&testbed, 100);
+}
+
+#[test]
+fn a_copy_gives_no_receipt_after_tar_has_failed_in_an_unfinished_upload() {
+    let testbed = create_backup(".trenza/v1/ambulance-001/0/large");
+    let script = "mv uploads original && mkdir uploads &&
+        ! tar -C backup --sort=name -c . | head -c 1M | tar -C uploads -x";
+    assert_restore_is_awaited(testbed, script);
+}
+
+#[test]
+fn a_complete_rsync_to_a_new_file_system_is_accepted() {
+    let mut testbed = create_backup("ambulance-001/large");
+    let script = "mv uploads original && mkdir -p uploads/lost+found && sleep 0.1 &&
+        rsync -a backup/ uploads";
+    run_shell(&testbed, script);
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+}
+
+/// Release 6fe6360 adds no marker to a copy, and publishes a file as a link to its staged one.
+#[test]
+fn a_new_node_accepts_a_copy_in_which_release_6fe6360_has_saved_a_file() {
+    let mut testbed = create_backup("ambulance-001/large");
+    let script =
+        "rm -r uploads */upload-store && cp -a backup uploads && sleep 0.1 && cd uploads &&
+        staged=.trenza/v1/ambulance-001/staged && echo content > $staged && sleep 0.1 &&
+        ln $staged ambulance-001/scan && rm $staged";
+    run_shell(&testbed, script);
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+}
+
+#[test]
+fn the_markers_may_be_deleted_after_two_gateways_have_started_concurrently() {
+    let mut testbed = start_clean_testbed(2, 1);
+    let read_generation = |testbed: &Testbed, index: usize| {
+        let path = testbed.gateways[index]
+            .state_directory()
+            .join("upload-store");
+        serde_json::from_slice::<serde_json::Value>(&fs::read(path).ok()?).ok()?["generation"]
+            .as_u64()
+    };
+    let wait_for_generation = |testbed: &Testbed, generation| {
+        wait_until("the records", || {
+            (0..2).all(|index| read_generation(testbed, index) == Some(generation))
+        });
+    };
+    wait_for_generation(&testbed, 1);
+    testbed.gateways[0].kill();
+    let mut strace = create_injector("setxattr", "delay_enter=3s");
+    start_wrapped(&mut testbed.gateways[0], "gateway", &mut strace);
+    wait_until("the write of the time", || {
+        testbed.gateways[0]
+            .read_log()
+            .contains("user.trenza.generation_time")
+    });
+    testbed.gateways[1].start().unwrap();
+    wait_for_generation(&testbed, 2);
+    testbed.gateways[0].kill();
+    run_shell(&testbed, "rm -r uploads/.trenza/gateways");
+    assert_upload_saved(&testbed, "report");
 }
