@@ -14,3 +14,10 @@ A larger file was safe: its parts are read back and hashed, and its completion n
 **Cost.** One HEAD and one GET for each small file. A consumer that removes an object within those two round trips gets it a second time.
 
 **Tests.** `a_maintenance_page_gives_no_receipt`. The mock of `a_write_that_takes_longer_than_the_request_timeout_is_completed` described every object as empty; it now serves the file, and delays each write as before.
+
+## Duplicates for a consumer
+
+An independent check, by a model, measured that cost: at an RTT of 20 ms to S3, a consumer that polled every 0.2 s got 29 and 34 extra deliveries of 150 files.
+A write whose ETag is the MD5 of the content is now not read back, since no other page has that ETag (`a_small_file_that_a_consumer_removes_at_once_gets_its_receipt`).
+
+**Still open.** With other ETags, as under SSE-KMS, an absent object may never have been written, so the vehicle sends it again (`a_removed_file_gets_its_receipt_if_its_etag_is_no_md5`).

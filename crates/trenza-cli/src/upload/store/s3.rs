@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use md5::Md5;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
@@ -109,7 +110,13 @@ impl S3Store {
         let create = |key| async move {
             let _slot = self.small_file_slots.acquire().await?;
             let (path, options) = (Path::parse(key)?, PutMode::Create.into());
-            let is_new = is_created(self.objects.put_opts(&path, content.clone(), options).await)?;
+            let result = self.objects.put_opts(&path, content.clone(), options).await;
+            // This proves the write without a read, which a consumer's removal could precede.
+            let etag = result.as_ref().ok().and_then(|put| put.e_tag.as_deref());
+            if etag.is_some_and(|etag| is_md5_of(etag, content)) {
+                return Ok(KeyContent::Same);
+            }
+            let is_new = is_created(result)?;
             // Any page with an ETag passes for a successful write, such as a proxy's maintenance page.
             match (is_new, self.compare_object(&path, upload).await?) {
                 (false, content) => Ok(content),
@@ -361,4 +368,14 @@ fn is_created<T>(result: object_store::Result<T>) -> Result<bool> {
         Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => Ok(false),
         Err(error) => Err(error.into()),
     }
+}
+
+/// The ETag of a PutObject is the MD5 of `content`, except with SSE-KMS, SSE-C or a directory bucket.
+fn is_md5_of(etag: &str, content: &PutPayload) -> bool {
+    let hash = content
+        .iter()
+        .fold(Md5::new(), Md5::chain_update)
+        .finalize();
+    etag.trim_matches('"')
+        .eq_ignore_ascii_case(&hex::encode(hash))
 }

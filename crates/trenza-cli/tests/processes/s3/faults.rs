@@ -16,7 +16,7 @@ use crate::operations::*;
 fn start_with_mock<F: Future<Output = Response> + Send + 'static>(
     vehicle_count: u8,
     request_timeout: Duration,
-    respond: fn(Method, String) -> F,
+    respond: impl Fn(Method, String) -> F + Copy + Send + Sync + 'static,
 ) -> (Testbed, Runtime) {
     let (mut testbed, runtime) = (
         create_clean_testbed(1, vehicle_count, 200),
@@ -120,6 +120,29 @@ fn a_maintenance_page_gives_no_receipt() {
         (names.iter()).all(|name| log.contains(&format!("{name}, but does not return its content")))
     });
     wait_for_status(&testbed.gateways[0], "/uploads/saved_count", 0);
+}
+
+/// Sends `abc` to a bucket that answers a write with `etag`, and whose consumer removes it at once.
+fn assert_receipt_beside_consumer(etag: &'static str) {
+    let (testbed, _server) = start_with_mock(1, DEFAULT_TIMEOUT, move |method, _| async move {
+        match method {
+            Method::PUT => [("etag", etag)].into_response(),
+            _ => StatusCode::NOT_FOUND.into_response(),
+        }
+    });
+    let output = create_send_command(&testbed, "report", b"abc").output();
+    assert!(output.unwrap().status.success(), "no receipt");
+}
+
+#[test]
+fn a_small_file_that_a_consumer_removes_at_once_gets_its_receipt() {
+    assert_receipt_beside_consumer("\"900150983cd24fb0d6963f7d28e17f72\"");
+}
+
+#[test]
+#[should_panic(expected = "no receipt")]
+fn a_removed_file_gets_its_receipt_if_its_etag_is_no_md5() {
+    assert_receipt_beside_consumer("\"1\"");
 }
 
 #[test]
