@@ -14,3 +14,11 @@ On btrfs the log is not trusted, as the changelog says.
 **Cost.** On btrfs, or without birth times, a file that is open during the upgrade from 6fe6360 gets `.possibly-truncated`. A clock that is set back between the log's last write and the new mount can still hide that one power loss.
 
 **Tests.** `a_log_of_an_earlier_mount_that_identifies_no_disk_hides_no_power_loss`. `a_log_of_this_mount_that_identifies_no_disk_marks_no_file` replaces a test that used ext4, where no release wrote such a log; it has the same assertion on a real overlay.
+
+## The two remaining cases
+
+A log whose mtime is in the future is no longer trusted (`a_released_log_with_a_future_mtime_hides_no_power_loss`). Once the clock has passed that mtime again, the two times are those of a log of the present mount,
+and 6fe6360 recorded nothing else about the mount. Distrusting every such log would mark complete files at each upgrade. `a_clock_that_is_set_back_during_the_upgrade_hides_no_power_loss` is the expected failure.
+
+An independent check, by a model, showed that on btrfs a file that is written during the upgrade is marked too. Trusting the log there would save a truncated file under its name, which is worse than a needless mark.
+The start time of the mount's `btrfs-transaction` thread was considered, but nothing ties such a thread to its file system, and a container sees none. `a_released_log_of_a_btrfs_spool_marks_no_file` is the expected failure.

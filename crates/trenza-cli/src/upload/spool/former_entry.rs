@@ -1,10 +1,11 @@
 //! Finds a hidden process's mapping of a file on overlayfs before the upload, so that no unfinished
 //! version takes the file's name (journal/unfinished-mapped-file-took-its-name.md).
 
+use std::collections::HashMap;
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
@@ -18,6 +19,26 @@ use super::removal::{
     WaitingDirectory, create_removal_directory, generate_tag, remove_file, restore_file,
 };
 use crate::upload::source::SourceFile;
+
+/// The hash in the last receipt of one file.
+type SavedHash = Mutex<Option<[u8; 32]>>;
+
+/// Shares each inode's [`SavedHash`] among its uploads, since a [`FormerEntry`] can outlast its own.
+#[derive(Default)]
+pub struct SavedHashes(Mutex<HashMap<u64, Weak<SavedHash>>>);
+
+impl SavedHashes {
+    pub fn get_or_insert(&self, inode: u64) -> Arc<SavedHash> {
+        let mut hashes = self.0.lock().unwrap();
+        hashes.retain(|_, hash| hash.strong_count() > 0);
+        let hash = hashes
+            .get(&inode)
+            .and_then(Weak::upgrade)
+            .unwrap_or_default();
+        hashes.insert(inode, Arc::downgrade(&hash));
+        hash
+    }
+}
 
 /// A deleted directory entry of a file, through which another process still uses it.
 pub struct FormerEntry {
@@ -47,7 +68,7 @@ impl FormerEntry {
             let (spool_path, path) = (spool.join(name), directory.join(name));
             // A symbolic link keeps the name in use, since its absence tells a producer of a receipt.
             let target = format!("{REMOVAL_DIRECTORY}/{}/{name}", link_directory.name);
-            if symlink(target, &path).is_err() {
+            if symlink(&target, &path).is_err() {
                 return Ok(None);
             }
             // A file that cannot be moved is still uploaded.
@@ -60,8 +81,8 @@ impl FormerEntry {
                 anyhow::Ok(ReferenceWatch::create(directory, source, &generate_tag())?)
             };
             let watch = create_watch();
-            if is_placeholder(&spool_path)
-                && exchange_entries(&spool_path, &path).is_ok()
+            if let Some(placeholder_path) = find_placeholder(spool, spool_path, target.as_ref())
+                && exchange_entries(&placeholder_path, &path).is_ok()
                 && is_placeholder(&path)
             {
                 return remove_file(&path).and(watch);
@@ -84,18 +105,24 @@ impl FormerEntry {
         }
     }
 
-    /// Waits until no process uses the entry. The file then returns to the spool, if it has left it,
-    /// unless `saved_hash` has delivered the hash of its last content.
-    pub async fn wait_for_release(self, saved_hash: oneshot::Receiver<[u8; 32]>) {
+    /// Waits until `upload_end` is closed and no process uses the entry. The file then returns to the
+    /// spool, if it has left it, unless `saved_hash` is that of its last content.
+    pub async fn wait_for_release(
+        self,
+        upload_end: oneshot::Receiver<()>,
+        saved_hash: Arc<SavedHash>,
+    ) {
+        let _ = upload_end.await;
         let name = self.name.clone();
-        if let Err(error) = self.remove_link(saved_hash.await.ok()).await {
+        if let Err(error) = self.remove_link(&saved_hash).await {
             let error = format!("{error:#}");
             warn!(file = name, error, "file stays in {REMOVAL_DIRECTORY}");
         }
     }
 
-    async fn remove_link(self, saved_hash: Option<[u8; 32]>) -> Result<()> {
+    async fn remove_link(self, saved_hash: &SavedHash) -> Result<()> {
         self.watch.wait_for_release().await?;
+        let saved_hash = *saved_hash.lock().unwrap();
         let directory = &self.link_directory.directory;
         let is_saved = match (saved_hash, directory.open_source(&self.name)) {
             (Some(sha256), Ok(source)) => source.verify_content(&sha256, || ()).await.is_ok(),
@@ -116,6 +143,15 @@ impl FormerEntry {
 
 fn exchange_entries(path: &Path, other_path: &Path) -> rustix::io::Result<()> {
     renameat_with(CWD, path, CWD, other_path, RenameFlags::EXCHANGE)
+}
+
+/// Finds the symbolic link to `target`, which is at `path` unless a producer has renamed it.
+fn find_placeholder(spool: &Directory, path: PathBuf, target: &Path) -> Option<PathBuf> {
+    let has_target = |path: &PathBuf| path.read_link().is_ok_and(|link| link == target);
+    Some(path).filter(has_target).or_else(|| {
+        let entries = spool.list_entries().ok()?.into_iter();
+        entries.map(|(name, _)| spool.join(name)).find(has_target)
+    })
 }
 
 /// Whether `path` is a symbolic link of [`FormerEntry::replace_entry`].

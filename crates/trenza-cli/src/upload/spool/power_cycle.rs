@@ -68,12 +68,14 @@ impl PowerCycleId {
     }
 
     /// Like [`Self::is_same_cycle`], for a log that was written at `write_time` in the directory `path`.
-    /// If only this ID identifies the disk, the log must be newer than the present mount.
+    /// If only this ID identifies the disk, the log must be newer than the present mount. A `write_time`
+    /// in the future shows that the clock was set back, so that the two times are not comparable.
     pub fn is_cycle_of_log(&self, logged_id: &Self, write_time: SystemTime, path: &Path) -> bool {
         let has_disk = |id: &Self| id.disk_sequence.or(id.mount_sequence).is_some();
         self.is_same_cycle(logged_id)
             && (has_disk(self) == has_disk(logged_id)
-                || read_overlay_mount_time(path).is_some_and(|time| time < write_time))
+                || read_overlay_mount_time(path)
+                    .is_some_and(|time| time < write_time && write_time <= SystemTime::now()))
     }
 
     pub fn read(directory: &File) -> Result<Self> {

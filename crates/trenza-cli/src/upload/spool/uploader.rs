@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
+use std::os::unix::fs::MetadataExt;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -17,7 +18,7 @@ use tracing::{debug, info, warn};
 
 use super::directory::{Directory, REMOVAL_DIRECTORY};
 use super::entries::{Entries, EntryState};
-use super::former_entry::{FormerEntry, remove_placeholders};
+use super::former_entry::{FormerEntry, SavedHashes, remove_placeholders};
 use super::removal::{remove_saved_file, restore_removed_files};
 use super::restored_name::get_original_name;
 use super::sync_log::{Integrity, SyncLog};
@@ -61,6 +62,7 @@ pub struct Uploader {
     pub next_scan_time: Arc<Mutex<Instant>>,
     /// Locked during syncs, so only on blocking threads.
     sync_log: Mutex<SyncLog>,
+    saved_hashes: SavedHashes,
     has_log_error: AtomicBool,
     /// Whether a file of several parts without a recent failure has found no slot since the last scan.
     is_large_file_waiting: AtomicBool,
@@ -86,6 +88,7 @@ impl Uploader {
             entries: Arc::default(),
             next_scan_time: Arc::new(Mutex::new(Instant::now())),
             sync_log: Mutex::new(sync_log),
+            saved_hashes: SavedHashes::default(),
             has_log_error: AtomicBool::new(false),
             is_large_file_waiting: AtomicBool::new(false),
             is_untried_file_waiting: AtomicBool::new(false),
@@ -287,18 +290,21 @@ impl Uploader {
             former_entry,
             is_mapped,
         } = spawn_blocking(open_file).await??;
-        let (hash_sender, saved_hash) = oneshot::channel();
+        let saved_hash = self
+            .saved_hashes
+            .get_or_insert(source.read_metadata()?.ino());
+        let (upload_guard, upload_end) = oneshot::channel();
+        let has_name = || {
+            (self.directory.join(name).symlink_metadata())
+                .is_ok_and(|metadata| source.ensure_same_file(&metadata).is_ok())
+        };
         if let Some(entry) = former_entry {
-            let release = tokio::spawn(entry.wait_for_release(saved_hash));
+            let release = tokio::spawn(entry.wait_for_release(upload_end, Arc::clone(&saved_hash)));
             if is_mapped {
                 info!(file = ?name, "a file waits until no process has it mapped");
                 on_wait(false);
-                drop(hash_sender);
+                drop(upload_guard);
                 // A later file with this name must not wait.
-                let has_name = || {
-                    (self.directory.join(name).symlink_metadata())
-                        .is_ok_and(|metadata| source.ensure_same_file(&metadata).is_ok())
-                };
                 // A reader whose child has just called exec looks like a writer until the next search.
                 while !release.is_finished()
                     && has_name()
@@ -309,13 +315,16 @@ impl Uploader {
                 return Err(FileChanged.into());
             }
         }
+        // A producer may have renamed the file during its probe.
+        ensure!(!source.is_on_overlayfs()? || has_name(), FileChanged);
         let mut upload_source = source.clone();
         upload_source.name = get_original_name(&source.name).to_owned();
         if integrity != Integrity::Complete {
             upload_source.name = append_name_suffix(&upload_source.name, TRUNCATION_SUFFIX);
         }
         let receipt = self.upload_file(name, &upload_source).await?;
-        let _ = hash_sender.send(receipt.sha256);
+        *saved_hash.lock().unwrap() = Some(receipt.sha256);
+        drop(upload_guard);
         let saved_name = &receipt.name;
         if integrity != Integrity::Complete {
             warn!(file = ?name, saved_name, "a power loss may have truncated the file");

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -264,18 +265,33 @@ fn an_unused_mapping_delays_no_later_file_with_its_name() {
     wait_until("the first file", || count_saved_files(&testbed, "x") == 1);
 }
 
+/// Starts the agent in a PID namespace. strace stops a thread at every system call until its first
+/// traced one, so on a busy host a search of all processes' mappings would outlast the timeout.
+fn start_traced_agent(testbed: &mut Testbed, strace: &Command) {
+    let mut unshare = Command::new("unshare");
+    unshare.args(["--pid", "--mount-proc", "--kill-child"]);
+    unshare.arg(strace.get_program()).args(strace.get_args());
+    start_wrapped(&mut testbed.agents[0], "agent", &mut unshare);
+}
+
 #[test]
 #[ignore = "needs root and a loop device"]
 fn a_file_keeps_its_name_during_the_probe_and_after_a_crash_in_it() {
-    let (mut testbed, mounts) = create_crashed_testbed();
-    let path = mounts[0].directory.join("report");
+    let (mut testbed, _disk, overlay) = start_on_separate_disk("$PWD/disk/upper");
+    // The next agent would otherwise probe the first file too.
+    let removal_directory = overlay.directory.join(".trenza-removing");
+    wait_until("an empty removal directory", || {
+        removal_directory.read_dir().unwrap().count() == 0
+    });
+    testbed.agents[0].kill();
+    let path = overlay.directory.join("report");
     fs::write(&path, "content").unwrap();
-    let mut strace = create_injector("linkat", "delay_enter=3s");
-    start_wrapped(&mut testbed.agents[0], "agent", &mut strace);
+    start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=3s"));
     wait_until("the probe", || path.is_symlink() || !path.exists());
     assert_eq!(fs::read(&path).expect("the name is absent"), b"content");
     testbed.agents[0].kill();
-    testbed.agents[0].start().unwrap();
+    // The agent ends after `unshare`, and holds its locks until then.
+    wait_until("the restart", || testbed.agents[0].start().is_ok());
     wait_until("the receipt and the removal", || {
         testbed.get_upload_path(0, "report").exists() && path.symlink_metadata().is_err()
     });
@@ -291,7 +307,7 @@ fn an_agent_that_cannot_link_a_file_saves_a_write_through_an_unused_mapping() {
     testbed.gateways[0].start().unwrap();
     let mut wrapper = create_injector("linkat", "error=EPERM");
     wrapper.args(["setpriv", "--bounding-set=-all", "--inh-caps=-all"]);
-    start_wrapped(&mut testbed.agents[0], "agent", &mut wrapper);
+    start_traced_agent(&mut testbed, &wrapper);
     wait_for_start(&testbed.agents[0]);
     write_through_mapping(&mounts[0].directory, 0, write_content, false, || ());
     wait_until("the last version", || count_saved_files(&testbed, "x") == 1);
@@ -451,24 +467,62 @@ fn convert_to_released_log(testbed: &Testbed) {
 #[ignore = "needs root and a loop device"]
 fn a_log_of_this_mount_that_identifies_no_disk_marks_no_file() {
     let (mut testbed, _disk, overlay) = start_on_separate_disk("$PWD/disk/upper");
+    assert_unmarked_after_upgrade(&mut testbed, &overlay.directory);
+}
+
+fn assert_unmarked_after_upgrade(testbed: &mut Testbed, spool: &Path) {
     testbed.agents[0].kill();
-    convert_to_released_log(&testbed);
-    let path = overlay.directory.join("upgraded");
+    convert_to_released_log(testbed);
+    let path = spool.join("upgraded");
     fs::write(&path, "content").unwrap();
     testbed.agents[0].start().unwrap();
     wait_until("the removal", || !path.exists());
-    assert!(testbed.get_upload_path(0, "upgraded").exists());
+    assert!(
+        testbed.get_upload_path(0, "upgraded").exists(),
+        "the complete file is marked"
+    );
 }
 
 #[test]
 #[ignore = "needs root and a loop device"]
 fn a_log_of_an_earlier_mount_that_identifies_no_disk_hides_no_power_loss() {
+    assert_marked_after_upgrade("true");
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_released_log_with_a_future_mtime_hides_no_power_loss() {
+    assert_marked_after_upgrade("touch -d tomorrow outbox/.trenza-synced");
+}
+
+/// The clock was set back before the mount, and has passed the log's mtime again.
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "!unmarked_path.exists()")]
+fn a_clock_that_is_set_back_during_the_upgrade_hides_no_power_loss() {
+    assert_marked_after_upgrade("sleep 0.1; touch outbox/.trenza-synced");
+}
+
+/// With the converted log, ext4 is equivalent to btrfs: neither has a mount time that the agent can read.
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the complete file is marked")]
+fn a_released_log_of_a_btrfs_spool_marks_no_file() {
+    let (mut testbed, mount) = start_spool_testbed();
+    testbed.gateways[0].start().unwrap();
+    assert_spool_works(&testbed, &mount.directory);
+    assert_unmarked_after_upgrade(&mut testbed, &mount.directory);
+}
+
+/// `script` runs after the power loss and the new mount.
+fn assert_marked_after_upgrade(script: &str) {
     let (mut testbed, disk, overlay) = start_on_separate_disk("$PWD/disk/upper");
     testbed.agents[0].kill();
     convert_to_released_log(&testbed);
     run_script(&overlay.directory, "echo content > recording; sync -f .");
     drop(overlay);
     let _mounts = (disk.cut_power(), mount_overlay(&testbed, "$PWD/disk/upper"));
+    run_script(testbed.directory(), script);
     testbed.agents[0].start().unwrap();
     assert_saved_as_truncated(&testbed, "recording");
 }
@@ -554,4 +608,46 @@ fn a_read_only_mapping_that_the_agent_cannot_inspect_delays_no_upload() {
     let (mut testbed, mounts) = create_overlay_testbed();
     start_unprivileged_agent(&mut testbed);
     assert_saved_beside_mapped_reader(&testbed, &mounts[0].directory, 0, libc::MAP_PRIVATE);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_that_grew_beside_a_reader_is_not_saved_again_at_its_close() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("report"));
+    testbed.agents[0].start().unwrap();
+    wait_until("the log", || spool.join(".trenza-synced").exists());
+    fs::write(spool.join(".report"), "first").unwrap();
+    let reader = fs::File::open(spool.join(".report")).unwrap();
+    fs::rename(spool.join(".report"), &path).unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
+    run_script(spool, "printf second >> report");
+    testbed.gateways[0].start().unwrap();
+    let count_receipts = || testbed.agents[0].read_log().matches("file saved").count();
+    wait_until("the removal", || {
+        count_receipts() == 1 && reader.metadata().unwrap().nlink() == 1
+    });
+    drop(reader);
+    wait_until("an empty spool", || {
+        spool.join(".trenza-removing").read_dir().unwrap().count() == 0 && !path.exists()
+    });
+    assert_eq!(count_saved_files(&testbed, "firstsecond"), 1);
+    assert_eq!(count_receipts(), 1);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_that_is_renamed_during_its_probe_is_saved_under_its_new_name() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("draft"));
+    testbed.gateways[0].start().unwrap();
+    start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=3s"));
+    wait_until("the log", || spool.join(".trenza-synced").exists());
+    fs::write(&path, "content").unwrap();
+    wait_until("the probe", || path.is_symlink());
+    fs::rename(path, spool.join("report")).unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/saved_count", 1);
+    assert!(testbed.get_upload_path(0, "report").exists());
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    assert_eq!(read_saved_files(&testbed), ["content"]);
 }

@@ -1,0 +1,16 @@
+# Faults of the probe before an upload
+
+**Found by** an independent check of [the probe on overlayfs](unfinished-mapped-file-took-its-name.md), by a model. No data was lost.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A file that grew during an outage was delivered again when a reader closed it | The first attempt's second link knew only that attempt's receipt | All attempts for an inode share the hash of its last receipt | `a_file_that_grew_beside_a_reader_is_not_saved_again_at_its_close` |
+| A producer's rename left a dangling link, and the file was saved under its earlier name | The rename took the probe's symbolic link | The probe finds that link in the spool, and exchanges the file for it there | `a_file_that_is_renamed_during_its_probe_is_saved_under_its_new_name` |
+
+A file that a producer deletes or replaces beside a reader, before its receipt, still returns to the spool: the agent cannot tell that reader from a hidden writer.
+
+## An unstable test
+
+`a_file_keeps_its_name_during_the_probe_and_after_a_crash_in_it` timed out in 7 of 15 runs on a loaded host. Despite `--seccomp-bpf`, strace stopped the agent throughout its searches of the host's mappings:
+it had about 39,000 voluntary context switches before the probe, which began after 19 s beside 30 busy loops on 3 cores. The set-up's file, if the killed agent had not finished its removal, also took delayed links first.
+The traced agent now has its own PID namespace, and the set-up waits for that removal. The delay, the timeout and the assertions are the same.
