@@ -39,3 +39,16 @@ Counting only the spares that the remaining paths had lost left 97 in the first 
 Two of the latter were `false_saved_bytes`, which these changes do not concern, so there is one more stall. Its schedule, 782009501, fails on 4 of 300 seeds before and on 3 after.
 
 The first version took an outage before a link's first answer for the probe's round trip, and so delayed a link that had long been up (`outage_before_the_first_answer_counts_as_uptime`). The counts are of that version.
+
+## Abandonment took the last IDs
+
+**Found by** a model, in a trace of the open case: one connection never resumed. At an RTT of 650 ms, 15 of 600 seeds closed with `NO_VIABLE_PATH`; at 200 and 400 ms, none.
+
+**Cause.** As soon as one path worked, the client abandoned all that had lost their links, and their spares with them. If the working path had no spare left, the next restart found no ID.
+
+**Fix.** Towards our gateway, a path without a link is kept while only such paths have spares. The next NEW_CONNECTION_ID frame for a usable path ends that. All 600 seeds now resume, 99% within 7.4 s.
+The median stays at 6.7 s, and the percentiles at 100, 200 and 400 ms are unchanged.
+
+**Cost.** In that state, path IDs are replaced about a round trip later.
+
+**Test.** `abandoned_paths_do_not_take_the_last_connection_ids`.

@@ -146,10 +146,10 @@ fn the_only_interface_may_restart_many_times_during_an_outage() {
     assert!(run_feeds(&mut network, &mut feeds, Duration::from_secs(3)) < milliseconds(20));
 }
 
-/// Restarts the only interface after each of `uptimes_ms`. Tells whether data then arrives within the bound.
+/// Restarts the only interface after each of `uptimes_ms`. Tells whether data then arrives within `timeout`.
 fn is_delivered_after_restarts(
     mut network: Network,
-    rtt: u64,
+    timeout: Duration,
     uptimes_ms: impl IntoIterator<Item = u64>,
 ) -> bool {
     let pair = network.connect(Class::Standard);
@@ -164,7 +164,7 @@ fn is_delivered_after_restarts(
         .open_stream(trenza_proto::Direction::Unidirectional)
         .unwrap();
     connection.write(id, b"data").unwrap();
-    network.run_until(get_recovery_bound(rtt), |network| {
+    network.run_until(timeout, |network| {
         network.borrow_client(pair.client).read(id, &mut [0; 4]) == Ok(Some(4))
     })
 }
@@ -179,7 +179,7 @@ fn the_only_interface_may_restart_faster_than_ids_are_replaced() {
             ..TransportConfig::default()
         });
         assert!(
-            is_delivered_after_restarts(setup.start(), rtt, [uptime_ms; 60]),
+            is_delivered_after_restarts(setup.start(), get_recovery_bound(rtt), [uptime_ms; 60]),
             "multipath {multipath}, RTT {rtt} ms, uptime {uptime_ms} ms"
         );
     }
@@ -197,13 +197,27 @@ fn known_issue_the_only_interface_may_restart_at_random_on_a_long_link() {
     expect_delivery_after_random_restarts(650, 5);
 }
 
+#[test]
+fn abandoned_paths_do_not_take_the_last_connection_ids() {
+    for seed in 0..30 {
+        let timeout = Duration::from_secs(15);
+        assert!(
+            is_delivered_after_random_restarts(650, seed, timeout),
+            "seed {seed}"
+        );
+    }
+}
+
+fn is_delivered_after_random_restarts(rtt: u64, seed: u64, timeout: Duration) -> bool {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let setup = Setup::new([build_link(10_000, rtt, 5.0)], 1, 2);
+    let uptimes_ms = (0..60).map(|_| rng.random_range(rtt / 2..3 * rtt));
+    is_delivered_after_restarts(setup.start(), timeout, uptimes_ms)
+}
+
 fn expect_delivery_after_random_restarts(rtt: u64, seed_count: u64) {
-    let late_seeds = (0..seed_count).filter(|seed| {
-        let mut rng = StdRng::seed_from_u64(*seed);
-        let setup = Setup::new([build_link(10_000, rtt, 5.0)], 1, 2);
-        let uptimes_ms = (0..60).map(|_| rng.random_range(rtt / 2..3 * rtt));
-        !is_delivered_after_restarts(setup.start(), rtt, uptimes_ms)
-    });
+    let late_seeds = (0..seed_count)
+        .filter(|seed| !is_delivered_after_random_restarts(rtt, *seed, get_recovery_bound(rtt)));
     let late_count = late_seeds.count();
     assert!(late_count == 0, "{late_count} seeds are past the bound");
 }

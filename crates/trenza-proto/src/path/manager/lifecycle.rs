@@ -115,7 +115,9 @@ impl PathManager<'_> {
                 && self.ids.is_multipath()
             {
                 let id = path.id;
-                self.abandon_path(context, id, code);
+                if !self.holds_last_ids(context, index) {
+                    self.abandon_path(context, id, code);
+                }
             }
         }
         if context.side == Side::Client {

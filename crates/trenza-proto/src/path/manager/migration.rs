@@ -14,7 +14,7 @@ use super::opening::is_healthy;
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::link::{LinkId, REACHABILITY_PROBE_INTERVAL, Reachability};
 use crate::path::{Candidate, Path, Validation};
-use crate::{FourTuple, Instant};
+use crate::{FourTuple, Instant, Side};
 
 /// Half of a path ID's connection IDs, and at least this many, are reserved for links that have
 /// answered a probe.
@@ -189,6 +189,18 @@ impl PathManager<'_> {
         {
             checks.next_update_time = time;
         }
+    }
+
+    /// Client: whether the path at `index` has lost its link, and only such paths have spare connection IDs.
+    /// PATH_ABANDON would retire them, and a further restart of the interface would close the connection.
+    /// Another implementation needs that frame at once, or it keeps sending on the path.
+    pub(super) fn holds_last_ids(&self, context: &EndpointContext, index: usize) -> bool {
+        let has_spare = |path: &Path| self.count_spare_ids(path) > 0;
+        context.side == Side::Client
+            && self.owner.has_fleet_extension
+            && (self.paths.get(index)).is_some_and(has_spare)
+            && (self.paths.iter()).all(|path| path.membership.is_none() || !has_spare(path))
+            && !self.ids.iter_unused().any(|slot| slot.has_spare_remote())
     }
 
     /// Whether a path has an address, or a connection ID is left for a new one.
