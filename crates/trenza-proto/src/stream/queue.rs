@@ -14,8 +14,10 @@ const MAX_TURN_LENGTH: u32 = 16 << 10;
 /// A stream that has once sent all its bytes waits for at most this many turns of streams that have
 /// not, so that hundreds of new streams do not stall an open feed.
 const MAX_NEW_STREAM_TURNS: u64 = 8;
-/// That limit grows to this many turns for each queued open stream, or many would starve the new ones.
+/// For a busy stream, that limit grows by this many turns for each, or many would starve the new ones.
 const TURNS_PER_OPEN_STREAM: u64 = 2;
+/// An open stream is busy while it has more than about one packet to send.
+const BUSY_THRESHOLD_BYTES: u64 = 1200;
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 enum Group {
@@ -48,13 +50,19 @@ pub(super) struct QueueEntry {
     has_drained: bool,
 }
 
+impl QueueEntry {
+    fn is_busy(&self) -> bool {
+        self.has_drained && self.pending_count > BUSY_THRESHOLD_BYTES
+    }
+}
+
 /// The streams that have something to send.
 #[derive(Debug, Default)]
 pub(super) struct SendQueue {
     streams: BTreeSet<(Position, StreamId)>,
     backlogs: [u64; Class::ALL.len()],
-    /// By class, the queued streams with `has_drained`.
-    drained_counts: [u32; Class::ALL.len()],
+    /// By class, the streams for which [`QueueEntry::is_busy`] holds.
+    busy_counts: [u32; Class::ALL.len()],
     /// Bytes per second of the working links.
     pub send_rate: u32,
     turn_count: u64,
@@ -143,12 +151,12 @@ impl SendQueue {
         let previous = half.queue_entry.position;
         if let Some(position) = previous {
             self.backlogs[position.class.index()] -= half.queue_entry.pending_count;
-            self.drained_counts[position.class.index()] -= u32::from(half.queue_entry.has_drained);
+            self.busy_counts[position.class.index()] -= u32::from(half.queue_entry.is_busy());
         }
         let pending_count = half.buffer.pending_count();
         self.backlogs[half.class.index()] += pending_count;
-        self.drained_counts[half.class.index()] +=
-            u32::from(half.queue_entry.has_drained && pending_count > 0);
+        half.queue_entry.pending_count = pending_count;
+        self.busy_counts[half.class.index()] += u32::from(half.queue_entry.is_busy());
 
         let kept = previous.filter(|_| !has_turn_ended);
         let position = (pending_count > 0).then(|| self.select_position(half, kept));
@@ -164,7 +172,6 @@ impl SendQueue {
         }
         half.queue_entry.has_drained |= previous.is_some() && position.is_none();
         half.queue_entry.position = position;
-        half.queue_entry.pending_count = pending_count;
     }
 
     fn select_position(&mut self, half: &SendHalf, previous: Option<Position>) -> Position {
@@ -195,8 +202,10 @@ impl SendQueue {
             if let Some(first_rank) = ranks.next() {
                 rank = ranks.next_back().unwrap_or(first_rank) + 1;
                 if half.queue_entry.has_drained {
-                    let turn_count =
-                        TURNS_PER_OPEN_STREAM * u64::from(self.drained_counts[class.index()]);
+                    let turn_count = match half.queue_entry.is_busy() {
+                        true => TURNS_PER_OPEN_STREAM * u64::from(self.busy_counts[class.index()]),
+                        false => 0,
+                    };
                     rank = rank.min(first_rank + turn_count.max(MAX_NEW_STREAM_TURNS));
                 }
             }

@@ -284,3 +284,18 @@ fn new_streams_get_most_turns_beside_many_busy_open_ones() {
     let senders: [u64; 550] = list_senders(&mut client);
     assert_eq!(senders.iter().filter(|index| **index >= 100).count(), 300);
 }
+
+#[test]
+fn many_open_streams_with_small_messages_pass_hundreds_of_new_ones() {
+    let mut client = create_sender(70, 60);
+    list_senders::<70>(&mut client);
+    for _ in 0..300 {
+        let id = client.open(Class::Video);
+        client.streams.write(Instant::ZERO, id, &[0; 2000]).unwrap();
+    }
+    for index in 0..70 {
+        (client.streams.write(Instant::ZERO, get_id(index), &[0; 60])).unwrap();
+    }
+    let senders: [u64; 80] = list_senders(&mut client);
+    assert_eq!(senders.iter().filter(|index| **index < 70).count(), 70);
+}
