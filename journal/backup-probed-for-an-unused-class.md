@@ -12,3 +12,13 @@ An idle connection of a higher class that only the backup carries still keeps it
 **Tests.** `unused_class_that_the_modem_bars_adds_no_probes_on_the_satellite_link` and `backup_leaves_standby_for_an_upload_that_it_alone_carries`.
 
 The fix was withdrawn once, together with [another](new-streams-behind-busy-ones.md), because `Connection` exceeded its size class.
+
+## A session counted as a transfer
+
+**Found by** a further independent check, by a model: an unused `bulk` forward through a connector still cost 720 MB a month, because the stream of its resumable session stays open.
+
+**Fix.** The client marks that stream as idle once the session is issued. The programs then use 14 MB.
+
+**Cost.** After a rebinding of the backup, such an unused forward can learn of its session's end 25 s late. A new stream ends the standby at once.
+
+**Test.** `open_bulk_stream_adds_probes_on_the_satellite_link_unless_it_is_marked_idle`.

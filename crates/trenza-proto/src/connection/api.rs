@@ -167,6 +167,12 @@ impl ConnectionRef<'_> {
         self.connection.streams.watch_acknowledged(id);
     }
 
+    /// Marks a stream that stays open without further data. Unlike a `bulk` transfer, it keeps no backup
+    /// link off standby.
+    pub fn mark_stream_idle(&mut self, id: StreamId) {
+        self.connection.streams.mark_stream_idle(id);
+    }
+
     /// Sets the class of the stream's unsent bytes.
     pub fn set_stream_class(&mut self, id: StreamId, class: Class) {
         self.connection.streams.set_stream_class(id, class);

@@ -108,7 +108,10 @@ impl Connection {
         {
             classes.insert(streams.default_class());
         }
-        if !streams.has_open_streams() && !registration.has_bulk_datagrams {
+        if classes.contains(Class::Bulk)
+            && !registration.has_bulk_datagrams
+            && !streams.has_transfers()
+        {
             classes.remove(Class::Bulk);
         }
         std::mem::replace(&mut registration.used_classes, classes) != classes

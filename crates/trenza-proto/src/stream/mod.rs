@@ -178,9 +178,10 @@ impl Streams {
         self.table.default_class
     }
 
-    /// Whether any stream is open.
-    pub(crate) fn has_open_streams(&self) -> bool {
-        self.table.streams.len() > 0
+    /// Whether any stream is open and not marked as idle. One that is closing counts again.
+    pub(crate) fn has_transfers(&self) -> bool {
+        (self.table.streams.iter())
+            .any(|(_, stream)| !(stream.send.is_idle && stream.send.is_open()))
     }
 
     /// Whether a stream that the peer has opened is still open.

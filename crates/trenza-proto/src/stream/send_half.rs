@@ -70,6 +70,8 @@ pub(super) struct SendHalf {
     pub reset: Option<Box<(u64, ResetCause)>>,
     pub waiting: Option<Waiting>,
     pub is_watched: bool,
+    /// The stream is open, but is no transfer.
+    pub is_idle: bool,
     pub queue_entry: QueueEntry,
     /// When the acknowledged offset last advanced, or the byte at it was written.
     pub progress_time: Instant,

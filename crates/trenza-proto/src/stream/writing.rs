@@ -108,6 +108,13 @@ impl Streams {
         Some(self.table.streams.get(&id)?.send.class)
     }
 
+    /// Excludes the stream from [`Streams::has_transfers`].
+    pub(crate) fn mark_stream_idle(&mut self, id: StreamId) {
+        if let Some(half) = self.table.get_open_sender(id) {
+            half.is_idle = true;
+        }
+    }
+
     /// Changes the class of the stream's data that is sent from now on.
     pub fn set_stream_class(&mut self, id: StreamId, class: Class) {
         let Some(half) = self.table.get_open_sender(id) else {

@@ -158,7 +158,14 @@ impl SessionManager {
         let mut retry_delay = MIN_RETRY_DELAY;
         while let Ok((mut send, receive)) = connection.open_bi().await {
             send.set_class(self.config.class);
-            let result = self.hold_session(Pipe::new(send, receive)).await;
+            let stream_id = send.id();
+            let mut pipe = Pipe::new(send, receive);
+            let result = self.publish_session(&mut pipe).await;
+            if result.is_ok() {
+                connection.update(|connection, _| connection.mark_stream_idle(stream_id));
+                pipe.wait_until_closed().await;
+            }
+            drop(pipe);
             let is_retried = |code: &u64| {
                 [0, CODE_PEER_GONE, CODE_PEER_UNREACHABLE].contains(code)
                     || self.config.retried_codes.contains(code)
@@ -186,10 +193,10 @@ impl SessionManager {
         }
     }
 
-    /// Publishes the session that `pipe` gets, and returns when the pipe ends.
-    async fn hold_session(&mut self, mut pipe: Pipe) -> io::Result<()> {
+    /// Publishes the session that `pipe` gets.
+    async fn publish_session(&mut self, pipe: &mut Pipe) -> io::Result<()> {
         let previous = self.latest_grant.as_ref().map(|grant| grant.id);
-        let (id, label) = request_session(&mut pipe, &self.config.session_prefix, previous).await?;
+        let (id, label) = request_session(pipe, &self.config.session_prefix, previous).await?;
         let continued = self.latest_grant.take().filter(|grant| grant.id == id);
         let next_number = continued.map(|grant| grant.next_number).unwrap_or_default();
         let grant = self.latest_grant.insert(Grant {
@@ -198,7 +205,6 @@ impl SessionManager {
             next_number,
         });
         self.state.send_replace(SessionState::Issued(grant.clone()));
-        pipe.wait_until_closed().await;
         Ok(())
     }
 }

@@ -101,3 +101,29 @@ fn unused_class_that_the_modem_bars_adds_no_probes_on_the_satellite_link() {
         );
     }
 }
+
+#[test]
+fn open_bulk_stream_adds_probes_on_the_satellite_link_unless_it_is_marked_idle() {
+    let unrestricted = measure_backup_bytes(40, 0.0);
+    for is_idle in [false, true] {
+        let mut setup = Setup::new([build_link(5000, 40, 0.0), build_link(256, 650, 0.0)], 2, 1);
+        setup.client.interfaces[0].classes.remove(Class::Bulk);
+        setup.client.interfaces[1].backup = true;
+        let mut network = setup.start();
+        let pair = network.connect(Class::Realtime);
+        let mut client = network.borrow_client(pair.client);
+        client.set_default_class(Class::Bulk);
+        let id = client.open_stream(Direction::Bidirectional).unwrap();
+        client.write(id, b"session").unwrap();
+        network.run_for(Duration::from_secs(5));
+        if is_idle {
+            network.borrow_client(pair.client).mark_stream_idle(id);
+        }
+        let restricted = measure_idle_hour(&mut network);
+        assert_eq!(
+            2 * restricted < 3 * unrestricted,
+            is_idle,
+            "{restricted} bytes, against {unrestricted}"
+        );
+    }
+}
