@@ -25,3 +25,6 @@ With only the downlink limited, the takeover from a failed link took up to 1.2 s
 With the fixes to dials, address checks and [challenges](challenges-counted-as-data.md), 12 of 10,000 schedules from seed 785000000 fail, against 14 on 959df59 and 11 on 6fe6360.
 Ten of those 14 are stalls, as are all of the others. One of the two further stalls also occurs on the code just before these fixes. The other, 785007432, misses its bound by 52 ms.
 With 60 other seeds, that schedule fails three times both with and without them.
+
+**Open.** Both limits have a test at the recovery bound: `known_issue_link_with_an_undersized_downlink_takes_over_within_the_bound` and `known_issue_connection_without_a_path_id_moves_to_an_undersized_link`.
+After seven restarts in one outage, a feed resumes in time; after eight, not within 100 s. A fix needs a small reachability probe and unpadded challenges for migrations, and has not been tried.

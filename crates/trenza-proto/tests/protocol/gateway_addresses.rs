@@ -214,7 +214,7 @@ fn link_to_a_former_primary_changes_to_the_node_s_other_address() {
                 .flat_map(|node| Direction::BOTH.map(|each| (0, get_address(node), each)))
                 .collect();
             let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(12));
-            assert!(age < milliseconds(2000), "{blocked_nodes:?}: {age:?}");
+            assert!(age < get_recovery_bound(40), "{blocked_nodes:?}: {age:?}");
         }
     }
 }
@@ -250,7 +250,7 @@ fn backup_link_changes_to_the_node_s_other_address_before_a_verdict() {
             .extend([0, 1].map(|link| (link, get_node_address(0), Direction::Uplink)));
         let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(20));
         assert!(
-            age < milliseconds(1500 + 3 * backup_rtt_ms),
+            age < get_recovery_bound(backup_rtt_ms),
             "{backup_rtt_ms} ms: {age:?}"
         );
     }

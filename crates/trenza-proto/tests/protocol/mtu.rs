@@ -331,7 +331,21 @@ fn feeds_continue_after_the_interface_of_an_undersized_link_restarts() {
 
 #[test]
 fn link_that_never_passed_full_packets_is_used_only_once_the_other_fails() {
-    for mtus in [[1200, 1200], [1200, 1500], [1500, 1200]] {
+    expect_undersized_takeover(&[[1200, 1200], [1200, 1500]], get_recovery_bound(10));
+    // The next test holds this case to the recovery bound.
+    expect_undersized_takeover(&[[1500, 1200]], 3 * SECOND / 2);
+}
+
+/// An open bug: the gateway's padded challenges use up its amplification budget, so it answers few probes.
+#[test]
+#[should_panic(expected = "late takeover")]
+fn known_issue_link_with_an_undersized_downlink_takes_over_within_the_bound() {
+    expect_undersized_takeover(&[[1500, 1200]], get_recovery_bound(10));
+}
+
+/// Each of `mtu_pairs` has the uplink's and the downlink's MTU of the link that remains.
+fn expect_undersized_takeover(mtu_pairs: &[[u64; 2]], max_age: Duration) {
+    for &mtus in mtu_pairs {
         for delay_s in [2, 9, 11, 15, 40, 100] {
             let mut configs = [10, 70].map(|rtt_ms| build_link(10_000, rtt_ms, 0.0));
             [configs[0].uplink.mtu, configs[0].downlink.mtu] = mtus;
@@ -343,10 +357,48 @@ fn link_that_never_passed_full_packets_is_used_only_once_the_other_fails() {
             assert_eq!(count_validated_paths(network.borrow_client(pair.client)), 1);
             network.set_black_hole(1, true);
             let age = crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
-            assert!(age < 3 * SECOND / 2, "MTUs {mtus:?}, {delay_s} s: {age:?}");
+            assert!(
+                age < max_age,
+                "late takeover: MTUs {mtus:?}, {delay_s} s: {age:?}"
+            );
             network.links[0].set_config(network.now, build_link(10_000, 10, 0.0));
             crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
             assert_eq!(list_undersized(&network), [false, false]);
         }
     }
+}
+
+/// Whether a feed resumes after an outage of an undersized link with `restart_count` restarts of its interface.
+fn is_resumed_after_undersized_outage(restart_count: usize) -> bool {
+    let mut config = build_link(10_000, 30, 0.0);
+    let mut network = Setup::new([config.clone()], 1, 1).start();
+    let pair = network.connect(Class::Realtime);
+    let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+    [config.uplink.mtu, config.downlink.mtu] = [1200; 2];
+    network.links[0].set_config(network.now, config);
+    crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
+    network.set_black_hole(0, true);
+    for _ in 0..restart_count {
+        network.set_link_up(0, true);
+        crate::feed::run_feeds(&mut network, &mut feeds, SECOND);
+    }
+    network.set_black_hole(0, false);
+    let byte_count = feeds[0].read;
+    crate::feed::run_feeds(&mut network, &mut feeds, get_recovery_bound(30));
+    feeds[0].read > byte_count
+}
+
+#[test]
+fn connection_with_a_path_id_moves_to_an_undersized_link() {
+    assert!(is_resumed_after_undersized_outage(7));
+}
+
+/// An open bug: a migration's reachability probes and challenges are always padded.
+#[test]
+#[should_panic(expected = "the feed has not resumed")]
+fn known_issue_connection_without_a_path_id_moves_to_an_undersized_link() {
+    assert!(
+        is_resumed_after_undersized_outage(8),
+        "the feed has not resumed"
+    );
 }
