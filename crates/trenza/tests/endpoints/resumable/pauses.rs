@@ -27,7 +27,9 @@ fn a_node_of_a_distributed_stream_confirms_its_client_after_a_pause() {
                 let _ = result_sender.send((was_confirmed, guard.is_peer_confirmed()));
             }
         };
-        let config = build_server_config(&authority);
+        let mut config = build_server_config(&authority);
+        // The sleep stops only one worker. A task of another that locks it would count as activity.
+        config.worker_count = 1;
         let server = Endpoint::server_with_handler(config, handle_connection).unwrap();
         let config = build_client_config(&authority, "ambulance-001", &server);
         let vehicle = Endpoint::client(config).unwrap();
