@@ -83,6 +83,7 @@ KNOWN_ISSUES = [
     pytest.param(["run_check.py", "stalls.check_idle_stream_after_loss_of_connector"], id="idle_stream_after_loss_of_connector", marks=NEEDS_ROOT),
     pytest.param(["run_check.py", "stalls.check_uplink_beside_backlog_of_replies"], id="uplink_beside_backlog_of_replies", marks=NEEDS_ROOT),
     pytest.param(["run_check.py", "stalls.check_aborts_of_a_barred_class"], id="aborts_of_a_barred_class", marks=NEEDS_ROOT),
+    pytest.param(["run_check.py", "stalls.check_backup_beside_unused_bulk_session"], id="backup_beside_unused_bulk_session", marks=NEEDS_ROOT),
     create_check("stalls.check_idle_stream_at_loss_of_connector", "the move waits until a pause is ruled out"),
     create_check("stalls.check_idle_stream_after_two_losses_of_connector", "the stream waits for the gateway's timeout"),
     create_check("stalls.check_gateway_crash_on_satellite", "the verdict and the handshake take too many round trips"),

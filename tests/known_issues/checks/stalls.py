@@ -131,3 +131,17 @@ def check_aborts_of_a_barred_class(has_trigger):
     time.sleep(3)
     extra_bytes = measure_bytes() - idle_bytes
     assert extra_bytes < 30_000, f"the link carried {extra_bytes} bytes more than idle"
+
+
+def check_backup_beside_unused_bulk_session(has_trigger):
+    """An unused `bulk` forward through a connector leaves its only link, a backup, on standby."""
+    testbed = Testbed([DIRECT_FEED, Service(7001, "bulk", has_connector=has_trigger)])
+    satellite = Link(650, 256, is_backup=True)
+    testbed.start_agent(
+        [Link(40, classes=["realtime", "standard", "video"]), satellite]
+    )
+    time.sleep(30)
+    start_count = satellite.byte_count
+    time.sleep(30)
+    byte_count = satellite.byte_count - start_count
+    assert byte_count < 3000, f"the backup link carried {byte_count} bytes in 30 s"
