@@ -14,6 +14,7 @@ in 9 of 24 runs of an existing test. It now belongs to the message before it (`a
 **Rejected.** Delaying every `realtime` connection's FIN. A service that responds and closes without reading would then send a reset where it sent none.
 
 **Cost.** A service on the same host that never responds gets up to every second FIN only after its first read, later by a quarter of that wait and about 1 ms. One that reads only after the FIN waits 1 s.
+The wait at a service that has not half-closed was [later removed](withheld-fin-delayed-a-serial-service.md).
 
 **Not covered.** A service on another host, one that reads and then discards, and connections over 150 s apart.
 

@@ -98,8 +98,6 @@ pub struct NoticeHistory {
     /// The start of the newest connection whose request the service has accepted.
     accepted_start: Option<Instant>,
     discards: Option<DiscardSeries>,
-    /// Whether the latest connection has ended without a sign that the service read its request.
-    pub needs_verification: bool,
 }
 
 /// Successive connections that the service has half-closed without reading.
@@ -150,7 +148,6 @@ impl NoticeHistory {
         let previous =
             (self.discards).filter(|series| now - series.end_time < MAX_DISCARD_INTERVAL);
         let duration = previous.map(|series| MAX_RETRY_DELAY.max(2 * (now - series.end_time)));
-        self.needs_verification = true;
         self.discards = Some(DiscardSeries {
             first_start: previous.map_or(start, |series| series.first_start.min(start)),
             end_time: now,
@@ -165,18 +162,12 @@ impl NoticeHistory {
     }
 
     pub fn record_accepted_request(&mut self, start: Instant) {
-        self.end_unread_period(start);
+        self.record_unverified_request(start);
         self.discards.take_if(|series| series.first_start <= start);
-        self.needs_verification = self.discards.is_some();
     }
 
     /// For a connection that has ended cleanly, although no read was seen.
     pub fn record_unverified_request(&mut self, start: Instant) {
-        self.end_unread_period(start);
-        self.needs_verification = true;
-    }
-
-    fn end_unread_period(&mut self, start: Instant) {
         self.accepted_start = self.accepted_start.max(Some(start));
         self.unread
             .take_if(|(first_start, _)| *first_start <= start);
@@ -204,6 +195,5 @@ mod tests {
         assert_eq!(delays, [Some(Duration::from_secs(125)), None]);
         history.record_accepted_request(get_time(120));
         assert_eq!(history.get_discard_delay(get_time(125), end_time), None);
-        assert!(!history.needs_verification);
     }
 }

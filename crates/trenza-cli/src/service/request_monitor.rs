@@ -78,13 +78,11 @@ impl<'a> RequestMonitor<'a> {
     }
 
     /// After both FINs the kernel no longer shows the service's queue. The relay's FIN therefore waits
-    /// for a read if the service has sent its own, or if the previous request may have been discarded.
+    /// for a read if the service has sent its own. Any other service gets it at once, because one that reads
+    /// each connection to its end would block on it, and its accept queue would grow.
     async fn wait_for_read(&self) {
         let (start, mut state) = (Instant::now(), self.update_state());
-        let is_suspect = state == Some(RequestState::Discarded)
-            || self.update_history(|history| history.needs_verification);
-        while is_suspect && state != Some(RequestState::Accepted) && start.elapsed() < READ_TIMEOUT
-        {
+        while state == Some(RequestState::Discarded) && start.elapsed() < READ_TIMEOUT {
             if !self.delay.has_unread_request() {
                 // The service may have read since the previous sample.
                 self.update_state();

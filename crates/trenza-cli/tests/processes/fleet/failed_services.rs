@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::os::fd::AsRawFd;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -131,11 +132,13 @@ fn a_feed_with_a_connection_for_each_message_is_late_only_while_none_is_read() {
 
 /// Replaces the monitor by one with a connection for each message, and the service by one that
 /// half-closes each connection after `close_delay`, and reads it afterwards if `is_reading`.
+/// The client closes at once, or after the service if `waits_for_fin`.
 fn start_half_closing_service(
     feed: &mut MeasuredFeed,
     message_interval: Duration,
     close_delay: Duration,
     is_reading: bool,
+    waits_for_fin: bool,
 ) {
     (feed.monitor, feed.service) = (None, None);
     let (listener, mut sockets) = (feed.bind_service_listener(), Vec::new());
@@ -155,7 +158,21 @@ fn start_half_closing_service(
     feed.monitor = Some(Task::spawn(message_interval, move || {
         let mut client = TcpStream::connect(address).unwrap();
         client.write_all(b"sample").unwrap();
+        if waits_for_fin {
+            wait_for_fin(&client);
+        }
     }));
+}
+
+/// Reads nothing, and times out after 5 s.
+fn wait_for_fin(socket: &TcpStream) {
+    let mut entry = libc::pollfd {
+        fd: socket.as_raw_fd(),
+        events: libc::POLLRDHUP,
+        revents: 0,
+    };
+    // SAFETY: `entry` is one valid `pollfd`.
+    unsafe { libc::poll(&raw mut entry, 1, 5000) };
 }
 
 fn assert_lasting_readiness(feed: &MeasuredFeed, expected: bool) {
@@ -168,8 +185,7 @@ fn assert_lasting_readiness(feed: &MeasuredFeed, expected: bool) {
     });
 }
 
-#[test]
-fn a_feed_is_late_throughout_while_its_service_half_closes_and_does_not_read() {
+fn check_readiness_with_half_closing_service(waits_for_fin: bool) {
     std::thread::scope(|scope| {
         for route in [Route::DIRECT_TCP, Route::CONNECTOR_TCP] {
             for times_ms in [[300, 0], [300, 100], [3500, 0]] {
@@ -177,7 +193,13 @@ fn a_feed_is_late_throughout_while_its_service_half_closes_and_does_not_read() {
                 let check_readiness = move || {
                     let mut feed = MeasuredFeed::start(route, 1, |_| {});
                     for is_reading in [true, false, true] {
-                        start_half_closing_service(&mut feed, interval, close_delay, is_reading);
+                        start_half_closing_service(
+                            &mut feed,
+                            interval,
+                            close_delay,
+                            is_reading,
+                            waits_for_fin,
+                        );
                         assert_lasting_readiness(&feed, is_reading);
                     }
                 };
@@ -235,4 +257,39 @@ fn known_issue_a_feed_is_late_while_its_clients_reset_early_at_a_hung_service() 
         age_ms > Some(5000.0),
         "the feed of a hung service is timely"
     );
+}
+
+#[test]
+fn a_feed_is_late_throughout_while_its_service_half_closes_and_does_not_read() {
+    check_readiness_with_half_closing_service(true);
+}
+
+#[test]
+#[should_panic(expected = "a scoped thread panicked")]
+fn known_issue_a_feed_is_late_while_its_service_half_closes_unread_after_the_client() {
+    check_readiness_with_half_closing_service(false);
+}
+
+#[test]
+fn a_service_that_has_not_half_closed_gets_each_fin_before_its_first_read() {
+    let mut feed = MeasuredFeed::start(Route::DIRECT_TCP, 1, |_| {});
+    (feed.monitor, feed.service) = (None, None);
+    let (listener, mut sockets) = (feed.bind_service_listener(), Vec::new());
+    listener.set_nonblocking(false).unwrap();
+    let mut delays = [(); 11].map(|()| {
+        let mut client = TcpStream::connect((feed.testbed.ip(), 30001)).unwrap();
+        client.write_all(b"sample").unwrap();
+        let (socket, _) = listener.accept().unwrap();
+        let start = Instant::now();
+        client.shutdown(Shutdown::Write).unwrap();
+        wait_for_fin(&socket);
+        let delay = start.elapsed();
+        socket.shutdown(Shutdown::Write).unwrap();
+        sockets.push(socket);
+        wait_for_fin(&client);
+        delay
+    });
+    delays.sort();
+    // A withheld FIN takes at least 1 s.
+    assert!(delays[5] < Duration::from_secs(1), "{delays:?}");
 }
