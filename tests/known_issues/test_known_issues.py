@@ -77,6 +77,8 @@ KNOWN_ISSUES = [
     create_check("forwarding.check_response_before_reset", "the reset discards the response"),
     create_check("forwarding.check_response_after_client_half_close", "the reset discards the response"),
     create_check("forwarding.check_udp_flow_on_silent_address", "the flow is taken for a one-way flow", strict=True),
+    create_check("status.check_readiness_after_one_reconnect", "two unread requests look like a hung service"),
+    create_check("status.check_status_of_timely_udp_bursts", "the samples miss the empty queue"),
     create_check("resets.check_new_node_id_in_copied_directory", "the original may be alive"),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
     create_check("resets.check_reset_to_released_peer_during_drain", "the released end needs a new attachment", marks=[NEEDS_RELEASE]),

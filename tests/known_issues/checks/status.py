@@ -1,0 +1,68 @@
+"""The status of a healthy feed."""
+
+import socket
+import struct
+import time
+
+from flows import SEND_TIME, start_thread
+from testbed import Service, Testbed
+
+
+def check_readiness_after_one_reconnect(has_trigger):
+    """A service only pushes rare events and never reads the request. Its client reconnects once."""
+    service = Service(7000, "realtime")
+    testbed = Testbed([service])
+    agent = testbed.start_agent()
+
+    def open_subscription():
+        client = socket.create_connection(("127.3.0.1", service.port))
+        client.sendall(b"hello")
+        return client, testbed.listeners[service].accept()[0]
+
+    client, server = open_subscription()
+    time.sleep(4)
+    if has_trigger:
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        client.close()
+        client, server = open_subscription()
+    time.sleep(25)
+    status = agent.get_status()["realtime"]
+    server.sendall(b"event")
+    print(client.recv(10), status)
+    assert (status["age_ms"] or 0) < 3000, (
+        f"the age is {status['age_ms']} ms with one unread message"
+    )
+
+
+def check_status_of_timely_udp_bursts(has_trigger):
+    """A feed sends 50 datagrams every 0.5 s, and its service reads them in 0.47 s."""
+    service = Service(7000, "realtime", protocol="udp")
+    testbed, ages_s, statuses = Testbed([service]), [], []
+    agent = testbed.start_agent()
+    client, server = testbed.open_udp_flow(service)
+    # Linux doubles this, to its default size.
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 106_496)
+
+    def send_bursts():
+        while True:
+            for _ in range(50):
+                client.send(SEND_TIME.pack(time.monotonic()).ljust(200, b"\0"))
+            time.sleep(0.5)
+
+    def receive_datagrams():
+        while True:
+            (send_time,) = SEND_TIME.unpack_from(server.recv(200))
+            ages_s.append(time.monotonic() - send_time)
+            time.sleep(0.0093 if has_trigger else 0)
+
+    start_thread(send_bursts)
+    start_thread(receive_datagrams)
+    for _ in range(180):
+        time.sleep(0.5)
+        statuses.append(agent.get_status()["realtime"])
+    late_count = sum(status["late"] for status in statuses)
+    print(
+        f"oldest datagram {max(ages_s):.2f} s, highest reported age {max(status['age_ms'] or 0 for status in statuses)} ms"
+    )
+    # On a busy host the service can fall behind, and `late` is then correct.
+    assert not late_count or max(ages_s) > 0.8, f"{late_count} of 180 statuses are late"
