@@ -17,3 +17,14 @@ trenza-lab run scenarios/programs/cost.toml --programs --scale 0.14 --node-count
 
 The last three runs waited for the host's CPUs, which explains the step from about 2.05 to 2.35 cores on both sides. Within each level the difference is under 2%.
 The gateways need about 8% more memory; that is not traced to one fix.
+
+The same at commit fff19b1, on another such machine:
+
+| | 6fe6360 | fff19b1 |
+| --- | --- | --- |
+| Gateways, cores | 1.90, 2.01, 2.12 | 2.00, 2.08, 2.00 |
+| Connectors, cores | 0.57, 0.58, 0.61 | 0.61, 0.62, 0.60 |
+| Gateways, MiB | 292, 304, 294 | 348, 345, 348 |
+| Packets received a second | 193,740 | 194,340 |
+
+CPU time is within the spread of the runs. The gateways now need 17% more memory, which is not traced either.

@@ -8,7 +8,7 @@
 
 **Fix.** A start prefers the certificate that the authorities have issued, judged at its time of issue because the clock may be unset. At a start and at a reload, a `ca` file is damaged if one of its authorities has the signature of an earlier one
 but other contents, and either the earlier one's own signature is valid or the own certificate fails with the file. Otherwise the file may be a repair. The first version had only the last condition, and only at a start;
-a second check, by a model, got past it with the other of two authorities.
+a second check, by a model, got past it with the other of two authorities. A third found that `trenza check` still accepted such a file; it now fails.
 
 **Rejected.** Using the saved authorities whenever the own certificate fails with the file's. An operator who replaces a compromised authority and restarts would then still trust the old one.
 

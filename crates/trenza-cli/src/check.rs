@@ -134,7 +134,8 @@ fn check_credentials(
     (credentials.retain_revocations(&[]))
         .map_err(|error| explain_error(error, "key tls".into()))?;
     let with_state = credential_files.load_with_state(state_directory);
-    credentials.revocation_lists = with_state.context("key tls")?.revocation_lists;
+    let with_state = with_state.context("key tls")?;
+    credentials.revocation_lists = with_state.revocation_lists;
     let verifier = trenza::create_verifier(&credentials, state_directory)
         .map_err(|error| explain_error(error, format!("key tls.ca: {}", files.ca.display())))?;
     let describe_certificate = || {
@@ -155,6 +156,11 @@ fn check_credentials(
     let now = verifier.current_time()?;
     let result = (verifier.with_roles(roles)).verify_owner(&identity.certificates, side, now);
     result.map_err(|error| explain_error(error, describe_certificate()))?;
+    anyhow::ensure!(
+        with_state.authorities == credentials.authorities,
+        "key tls.ca: {} holds a damaged copy of an authority that is in use",
+        files.ca.display()
+    );
     if let Role::Vehicle = role {
         let expected =
             "expected one common name, or exactly one of several at an end of the subject";

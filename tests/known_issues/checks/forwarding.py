@@ -199,3 +199,37 @@ def check_readiness_with_hung_remote_udp_service(has_trigger):
     assert_unready_after_20_s(
         lambda: source.sendto(bytes(100), ("127.3.0.1", service.port))
     )
+
+
+def check_pause_during_udp_open(has_trigger):
+    """No task panics if UDP streams expire in a gateway's pause, while their service's lookup is pending."""
+    Path("hosts").write_text(f"{SERVICE_HOST} service.test\n")
+    Path("resolv.conf").write_text(
+        "nameserver 127.9.0.1\noptions timeout:5 attempts:1\n"
+    )
+    Path("nsswitch.conf").write_text("hosts: dns files\n")
+    run_shell(
+        "for name in hosts resolv.conf nsswitch.conf; do mount --bind $name /etc/$name; done"
+    )
+    _silent_resolver = bind_udp_socket(("127.9.0.1", 53))
+    service = Service(7000, "realtime", False, "udp", "service.test")
+    testbed = Testbed([service])
+    agent = testbed.create_agent([Link(300)])
+    agent.config["forwards"][0]["deadline_ms"] = 500
+    agent.start_process()
+    time.sleep(3)
+
+    def send_datagrams(index):
+        client = bind_udp_socket(("127.7.0.2", 10_000 + index))
+        time.sleep(index * 0.1)
+        while True:
+            client.sendto(bytes([index]), ("127.3.0.1", service.port))
+            time.sleep(0.05)
+
+    for index in range(20):
+        start_thread(send_datagrams, index)
+    time.sleep(0.6)
+    if has_trigger:
+        testbed.gateways[0].pause_process(1.5)
+    time.sleep(9)
+    assert "panicked at" not in Path("gateway-0.log").read_text()

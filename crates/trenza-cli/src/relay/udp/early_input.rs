@@ -37,7 +37,7 @@ impl EarlyInput {
         chunks: impl Stream<Item = Vec<u8>>,
         guard: PauseGuard,
     ) -> T {
-        let (mut task, mut chunks) = (pin!(task), pin!(chunks));
+        let (mut task, mut chunks) = (pin!(task), pin!(chunks.fuse()));
         loop {
             let has_room = self.budget.has_room();
             let mut chunk = Vec::new();

@@ -334,6 +334,10 @@ fn a_second_authority_can_be_repaired_but_not_damaged() {
 
     replace_file(&testbed, "pki/ca.pem", &damaged);
     wait_for_log(&testbed.gateways[0], "a damaged copy of an authority");
+    assert_failure(
+        &mut testbed.gateways[0].create_command("check"),
+        "key tls.ca",
+    );
     assert_new_agent_connects(&mut testbed, 0);
     testbed.gateways[0].start().unwrap();
     assert_new_agent_connects(&mut testbed, 0);
