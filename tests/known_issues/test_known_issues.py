@@ -89,6 +89,7 @@ KNOWN_ISSUES = [
     pytest.param(["run_check.py", "stalls.check_backup_beside_unused_bulk_session"], id="backup_beside_unused_bulk_session", marks=NEEDS_ROOT),
     create_check("stalls.check_idle_stream_at_loss_of_connector", "the move waits until a pause is ruled out"),
     create_check("stalls.check_idle_stream_after_two_losses_of_connector", "the stream waits for the gateway's timeout"),
+    create_check("stalls.check_failover_after_connector_outage", "the move waits for the backoff of earlier refusals"),
     create_check("stalls.check_gateway_crash_on_satellite", "the verdict and the handshake take too many round trips"),
     create_check("stalls.check_class_failover_on_satellite", "the verdict on a live gateway takes twice as long"),
     create_check("stalls.check_video_with_repeated_pauses", "the links stop at their acknowledgment timeout"),

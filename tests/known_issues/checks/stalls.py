@@ -6,7 +6,7 @@ import time
 
 from flows import DatagramFlow, Flow, assert_delivery, start_flows
 from relay import Link
-from testbed import Service, Testbed, cut_connector
+from testbed import Service, Testbed, cut_connector, require_condition
 
 DIRECT_FEED, RECORDS = Service(7000, "realtime"), Service(7003, has_connector=True)
 
@@ -40,6 +40,39 @@ def check_idle_stream_after_two_losses_of_connector(has_trigger):
     time.sleep(1)
     downlink.send_message()
     assert_delivery([downlink], modem.compute_bound(), 10)
+
+
+def check_failover_after_connector_outage(has_trigger):
+    """After a connector's outage, new connections work within the bound once any gateway reaches it."""
+    testbed, modem = Testbed([RECORDS], gateway_count=2), Link(60)
+    connector = testbed.connectors[0]
+    testbed.start_agent([modem])
+
+    def wait_for_move():
+        previous = testbed.find_gateway(RECORDS)
+        require_condition(
+            lambda: testbed.find_gateway(RECORDS) is not previous,
+            "move to another gateway",
+        )
+
+    def has_connector(gateway):
+        status = gateway.get_status()
+        return status and status["connectors"][0]["state"] == "connected"
+
+    connector.stop_process()
+    wait_for_move()
+    # After 8 s of refusals, the next move starts a whole `MAX_MOVE_INTERVAL`.
+    time.sleep(8)
+    wait_for_move()
+    isolated = testbed.find_gateway(RECORDS) if has_trigger else None
+    if isolated:
+        cut_connector(isolated, connector)
+    connector.start_process()
+    others = [gateway for gateway in testbed.gateways if gateway is not isolated]
+    require_condition(
+        lambda: all(map(has_connector, others)), "connection to the restarted connector"
+    )
+    testbed.assert_new_connection(RECORDS, modem.compute_bound())
 
 
 def check_gateway_crash_on_satellite(has_trigger):
