@@ -8,6 +8,9 @@
 | A producer's rename left a dangling link, and the file was saved under its earlier name | The rename took the probe's symbolic link | The probe finds that link in the spool, and exchanges the file for it there | `a_file_that_is_renamed_during_its_probe_is_saved_under_its_new_name` |
 
 A file that a producer deletes or replaces beside a reader, before its receipt, still returns to the spool: the agent cannot tell that reader from a hidden writer.
+`a_file_that_is_deleted_beside_a_reader_before_its_receipt_stays_deleted` is the expected failure. It appends to the file first: after a deletion alone, the active upload gets its receipt and nothing returns.
+
+A move out of the spool during the probe still leaves a dangling link. `a_file_that_is_moved_out_of_the_spool_during_its_probe_stays_readable` is the expected failure.
 
 ## An unstable test
 

@@ -651,3 +651,50 @@ fn a_file_that_is_renamed_during_its_probe_is_saved_under_its_new_name() {
     wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
     assert_eq!(read_saved_files(&testbed), ["content"]);
 }
+
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the deleted file has returned to the spool")]
+fn a_file_that_is_deleted_beside_a_reader_before_its_receipt_stays_deleted() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("report"));
+    fs::write(spool.join(".report"), "content").unwrap();
+    let reader = fs::File::open(spool.join(".report")).unwrap();
+    testbed.agents[0].start().unwrap();
+    wait_until("the log", || spool.join(".trenza-synced").exists());
+    fs::rename(spool.join(".report"), &path).unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
+    // The write fails the active upload, which a deletion alone would not.
+    run_script(spool, "printf appended >> report");
+    fs::remove_file(&path).unwrap();
+    testbed.gateways[0].start().unwrap();
+    wait_for_status(&testbed.agents[0], "/uploads/active_count", 0);
+    // Without a gateway, a restored file stays in the spool until the assertion.
+    testbed.gateways[0].kill();
+    drop(reader);
+    wait_until("an empty removal directory", || {
+        spool.join(".trenza-removing").read_dir().unwrap().count() == 0
+    });
+    assert!(!path.exists(), "the deleted file has returned to the spool");
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the moved file is a dangling link")]
+fn a_file_that_is_moved_out_of_the_spool_during_its_probe_stays_readable() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("report"));
+    // A rename cannot leave the mount, whose root is the spool. The agent ignores this directory.
+    let output_directory = spool.join(".archive");
+    fs::create_dir(&output_directory).unwrap();
+    start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=3s"));
+    wait_until("the log", || spool.join(".trenza-synced").exists());
+    fs::write(&path, "content").unwrap();
+    wait_until("the probe", || path.is_symlink());
+    let moved_path = output_directory.join("report");
+    fs::rename(path, &moved_path).unwrap();
+    let link_path = spool.join(moved_path.read_link().unwrap());
+    wait_until("the end of the probe", || !link_path.exists());
+    assert!(moved_path.exists(), "the moved file is a dangling link");
+    assert_eq!(fs::read(moved_path).unwrap(), b"content");
+}
