@@ -26,6 +26,8 @@ Those hedges were copied on a second link. Gateways repeated challenges whose re
 
 **Cost.** For 5 s after its primary first reports a severe queue, a feed treats a free standby as overloaded, and so leaves a crashed gateway after about 0.6 s instead of 0.2 s. A suspect link can be cleared up to 70 ms later.
 
+The 100 ms between a suspect link's probes was suspected when 8 of 10,000 random schedules failed, against 4 on 6fe6360. On the 30,000 seeds from 784000000, 21 fail with it, 23 without it and 22 on 6fe6360, so it stays.
+
 **Left.** Most seeds still have a few stalls. Full-size `nat_reboot --tun` collapsed in three of three runs with every variant above together, and with standby dials deferred during reports. That was on a slower
 machine, on which 6558d14 collapsed in three of three too, so it decides nothing.
 
