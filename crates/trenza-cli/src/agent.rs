@@ -6,6 +6,7 @@ mod report;
 mod upload;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -38,6 +39,8 @@ pub struct Agent {
     uploads: Arc<UploadRelay>,
     spool: Option<Spool>,
     reporter: Reporter,
+    /// For each link, whether it has failed and not answered since.
+    link_failure_flags: Vec<AtomicBool>,
 }
 
 /// Runs the agent until SIGTERM or SIGINT.
@@ -109,6 +112,7 @@ impl Agent {
 
         let agent = Arc::new(Agent {
             reporter: Reporter::open(&config),
+            link_failure_flags: Vec::from_iter(config.links.iter().map(|_| false.into())),
             config,
             endpoint,
             forwards,
@@ -138,7 +142,7 @@ impl Agent {
         Vec::from_iter(links.map(|(index, (interface, config))| {
             let stats = link_stats.iter();
             let stats = stats.filter(|stats| usize::from(stats.route.interface.0) == index);
-            describe_link(config, interface, stats)
+            describe_link(config, interface, stats, &self.link_failure_flags[index])
         }))
     }
 }
@@ -189,8 +193,11 @@ impl StatusSource for Agent {
 fn describe_link<'a>(
     config: &LinkConfig,
     interface: InterfaceStatus,
-    stats: impl Iterator<Item = &'a LinkStats>,
+    stats: impl Iterator<Item = &'a LinkStats> + Clone,
+    failure_flag: &AtomicBool,
 ) -> AgentLinkStatus {
+    let has_failed = failure_flag.load(Relaxed)
+        || (stats.clone()).any(|stats| stats.health == trenza::LinkHealth::Failed);
     let mut link = stats
         .max_by_key(|stats| {
             (
@@ -203,6 +210,13 @@ fn describe_link<'a>(
     link.backup = config.backup;
     if interface.local_addresses.is_empty() {
         link.state = LinkState::Down;
+    }
+    // The transport's state starts anew for each gateway, but a move repairs no link.
+    if link.state == LinkState::Unproven && has_failed {
+        link.state = LinkState::Failed;
+    }
+    if link.state != LinkState::Idle {
+        failure_flag.store(link.state == LinkState::Failed, Relaxed);
     }
     AgentLinkStatus {
         name: config.name.clone(),

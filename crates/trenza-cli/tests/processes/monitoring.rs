@@ -227,3 +227,24 @@ fn json_logs_have_one_object_a_line_and_no_payload() {
     assert!(events.any(|event| event["vehicle"] == "ambulance-001"));
     assert!(!log.contains("PATIENT") && !log.contains("80, 65, 84, 73"));
 }
+
+#[test]
+fn a_link_stays_failed_after_a_move_to_a_gateway_that_it_never_reached() {
+    let mut testbed = create_testbed(2, 0.0);
+    testbed.gateways[0].start().unwrap();
+    testbed.agents[0].start().unwrap();
+    wait_for_status(&testbed.agents[0], "/links/0/state", "healthy");
+    testbed.network.set_outage(0, 0, &Direction::BOTH);
+    wait_for_status(&testbed.agents[0], "/links/0/state", "failed");
+    let first_remote = get_status(&testbed.agents[0])["links"][0]["remote"].take();
+    testbed.gateways[1].start().unwrap();
+    testbed.gateways[0].kill();
+    let mut link = Value::Null;
+    wait_until("a path to the second gateway", || {
+        link = get_status(&testbed.agents[0])["links"][0].take();
+        link["remote"].is_string() && link["remote"] != first_remote
+    });
+    assert_eq!(link["state"], "failed");
+    testbed.network.set_outage(0, 0, &[]);
+    wait_for_status(&testbed.agents[0], "/links/0/state", "healthy");
+}
