@@ -10,7 +10,15 @@
 A file that a producer deletes or replaces beside a reader, before its receipt, still returns to the spool: the agent cannot tell that reader from a hidden writer.
 `a_file_that_is_deleted_beside_a_reader_before_its_receipt_stays_deleted` is the expected failure. It appends to the file first: after a deletion alone, the active upload gets its receipt and nothing returns.
 
-A move out of the spool during the probe still leaves a dangling link. `a_file_that_is_moved_out_of_the_spool_during_its_probe_stays_readable` is the expected failure.
+## A move out of the spool
+
+The probe searched only the spool for its symbolic link, so a move elsewhere left that link dangling. It now holds the link open with `O_PATH`, and `/proc/self/fd` names its present place.
+The agent opens that directory, checks the link's target there, and exchanges the file for it. A producer can thus direct the exchange only to a directory that it can write itself.
+This replaces the search, and costs one `open` for each file on overlayfs. The test is `a_file_that_is_moved_out_of_the_spool_during_its_probe_stays_readable`.
+
+**Still open.** A move to another file system copies the link and deletes it, and nothing says where the copy is. The agent may also be unable to write the new directory. It then uploads the file.
+Any placeholder has such a fault: Linux does not exchange two links of one inode, an absent name looks like a receipt, and a copy would take a producer's writes.
+`a_file_that_is_moved_to_another_file_system_during_its_probe_stays_readable` is the expected failure.
 
 ## An unstable test
 

@@ -15,7 +15,7 @@ a start removes one that a crash has left (`a_file_keeps_its_name_during_the_pro
 
 The wait also relied on one search for readers, and `a_read_only_mapping_delays_no_upload` failed once. By the code, a reader's child that calls exec during the search counts as a writer. The wait now repeats the search.
 
-**Cost.** On overlayfs, about ten more directory operations for each file, during which its name is a symbolic link to it. A producer that moves the file out of the spool just then gets a dangling link, and the file is saved under its earlier name. A rename within the spool [is followed](faults-of-the-probe-before-an-upload.md). Nothing more is synced or hashed. An unused mapping of a [hidden reader](mapped-reader-blocked-an-upload.md) delays the upload, as a used one did, and is logged.
+**Cost.** On overlayfs, about ten more directory operations for each file, during which its name is a symbolic link to it. A rename just then [is followed where possible](faults-of-the-probe-before-an-upload.md). Nothing more is synced or hashed. An unused mapping of a [hidden reader](mapped-reader-blocked-an-upload.md) delays the upload, as a used one did, and is logged.
 
 **Still open: a file that the agent may not link.** Nothing that was considered sees its mapping and keeps its data:
 

@@ -67,6 +67,18 @@ impl Directory {
         })
     }
 
+    /// Opens the entry `name` itself, even a symbolic link, for [`Self::locate_entry`].
+    pub fn open_entry(&self, name: &str) -> io::Result<File> {
+        open_with_flags(&self.join(name), libc::O_PATH | libc::O_NOFOLLOW)
+    }
+
+    /// Returns the directory and the name to which `entry` was last renamed. The caller must check
+    /// the entry there, because it may have been deleted, or its path may have changed again.
+    pub fn locate_entry(entry: &File) -> Option<(Self, OsString)> {
+        let path = fs::read_link(format!("/proc/self/fd/{}", entry.as_raw_fd())).ok()?;
+        Some((Self::open(path.parent()?).ok()?, path.file_name()?.into()))
+    }
+
     pub fn open_source(&self, name: impl AsRef<Path>) -> Result<SourceFile> {
         SourceFile::from_file(self.open_file(&name)?, name.as_ref())
     }

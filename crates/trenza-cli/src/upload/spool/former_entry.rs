@@ -2,9 +2,9 @@
 //! version takes the file's name (journal/unfinished-mapped-file-took-its-name.md).
 
 use std::collections::HashMap;
-use std::fs;
+use std::fs::{self, File};
 use std::os::unix::fs::symlink;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
@@ -72,22 +72,23 @@ impl FormerEntry {
                 return Ok(None);
             }
             // A file that cannot be moved is still uploaded.
-            if exchange_entries(&spool_path, &path).is_err() {
+            let Some(placeholder) = (directory.open_entry(name).ok())
+                .filter(|_| exchange_entries(&spool_path, &path).is_ok())
+            else {
                 return remove_file(&path).map(|()| None);
-            }
+            };
             let create_watch = || {
                 // A producer may just have renamed another file over it.
                 source.ensure_same_file(&path.symlink_metadata()?)?;
                 anyhow::Ok(ReferenceWatch::create(directory, source, &generate_tag())?)
             };
             let watch = create_watch();
-            if let Some(placeholder_path) = find_placeholder(spool, spool_path, target.as_ref())
-                && exchange_entries(&placeholder_path, &path).is_ok()
+            if exchange_placeholder(&placeholder, target.as_ref(), &spool_path, &path)
                 && is_placeholder(&path)
             {
                 return remove_file(&path).and(watch);
             }
-            // A producer has removed or replaced the symbolic link.
+            // A producer has removed or replaced the symbolic link, or moved it out of reach.
             restore_file(spool, &path, name.as_ref()).and(watch)
         };
         match watch_references() {
@@ -145,13 +146,16 @@ fn exchange_entries(path: &Path, other_path: &Path) -> rustix::io::Result<()> {
     renameat_with(CWD, path, CWD, other_path, RenameFlags::EXCHANGE)
 }
 
-/// Finds the symbolic link to `target`, which is at `path` unless a producer has renamed it.
-fn find_placeholder(spool: &Directory, path: PathBuf, target: &Path) -> Option<PathBuf> {
-    let has_target = |path: &PathBuf| path.read_link().is_ok_and(|link| link == target);
-    Some(path).filter(has_target).or_else(|| {
-        let entries = spool.list_entries().ok()?.into_iter();
-        entries.map(|(name, _)| spool.join(name)).find(has_target)
-    })
+/// Exchanges `path` for `placeholder`, the symbolic link to `target`, which is at `spool_path` unless
+/// a producer has renamed it. Returns whether it succeeded.
+fn exchange_placeholder(placeholder: &File, target: &Path, spool_path: &Path, path: &Path) -> bool {
+    let try_exchange = |link_path: &Path| {
+        link_path.read_link().is_ok_and(|link| link == target)
+            && exchange_entries(link_path, path).is_ok()
+    };
+    try_exchange(spool_path)
+        || Directory::locate_entry(placeholder)
+            .is_some_and(|(directory, name)| try_exchange(&directory.join(name)))
 }
 
 /// Whether `path` is a symbolic link of [`FormerEntry::replace_entry`].

@@ -680,20 +680,31 @@ fn a_file_that_is_deleted_beside_a_reader_before_its_receipt_stays_deleted() {
 
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the moved file is a dangling link")]
 fn a_file_that_is_moved_out_of_the_spool_during_its_probe_stays_readable() {
+    // A rename cannot leave the mount, whose root is the spool. The agent ignores this directory.
+    assert_readable_after_move("outbox/.archive");
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the moved file is a dangling link")]
+fn a_file_that_is_moved_to_another_file_system_during_its_probe_stays_readable() {
+    assert_readable_after_move("archive");
+}
+
+/// `output_directory` is relative to the testbed's directory.
+fn assert_readable_after_move(output_directory: &str) {
     let (mut testbed, mounts) = create_overlay_testbed();
     let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("report"));
-    // A rename cannot leave the mount, whose root is the spool. The agent ignores this directory.
-    let output_directory = spool.join(".archive");
+    let output_directory = testbed.directory().join(output_directory);
     fs::create_dir(&output_directory).unwrap();
     start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=3s"));
     wait_until("the log", || spool.join(".trenza-synced").exists());
     fs::write(&path, "content").unwrap();
     wait_until("the probe", || path.is_symlink());
     let moved_path = output_directory.join("report");
-    fs::rename(path, &moved_path).unwrap();
-    let link_path = spool.join(moved_path.read_link().unwrap());
+    let link_path = spool.join(path.read_link().unwrap());
+    run_successfully(Command::new("mv").args([&path, &moved_path]));
     wait_until("the end of the probe", || !link_path.exists());
     assert!(moved_path.exists(), "the moved file is a dangling link");
     assert_eq!(fs::read(moved_path).unwrap(), b"content");
