@@ -7,8 +7,15 @@
 | A file that grew during an outage was delivered again when a reader closed it | The first attempt's second link knew only that attempt's receipt | All attempts for an inode share the hash of its last receipt | `a_file_that_grew_beside_a_reader_is_not_saved_again_at_its_close` |
 | A producer's rename left a dangling link, and the file was saved under its earlier name | The rename took the probe's symbolic link | The probe finds that link in the spool, and exchanges the file for it there | `a_file_that_is_renamed_during_its_probe_is_saved_under_its_new_name` |
 
-A file that a producer deletes or replaces beside a reader, before its receipt, still returns to the spool: the agent cannot tell that reader from a hidden writer.
-`a_file_that_is_deleted_beside_a_reader_before_its_receipt_stays_deleted` is the expected failure. It appends to the file first: after a deletion alone, the active upload gets its receipt and nothing returns.
+## A deletion beside a reader
+
+A file that a producer deleted or replaced beside a reader returned to the spool, because the second link was restored whenever its content had no receipt. That link only has to undo the agent's own removal.
+The attempts for an inode now also share the number of removals that have begun and not failed. If that is zero once the former entry is released, the link is deleted: nothing can write through that entry any more, so a later removal hashes every write.
+A file whose upload the agent delayed for a mapping still returns if the link is its last. The second link now stays until the removal has ended.
+`a_file_that_is_deleted_beside_a_reader_before_its_receipt_stays_deleted` appends to the file first: after a deletion alone, the active upload gets its receipt.
+
+**Still open.** The count does not survive the agent, so a start restores the link. A durable record would cost a sync for each removal, and its loss would lose a write, whereas this fault only sends a file too many.
+`a_file_that_is_deleted_beside_a_reader_stays_deleted_after_a_restart` is the expected failure.
 
 ## A move out of the spool
 

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::sync::{Arc, Mutex, Weak};
 
@@ -20,8 +20,26 @@ use super::removal::{
 };
 use crate::upload::source::SourceFile;
 
-/// The hash in the last receipt of one file.
-type SavedHash = Mutex<Option<[u8; 32]>>;
+/// The hash in the last receipt of one file, and the removals that its receipts have caused.
+type SavedHash = Mutex<ReceiptState>;
+
+#[derive(Clone, Copy, Default)]
+pub struct ReceiptState {
+    sha256: Option<[u8; 32]>,
+    /// Those that are in progress or have succeeded.
+    removal_count: usize,
+}
+
+impl ReceiptState {
+    pub fn begin_removal(&mut self, sha256: [u8; 32]) {
+        self.sha256 = Some(sha256);
+        self.removal_count += 1;
+    }
+
+    pub fn cancel_removal(&mut self) {
+        self.removal_count -= 1;
+    }
+}
 
 /// Shares each inode's [`SavedHash`] among its uploads, since a [`FormerEntry`] can outlast its own.
 #[derive(Default)]
@@ -106,32 +124,37 @@ impl FormerEntry {
         }
     }
 
-    /// Waits until `upload_end` is closed and no process uses the entry. The file then returns to the
-    /// spool, if it has left it, unless `saved_hash` is that of its last content.
+    /// Waits until `upload_end` is closed and no process uses the entry. Unless `saved_hash` is that of
+    /// its last content, the file then returns to the spool if the agent has removed it, or has delayed
+    /// its upload (`is_delayed`) until it had no other link.
     pub async fn wait_for_release(
         self,
         upload_end: oneshot::Receiver<()>,
         saved_hash: Arc<SavedHash>,
+        is_delayed: bool,
     ) {
         let _ = upload_end.await;
         let name = self.name.clone();
-        if let Err(error) = self.remove_link(&saved_hash).await {
+        if let Err(error) = self.remove_link(&saved_hash, is_delayed).await {
             let error = format!("{error:#}");
             warn!(file = name, error, "file stays in {REMOVAL_DIRECTORY}");
         }
     }
 
-    async fn remove_link(self, saved_hash: &SavedHash) -> Result<()> {
+    async fn remove_link(self, saved_hash: &SavedHash, is_delayed: bool) -> Result<()> {
         self.watch.wait_for_release().await?;
-        let saved_hash = *saved_hash.lock().unwrap();
+        // The last hash of a removal that begins later covers every write through this entry.
+        let state = *saved_hash.lock().unwrap();
         let directory = &self.link_directory.directory;
-        let is_saved = match (saved_hash, directory.open_source(&self.name)) {
+        let is_saved = match (state.sha256, directory.open_source(&self.name)) {
             (Some(sha256), Ok(source)) => source.verify_content(&sha256, || ()).await.is_ok(),
             _ => false,
         };
         let path = directory.join(&self.name);
         let remove_or_restore = move || {
-            match is_saved {
+            let has_other_link = (path.symlink_metadata()).is_ok_and(|file| file.nlink() > 1);
+            let needs_receipt = state.removal_count > 0 || (is_delayed && !has_other_link);
+            match is_saved || !needs_receipt {
                 true => remove_file(&path)?,
                 false => restore_file(&self.spool, &path, self.name.as_ref())?,
             }

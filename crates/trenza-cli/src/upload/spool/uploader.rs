@@ -299,7 +299,11 @@ impl Uploader {
                 .is_ok_and(|metadata| source.ensure_same_file(&metadata).is_ok())
         };
         if let Some(entry) = former_entry {
-            let release = tokio::spawn(entry.wait_for_release(upload_end, Arc::clone(&saved_hash)));
+            let release = tokio::spawn(entry.wait_for_release(
+                upload_end,
+                Arc::clone(&saved_hash),
+                is_mapped,
+            ));
             if is_mapped {
                 info!(file = ?name, "a file waits until no process has it mapped");
                 on_wait(false);
@@ -323,14 +327,15 @@ impl Uploader {
             upload_source.name = append_name_suffix(&upload_source.name, TRUNCATION_SUFFIX);
         }
         let receipt = self.upload_file(name, &upload_source).await?;
-        *saved_hash.lock().unwrap() = Some(receipt.sha256);
-        drop(upload_guard);
+        saved_hash.lock().unwrap().begin_removal(receipt.sha256);
         let saved_name = &receipt.name;
         if integrity != Integrity::Complete {
             warn!(file = ?name, saved_name, "a power loss may have truncated the file");
         }
         info!(file = ?name, saved_name, size = source.fingerprint.size, "file saved");
-        remove_saved_file(&self.directory, &source, &receipt.sha256, on_wait).await?;
+        let removal = remove_saved_file(&self.directory, &source, &receipt.sha256, on_wait).await;
+        removal.inspect_err(|_| saved_hash.lock().unwrap().cancel_removal())?;
+        drop(upload_guard);
         if integrity != Integrity::Complete {
             let uploader = Arc::clone(self);
             spawn_blocking(move || uploader.sync_log.lock().unwrap().record_removal(&source))

@@ -654,8 +654,18 @@ fn a_file_that_is_renamed_during_its_probe_is_saved_under_its_new_name() {
 
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the deleted file has returned to the spool")]
 fn a_file_that_is_deleted_beside_a_reader_before_its_receipt_stays_deleted() {
+    assert_deleted_file_stays_deleted(false);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the deleted file has returned to the spool")]
+fn a_file_that_is_deleted_beside_a_reader_stays_deleted_after_a_restart() {
+    assert_deleted_file_stays_deleted(true);
+}
+
+fn assert_deleted_file_stays_deleted(has_restart: bool) {
     let (mut testbed, mounts) = create_overlay_testbed();
     let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("report"));
     fs::write(spool.join(".report"), "content").unwrap();
@@ -671,6 +681,10 @@ fn a_file_that_is_deleted_beside_a_reader_before_its_receipt_stays_deleted() {
     wait_for_status(&testbed.agents[0], "/uploads/active_count", 0);
     // Without a gateway, a restored file stays in the spool until the assertion.
     testbed.gateways[0].kill();
+    if has_restart {
+        testbed.agents[0].kill();
+        testbed.agents[0].start().unwrap();
+    }
     drop(reader);
     wait_until("an empty removal directory", || {
         spool.join(".trenza-removing").read_dir().unwrap().count() == 0
