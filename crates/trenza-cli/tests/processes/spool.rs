@@ -131,6 +131,11 @@ fn assert_restored_file_is_stored_once(name: &str) {
             && status["spool"]["pending_count"] == 0
     });
     assert_eq!(read_saved_files(&testbed), ["new", "old"], "a second copy");
+    let mut entries = spool.read_dir().unwrap().flatten();
+    assert!(
+        !entries.any(|entry| entry.path().is_symlink()),
+        "a name's record is left"
+    );
 }
 
 #[test]
@@ -139,9 +144,10 @@ fn a_saved_file_whose_name_is_reused_during_a_restart_is_stored_once() {
 }
 
 #[test]
-#[should_panic(expected = "a second copy")]
 fn a_saved_file_whose_long_name_is_reused_during_a_restart_is_stored_once() {
-    assert_restored_file_is_stored_once(&"n".repeat(227));
+    for length in [226, 227, 255] {
+        assert_restored_file_is_stored_once(&"n".repeat(length));
+    }
 }
 
 #[test]

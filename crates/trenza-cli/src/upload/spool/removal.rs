@@ -16,7 +16,7 @@ use tracing::{info, warn};
 use super::SCAN_INTERVAL;
 use super::directory::{Directory, Listing, REMOVAL_DIRECTORY};
 use super::references::{PROBE_DIRECTORY_PREFIX, ReferenceWatch};
-use super::restored_name::build_restored_name;
+use super::restored_name::{move_to_restored_name, remove_name_record};
 use crate::upload::source::{SourceFile, is_on_overlayfs};
 
 /// Precedes the tag in the name of a saved file that leaves a full disk.
@@ -102,7 +102,7 @@ pub async fn remove_saved_file(
         if let Some(directory) = waiting_directory {
             directory.remove();
         }
-        result
+        result.inspect(|()| remove_name_record(&spool, &source.name))
     };
     spawn_blocking(remove_or_restore).await?
 }
@@ -328,8 +328,7 @@ pub fn restore_file(spool: &Directory, path: &Path, name: &OsStr) -> Result<()> 
         // The file system lacks the flag. A hard link replaces nothing either.
         Err(Errno::INVAL) if fs::hard_link(path, &new_path).is_ok() => fs::remove_file(path),
         Err(Errno::EXIST | Errno::INVAL) => {
-            let new_name = build_restored_name(&name.to_string_lossy(), &generate_tag());
-            fs::rename(path, spool.join(new_name))
+            move_to_restored_name(spool, path, &name.to_string_lossy(), &generate_tag())
         }
         result => result.map_err(Into::into),
     }

@@ -1,22 +1,68 @@
 //! The name of a file that returns to the spool after a producer has reused its own. It is uploaded under
 //! the original name, by which the gateway recognizes content that it has saved.
 
-use crate::upload::name::{MAX_NAME_LENGTH, insert_name_tag};
+use std::fs;
+use std::io;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use aws_lc_rs::digest::{SHA256, digest};
+
+use super::directory::Directory;
+use crate::upload::name::{MAX_NAME_LENGTH, insert_name_tag, validate_file};
 
 const PREFIX: &str = "trenza-restored-";
 const TAG_LENGTH: usize = 12;
+/// Begins the name of a symbolic link whose target is an original name that has no room for `PREFIX`.
+const RECORD_PREFIX: &str = ".trenza-name-";
 
-/// A `name` that leaves no room for the prefix is not recoverable from the result.
-pub fn build_restored_name(name: &str, tag: &str) -> String {
-    let name = get_original_name(name);
-    let restored_name = format!("{PREFIX}{tag}-{name}");
-    match restored_name.len() <= MAX_NAME_LENGTH {
-        true => restored_name,
-        false => insert_name_tag(name, tag),
+/// Moves `path` to a name in `spool` that contains `tag`, and for which [`read_original_name`] is
+/// that of `name`.
+pub fn move_to_restored_name(
+    spool: &Directory,
+    path: &Path,
+    name: &str,
+    tag: &str,
+) -> io::Result<()> {
+    let name = read_original_name(spool, name);
+    let mut restored_name = format!("{PREFIX}{tag}-{name}");
+    if restored_name.len() > MAX_NAME_LENGTH {
+        restored_name = insert_name_tag(&name, tag);
+        // Without the record, the file is still uploaded, as `restored_name`.
+        let _ = symlink(&name, get_record_path(spool, &restored_name));
+    }
+    fs::rename(path, spool.join(&restored_name))
+        .inspect_err(|_| remove_name_record(spool, &restored_name))
+}
+
+/// Reverses [`move_to_restored_name`], and returns any other `name` unchanged.
+pub fn read_original_name(spool: &Directory, name: &str) -> String {
+    let read_record = || {
+        let target = get_record_path(spool, name).read_link().ok()?;
+        // Producers can write to the spool.
+        (target.into_os_string().into_string().ok()).filter(|name| validate_file(name, 0).is_ok())
+    };
+    (can_have_record(name).then(read_record).flatten())
+        .unwrap_or_else(|| get_original_name(name).to_owned())
+}
+
+/// For a file that has left the spool.
+pub fn remove_name_record(spool: &Directory, name: &str) {
+    if can_have_record(name) {
+        let _ = fs::remove_file(get_record_path(spool, name));
     }
 }
 
-/// Reverses [`build_restored_name`], and returns any other `name` unchanged.
+fn can_have_record(name: &str) -> bool {
+    PREFIX.len() + TAG_LENGTH + "-".len() + name.len() > MAX_NAME_LENGTH
+}
+
+fn get_record_path(spool: &Directory, name: &str) -> PathBuf {
+    let hash = hex::encode(digest(&SHA256, name.as_bytes()));
+    spool.join(format!("{RECORD_PREFIX}{hash}"))
+}
+
+/// Like [`read_original_name`], but only removes the prefix.
 pub fn get_original_name(name: &str) -> &str {
     let is_tag =
         |tag: &str| tag.len() == TAG_LENGTH && tag.bytes().all(|byte| byte.is_ascii_hexdigit());

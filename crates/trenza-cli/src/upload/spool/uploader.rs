@@ -20,7 +20,7 @@ use super::directory::{Directory, REMOVAL_DIRECTORY};
 use super::entries::{Entries, EntryState};
 use super::former_entry::{FormerEntry, SavedHashes, remove_placeholders};
 use super::removal::{remove_saved_file, restore_removed_files};
-use super::restored_name::get_original_name;
+use super::restored_name::read_original_name;
 use super::sync_log::{Integrity, SyncLog};
 use super::watcher::Watcher;
 use super::{SCAN_INTERVAL, Settings};
@@ -49,6 +49,7 @@ struct SlotReleased;
 
 struct OpenedFile {
     source: SourceFile,
+    original_name: String,
     integrity: Integrity,
     former_entry: Option<FormerEntry>,
     /// Whether no reader, which must not hold up the upload, explains `former_entry`.
@@ -230,6 +231,7 @@ impl Uploader {
             is_mapped: former_entry.is_some()
                 && matches!(source.has_other_descriptor(), Ok(false))
                 && !source.has_mapped_reader().unwrap_or(false),
+            original_name: read_original_name(&self.directory, &source.name),
             source,
             integrity,
             former_entry,
@@ -286,6 +288,7 @@ impl Uploader {
         let open_file = move || uploader.open_finished_file(&owned_name);
         let OpenedFile {
             source,
+            original_name,
             integrity,
             former_entry,
             is_mapped,
@@ -322,7 +325,7 @@ impl Uploader {
         // A producer may have renamed the file during its probe.
         ensure!(!source.is_on_overlayfs()? || has_name(), FileChanged);
         let mut upload_source = source.clone();
-        upload_source.name = get_original_name(&source.name).to_owned();
+        upload_source.name = original_name;
         if integrity != Integrity::Complete {
             upload_source.name = append_name_suffix(&upload_source.name, TRUNCATION_SUFFIX);
         }
