@@ -7,7 +7,7 @@
 **Cause.** That release identified no disk below overlayfs or btrfs, and [such a log was trusted for the whole boot](overlayfs-upgrade-marked-complete-files.md).
 
 **Fix.** An agent that identifies the disk trusts such a log only if it is newer than the overlay's mount. The kernel creates `work` in the `workdir` at each mount, so its birth time is the mount's.
-On btrfs the log is not trusted, as the changelog says.
+On btrfs the log was at first not trusted; see below.
 
 **Other options.** The times of `/sys/fs/btrfs/<UUID>` are those of its first lookup. The log's inode generation is the same for the first transaction of a mount and for one that the mount replayed.
 
@@ -21,4 +21,16 @@ A log whose mtime is in the future is no longer trusted (`a_released_log_with_a_
 and 6fe6360 recorded nothing else about the mount. Distrusting every such log would mark complete files at each upgrade. `a_clock_that_is_set_back_during_the_upgrade_hides_no_power_loss` is the expected failure.
 
 An independent check, by a model, showed that on btrfs a file that is written during the upgrade is marked too. Trusting the log there would save a truncated file under its name, which is worse than a needless mark.
-The start time of the mount's `btrfs-transaction` thread was considered, but nothing ties such a thread to its file system, and a container sees none. `a_released_log_of_a_btrfs_spool_marks_no_file` is the expected failure.
+The start time of the mount's `btrfs-transaction` thread was considered, but nothing ties such a thread to its file system, and a container sees none.
+
+## Generations on btrfs
+
+An inode's generation is the ID of the transaction that created it, and since Linux 6.0 `commit_stats` counts the commits of the present mount. The generation of a new `O_TMPFILE`, less that count, is thus the ID of the mount's first transaction.
+A concurrent commit can only raise it. A file that the earlier mount had only logged with `fsync` has that same ID, but its replay is a commit: on a copied image, such a file had generation 8, the count was 1, and the next new file had 9.
+So the first ID is trusted only while the count is zero, and later ones always.
+
+A released log with such a generation is of this mount, and so is a file. Neither needs a clock or a privilege. The agent reads them only for a log of this boot that identifies no disk.
+
+**Still open.** Without the count, or if both the log and the file were created before the first commit, which takes up to 30 s by default, the file is marked. `a_released_log_marks_no_file_without_a_count_of_commits` is the expected failure.
+
+**Tests.** `power_loss::btrfs`. `a_released_log_of_a_btrfs_spool_marks_no_file` has the same steps and assertion as before, but runs on btrfs instead of ext4, where no release wrote such a log.

@@ -1,5 +1,6 @@
 //! The spool directory: every finished file in it is uploaded, and removed after its receipt.
 
+mod btrfs;
 mod directory;
 mod entries;
 mod former_entry;

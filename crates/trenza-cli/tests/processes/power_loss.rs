@@ -1,5 +1,6 @@
 //! Uploads across a power loss of the store's or the spool's disk.
 
+mod btrfs;
 mod cloned_store;
 mod false_marks;
 mod frozen_store;
@@ -17,8 +18,8 @@ use trenza_cli::testbed::Testbed;
 
 use crate::operations::*;
 
-/// An ext4 image on a loop device. The image holds only what has left the page cache, so a copy of
-/// it is what a disk would hold after a power loss.
+/// An image on a loop device, by default of ext4. The image holds only what has left the page cache,
+/// so a copy of it is what a disk would hold after a power loss.
 struct Mount {
     image: PathBuf,
     directory: PathBuf,
@@ -29,6 +30,10 @@ impl Mount {
     /// A mount namespace that a concurrent test creates would otherwise copy the mount, and keep
     /// the file system mounted after `umount`.
     fn create(directory: &Path) -> Self {
+        Self::create_with_type(directory, "ext4")
+    }
+
+    fn create_with_type(directory: &Path, file_system_type: &str) -> Self {
         unshare(CloneFlags::CLONE_NEWNS).unwrap();
         run_successfully(Command::new("mount").args(["--make-rprivate", "/"]));
         let image = directory.with_extension("image");
@@ -37,7 +42,7 @@ impl Mount {
             .unwrap()
             .set_len(256 << 20)
             .unwrap();
-        run_successfully(Command::new("mkfs.ext4").arg(&image));
+        run_successfully(Command::new(format!("mkfs.{file_system_type}")).arg(&image));
         Self::new(&image, directory)
     }
 

@@ -1,7 +1,6 @@
 //! Detects that the page cache of a directory may have been lost.
 
 use std::fs::{File, read_to_string};
-use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -11,6 +10,7 @@ use anyhow::Result;
 use rustix::fs::{major, minor};
 use serde::{Deserialize, Serialize};
 
+use super::btrfs::find_sysfs_directory;
 use crate::upload::mount_table::{MountTable, read_unique_mount_id};
 use crate::upload::source::is_on_overlayfs;
 
@@ -132,17 +132,5 @@ fn find_mount_sequence(device: &Path) -> Option<u64> {
 
 /// btrfs reports no block device in `st_dev`, and creates `/sys/fs/btrfs/<UUID>` at each mount.
 fn find_btrfs_mount_sequence(directory: &File) -> Option<u64> {
-    /// `struct btrfs_ioctl_fs_info_args` of `<linux/btrfs.h>`, with `fsid` at this range.
-    type FsInfo = [u8; 1024];
-    const FSID_RANGE: Range<usize> = 16..32;
-    const BTRFS_IOC_FS_INFO: libc::Ioctl = libc::_IOR::<FsInfo>(0x94, 31);
-    let mut info: FsInfo = [0; _];
-    // SAFETY: the descriptor is open, and the buffer has the size that the request encodes.
-    if unsafe { libc::ioctl(directory.as_raw_fd(), BTRFS_IOC_FS_INFO, info.as_mut_ptr()) } != 0 {
-        return None;
-    }
-    let digits = hex::encode(&info[FSID_RANGE]);
-    let uuid = [0..8, 8..12, 12..16, 16..20, 20..32].map(|range| &digits[range]);
-    let path = Path::new("/sys/fs/btrfs").join(uuid.join("-"));
-    Some(path.metadata().ok()?.ino())
+    Some(find_sysfs_directory(directory)?.metadata().ok()?.ino())
 }

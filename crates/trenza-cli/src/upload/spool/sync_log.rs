@@ -22,6 +22,7 @@ use self::log_file::{LOG_NAME, Line, LogFile, TEMPORARY_LOG_NAME, read_log};
 pub use self::records::Integrity;
 use self::records::{FileRecord, Marks};
 use self::summary::{MarkState, Summary};
+use super::btrfs::MountGeneration;
 use super::directory::{Directory, FileState, Listing, REMOVAL_DIRECTORY};
 use super::power_cycle::PowerCycleId;
 use super::removal::list_removed_files;
@@ -68,6 +69,24 @@ impl SyncLog {
             warn!(%error, "cannot read {LOG_NAME}, so no file counts as complete");
             Some(Default::default())
         });
+        // 6fe6360 identified no btrfs disk, so its log of this boot may be from any mount.
+        let mount_generation = (content
+            .as_ref()
+            .and_then(|content| content.cycle_id.as_ref()))
+        .filter(|id| **id != cycle_id && cycle_id.is_same_cycle(id))
+        .filter(|_| summarized_marks != Some(MarkState::Unlogged))
+        .and_then(|_| MountGeneration::read(&directory));
+        let open_new_file = |name: &str| {
+            let generation = mount_generation?;
+            (directory.open_file(name).ok()).filter(|file| generation.precedes_file(file))
+        };
+        let is_new_file = |name: &str, state: Option<FileState>| {
+            // The listed file may be in the removal directory, or may have been renamed.
+            let metadata = open_new_file(name).and_then(|file| file.metadata().ok());
+            (metadata.zip(state)).is_some_and(|(metadata, state)| {
+                FileState::from(&metadata).birth_time == state.birth_time
+            })
+        };
         let has_all_marks = match &content {
             None => {
                 is_first_start
@@ -77,6 +96,7 @@ impl SyncLog {
             Some(content) => {
                 (content.cycle_id.as_ref().zip(content.write_time)).is_some_and(|(id, time)| {
                     cycle_id.is_cycle_of_log(id, time, &directory.join("."))
+                        || open_new_file(LOG_NAME).is_some()
                 }) && summarized_marks != Some(MarkState::Unlogged)
             }
         };
@@ -90,6 +110,7 @@ impl SyncLog {
             match state.filter(|state| record.is_some_and(|record| record.describes(state))) {
                 Some(state) => drop(complete_files.insert(file.name, state)),
                 None if content.marks.matches(&file) => marks.insert(file),
+                None if is_new_file(&file.name, state) => {}
                 None if !has_all_marks && !withdrawn_files.contains(&file) => marks.insert(file),
                 None => {}
             }

@@ -457,7 +457,7 @@ fn a_file_that_a_crash_left_with_two_links_is_saved_once() {
 }
 
 /// Leaves what release 6fe6360 did on overlayfs and btrfs: a log that identifies no disk, and no summary.
-fn convert_to_released_log(testbed: &Testbed) {
+pub fn convert_to_released_log(testbed: &Testbed) {
     let script = r#"sed -Ei 's/(_sequence":)[0-9]+/\1null/g' outbox/.trenza-synced"#;
     run_script(testbed.directory(), script);
     fs::remove_file(testbed.agents[0].state_directory().join("spool.json")).unwrap();
@@ -470,7 +470,7 @@ fn a_log_of_this_mount_that_identifies_no_disk_marks_no_file() {
     assert_unmarked_after_upgrade(&mut testbed, &overlay.directory);
 }
 
-fn assert_unmarked_after_upgrade(testbed: &mut Testbed, spool: &Path) {
+pub fn assert_unmarked_after_upgrade(testbed: &mut Testbed, spool: &Path) {
     testbed.agents[0].kill();
     convert_to_released_log(testbed);
     let path = spool.join("upgraded");
@@ -501,17 +501,6 @@ fn a_released_log_with_a_future_mtime_hides_no_power_loss() {
 #[should_panic(expected = "!unmarked_path.exists()")]
 fn a_clock_that_is_set_back_during_the_upgrade_hides_no_power_loss() {
     assert_marked_after_upgrade("sleep 0.1; touch outbox/.trenza-synced");
-}
-
-/// With the converted log, ext4 is equivalent to btrfs: neither has a mount time that the agent can read.
-#[test]
-#[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the complete file is marked")]
-fn a_released_log_of_a_btrfs_spool_marks_no_file() {
-    let (mut testbed, mount) = start_spool_testbed();
-    testbed.gateways[0].start().unwrap();
-    assert_spool_works(&testbed, &mount.directory);
-    assert_unmarked_after_upgrade(&mut testbed, &mount.directory);
 }
 
 /// `script` runs after the power loss and the new mount.
