@@ -29,7 +29,7 @@ impl From<ClassName> for Priority {
     }
 }
 
-fn read_limit() -> u64 {
+pub fn read_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 

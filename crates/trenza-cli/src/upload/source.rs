@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 
 use self::mappings::{MappedAccess, find_mapped_access};
 pub use self::writers::is_on_overlayfs;
-use self::writers::{has_other_descriptor, has_writer};
+use self::writers::{has_other_descriptor, has_writer, is_open_for_writing};
 use super::Manifest;
 use super::name::validate_file;
 
@@ -222,6 +222,26 @@ impl SourceFile {
 
     pub fn is_on_overlayfs(&self) -> io::Result<bool> {
         is_on_overlayfs(&self.file)
+    }
+
+    pub fn is_open_for_writing(&self) -> io::Result<bool> {
+        is_open_for_writing(&self.file)
+    }
+
+    /// Writes the present content to `output`, and returns its hash. Fails with [`FileChanged`] if that
+    /// content is unfinished.
+    pub fn copy_present_version(&self, output: &File) -> Result<[u8; 32]> {
+        let version = Self::from_file(self.file.try_clone()?, self.name.as_ref())?;
+        version.ensure_finished()?;
+        let mut hash = digest::Context::new(&SHA256);
+        for offset in (0..version.fingerprint.size).step_by(CHUNK_LENGTH as usize) {
+            let chunk = version.read_chunk_blocking(offset)?;
+            hash.update(&chunk);
+            output.write_all_at(&chunk, offset)?;
+        }
+        version.ensure_finished()?;
+        ensure!(!version.has_new_change_time()?, FileChanged);
+        Ok(hash.finish().as_ref().try_into()?)
     }
 
     pub fn has_other_descriptor(&self) -> io::Result<bool> {

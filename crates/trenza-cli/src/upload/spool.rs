@@ -1,6 +1,7 @@
 //! The spool directory: every finished file in it is uploaded, and removed after its receipt.
 
 mod btrfs;
+mod deleted_files;
 mod directory;
 mod entries;
 mod former_entry;

@@ -1,6 +1,7 @@
 //! The spool directory.
 
 pub mod faults;
+pub mod late_writers;
 mod senders;
 mod store_outage;
 

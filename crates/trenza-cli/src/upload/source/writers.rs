@@ -10,11 +10,16 @@ use super::mappings::{MappedAccess, find_mapped_access};
 
 /// Whether any process has `file` open for writing, or mapped from such a descriptor.
 pub fn has_writer(file: &File) -> Result<bool> {
-    let is_open = is_lease_refused(file, libc::F_RDLCK).context(
+    let is_open = is_open_for_writing(file).context(
         "cannot tell whether the file is still being written: the agent must own it or have \
          CAP_LEASE, on a local file system",
     )?;
     Ok(is_open || (is_on_overlayfs(file)? && find_mapped_access(file)? == MappedAccess::Write))
+}
+
+/// Like [`has_writer`], but on overlayfs a mapping does not count.
+pub fn is_open_for_writing(file: &File) -> io::Result<bool> {
+    is_lease_refused(file, libc::F_RDLCK)
 }
 
 /// Whether the file is open other than as `file`. On overlayfs, a mapping does not count.

@@ -16,6 +16,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::{debug, info, warn};
 
+use super::deleted_files::DeletedFiles;
 use super::directory::{Directory, REMOVAL_DIRECTORY};
 use super::entries::{Entries, EntryState};
 use super::former_entry::{FormerEntry, SavedHashes, remove_placeholders};
@@ -64,6 +65,7 @@ pub struct Uploader {
     /// Locked during syncs, so only on blocking threads.
     sync_log: Mutex<SyncLog>,
     saved_hashes: SavedHashes,
+    deleted_files: Arc<DeletedFiles>,
     has_log_error: AtomicBool,
     /// Whether a file of several parts without a recent failure has found no slot since the last scan.
     is_large_file_waiting: AtomicBool,
@@ -85,6 +87,7 @@ impl Uploader {
         sync_log.enable_summary(state_directory);
         let uploader = Arc::new(Self {
             settings: Arc::clone(settings),
+            deleted_files: Arc::new(DeletedFiles::new(Arc::clone(&directory))),
             directory,
             entries: Arc::default(),
             next_scan_time: Arc::new(Mutex::new(Instant::now())),
@@ -122,6 +125,7 @@ impl Uploader {
     /// Ends its uploads and returns once the spool's path leads to another directory, or to none.
     pub async fn run_scan_loop(self: &Arc<Self>) {
         let (slots, mut uploads) = (UploadSlots::default(), JoinSet::new());
+        uploads.spawn(Arc::clone(&self.deleted_files).run_check_loop());
         while self.directory.is_at(&self.settings.path) {
             while uploads.try_join_next().is_some() {}
             let uploader = Arc::clone(self);
@@ -339,6 +343,8 @@ impl Uploader {
         let removal = remove_saved_file(&self.directory, &source, &receipt.sha256, on_wait).await;
         removal.inspect_err(|_| saved_hash.lock().unwrap().cancel_removal())?;
         drop(upload_guard);
+        let deleted_files = Arc::clone(&self.deleted_files);
+        spawn_blocking(move || deleted_files.insert(upload_source, receipt.sha256)).await?;
         if integrity != Integrity::Complete {
             let uploader = Arc::clone(self);
             spawn_blocking(move || uploader.sync_log.lock().unwrap().record_removal(&source))

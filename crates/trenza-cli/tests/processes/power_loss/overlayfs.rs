@@ -14,6 +14,7 @@ use crate::operations::*;
 use crate::spool::faults::{
     assert_saved_as_truncated, assert_spool_works, create_injector, start_wrapped, wait_for_start,
 };
+use crate::spool::late_writers::wait_for_close;
 use crate::spool::read_saved_files;
 
 /// Returns stopped nodes, and the mounts of the overlay and of its disk.
@@ -309,7 +310,13 @@ fn an_agent_that_cannot_link_a_file_saves_a_write_through_an_unused_mapping() {
     wrapper.args(["setpriv", "--bounding-set=-all", "--inh-caps=-all"]);
     start_traced_agent(&mut testbed, &wrapper);
     wait_for_start(&testbed.agents[0]);
-    write_through_mapping(&mounts[0].directory, 0, write_content, false, || ());
+    let wrapper_id = testbed.agents[0].process.as_ref().unwrap().0.id();
+    let children = fs::read_to_string(format!("/proc/{wrapper_id}/task/{wrapper_id}/children"));
+    let agent_id = children.unwrap().trim().parse().unwrap();
+    // The agent still sees a write while it has the deleted file open.
+    write_through_mapping(&mounts[0].directory, 0, write_content, false, || {
+        wait_for_close(agent_id, "mapped")
+    });
     wait_until("the last version", || count_saved_files(&testbed, "x") == 1);
 }
 

@@ -1,0 +1,84 @@
+//! A producer whose `open` finds a file before its removal, and completes after it.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+
+use trenza_cli::testbed::Testbed;
+
+use super::{create_spool_testbed, read_saved_files};
+use crate::operations::*;
+
+/// Returns a writer of a deleted file. Like an unfinished `open`, `O_PATH` holds only the entry.
+fn open_after_removal() -> (Testbed, File) {
+    let (mut testbed, spool) = create_spool_testbed();
+    testbed.start().unwrap();
+    fs::write(spool.join(".report"), "old").unwrap();
+    let mut options = File::options();
+    options.read(true).custom_flags(libc::O_PATH);
+    let entry = options.open(spool.join(".report")).unwrap();
+    fs::rename(spool.join(".report"), spool.join("report")).unwrap();
+    wait_until("the deletion", || entry.metadata().unwrap().nlink() == 0);
+    let writer = File::create(format!("/proc/self/fd/{}", entry.as_raw_fd()));
+    (testbed, writer.unwrap())
+}
+
+/// Spools the file "later", and waits until the agent has closed it, and so checked every earlier one.
+fn wait_for_later_release(testbed: &Testbed) {
+    fs::write(testbed.directory().join("outbox/later"), "later").unwrap();
+    wait_until("the receipt", || {
+        testbed.get_upload_path(0, "later").exists()
+    });
+    let process_id = testbed.agents[0].process.as_ref().unwrap().0.id();
+    wait_for_close(process_id, "later");
+}
+
+/// Waits until a process has no descriptor of a file called `name`, even a deleted one.
+pub fn wait_for_close(process_id: u32, name: &str) {
+    wait_until("the file's close", || {
+        let entries = fs::read_dir(format!("/proc/{process_id}/fd")).unwrap();
+        let mut paths = entries.filter_map(|entry| entry.ok()?.path().read_link().ok());
+        !paths.any(|path| path.ends_with(name) || path.ends_with(format!("{name} (deleted)")))
+    });
+}
+
+#[test]
+fn a_write_whose_open_began_before_the_removal_is_saved() {
+    let (testbed, mut writer) = open_after_removal();
+    writer.write_all(b"new ").unwrap();
+    wait_for_later_release(&testbed);
+    writer.write_all(b"version").unwrap();
+    drop(writer);
+    wait_for_status(&testbed.agents[0], "/uploads/saved_count", 3);
+    assert_eq!(read_saved_files(&testbed), ["later", "new version", "old"]);
+}
+
+#[test]
+#[should_panic(expected = "the write is lost")]
+fn a_write_whose_open_began_before_the_removal_survives_a_restart() {
+    let (mut testbed, mut writer) = open_after_removal();
+    testbed.agents[0].kill();
+    testbed.agents[0].start().unwrap();
+    writer.write_all(b"new").unwrap();
+    drop(writer);
+    wait_for_later_release(&testbed);
+    assert_eq!(
+        read_saved_files(&testbed),
+        ["later", "new", "old"],
+        "the write is lost"
+    );
+}
+
+#[test]
+fn a_write_through_another_link_returns_no_removed_file() {
+    let (mut testbed, spool) = create_spool_testbed();
+    let path = testbed.directory().join("report");
+    fs::write(&path, "old").unwrap();
+    fs::hard_link(&path, spool.join("report")).unwrap();
+    testbed.start().unwrap();
+    wait_until("the removal", || path.metadata().unwrap().nlink() == 1);
+    fs::write(&path, "new").unwrap();
+    wait_for_later_release(&testbed);
+    assert_eq!(read_saved_files(&testbed), ["later", "old"]);
+}
