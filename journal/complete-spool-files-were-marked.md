@@ -19,3 +19,6 @@ Comparing content does not help in the commonest case, a file that the power los
 
 An independent check, by a model, agrees that the open case has no safe fix. inotify reports `O_TRUNC` as the same `IN_MODIFY` as a write, so an empty file is seen only by a race, and never while the agent is stopped.
 A producer that resumes into a file that the power loss emptied would also lose its mark.
+
+Nor does content help for a file that the power loss left with data. A recovery tool that reads the truncated recording, and writes it back with `O_TRUNC` in another container format, makes the same writes as a producer of a new file.
+Neither result need share a block with the old content, and only the first is short. The read is no evidence: the agent may be stopped, `noatime` records none, and a producer may read the old file and discard it.

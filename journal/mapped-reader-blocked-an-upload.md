@@ -16,3 +16,7 @@ A reader's pages could conceal a writer in another PID namespace, so the removal
 **Still open.** The mapping of a process that the agent may not inspect. `pagemap` shows that a page is shared, but not with what access, and ignoring it would save unfinished files under their names.
 
 **Tests.** `a_read_only_mapping_delays_no_upload`, and the expected failure `a_read_only_mapping_that_the_agent_cannot_inspect_delays_no_upload`.
+
+**Why no fix is possible.** Take two hidden processes that map a file, read its first page and close their descriptors. One has a read-only mapping, and the other a writable one through which it writes later.
+Until then the page is clean and mapped once by each, the timestamps are equal, and both hold the overlay's entry and no count of its inode. They differ only in their mapping's flags, which the agent may not read,
+and in the upper inode's count of writers, for which it has no descriptor. An agent that uploads beside the first therefore saves the second's unfinished file under its name. Waiting costs only time.

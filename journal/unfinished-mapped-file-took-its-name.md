@@ -26,6 +26,11 @@ The wait also relied on one search for readers, and `a_read_only_mapping_delays_
 | Keep the pages in a pipe with `splice` | A pipe holds 1 MiB, and a crash loses it |
 | Keep each such file until a reboot | The packaged agent can link few files, so the disk fills |
 | `CAP_FOWNER` in the unit | The agent could then change the mode of every file under `/var/spool`, including cron's |
+| A default ACL on the spool that lets the agent write | It overrides every producer's umask, and covers no file that is moved in or created with mode 0644 |
+| [Keep the deleted file open for some seconds](spool-deleted-a-file-during-its-open.md) | This is done, but the first write can come at any later time |
+
+Without a link, the file has one entry, and every descriptor or mapping of the agent holds it. The kernel reports only that the last holder has gone. So the agent learns of another holder only after it has given up its own access, for good.
+Before that, the file looks like any finished one, and the agent must delete both or keep both.
 
 `an_agent_that_cannot_link_a_file_saves_a_write_through_an_unused_mapping` is the expected failure.
 

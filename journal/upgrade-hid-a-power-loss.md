@@ -19,6 +19,8 @@ On btrfs the log was at first not trusted; see below.
 
 A log whose mtime is in the future is no longer trusted (`a_released_log_with_a_future_mtime_hides_no_power_loss`). Once the clock has passed that mtime again, the two times are those of a log of the present mount,
 and 6fe6360 recorded nothing else about the mount. Distrusting every such log would mark complete files at each upgrade. `a_clock_that_is_set_back_during_the_upgrade_hides_no_power_loss` is the expected failure.
+The log's birth time would pass that test, which only touches the log, but comes from the same clock. Comparing the boot time with a timestamp from the boot shows only the sum of the clock's steps:
+a step forward before the log's write and an equal one back before the mount leave every timestamp as in a healthy upgrade.
 
 An independent check, by a model, showed that on btrfs a file that is written during the upgrade is marked too. Trusting the log there would save a truncated file under its name, which is worse than a needless mark.
 The start time of the mount's `btrfs-transaction` thread was considered, but nothing ties such a thread to its file system, and a container sees none.
