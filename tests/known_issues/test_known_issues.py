@@ -68,6 +68,7 @@ KNOWN_ISSUES = [
     create_check("uploads.check_power_loss_after_reopening", "the file returns to its logged version", marks=[NEEDS_LOOP_DEVICE]),
     create_check("uploads.check_exit_with_frozen_store", "a blocked thread outlives SIGKILL", marks=[NEEDS_LOOP_DEVICE]),
     create_check("uploads.check_store_filled_by_one_file", "a vehicle without files may send any that fits", strict=True),
+    create_check("uploads.check_memory_with_large_backlog", "the program and its records of files have grown"),
     create_check("credentials.check_expired_gateway_with_unset_clock", "the gateway's stated time is trusted", strict=True),
     create_check("credentials.check_dial_to_address_from_vehicle", "gateways learn their peers from vehicles", strict=True),
     create_check("credentials.check_shared_certificate_without_coverage", "the silent process is taken for dead"),

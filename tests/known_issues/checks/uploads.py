@@ -85,3 +85,17 @@ def check_exit_with_frozen_store(has_trigger):
         )
     finally:
         run_shell("fsfreeze --unfreeze store")
+
+
+def check_memory_with_large_backlog(has_trigger):
+    """An agent uploads 10,000 spooled files within 32 MiB. Only a release build can pass."""
+    run_shell("mkdir store; mount -t tmpfs store store")
+    agent = Testbed([]).create_agent()
+    run_shell(f"mount -t tmpfs spool {SPOOL}")
+    agent.start_process()
+    for index in range(10_000 if has_trigger else 10):
+        (SPOOL / f"{index}.csv").write_bytes(os.urandom(4096))
+    require_condition(lambda: not any(SPOOL.glob("*.csv")), "empty spool", 1)
+    status = Path(f"/proc/{agent.process.pid}/status").read_text()
+    peak_mib = int(status.partition("VmHWM:")[2].split()[0]) // 1024
+    assert peak_mib <= 32, f"the agent took {peak_mib} MiB"
