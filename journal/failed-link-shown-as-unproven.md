@@ -12,6 +12,7 @@ The transport keeps a link's health for each gateway, and the status describes a
 ## Fix
 
 The agent remembers for each link that it has failed, until it answers or its interface goes down. The packet path is unchanged.
+After an outage of every gateway, a working link therefore stays `failed` until the next gateway answers, one round trip later.
 
 ## Test
 

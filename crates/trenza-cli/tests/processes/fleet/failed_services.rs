@@ -185,14 +185,15 @@ fn assert_lasting_readiness(feed: &MeasuredFeed, expected: bool) {
     });
 }
 
-fn check_readiness_with_half_closing_service(waits_for_fin: bool) {
+fn check_readiness_with_half_closing_service(waits_for_fin: bool, reading_phases: &[bool]) {
     std::thread::scope(|scope| {
+        let mut threads = Vec::new();
         for route in [Route::DIRECT_TCP, Route::CONNECTOR_TCP] {
             for times_ms in [[300, 0], [300, 100], [3500, 0]] {
                 let [interval, close_delay] = times_ms.map(Duration::from_millis);
                 let check_readiness = move || {
                     let mut feed = MeasuredFeed::start(route, 1, |_| {});
-                    for is_reading in [true, false, true] {
+                    for &is_reading in reading_phases {
                         start_half_closing_service(
                             &mut feed,
                             interval,
@@ -204,8 +205,14 @@ fn check_readiness_with_half_closing_service(waits_for_fin: bool) {
                     }
                 };
                 let builder = std::thread::Builder::new().name(format!("{route:?}, {times_ms:?}"));
-                builder.spawn_scoped(scope, check_readiness).unwrap();
+                threads.push(builder.spawn_scoped(scope, check_readiness).unwrap());
             }
+        }
+        // The scope would replace the panic's message, which `should_panic` checks.
+        for thread in threads {
+            thread
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         }
     });
 }
@@ -261,13 +268,18 @@ fn known_issue_a_feed_is_late_while_its_clients_reset_early_at_a_hung_service() 
 
 #[test]
 fn a_feed_is_late_throughout_while_its_service_half_closes_and_does_not_read() {
-    check_readiness_with_half_closing_service(true);
+    check_readiness_with_half_closing_service(true, &[true, false, true]);
 }
 
 #[test]
-#[should_panic(expected = "a scoped thread panicked")]
+fn a_feed_is_ready_while_its_service_half_closes_after_the_client_and_reads() {
+    check_readiness_with_half_closing_service(false, &[true]);
+}
+
+#[test]
+#[should_panic(expected = "12 s with readiness false")]
 fn known_issue_a_feed_is_late_while_its_service_half_closes_unread_after_the_client() {
-    check_readiness_with_half_closing_service(false);
+    check_readiness_with_half_closing_service(false, &[true, false, true]);
 }
 
 #[test]
