@@ -16,12 +16,14 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, MultipartId, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{
+    Error, MultipartId, ObjectStore, ObjectStoreExt, PutMode, PutPayload, PutResult,
+};
 use sha2::{Digest, Sha256};
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit, mpsc, watch};
 use tracing::warn;
 
-use self::connector::{ConditionalConnector, LinkConnector};
+use self::connector::{ConditionalConnector, EncryptedWrite, LinkConnector};
 use super::{HashMismatch, KeyContent, Upload, create_small_file_slots, format_part_name};
 use crate::upload::transfer::Transfer;
 use crate::upload::{MAX_FILE_SIZE, PART_LENGTH};
@@ -112,8 +114,7 @@ impl S3Store {
             let (path, options) = (Path::parse(key)?, PutMode::Create.into());
             let result = self.objects.put_opts(&path, content.clone(), options).await;
             // This proves the write without a read, which a consumer's removal could precede.
-            let etag = result.as_ref().ok().and_then(|put| put.e_tag.as_deref());
-            if etag.is_some_and(|etag| is_md5_of(etag, content)) {
+            if (result.as_ref()).is_ok_and(|put| is_confirmed_write(put, content)) {
                 return Ok(KeyContent::Same);
             }
             let is_new = is_created(result)?;
@@ -371,6 +372,11 @@ fn is_created<T>(result: object_store::Result<T>) -> Result<bool> {
 }
 
 /// The ETag of a PutObject is the MD5 of `content`, except with SSE-KMS, SSE-C or a directory bucket.
+fn is_confirmed_write(put: &PutResult, content: &PutPayload) -> bool {
+    put.extensions.get::<EncryptedWrite>().is_some()
+        || (put.e_tag.as_ref()).is_some_and(|etag| is_md5_of(etag, content))
+}
+
 fn is_md5_of(etag: &str, content: &PutPayload) -> bool {
     let hash = content
         .iter()

@@ -122,11 +122,11 @@ fn a_maintenance_page_gives_no_receipt() {
     wait_for_status(&testbed.gateways[0], "/uploads/saved_count", 0);
 }
 
-/// Sends `abc` to a bucket that answers a write with `etag`, and whose consumer removes it at once.
-fn assert_receipt_beside_consumer(etag: &'static str) {
+/// Sends `abc` to a bucket that answers a write with `headers`, and whose consumer removes it at once.
+fn assert_receipt_beside_consumer<const N: usize>(headers: [(&'static str, &'static str); N]) {
     let (testbed, _server) = start_with_mock(1, DEFAULT_TIMEOUT, move |method, _| async move {
         match method {
-            Method::PUT => [("etag", etag)].into_response(),
+            Method::PUT => headers.into_response(),
             _ => StatusCode::NOT_FOUND.into_response(),
         }
     });
@@ -136,13 +136,41 @@ fn assert_receipt_beside_consumer(etag: &'static str) {
 
 #[test]
 fn a_small_file_that_a_consumer_removes_at_once_gets_its_receipt() {
-    assert_receipt_beside_consumer("\"900150983cd24fb0d6963f7d28e17f72\"");
+    assert_receipt_beside_consumer([("etag", "\"900150983cd24fb0d6963f7d28e17f72\"")]);
+}
+
+const SSE_KMS_HEADER: (&str, &str) = ("x-amz-server-side-encryption", "aws:kms");
+
+#[test]
+fn a_removed_file_gets_its_receipt_from_an_encrypted_bucket() {
+    let sse_c_header = ("x-amz-server-side-encryption-customer-algorithm", "AES256");
+    for header in [SSE_KMS_HEADER, sse_c_header] {
+        assert_receipt_beside_consumer([("etag", "\"1\""), header]);
+    }
+}
+
+#[test]
+fn a_maintenance_page_from_an_encrypted_bucket_gives_no_receipt() {
+    let (testbed, _server) = start_with_mock(1, DEFAULT_TIMEOUT, |_, path| async move {
+        let page = match path.ends_with("empty") {
+            true => describe_object(0),
+            false => ([("etag", "\"1\"")], "<html>").into_response(),
+        };
+        ([SSE_KMS_HEADER], page).into_response()
+    });
+    for name in ["empty", "undated"] {
+        assert_failure(
+            &mut create_send_command(&testbed, name, b"abc"),
+            "not saved",
+        );
+    }
+    wait_for_status(&testbed.gateways[0], "/uploads/saved_count", 0);
 }
 
 #[test]
 #[should_panic(expected = "no receipt")]
 fn a_removed_file_gets_its_receipt_if_its_etag_is_no_md5() {
-    assert_receipt_beside_consumer("\"1\"");
+    assert_receipt_beside_consumer([("etag", "\"1\"")]);
 }
 
 #[test]

@@ -111,7 +111,7 @@ impl HttpService for LinkService {
         pending_bytes.fetch_add(length, Relaxed);
         let _pending_write = PendingWrite(pending_bytes, length);
         let start_time = Instant::now();
-        let response = match self.client.execute(request.clone()).await {
+        let mut response = match self.client.execute(request.clone()).await {
             // Each PUT of the store is conditional, or writes the only content that its key can have.
             Err(error) if error.kind() == HttpErrorKind::Timeout && request.method() == "PUT" => {
                 if is_conditional {
@@ -125,6 +125,20 @@ impl HttpService for LinkService {
             result => result,
         }?;
         *self.link.response_time.lock().unwrap() = Some(Instant::now());
+        if is_conditional && is_encrypted_write(response.headers()) {
+            response.extensions_mut().insert(EncryptedWrite);
+        }
         Ok(response)
     }
+}
+
+/// An extension of a PutObject's result: the server has stated that it encrypted the object.
+#[derive(Clone)]
+pub struct EncryptedWrite;
+
+/// A page that a proxy fetches from an encrypted bucket has the same header, but also a body and a date.
+fn is_encrypted_write(headers: &HeaderMap) -> bool {
+    (headers.keys()).any(|name| name.as_str().starts_with("x-amz-server-side-encryption"))
+        && (headers.get("content-length")).is_some_and(|length| length == "0")
+        && !headers.contains_key("last-modified")
 }
