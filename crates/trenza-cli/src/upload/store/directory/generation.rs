@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
-use rustix::fs::{XattrFlags, getxattr, setxattr};
+use rustix::fs::{
+    AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, XattrFlags, getxattr, setxattr, utimensat,
+};
 use rustix::io::Errno;
 
 use super::ignore_not_found;
@@ -57,6 +59,29 @@ pub fn write_generation(store: &RootDirectory, marker: &str, generation: u64) ->
     let time = read_change_time(store)?.max(read_birth_time(&store.join(path)).unwrap_or_default());
     let _ = write_time_attribute(store, time);
     Ok(time)
+}
+
+/// Sets the generation of every gateway to 0, so that each takes `original` for an earlier state of its store.
+pub fn reset_generations(original: &RootDirectory) -> io::Result<()> {
+    let now = Timespec {
+        tv_sec: 0,
+        tv_nsec: UTIME_NOW,
+    };
+    let times = Timestamps {
+        last_access: now,
+        last_modification: now,
+    };
+    let entries = original.join(MARKER_DIRECTORY).read_dir()?;
+    for entry in entries.collect::<io::Result<Vec<_>>>()? {
+        let (path, new_path) = (entry.path(), entry.path().with_extension("0"));
+        // A new birth time would look like the work of a restore, and so would a new ctime alone.
+        if path.extension().is_some()
+            && ignore_not_found(std::fs::rename(path, &new_path))?.is_some()
+        {
+            let _ = utimensat(CWD, &new_path, &times, AtFlags::SYMLINK_NOFOLLOW);
+        }
+    }
+    original.sync_directories(MARKER_DIRECTORY)
 }
 
 /// Repeats the write if another gateway has begun a generation, because it may have replaced a later time.

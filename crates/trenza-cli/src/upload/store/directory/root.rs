@@ -15,7 +15,7 @@ use tracing::debug;
 
 use super::generation::{
     StoreTime, has_lost_time_attribute, has_missed_generation, list_generations, read_birth_time,
-    read_generation_birth_time, write_generation,
+    read_generation_birth_time, reset_generations, write_generation,
 };
 use super::mounts::{StoreMounts, mark_hidden_stores, split_existing_path};
 use super::restore::{RestoreDetector, has_restored_marker};
@@ -341,7 +341,16 @@ impl StoreRoot {
         // The marker can fit on a disk where no upload does.
         check_free_space(&directory.join("")).context("the copy of the store is full")?;
         (self.restore_detector.lock().unwrap()).ensure_complete(&directory)?;
-        self.adopt_directory(directory, mounts, true)
+        let (directory, new_record) = self.adopt_directory(directory, mounts, true)?;
+        // A gateway that is stopped now can learn of the move only from the original.
+        if let Some(original) = RootDirectory::find_sibling(record.path.as_ref(), &record.directory_id)
+            // Both may share their markers, through a symbolic link.
+            && !original.join(build_marker_path(&new_record.marker)).exists()
+            && let Err(error) = reset_generations(&original)
+        {
+            debug!(%error, "cannot reset the generations in the original of upload_store");
+        }
+        Ok((directory, new_record))
     }
 
     /// Opens a store that this gateway has no record of. A bare mount point looks like any new

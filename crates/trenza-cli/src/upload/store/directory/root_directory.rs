@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -74,6 +74,15 @@ impl RootDirectory {
             mount: status.map(|status| status.stx_mnt_id),
         };
         Ok(Self { file, id, mount_id })
+    }
+
+    /// Finds the directory `id` beside `path`. It opens no other entry, since a mount there could block.
+    pub fn find_sibling(path: &Path, id: &DirectoryId) -> Option<Self> {
+        (path.parent()?.read_dir().ok()?.map_while(Result::ok))
+            .filter(|entry| entry.ino() == id.inode)
+            .filter(|entry| entry.file_type().is_ok_and(|file_type| file_type.is_dir()))
+            .filter_map(|entry| Self::open(&entry.path()).ok())
+            .find(|directory| directory.id.is_same_directory(id))
     }
 
     /// Whether both are one directory on one device, and not clones.

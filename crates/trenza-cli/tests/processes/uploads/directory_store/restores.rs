@@ -1,9 +1,10 @@
 //! A store that is moved, or restored from a backup.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
-use trenza_cli::testbed::{Testbed, Upload};
+use trenza_cli::testbed::{Node, Process, Testbed, Upload};
 
 use super::identity::{assert_stored_length, assert_upload_refused, assert_upload_saved};
 use super::run_shell;
@@ -58,6 +59,26 @@ fn a_copy_gives_no_receipt_after_an_rsync_was_interrupted_in_an_unfinished_uploa
     assert_restore_is_awaited(testbed, &format!("mv uploads original; {FAILING_RSYNC}"));
 }
 
+/// `rsync` writes the unfinished upload for 13 s, and `report` after it.
+#[test]
+fn a_copy_gives_no_receipt_while_rsync_restores_an_unfinished_upload() {
+    let mut testbed = create_backup(".trenza/v1/ambulance-001/0/large");
+    run_shell(&testbed, "mv uploads original");
+    let mut command = Command::new("rsync");
+    command.args(["-a", "--bwlimit=1.5M", "backup/", "uploads"]);
+    let mut rsync = Process::spawn(command.current_dir(testbed.directory())).unwrap();
+    let last_path = (testbed.directory()).join("uploads/.trenza/v1/ambulance-001/0/99");
+    wait_until("the files before the large one", || last_path.exists());
+    testbed.start().unwrap();
+    let mut upload = Upload::start(&testbed, 0, "report", 100).unwrap();
+    wait_until("an attempt", || {
+        testbed.gateways[0].read_log().contains("upload failed") || upload.stored_path.exists()
+    });
+    assert!(rsync.0.wait().unwrap().success());
+    assert!(upload.process.wait_for_exit().unwrap().success());
+    assert_stored_length(&testbed, 100);
+}
+
 #[test]
 fn the_emptied_store_gives_no_receipt_after_an_interrupted_restore() {
     let testbed = create_backup("ambulance-001/large");
@@ -93,26 +114,63 @@ fn an_idle_gateway_follows_a_move_and_then_refuses_the_original() {
     assert_upload_refused(&testbed, "is not the store");
 }
 
-#[test]
-#[should_panic(expected = "a receipt from the original")]
-fn a_gateway_that_was_stopped_throughout_a_move_refuses_the_original() {
+/// Gateway 0 follows a move to a copy, and both gateways are then stopped. The second has missed it.
+fn move_store_beside_stopped_gateway(original_path: &str) -> Testbed {
     let mut testbed = start_clean_testbed(2, 1);
     for gateway in &testbed.gateways {
-        wait_until("the record", || {
-            gateway.state_directory().join("upload-store").exists()
-        });
+        wait_until("the record", || read_generation(gateway) == Some(1));
     }
     testbed.gateways[1].kill();
     assert_upload_saved(&testbed, "first");
-    run_shell(&testbed, "mv uploads original && cp -a original uploads");
+    let script =
+        format!("mkdir disk && mv uploads {original_path} && cp -a {original_path} uploads");
+    run_shell(&testbed, &script);
     assert_upload_saved(&testbed, "second");
-    run_shell(&testbed, "mv uploads copy && mv original uploads");
     testbed.gateways[0].kill();
+    testbed
+}
+
+fn read_generation(gateway: &Node) -> Option<u64> {
+    let record = fs::read(gateway.state_directory().join("upload-store")).ok()?;
+    serde_json::from_slice::<serde_json::Value>(&record).ok()?["generation"].as_u64()
+}
+
+fn assert_stopped_gateway_refuses_original(original_path: &str) -> Testbed {
+    let mut testbed = move_store_beside_stopped_gateway(original_path);
+    run_shell(
+        &testbed,
+        &format!("mv uploads copy && mv {original_path} uploads"),
+    );
     testbed.gateways[1].start().unwrap();
     let output = create_send_command(&testbed, "third", b"1")
         .output()
         .unwrap();
     assert!(!output.status.success(), "a receipt from the original");
+    testbed
+}
+
+#[test]
+fn a_gateway_that_was_stopped_throughout_a_move_refuses_the_original() {
+    let mut testbed = assert_stopped_gateway_refuses_original("original");
+    assert!(testbed.gateways[1].read_log().contains("an earlier state"));
+    // The documented return to an original.
+    testbed.gateways[1].kill();
+    run_shell(&testbed, "rm */upload-store");
+    testbed.gateways[1].start().unwrap();
+    assert_upload_saved(&testbed, "fourth");
+}
+
+#[test]
+fn a_gateway_that_was_stopped_throughout_a_move_accepts_the_copy() {
+    let mut testbed = move_store_beside_stopped_gateway("original");
+    testbed.gateways[1].start().unwrap();
+    assert_upload_saved(&testbed, "third");
+}
+
+#[test]
+#[should_panic(expected = "a receipt from the original")]
+fn a_stopped_gateway_refuses_an_original_that_the_others_could_not_find() {
+    assert_stopped_gateway_refuses_original("disk/original");
 }
 
 #[test]
@@ -169,16 +227,9 @@ fn a_new_node_accepts_a_copy_in_which_release_6fe6360_has_saved_a_file() {
 #[test]
 fn the_markers_may_be_deleted_after_two_gateways_have_started_concurrently() {
     let mut testbed = start_clean_testbed(2, 1);
-    let read_generation = |testbed: &Testbed, index: usize| {
-        let path = testbed.gateways[index]
-            .state_directory()
-            .join("upload-store");
-        serde_json::from_slice::<serde_json::Value>(&fs::read(path).ok()?).ok()?["generation"]
-            .as_u64()
-    };
     let wait_for_generation = |testbed: &Testbed, generation| {
         wait_until("the records", || {
-            (0..2).all(|index| read_generation(testbed, index) == Some(generation))
+            (testbed.gateways.iter()).all(|gateway| read_generation(gateway) == Some(generation))
         });
     };
     wait_for_generation(&testbed, 1);
