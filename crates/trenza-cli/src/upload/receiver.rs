@@ -1,20 +1,20 @@
 //! The gateway's side of an upload stream.
 
-use std::collections::HashSet;
+use std::collections::hash_map::{Entry, HashMap};
 use std::path::Path;
 use std::pin::pin;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use tokio::io::AsyncWrite;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, info, warn};
 
 use super::name::validate_file;
-use super::sender_check::{SenderCheck, confirm_vehicle};
+use super::sender_check::{SenderCheck, confirm_vehicle, wait_for_other_sender};
 use super::store::Store;
 use super::transfer::{Progress, Transfer};
 use super::{Cause, FailureKind, Manifest, Reply, UploadCounters, compute_buffer_cost};
@@ -33,8 +33,8 @@ pub struct UploadReceiver {
     store: Option<Store>,
     counters: UploadCounters,
     window_slots: Semaphore,
-    /// The files that are being received, with the IDs of their connections.
-    active_files: Mutex<HashSet<(u64, Manifest)>>,
+    /// The files that are being received, with the IDs of their connections. Each further attempt notifies.
+    active_files: Mutex<HashMap<(u64, Manifest), Arc<Notify>>>,
 }
 
 impl UploadReceiver {
@@ -68,8 +68,17 @@ impl UploadReceiver {
         // Two senders of one file would take its unfinished upload from each other in turn. An
         // attempt on an earlier connection has no sender any more, so it is taken over.
         let key = (stream.receive.connection().id(), manifest.clone());
-        let result = if self.active_files.lock().unwrap().insert(key.clone()) {
-            let result = self.save(vehicle, budget, &manifest, &mut stream).await;
+        let other_attempts = match self.active_files.lock().unwrap().entry(key.clone()) {
+            Entry::Vacant(entry) => Some(Arc::clone(entry.insert(Arc::default()))),
+            Entry::Occupied(entry) => {
+                entry.get().notify_waiters();
+                None
+            }
+        };
+        let result = if let Some(other_attempts) = other_attempts {
+            let result = self
+                .save(vehicle, budget, &manifest, &mut stream, &other_attempts)
+                .await;
             self.active_files.lock().unwrap().remove(&key);
             result
         } else {
@@ -109,6 +118,7 @@ impl UploadReceiver {
         budget: &Semaphore,
         manifest: &Manifest,
         stream: &mut Stream,
+        other_attempts: &Notify,
     ) -> Result<String> {
         validate_file(&manifest.name, manifest.size).context(Cause::Rejected)?;
         // This is no rejection of the file: the agent then tries another gateway.
@@ -150,6 +160,23 @@ impl UploadReceiver {
                 .await
                 .ok()
         };
+        let watch_sender = async {
+            let mut check_requests = check_requests;
+            // The store notices missing content, and its checks fail, once these futures are dropped.
+            tokio::select! {
+                biased;
+                // A reset that precedes the vehicle's answer has to be seen first.
+                _ = watch_stream => {}
+                _ = check_requests.answer_requests(|| confirm_vehicle(&pause_guard)) => return,
+                // A window cannot shrink, so the sender must continue on a new stream.
+                Some(()) = slot_loss => return,
+            }
+            // A rerun of the sender would otherwise repeat the whole completion, and time out again.
+            if manifest.has_several_parts() {
+                let confirm = || wait_for_other_sender(&pause_guard, other_attempts);
+                let _ = check_requests.answer_requests(confirm).await;
+            }
+        };
         // An attempt that blocks in the store keeps `progress` open after its timeout.
         let attempt_end = CancellationToken::new();
         let run_attempt = async {
@@ -157,12 +184,7 @@ impl UploadReceiver {
             tokio::select! {
                 biased;
                 result = &mut attempt => result,
-                // The store notices missing content, and its checks fail once these futures are
-                // dropped. A reset that precedes the vehicle's answer has to be seen first.
-                _ = watch_stream => attempt.await,
-                _ = check_requests.answer_requests(|| confirm_vehicle(&pause_guard)) => attempt.await,
-                // A window cannot shrink, so the sender must continue on a new stream.
-                Some(()) = slot_loss => attempt.await,
+                () = watch_sender => attempt.await,
             }
         };
         tokio::join!(

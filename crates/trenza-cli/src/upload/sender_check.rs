@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use anyhow::{Context, Result, bail};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
 use trenza::PauseGuard;
 
 use super::Cause;
@@ -13,6 +13,8 @@ use super::store::forward_wakes;
 
 /// The store's slots are held during a check, and the vehicle may have moved to another gateway.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A sender that waits for another upload of its file begins an attempt at least every 2 s.
+const OTHER_SENDER_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The store's end. Its threads must not touch the stream, so they ask the stream's worker.
 #[derive(Clone)]
@@ -39,7 +41,7 @@ impl SenderCheck {
 
 impl CheckRequests {
     /// Passes each check once `confirm` has succeeded. Returns at its first error, or at the attempt's end.
-    pub async fn answer_requests<F>(mut self, confirm: impl Fn() -> F) -> Result<()>
+    pub async fn answer_requests<F>(&mut self, confirm: impl Fn() -> F) -> Result<()>
     where
         F: Future<Output = Result<()>>,
     {
@@ -55,4 +57,15 @@ impl CheckRequests {
 pub async fn confirm_vehicle(guard: &PauseGuard) -> Result<()> {
     let result = timeout(CONFIRMATION_TIMEOUT, guard.confirm_peer()).await;
     (result.context(Cause::Interrupted)?).context(Cause::Interrupted)
+}
+
+/// Waits for the next of `other_attempts`, which shows that a sender still has the same name and content.
+pub async fn wait_for_other_sender(guard: &PauseGuard, other_attempts: &Notify) -> Result<()> {
+    confirm_vehicle(guard).await?;
+    tokio::select! {
+        // An attempt that has waited during a long pause does not count.
+        biased;
+        () = sleep(OTHER_SENDER_TIMEOUT) => bail!("no other attempt within {OTHER_SENDER_TIMEOUT:?}"),
+        () = other_attempts.notified() => Ok(()),
+    }
 }

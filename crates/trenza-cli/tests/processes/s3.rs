@@ -247,6 +247,36 @@ fn s3_keeps_a_file_that_takes_the_name_during_an_assembly() {
 
 #[test]
 #[ignore = "needs SeaweedFS; scripts/test runs it"]
+fn s3_completes_an_abandoned_assembly_for_a_rerun_of_send() {
+    // Each CreateMultipartUpload request waits until the channel that it sends is dropped.
+    let (pause_sender, pauses) = mpsc::channel();
+    let (testbed, server) = start_proxied_testbed(move |request_line| {
+        if request_line.contains("?uploads") {
+            let (resume_sender, resume_receiver) = mpsc::channel::<()>();
+            drop(pause_sender.send(resume_sender));
+            let _ = resume_receiver.recv();
+        }
+        None
+    });
+    let (agent, content) = (&testbed.agents[0], generate_bytes(2 * MIB));
+    let mut command = create_send_command(&testbed, "scan.dcm", &content);
+    let first_run = agent.spawn_logged(&mut command).unwrap();
+    let pause = pauses.recv_timeout(WAIT_TIMEOUT).unwrap();
+    drop(first_run);
+    wait_for_status(agent, "/uploads/active_count", 0);
+    let mut rerun = agent.spawn_logged(&mut command).unwrap();
+    wait_until("the rerun", || agent.read_log().contains("is in progress"));
+    drop(pause);
+    wait_until("the file", || {
+        assert!(pauses.try_recv().is_err(), "the assembly was repeated");
+        !server.list_keys("uploads/ambulance-001").is_empty()
+    });
+    assert!(rerun.wait_for_exit().unwrap().success());
+    assert!(server.read_upload("scan.dcm") == content);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS; scripts/test runs it"]
 fn s3_conflicts_on_a_free_name_are_retried() {
     let request_count = Arc::new(AtomicUsize::new(0));
     let (testbed, server) = start_proxied_testbed(move |request_line| {

@@ -82,8 +82,8 @@ struct Attempt {
 impl Attempt {
     async fn start(store: &Store, manifest: &Manifest) -> Self {
         let (transfer, sender, mut progress) = Transfer::new();
-        let (sender_check, check_requests) = SenderCheck::new();
-        tokio::spawn(check_requests.answer_requests(|| async { Ok(()) }));
+        let (sender_check, mut check_requests) = SenderCheck::new();
+        tokio::spawn(async move { check_requests.answer_requests(|| async { Ok(()) }).await });
         let attempt = store.spawn_attempt(VEHICLE, manifest, transfer, sender_check);
         let task = tokio::spawn(attempt.unwrap());
         let (mut offset, size) = (0, manifest.size);
