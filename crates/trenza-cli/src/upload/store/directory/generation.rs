@@ -89,7 +89,8 @@ fn write_time_attribute(store: &RootDirectory, mut time: StoreTime) -> Result<()
     loop {
         let value = serde_json::to_vec(&time)?;
         setxattr(store.join(""), TIME_ATTRIBUTE, &value, XattrFlags::empty())?;
-        match read_change_time(store)? {
+        // Not the root's ctime in an emptied store, since the write itself renews that.
+        match get_change_time(&store.join(MARKER_DIRECTORY).metadata()?) {
             change_time if change_time > time => time = change_time,
             _ => return Ok(()),
         }

@@ -247,3 +247,17 @@ fn the_markers_may_be_deleted_after_two_gateways_have_started_concurrently() {
     run_shell(&testbed, "rm -r uploads/.trenza/gateways");
     assert_upload_saved(&testbed, "report");
 }
+
+#[test]
+fn the_store_may_be_emptied_while_a_gateway_begins_a_generation() {
+    let mut testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "first");
+    testbed.gateways[0].kill();
+    let mut strace = create_injector("setxattr", "delay_enter=3s");
+    start_wrapped(&mut testbed.gateways[0], "gateway", &mut strace);
+    wait_until("the write of the time", || {
+        (testbed.gateways[0].read_log()).contains("user.trenza.generation_time")
+    });
+    run_shell(&testbed, "find uploads -mindepth 1 -delete");
+    assert_upload_saved(&testbed, "report");
+}
