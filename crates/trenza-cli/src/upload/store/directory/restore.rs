@@ -28,6 +28,8 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_RENAME_DURATION: Duration = Duration::from_millis(10);
 /// A file that another step of a restore creates at once can be born in the same tick as the first ends.
 const MIN_RENAME_DELAY: Duration = Duration::from_secs(1);
+/// Exceeds the rounding of a new file's timestamps.
+const MIN_BACKUP_AGE: Duration = Duration::from_secs(1);
 /// Each search can list the whole store.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -65,8 +67,30 @@ impl RestoreDetector {
 }
 
 /// Whether a program that restores mtimes, such as `tar`, `cp -a` or `rsync -a`, has written `store`.
-pub fn has_restored_marker(store: &RootDirectory) -> bool {
-    list_markers(store).any(|marker| get_restore_time(&marker).is_some())
+pub fn has_restored_entry(store: &RootDirectory) -> bool {
+    has_restored_content(store)
+        || (list_markers(store).next().is_none()
+            && list_metadata(&store.join(WORK_PREFIX), 3).any(is_recently_restored))
+}
+
+/// Like [`has_restored_entry`], but without the unfinished uploads.
+fn has_restored_content(store: &RootDirectory) -> bool {
+    if list_markers(store).next().is_some() {
+        return list_markers(store).any(|marker| get_restore_time(&marker).is_some());
+    }
+    // An archive can have the markers last.
+    (store.join("").read_dir().into_iter().flatten().flatten())
+        .filter(|entry| entry.file_name() != METADATA_DIRECTORY)
+        .any(|entry| list_metadata(&entry.path(), 1).any(is_recently_restored))
+}
+
+/// Only a copy has an mtime from before its birth.
+fn is_recently_restored(metadata: Metadata) -> bool {
+    let times = metadata.modified().ok().zip(metadata.created().ok());
+    times.is_some_and(|(modification_time, birth_time)| {
+        birth_time > SystemTime::now() - MAX_PAUSE_DURATION
+            && (birth_time.duration_since(modification_time)).is_ok_and(|age| age > MIN_BACKUP_AGE)
+    })
 }
 
 /// Whether another node has found `copy` complete, and added its marker.
@@ -136,7 +160,7 @@ fn has_unfinished_directory(copy: &RootDirectory) -> bool {
     let read_write_time =
         |path: &Path| get_write_time(&path.symlink_metadata().ok().filter(Metadata::is_dir)?);
     let mut entries = copy.join("").read_dir().into_iter().flatten().flatten();
-    has_restored_marker(copy)
+    has_restored_content(copy)
         && entries.any(|entry| {
             let (path, name) = (entry.path(), entry.file_name());
             let write_time = read_write_time(&path);
@@ -165,14 +189,17 @@ fn has_unfinished_directory(copy: &RootDirectory) -> bool {
 /// that of the file. A gateway sets neither.
 fn has_unfinished_work_file(copy: &RootDirectory) -> bool {
     let start_time = SystemTime::now() - MAX_PAUSE_DURATION;
+    let has_marker = list_markers(copy).next().is_some();
     let find_failure_time = |path: &Path| {
         let file = (path.symlink_metadata().ok())
             .filter(|file| file.is_file() && !has_restored_mtime(file))?;
         let directory = path.parent()?.metadata().ok().filter(has_restored_mtime)?;
         get_recent_ctime(&directory, get_recent_ctime(&file, start_time)?)
+            // Nothing else then tells a restore from `chown`.
+            .filter(|_| has_marker || is_recently_restored(directory))
     };
     let mut entries = WalkDir::new(copy.join(WORK_PREFIX)).into_iter().flatten();
-    has_restored_marker(copy) && entries.any(|entry| find_failure_time(entry.path()).is_some())
+    has_restored_entry(copy) && entries.any(|entry| find_failure_time(entry.path()).is_some())
 }
 
 /// Finds an unfinished `rsync`, which sets the root's mtime before those below it. When it is interrupted,

@@ -18,7 +18,7 @@ use super::generation::{
     read_generation_birth_time, reset_generations, write_generation,
 };
 use super::mounts::{StoreMounts, mark_hidden_stores, split_existing_path};
-use super::restore::{RestoreDetector, has_restored_marker};
+use super::restore::{RestoreDetector, has_restored_entry};
 use super::root_directory::{DirectoryId, MountId, RootDirectory};
 use super::space::{check_free_space, is_out_of_space};
 use crate::upload::Cause;
@@ -100,7 +100,7 @@ impl StoreRecord {
             Some(generation) => read_generation_birth_time(directory, &self.marker, generation),
             None => match read_marker_time(directory, &self.previous_marker) {
                 // The backup can precede this gateway's first start.
-                None => return Ok(has_restored_marker(directory)),
+                None => return Ok(has_restored_entry(directory)),
                 time => time,
             },
         };
@@ -222,7 +222,7 @@ impl StoreRoot {
             })?,
             None => {
                 let directory = self.open_or_create(&mounts)?;
-                if has_restored_marker(&directory) || has_lost_time_attribute(&directory) {
+                if has_restored_entry(&directory) || has_lost_time_attribute(&directory) {
                     (self.restore_detector.lock().unwrap()).ensure_complete(&directory)?;
                 }
                 self.adopt_directory(directory, &mounts, false)?

@@ -201,6 +201,48 @@ fn a_copy_gives_no_receipt_after_tar_has_failed_in_an_unfinished_upload() {
     assert_restore_is_awaited(testbed, script);
 }
 
+/// The file `large` is extracted before `.trenza`.
+const FAILING_TAR: &str = "find uploads -mindepth 1 -delete &&
+    ! tar -C backup --sort=name -c ambulance-001 .trenza | head -c 1M | tar -C uploads -x";
+
+#[test]
+fn the_emptied_store_gives_no_receipt_after_tar_has_failed_before_the_markers() {
+    assert_restore_is_awaited(create_backup("ambulance-001/large"), FAILING_TAR);
+}
+
+#[test]
+fn the_emptied_store_gives_no_receipt_after_tar_has_failed_in_an_unfinished_upload() {
+    let testbed = create_backup(".trenza/v1/ambulance-001/0/large");
+    let script = FAILING_TAR.replace("ambulance-001", ".trenza/v1");
+    assert_restore_is_awaited(testbed, &script);
+}
+
+#[test]
+fn a_new_store_gives_no_receipt_after_tar_has_failed_before_the_markers() {
+    let script = format!("{FAILING_TAR} && mkdir uploads/.trenza && rm */upload-store");
+    assert_restore_is_awaited(create_backup("ambulance-001/large"), &script);
+}
+
+#[test]
+fn a_backup_without_the_markers_is_accepted_in_the_emptied_store() {
+    let mut testbed = create_backup("ambulance-001/large");
+    let script =
+        "find uploads -mindepth 1 -delete && tar -C backup -c ambulance-001 | tar -C uploads -x";
+    run_shell(&testbed, script);
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+}
+
+/// After a failed write, as on a full disk, `tar` continues and sets every mtime.
+#[test]
+#[should_panic(expected = "the saved file is lost")]
+fn a_copy_gives_no_receipt_after_tar_has_continued_past_an_error() {
+    let script = "mv uploads original && mkdir -p uploads/ambulance-001/report/entry &&
+        ! tar -C backup -c . | tar -C uploads -x && rm -r uploads/ambulance-001/report &&
+        touch -r backup/ambulance-001 uploads/ambulance-001";
+    assert_restore_is_awaited(create_backup("ambulance-001/large"), script);
+}
+
 #[test]
 fn a_complete_rsync_to_a_new_file_system_is_accepted() {
     let mut testbed = create_backup("ambulance-001/large");
