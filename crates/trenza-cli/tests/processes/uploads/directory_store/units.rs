@@ -93,6 +93,20 @@ fn a_writable_path_is_widened_so_that_it_is_no_bind_mount_of_a_disk() {
     }
 }
 
+#[test]
+fn a_path_below_a_system_directory_is_widened_too() {
+    for (path, expected_settings) in [
+        ("/usr/local/data", r#"ReadWritePaths="-/usr""#),
+        ("/home/data", r#"ProtectHome=no ReadWritePaths="-/home""#),
+        ("/etc/trenza/data", r#"ReadWritePaths="-/etc""#),
+    ] {
+        let drop_in = format!("ReadWritePaths={path}/uploads");
+        let fstab_line = format!("/dev/sdc {path} ext4 nofail");
+        let settings = generate_unit_settings("gateway", &drop_in, &fstab_line, "gateway");
+        assert_eq!(settings, expected_settings);
+    }
+}
+
 /// At boot, the generator runs before a separate `/var` is mounted, so it misses a link there.
 #[test]
 fn the_spool_unit_runs_the_generator_again_only_for_a_linked_spool() {
