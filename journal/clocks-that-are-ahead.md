@@ -30,3 +30,5 @@ that is behind but within the own certificate's validity, even against a later c
 
 A second independent check, by a model, looked for a fix of `expired_gateway_with_unset_clock`. Every input of that vehicle (its clock, its files and the handshake) is what it would have had 290 days earlier, when it had to connect.
 Only a further trusted party with a fresh signature could tell the two apart, and the authority's key is offline. A revocation does work.
+
+A monotonic clock does not help either: it does not run while the vehicle is off, so 290 days and one second of that leave the same files.

@@ -19,3 +19,6 @@ The rename must follow by a second. At first it need not, and `a_copy_gives_no_r
 
 **Tests.** `a_copy_is_adopted_while_a_consumer_removes_files`, `a_new_node_accepts_a_store_whose_mode_was_changed` and `a_new_node_accepts_a_copy_that_another_has_adopted`.
 `a_copy_is_adopted_while_a_consumer_renames_files` covers renames, and `a_copy_is_adopted_while_a_consumer_adds_files` is the expected failure.
+
+**Why added files still count.** The failed `tar` itself can be told apart: its last file is born before the root's mtime is set, and a consumer's after that. In a trial, a paused rerun of `tar` differed too, by newer ctimes under `.trenza`.
+But a restore's second step, such as `cp -r` of an incremental backup, only creates and writes files in a complete copy, as the consumer does. A rule that ignores those files gives receipts during that step, and the step replaces the files. Waiting loses none.

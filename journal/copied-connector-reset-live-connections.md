@@ -18,3 +18,7 @@ A restart or a reboot changes none of them. A directory without the file keeps 0
 `known_issue_a_copy_of_an_earlier_releases_directory_gets_another_node_id`.
 
 **Tests.** `a_rebooted_connector_resets_old_connections_and_a_copy_resets_none`, and `a_restart_keeps_the_node_id_and_a_copy_gets_another`.
+
+**Tried and not kept: a random `node_id` for a directory without the file.** It separates the copies from before the upgrade. But a copy's first start has the inputs of the original's, so a connector that is killed for its upgrade would reset nothing either.
+With two gateways, a killed connector that returned with another `node_id` had its clients reset after 4.08 to 4.09 s, against at most 0.04 s with the same one (three runs each). That would delay every feed after an ordinary fault.
+The open bug needs a copied secret and someone who reads the backend's packets, and a new `endpoint-secret` ends it.

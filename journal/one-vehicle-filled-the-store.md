@@ -20,3 +20,6 @@ A vehicle's directory is listed only when the free space has fallen halfway to w
 
 An independent check, by a model, agrees with the first limit. When the file arrives, the gateway cannot know whether a second vehicle will follow, and it may not delete the file after its receipt. Leaving room for any later file
 thus means refusing a lone recording that fits, for good. A cap of one half would only move the case to two files.
+
+The two errors exclude each other. Whatever fraction f of the free space one file may take, a later file larger than the rest is refused, and so is a lone file larger than f. The first loses nothing and ends with a removal; the second lasts until the disk is replaced.
+An independent check of the upgrade, by a model, met the present rule's cost: a vehicle that had filled 60% of a store under 6fe6360 could add no file. The changelog's upgrade table now has that case.

@@ -16,5 +16,14 @@ If a gateway marked each directory that it refuses, one node with a wrong mount 
 
 **Cost.** A writable copy that is mounted on the store's path is now adopted without any upload, and the original is then refused.
 
-**Still open.** A gateway that is stopped from before the move until the original is back sees an unchanged store. Only the second option would tell it.
-`a_gateway_that_was_stopped_throughout_a_move_refuses_the_original` is the expected failure.
+## A gateway that was stopped throughout
+
+It sees an unchanged store, so the gateway that adopts the copy has to change the original. It looks for the recorded inode among the entries beside the store's path, and renames every generation there to 0.
+The existing rule for earlier states then refuses the original, and the documented return to it still works. A mount point has another inode in that listing, so one host's wrong mount stops no other node.
+The cost is one listing of the parent for each adoption.
+
+Tests: `a_gateway_that_was_stopped_throughout_a_move_refuses_the_original` and `a_gateway_that_was_stopped_throughout_a_move_accepts_the_copy`.
+
+**Still open:** an original that is anywhere else (`a_stopped_gateway_refuses_an_original_that_the_others_could_not_find`). A wider search would find some, but no rule covers an unmounted one. Compare two runs in which gateway B is stopped. In the first, A crashes.
+In the second, the disk is unmounted at that instant, A uses a copy and crashes, and the disk returns. B's state and the disk have the same bytes in both, and so has a vehicle that was off. B must give that vehicle a receipt in the first run,
+or one node's crash stops all uploads; so it gives one in the second. An open descriptor would keep the original in A's reach, but makes `umount` fail. Asking running peers would narrow the case, and was not built.

@@ -42,3 +42,22 @@ The restore may run while no gateway does, so only what exists at the receipt ca
 | A second link under `.trenza` | It kept the content in all six, so the table above is wrong about `cp -a`. But the file is gone from the vehicle's directory until a gateway runs, and a consumer's removal frees no space and deletes no data until then. A gateway also cannot tell whether the consumer had taken the file before the restore, and would deliver it twice |
 
 What remains is a name that no backup holds. That breaks the promise of 6fe6360 that a free name is used, on which consumers of recurring files rely.
+
+Even that would not cover every restore. `rsync -a --delete backup/ store` makes the store equal to the backup, whatever names, links or copies a gateway has put there. The file would have to exist elsewhere for as long as any earlier backup does:
+on the vehicle, which the receipt frees of it, or in a second store.
+
+## A restore that fails before the markers
+
+**Found by** an independent check of the operator's tools, by a model. `tar` failed in a vehicle's directory, which its archive had before `.trenza`. The gateway gave a receipt, and the second `tar` replaced that file.
+
+**Cause.** Only a marker showed a restore, so the directory passed for the emptied store, or for a new one.
+
+**Fix.** Without any marker, an entry that was born in the last hour with an earlier mtime shows it too. The existing rules then decide whether the copy is complete.
+The first attempt let an entry under `.trenza` speak for the vehicles' directories, and refused the stores of `stored_formats`, which `tar --touch` has rewritten.
+
+**Cost.** One listing of a store without markers.
+
+**Tests.** The two that end in `after_tar_has_failed_before_the_markers`, `the_emptied_store_gives_no_receipt_after_tar_has_failed_in_an_unfinished_upload` and `a_backup_without_the_markers_is_accepted_in_the_emptied_store`.
+
+**Still open.** The rule needs birth times, and one restored mtime. The same check found that `tar` continues after a failed write, as on a full disk, and sets every mtime. A gateway that first sees that copy once space is free sees a complete copy
+with fewer or shorter files, as consumers may leave it: `a_copy_gives_no_receipt_after_tar_has_continued_past_an_error`.

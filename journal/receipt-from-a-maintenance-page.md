@@ -20,4 +20,12 @@ A larger file was safe: its parts are read back and hashed, and its completion n
 An independent check, by a model, measured that cost: at an RTT of 20 ms to S3, a consumer that polled every 0.2 s got 29 and 34 extra deliveries of 150 files.
 A write whose ETag is the MD5 of the content is now not read back, since no other page has that ETag (`a_small_file_that_a_consumer_removes_at_once_gets_its_receipt`).
 
-**Still open.** With other ETags, as under SSE-KMS, an absent object may never have been written, so the vehicle sends it again (`a_removed_file_gets_its_receipt_if_its_etag_is_no_md5`).
+With SSE-KMS or SSE-C the ETag is no MD5, but the answer to PutObject has an `x-amz-server-side-encryption*` header. That now counts too, if the answer has `Content-Length: 0` and no `Last-Modified`:
+a page from an encrypted bucket has the header as well. The tests use a mock, not AWS: `a_removed_file_gets_its_receipt_from_an_encrypted_bucket`, `a_maintenance_page_from_an_encrypted_bucket_gives_no_receipt`.
+
+| Considered | Why not |
+| --- | --- |
+| Send `x-amz-checksum-sha256`, and compare its echo | A server that refuses the header would fail every small upload |
+| Compare `x-amz-checksum-crc64nvme`, which AWS returns for a request without a checksum | Other servers need not add it |
+
+**Still open.** A server with neither an MD5 nor that header answers as a proxy does that discards a write, so the vehicle sends an absent file again (`a_removed_file_gets_its_receipt_if_its_etag_is_no_md5`).

@@ -26,3 +26,19 @@ Removing the copy after a late reset is unsafe: another attempt with the same na
 
 The promise that no truncated copy is saved therefore still fails in this case, and a narrower sentence does not fix it.
 It is a known issue, and `s3_saves_no_copy_of_a_file_that_grows_during_the_last_write` is expected to fail.
+
+**Why no protocol passes that test.** Some last request gives the file its name, and the gateway must send it for a file that never changes. The test changes the file while that request is in transit, so it is sent in that run too, and S3 executes it.
+An abort, as of a multipart upload, can arrive later than it. That leaves a deletion afterwards, or a command that reports success. A consumer may have read the object before the deletion, and another node may have given a receipt for it.
+Success would be the wrong answer for a file whose present content is not saved.
+
+## Reruns never saved a large file
+
+**Found by** an independent check of uploads, by a model; the check of the sender caused it. With 32 MiB, S3 behind 2 MiB/s and `--timeout-s 20`, seven runs in 241 s saved nothing.
+
+**Cause.** The abandoned attempt kept the rerun waiting until it had copied every segment, and then discarded them.
+
+**Fix.** A waiting sender verifies its file and begins an attempt at least every 2 s. The next one for the same name and content, within 4 s, now passes the abandoned attempt's check. That case gets its receipt in the fourth run, after 101 s.
+
+**Cost.** A large file that has no sender any more fails 4 s later.
+
+**Test.** `s3_completes_an_abandoned_assembly_for_a_rerun_of_send`.

@@ -49,3 +49,11 @@ only the generator keeps a blocked `/srv` from delaying the start, and the test 
 A later attempt added `ReadOnlyPaths=` for `/var`, `/opt`, `/mnt`, `/media` and `/run` to the fallback. The gateway started, and `/var/spool` was read-only for it. It was not kept: systemd examines and binds
 each such path as it does a writable one, so by the results above a silent mount on `/mnt` would stop the start, and with it the feeds. That was not measured, because the container has no FUSE device. The fallback gives only
 the access that the user `trenza` has anyway. `known_issue_a_network_store_makes_no_other_directory_writable` stays the expected failure.
+
+## Stores below `/usr` and `/home`
+
+An independent check of packaging, by a model, lost 5 of 5 files after it replaced a disk on `/usr/local/data`, and the unit did not start without that disk. The generator left paths below system directories as they were, so they stayed bind mounts.
+It now widens them too, with `ProtectHome=no` for `/home` and `/root`. `/etc` holds the keys, and is widened only if `/etc/fstab` has a mount below it.
+Under systemd, no file was lost with the disk on `/usr/local/data`, `/home`, `/home/data`, `/etc/trenza/data` or `/opt/data`, and the unit started without it. The cost is that only file permissions protect that directory on such a host.
+
+Test: `a_path_below_a_system_directory_is_widened_too`.

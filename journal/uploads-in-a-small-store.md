@@ -24,3 +24,8 @@ attack with real bytes. Nothing is lost meanwhile: other vehicles keep their fil
 
 An independent check, by a model, agrees that only a quota from the operator can limit saved files, and that nothing confirmed is lost. Revoking the key does not free what was saved, though, and
 reservations need no attacker: one vehicle at 20 kB/s, with a 44 MiB file for a 64 MiB disk, kept another's 8 MiB file out for the whole 60 s that it waited.
+
+## A timeout on a saturated machine
+
+`uploads_that_together_exceed_the_store_complete_a_few_at_a_time` once passed its 30 s with 42 test threads on three cores. It takes 6 s alone, and took 26 s beside 24 busy loops on three cores. By `schedstat`, the store's threads then ran for 0.3 s and waited for a core for 29 s in all.
+At the nice value of the other processes they waited for 3.5 s, and the test took 18 s. They yield to feeds by design, so neither the gateway nor the test was changed.
