@@ -61,3 +61,4 @@ The first attempt let an entry under `.trenza` speak for the vehicles' directori
 
 **Still open.** The rule needs birth times, and one restored mtime. The same check found that `tar` continues after a failed write, as on a full disk, and sets every mtime. A gateway that first sees that copy once space is free sees a complete copy
 with fewer or shorter files, as consumers may leave it: `a_copy_gives_no_receipt_after_tar_has_continued_past_an_error`.
+`chown -R` or `chmod -R` after a failed `tar` renews every ctime, as does the `touch` with which an operator declares a copy complete: `a_copy_gives_no_receipt_after_a_failed_tar_and_chmod`.

@@ -243,6 +243,16 @@ fn a_copy_gives_no_receipt_after_tar_has_continued_past_an_error() {
     assert_restore_is_awaited(create_backup("ambulance-001/large"), script);
 }
 
+/// The new ctime makes the last file's mtime look restored.
+#[test]
+#[should_panic(expected = "the saved file is lost")]
+fn a_copy_gives_no_receipt_after_a_failed_tar_and_chmod() {
+    let script = "mv uploads original && mkdir uploads &&
+        ! tar -C backup --sort=name -c . | head -c 1M | tar -C uploads -x &&
+        sleep 0.1 && chmod -R g+w uploads";
+    assert_restore_is_awaited(create_backup("ambulance-001/large"), script);
+}
+
 #[test]
 fn a_complete_rsync_to_a_new_file_system_is_accepted() {
     let mut testbed = create_backup("ambulance-001/large");
