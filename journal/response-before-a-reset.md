@@ -57,4 +57,30 @@ The change was incomplete too. After a client had half-closed a request of 200 k
 A shorter delay, or one only while a link seems to work, would not help. The relay's socket is the same in both cases, so whatever sends this response after the reset also sends an aborted message,
 and an outage is noticed only later. A lost response is an error that the client sees, and a delivered abort is a wrong answer. The reset therefore wins again.
 
-**Tests.** `no_byte_of_a_half_closed_response_leaves_after_its_abort` fails with the change. `response_before_reset` and `response_after_client_half_close` are expected to fail.
+**Tests.** `no_byte_of_a_half_closed_response_leaves_after_its_abort` fails with the change.
+
+## The fix
+
+That conclusion was too strong. An aborted message that leaves at once is no wrong answer: plain TCP sends it too, and its program cannot know whether it had left. It is wrong only if it leaves much later.
+
+The relay now resets its stream no earlier than 40 ms after the kernel received the program's last byte, and meanwhile forwards what is readable. The result is that of the same abort up to 40 ms later.
+It waits for no acknowledgment and no link, and a pause of the process uses up the interval. The interval also keeps the reset out of the receiver's batch with the bytes, so a peer of commit 6fe6360 needs no change.
+
+- It applies at both ends, since a client that ignores acknowledgments and closes lost its last message in the same way.
+- It applies only if the program was sent bytes, which a close with unread input needs. A first request that is aborted is reset at once, as before.
+- The end is forwarded only if a FIN came before the reset. `tcpi_bytes_received` counts that as one byte in every state, which the errors of the withdrawn fix did not show.
+
+| On the real programs | Before | After |
+| --- | --- | --- |
+| An HTTP server's 401 is lost, direct and through a connector | 25 and 45 of 60 | 0 |
+| `response_before_reset` | 40 of 40 | 0 |
+| `response_after_client_half_close` | 15 of 20 | 0 |
+| Aborted messages arrive after an outage of 0.3 s, also with a paused gateway or connector | 0 of 32 | 0 |
+
+In 23 of 24 combinations of lengths and half-closes, the client read the same bytes and the same end as over loopback. In the other, the first responses of 30 kB on a new connection were cut short by a reset.
+
+**Cost.** Such a reset is up to 40 ms later, and bytes can leave for that long after it. A connector that is paused within that interval holds back the reset of bytes that its gateway has, as one that is paused just before the abort always did.
+
+**Limit.** A message that needs longer to leave, through loss, the congestion window or a busy host, is still lost with a reset. Plain TCP does not repeat it after a reset either.
+
+**Test.** `a_message_precedes_the_reset_of_a_close_with_unread_input`. The two checks in `tests/known_issues` allow no loss at all, so they accept both results.

@@ -14,7 +14,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use futures_util::{FutureExt, TryFutureExt};
+use futures_util::FutureExt;
 use socket2::{SockRef, Socket};
 use tokio::io::{Interest, ReadBuf};
 use tokio::net::TcpStream;
@@ -33,6 +33,9 @@ const MESSAGE_LENGTH: usize = 1024;
 const MAX_CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The value of `tcpi_state` after the peer's FIN.
 const TCP_CLOSE_WAIT: u8 = 8;
+/// The least time between a program's last byte and the reset of its stream, if it may have closed
+/// with unread input. It allows for one transmission, and for no outage (journal/response-before-a-reset.md).
+const MIN_RESET_INTERVAL: Duration = Duration::from_millis(40);
 
 /// Creates a socket whose peer gets a reset if the process dies or drops it, until [`relay`] has
 /// finished. Accepted sockets inherit these options from a listening one.
@@ -58,14 +61,46 @@ struct SocketSink {
     /// Whether the relay's FIN followed the program's, and no byte was outstanding. The program can
     /// then no longer abort, and a reset only shows that its kernel has discarded the closed socket.
     ignores_reset: AtomicBool,
+    /// Whether [`Self::delay_reset`] has taken the socket's error.
+    has_delayed_reset: AtomicBool,
 }
 
 impl SocketSink {
     fn check_error(&self) -> io::Result<()> {
         match check_socket(&self.socket) {
             Err(_) if self.ignores_reset.load(Relaxed) => Ok(()),
+            Ok(()) if self.has_delayed_reset.load(Relaxed) => {
+                Err(ErrorKind::ConnectionReset.into())
+            }
             result => result,
         }
+    }
+
+    /// Returns `result`, but that of a reset only once the program's last bytes have had time to leave.
+    async fn delay_reset(&self, result: Result<()>) -> Result<()> {
+        if result.as_ref().is_err_and(anyhow::Error::is::<io::Error>)
+            && let Some(delay) = self.compute_reset_delay()
+        {
+            self.has_delayed_reset.store(true, Relaxed);
+            // Boxed so that the task of an idle connection keeps no room for it.
+            Box::pin(tokio::time::sleep(delay)).await;
+        }
+        result
+    }
+
+    /// The rest of `MIN_RESET_INTERVAL`. The kernel's time of arrival includes a pause of this process.
+    fn compute_reset_delay(&self) -> Option<Duration> {
+        let info = read_tcp_info(self.socket.as_raw_fd()).ok()?;
+        let age = Duration::from_millis(info.tcpi_last_data_recv.into());
+        (info.tcpi_data_segs_out > 0 && info.tcpi_data_segs_in > 0 && age < MIN_RESET_INTERVAL)
+            .then(|| MIN_RESET_INTERVAL - age)
+    }
+
+    /// Whether a FIN followed the `read_length` bytes that have emptied the socket. After a reset,
+    /// a read reports the end without one too. The kernel counts a FIN as one received byte.
+    fn has_fin_after(&self, read_length: u64) -> bool {
+        let descriptor = self.socket.as_raw_fd();
+        read_tcp_info(descriptor).is_ok_and(|info| info.tcpi_bytes_received == read_length + 1)
     }
 
     async fn wait_for_error(&self) -> io::Error {
@@ -123,6 +158,7 @@ pub async fn relay(
         counters: Arc::clone(counters),
         write_error: Mutex::default(),
         ignores_reset: AtomicBool::new(false),
+        has_delayed_reset: AtomicBool::new(false),
     });
     receive.set_sink(&sink);
     let socket = &sink.socket;
@@ -132,15 +168,26 @@ pub async fn relay(
     };
     let both_directions = async {
         tokio::try_join!(
-            copy_to_stream(&sink, send).inspect_ok(|()| guard.has_sent_end.store(true, Relaxed)),
-            copy_to_socket(receive, &sink, &guard),
+            async {
+                sink.delay_reset(copy_to_stream(&sink, send).await).await?;
+                guard.has_sent_end.store(true, Relaxed);
+                Ok(())
+            },
+            async {
+                let result = copy_to_socket(receive, &sink, &guard).await;
+                sink.delay_reset(result).await
+            },
         )
+    };
+    let reset = async {
+        sink.delay_reset(Err(sink.wait_for_error().await.into()))
+            .await
     };
     let result = tokio::select! {
         biased;
         // Notices a reset while neither direction is reading or writing the socket. It comes first
         // because Linux keeps the bytes and the FIN readable that a program has since aborted.
-        error = sink.wait_for_error() => Err(error.into()),
+        Err(error) = reset => Err(error),
         result = both_directions => result,
     };
     result.inspect_err(|_| send.reset(0))?;
@@ -161,7 +208,7 @@ async fn wait_for_close(sink: &SocketSink) -> io::Result<()> {
 
 async fn copy_to_stream(sink: &SocketSink, send: &mut impl ByteSender) -> Result<()> {
     let socket = &sink.socket;
-    let mut has_backlog = false;
+    let (mut has_backlog, mut read_length) = (false, 0);
     loop {
         tokio::select! {
             biased;
@@ -175,18 +222,20 @@ async fn copy_to_stream(sink: &SocketSink, send: &mut impl ByteSender) -> Result
         };
         match length {
             Some(0) => break,
-            Some(length) => sink.counters.record_sent_bytes(length),
+            Some(length) => {
+                sink.counters.record_sent_bytes(length);
+                read_length += length as u64;
+            }
             None => continue,
         }
         has_backlog = length >= Some(MESSAGE_LENGTH);
     }
-    sink.check_error()?;
-    sink.write_error
-        .lock()
-        .unwrap()
-        .take()
-        .map_or(Ok(()), Err)?;
-    send.finish()?;
+    let error = (sink.check_error().err()).or_else(|| sink.write_error.lock().unwrap().take());
+    if error.is_none() || (sink.compute_reset_delay().is_some() && sink.has_fin_after(read_length))
+    {
+        send.finish()?;
+    }
+    error.map_or(Ok(()), Err)?;
     send.finished().await
 }
 

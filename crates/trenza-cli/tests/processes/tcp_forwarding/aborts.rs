@@ -194,6 +194,51 @@ fn a_response_that_is_aborted_at_once_in_an_outage_is_not_delivered() {
     }
 }
 
+/// Returns what `reader` gets once `writer` has written and closed with unread input, and whether it ends cleanly.
+fn close_with_unread_input(
+    mut writer: TcpStream,
+    mut reader: TcpStream,
+    has_fin: bool,
+) -> (Vec<u8>, bool) {
+    reader.write_all(b"unread").unwrap();
+    writer.peek(&mut [0]).unwrap();
+    writer.write_all(b"message").unwrap();
+    if has_fin {
+        writer.shutdown(std::net::Shutdown::Write).unwrap();
+    }
+    drop(writer);
+    let mut bytes = Vec::new();
+    let has_clean_end = reader.read_to_end(&mut bytes).is_ok();
+    (bytes, has_clean_end)
+}
+
+/// A busy host can delay a relay beyond `MIN_RESET_INTERVAL`, so some messages may still be lost.
+#[test]
+fn a_message_precedes_the_reset_of_a_close_with_unread_input() {
+    for has_connector in [false, true] {
+        let testbed = start_testbed(has_connector);
+        for (is_response, has_fin) in [(true, true), (true, false), (false, true), (false, false)] {
+            let results = [(); 30].map(|()| {
+                let open = testbed.connect(0, Service::Records).unwrap();
+                match is_response {
+                    true => close_with_unread_input(open.server, open.client, has_fin),
+                    false => close_with_unread_input(open.client, open.server, has_fin),
+                }
+            });
+            let case = format!(
+                "has_connector {has_connector}, is_response {is_response}, has_fin {has_fin}"
+            );
+            assert!(
+                has_fin || results.iter().all(|(_, has_clean_end)| !has_clean_end),
+                "{case}"
+            );
+            let expected = (b"message".to_vec(), has_fin);
+            let count = results.iter().filter(|result| **result == expected).count();
+            assert!(count >= 20, "{count} of 30 messages arrived with {case}");
+        }
+    }
+}
+
 /// Two ends of a connection without a forward.
 fn create_socket_pair() -> (TcpStream, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -201,7 +246,7 @@ fn create_socket_pair() -> (TcpStream, TcpStream) {
     (client, listener.accept().unwrap().0)
 }
 
-/// A relay cannot deliver the first case and discard the second (journal/response-before-a-reset.md).
+/// A relay has to treat both cases alike (journal/response-before-a-reset.md).
 #[test]
 fn without_a_forward_a_close_with_unread_input_is_indistinguishable_from_an_abort() {
     let observations = [false, true].map(|is_abort| {
