@@ -93,11 +93,21 @@ pub struct NoticeHistory {
     latest: Option<(Instant, Duration)>,
     /// Since when connection attempts have had no answer, and when that was last seen.
     silence: Option<(Instant, Instant)>,
-    /// The start of the first of successive connections with an unread request, and when one was last seen.
-    unread: Option<(Instant, Instant)>,
+    unread: Option<UnreadSeries>,
     /// The start of the newest connection whose request the service has accepted.
     accepted_start: Option<Instant>,
     discards: Option<DiscardSeries>,
+}
+
+/// Successive connections with an unread request.
+#[derive(Clone, Copy)]
+struct UnreadSeries {
+    first_start: Instant,
+    newest_start: Instant,
+    /// When any of them was last seen.
+    sample_time: Instant,
+    /// When one before the newest was last seen.
+    earlier_sample_time: Instant,
 }
 
 /// Successive connections that the service has half-closed without reading.
@@ -130,14 +140,28 @@ impl NoticeHistory {
     }
 
     /// For the connection that began at `start`. Returns the delay, unless its request is the only unread one.
+    /// Those that were reset count until a program that retries would have made another.
     pub fn record_unread_request(&mut self, now: Instant, start: Instant) -> Option<Duration> {
         if Some(start) < self.accepted_start {
             return None;
         }
-        let previous = (self.unread).filter(|(_, time)| now - *time < MAX_RETRY_DELAY);
-        let first_start = previous.map_or(start, |(first_start, _)| first_start.min(start));
-        self.unread = Some((first_start, now));
-        (first_start < start).then(|| now - first_start)
+        (self.unread).take_if(|series| now - series.sample_time >= MAX_RETRY_DELAY);
+        let series = self.unread.get_or_insert(UnreadSeries {
+            first_start: start,
+            newest_start: start,
+            sample_time: now,
+            earlier_sample_time: now,
+        });
+        if start != series.newest_start {
+            series.earlier_sample_time = now;
+        }
+        series.first_start = series.first_start.min(start);
+        series.newest_start = series.newest_start.max(start);
+        series.sample_time = now;
+        let retry_timeout = (2 * (series.newest_start - series.first_start))
+            .clamp(MAX_RETRY_DELAY, MAX_DISCARD_INTERVAL);
+        (series.first_start < start && now - series.earlier_sample_time < retry_timeout)
+            .then(|| now - series.first_start)
     }
 
     /// For the connection that began at `start` and ended at `now`.
@@ -169,8 +193,7 @@ impl NoticeHistory {
     /// For a connection that has ended cleanly, although no read was seen.
     pub fn record_unverified_request(&mut self, start: Instant) {
         self.accepted_start = self.accepted_start.max(Some(start));
-        self.unread
-            .take_if(|(first_start, _)| *first_start <= start);
+        self.unread.take_if(|series| series.first_start <= start);
     }
 
     pub fn record_connection(&mut self) {
@@ -181,6 +204,44 @@ impl NoticeHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The seconds below 300 that have a delay. `connections` has the first and last second of each unread request.
+    fn list_delayed_seconds(connections: &[(u64, u64)]) -> Vec<u64> {
+        let (start, mut history) = (Instant::now(), NoticeHistory::default());
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        Vec::from_iter((0..300).filter(|&second| {
+            let delays = (connections.iter())
+                .filter(|(first, last)| (first + 1..=*last).contains(&second))
+                .filter_map(|(first, _)| {
+                    history.record_unread_request(get_time(second), get_time(*first))
+                });
+            delays.count() > 0
+        }))
+    }
+
+    #[test]
+    fn a_request_that_was_reset_counts_only_until_the_next_retry_is_overdue() {
+        assert!(list_delayed_seconds(&[(0, 4), (4, 300)]).last() < Some(&20));
+        assert_eq!(
+            list_delayed_seconds(&[(0, 300), (4, 300)]),
+            Vec::from_iter(5..300)
+        );
+        for timeout_s in [2, 30, 120] {
+            let retries =
+                Vec::from_iter((0..150).map(|index| (index * timeout_s, (index + 1) * timeout_s)));
+            assert_eq!(
+                list_delayed_seconds(&retries),
+                Vec::from_iter(timeout_s + 1..300)
+            );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a reconnect causes a delay")]
+    fn known_issue_a_reconnect_to_a_service_that_needs_no_request_causes_no_delay() {
+        let delays = list_delayed_seconds(&[(0, 4), (4, 300)]);
+        assert!(delays.is_empty(), "a reconnect causes a delay");
+    }
 
     #[test]
     fn the_delay_of_repeated_discards_lasts_until_the_next_request() {
