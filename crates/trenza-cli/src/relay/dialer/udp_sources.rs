@@ -65,6 +65,8 @@ pub struct UdpSources {
     ports: Arc<PortTable>,
     /// Oldest first.
     listeners: Mutex<HashMap<QueueKey, VecDeque<Listener>>>,
+    /// No socket takes these, because a stopped service on this host could then not start.
+    service_ports: Mutex<Vec<u16>>,
 }
 
 impl UdpSources {
@@ -72,13 +74,18 @@ impl UdpSources {
         Self {
             ports,
             listeners: Mutex::default(),
+            service_ports: Mutex::default(),
         }
     }
 
-    /// Closes the listeners for other ports than `service_ports`.
+    /// Closes the listeners for other ports than `service_ports`, and leaves those ports free.
     pub fn retain_listeners(&self, service_ports: &[u16]) {
+        *self.service_ports.lock().unwrap() = service_ports.to_vec();
         let mut listeners = self.listeners.lock().unwrap();
         listeners.retain(|key, _| service_ports.contains(&key.0.port()));
+        for queue in listeners.values_mut() {
+            queue.retain(|listener| !service_ports.contains(&listener.address.port()));
+        }
     }
 
     /// Opens listeners for each source address of which earlier processes have left few ports that
@@ -193,6 +200,7 @@ impl UdpSources {
         let first_index = rand::random_range(0..=blocks.len());
         blocks.rotate_left(first_index);
         let pool = (key.0.ip(), key.0.port());
+        let service_ports = self.service_ports.lock().unwrap().clone();
         (blocks.into_iter())
             .flat_map(move |block| {
                 self.ports
@@ -201,7 +209,9 @@ impl UdpSources {
                     .skip(skip_count)
             })
             // On the service's own host, a socket with its port could connect to itself.
-            .filter(move |port| port.number != key.0.port())
+            .filter(move |port| {
+                port.number != key.0.port() && !service_ports.contains(&port.number)
+            })
     }
 
     /// Returns `None` if the port is in hold-down, or a datagram has arrived.
@@ -252,4 +262,19 @@ fn bind_listener(
         }
     }
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_port_of_another_service_is_no_candidate() {
+        let directory = tempfile::tempdir().unwrap();
+        let sources = UdpSources::new(PortTable::open(directory.path(), 0));
+        sources.retain_listeners(&[40_000, 40_001]);
+        let key = QueueKey(([127, 0, 0, 1], 40_000).into());
+        let candidates = sources.list_candidates(&[40_000, 40_001, 40_002], key, 0);
+        assert_eq!(Vec::from_iter(candidates.map(|port| port.number)), [40_002]);
+    }
 }
