@@ -205,7 +205,9 @@ impl Service {
         loop {
             tokio::time::sleep(queue_delay.choose_interval()).await;
             let addresses = socket.get_active_addresses(FEED_IDLE_TIMEOUT);
-            match queue_delay.measure_delay(Instant::now(), addresses) {
+            match queue_delay
+                .measure_delay(Instant::now(), addresses, || socket.take_sent_datagrams())
+            {
                 Duration::ZERO => {}
                 delay => self.report_delay(vehicle, delay),
             }

@@ -41,6 +41,13 @@ pub struct DatagramQueue {
     pub drop_count: u32,
 }
 
+/// What one sender has added to a [`DatagramQueue`].
+#[derive(Clone, Copy, Default)]
+pub struct SentDatagrams {
+    pub count: u64,
+    pub payload_bytes: u64,
+}
+
 /// The queue that gets the datagrams from `local` to `peer`. Fails if it is not in this network namespace.
 pub fn read_peer_datagram_queue(local: SocketAddr, peer: SocketAddr) -> io::Result<DatagramQueue> {
     // Unlike that for TCP, the lookup for UDP takes the sender's address first (`udp_dump_one`).

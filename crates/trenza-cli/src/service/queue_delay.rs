@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use self::backlog::Backlog;
 use super::NOTICE_INTERVAL;
-use crate::relay::peer_socket::{DatagramQueue, is_local_address, read_peer_datagram_queue};
+use crate::relay::peer_socket::{
+    DatagramQueue, SentDatagrams, is_local_address, read_peer_datagram_queue,
+};
 
 /// The queue of a busy service is rarely empty. If its lengths are random, they do not fall in this
 /// many samples with a probability of 1/15!.
@@ -21,9 +23,11 @@ pub struct QueueDelay {
     locality: Option<(SocketAddr, bool)>,
     period: Option<UnreadPeriod>,
     backlog: Backlog,
+    /// That of the latest sample.
+    drop_count: u32,
 }
 
-/// Successive samples in which the queue was not empty, and became shorter only after an overflow.
+/// Successive samples in which the queue was not empty, and showed a read only after an overflow.
 struct UnreadPeriod {
     start: Instant,
     first: DatagramQueue,
@@ -34,9 +38,10 @@ struct UnreadPeriod {
 }
 
 impl UnreadPeriod {
-    /// Returns whether the period continues with `queue`.
-    fn admit_sample(&mut self, queue: DatagramQueue) -> bool {
-        if queue.allocated_bytes >= self.latest.allocated_bytes {
+    /// Returns whether the period continues with `queue`. Without a read, it has grown by `arrivals`.
+    fn admit_sample(&mut self, queue: DatagramQueue, arrivals: SentDatagrams) -> bool {
+        let unread_bytes = u64::from(self.latest.allocated_bytes) + arrivals.payload_bytes;
+        if u64::from(queue.allocated_bytes) >= unread_bytes {
             return true;
         }
         let drop_count = std::mem::replace(&mut self.drop_count_at_read, queue.drop_count);
@@ -57,7 +62,13 @@ impl QueueDelay {
     }
 
     /// Takes a sample. `addresses` are the flow's and the service's, or `None` for an idle flow.
-    pub fn measure_delay(&mut self, now: Instant, addresses: Option<[SocketAddr; 2]>) -> Duration {
+    pub fn measure_delay(
+        &mut self,
+        now: Instant,
+        addresses: Option<[SocketAddr; 2]>,
+        take_sent_datagrams: impl Fn() -> SentDatagrams,
+    ) -> Duration {
+        let sent = take_sent_datagrams();
         let queue = addresses.and_then(|[local, service]| {
             if self.locality.is_none_or(|(address, _)| address != service) {
                 self.locality = Some((service, is_local_address(service).ok()?));
@@ -65,12 +76,27 @@ impl QueueDelay {
             self.locality.filter(|(_, is_local)| *is_local)?;
             read_peer_datagram_queue(local, service).ok()
         });
-        self.record_sample(now, queue.unwrap_or_default())
+        // The sample may already include these.
+        take_sent_datagrams();
+        self.record_sample(now, queue.unwrap_or_default(), sent)
     }
 
-    fn record_sample(&mut self, now: Instant, queue: DatagramQueue) -> Duration {
-        self.backlog.record_sample(now, queue.allocated_bytes);
-        let period_duration = self.update_period(now, queue);
+    fn record_sample(
+        &mut self,
+        now: Instant,
+        queue: DatagramQueue,
+        sent: SentDatagrams,
+    ) -> Duration {
+        let has_drops =
+            std::mem::replace(&mut self.drop_count, queue.drop_count) != queue.drop_count;
+        let arrivals = if has_drops {
+            SentDatagrams::default()
+        } else {
+            sent
+        };
+        self.backlog
+            .record_sample(now, queue.allocated_bytes, arrivals);
+        let period_duration = self.update_period(now, queue, arrivals);
         match self.backlog.estimate_age() {
             Some((release_time, age)) => age.max(period_duration.min(now - release_time)),
             None => period_duration,
@@ -78,8 +104,14 @@ impl QueueDelay {
     }
 
     /// Returns the duration of the [`UnreadPeriod`], once it has enough samples.
-    fn update_period(&mut self, now: Instant, queue: DatagramQueue) -> Duration {
-        self.period.take_if(|period| !period.admit_sample(queue));
+    fn update_period(
+        &mut self,
+        now: Instant,
+        queue: DatagramQueue,
+        arrivals: SentDatagrams,
+    ) -> Duration {
+        self.period
+            .take_if(|period| !period.admit_sample(queue, arrivals));
         if queue.allocated_bytes == 0 {
             return Duration::ZERO;
         }
@@ -111,7 +143,11 @@ mod tests {
                 allocated_bytes,
                 drop_count,
             };
-            delay.record_sample(start + index * SHORT_INTERVAL, queue)
+            delay.record_sample(
+                start + index * SHORT_INTERVAL,
+                queue,
+                SentDatagrams::default(),
+            )
         });
         delays.max().unwrap().as_secs()
     }
@@ -134,7 +170,12 @@ mod tests {
                 allocated_bytes: 10 * (lag + index % batch_length),
                 drop_count: index * u32::from(has_drops),
             };
-            (delay.record_sample(start + index * SHORT_INTERVAL, queue)).as_millis()
+            (delay.record_sample(
+                start + index * SHORT_INTERVAL,
+                queue,
+                SentDatagrams::default(),
+            ))
+            .as_millis()
         }));
         [delays[100..].iter().min(), delays[100..].iter().max()].map(|delay| *delay.unwrap())
     }
@@ -160,6 +201,58 @@ mod tests {
         assert!(compute_delay_range_ms(12, 4, false)[0] > 0, "no delay");
     }
 
+    /// A burst of datagrams of 200 bytes arrives in every fifth interval, and the queue holds the latest `queued_count` bursts.
+    fn compute_max_burst_delay_ms(burst_lengths: &[u32], queued_count: usize) -> u128 {
+        let (start, mut delay) = (Instant::now(), QueueDelay::default());
+        let mut bursts = Vec::new();
+        let delays = (0..600).map(|index| {
+            let mut sent = SentDatagrams::default();
+            if index % 5 == 0 {
+                let length = burst_lengths[bursts.len() % burst_lengths.len()];
+                bursts.push(length);
+                (sent.count, sent.payload_bytes) = (length.into(), 200 * u64::from(length));
+            }
+            let queue = DatagramQueue {
+                allocated_bytes: 960 * bursts.iter().rev().take(queued_count).sum::<u32>(),
+                drop_count: 0,
+            };
+            delay.record_sample(start + index * SHORT_INTERVAL, queue, sent)
+        });
+        delays.max().unwrap().as_millis()
+    }
+
+    #[test]
+    fn a_burst_that_replaces_the_previous_one_between_two_samples_shows_a_read() {
+        for burst_lengths in [&[49, 50, 50, 50, 50, 50][..], &[48, 49, 50, 51, 52]] {
+            let delays_ms = [1, 1000].map(|count| compute_max_burst_delay_ms(burst_lengths, count));
+            assert!(
+                delays_ms[0] <= 500 && delays_ms[1] > 59_000,
+                "{delays_ms:?}"
+            );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the delay is too low")]
+    fn known_issue_a_backlog_of_bursts_has_its_age_as_its_delay() {
+        let (start, mut delay) = (Instant::now(), QueueDelay::default());
+        // A burst arrives every second, and is read 2.5 s later.
+        let delays = (0..600).map(|index| {
+            let queue = DatagramQueue {
+                allocated_bytes: 50_000 * (3 - index % 10 / 5),
+                drop_count: 0,
+            };
+            let count = 50 * u64::from(index % 10 == 0);
+            let sent = SentDatagrams {
+                count,
+                payload_bytes: 200 * count,
+            };
+            delay.record_sample(start + index * SHORT_INTERVAL, queue, sent)
+        });
+        let delay = Vec::from_iter(delays)[599];
+        assert!(delay.as_secs() >= 2, "the delay is too low: {delay:?}");
+    }
+
     #[test]
     fn a_long_queue_of_random_lengths_has_no_delay() {
         use rand::{Rng, SeedableRng};
@@ -173,7 +266,11 @@ mod tests {
             };
             assert!(
                 delay
-                    .record_sample(start + index * SHORT_INTERVAL, queue)
+                    .record_sample(
+                        start + index * SHORT_INTERVAL,
+                        queue,
+                        SentDatagrams::default()
+                    )
                     .is_zero()
             );
         }

@@ -15,6 +15,7 @@ use super::DatagramSocket;
 use crate::protocol::Refusal;
 use crate::relay::TrafficCounters;
 use crate::relay::dialer::{Destinations, PortLease, ServiceDialer, SocketHistory, Verdict};
+use crate::relay::peer_socket::SentDatagrams;
 
 /// Linux sends a host one port unreachable a second (`icmp_ratelimit`).
 const REFUSED_ERROR_INTERVAL: Duration = Duration::from_secs(2);
@@ -31,6 +32,8 @@ pub struct ServiceSocket {
     current: watch::Sender<Arc<ConnectedSocket>>,
     /// Cancelled once the flow has met the refusal of every address.
     refusal: CancellationToken,
+    /// Locked during each send, so that it omits no datagram that has arrived.
+    sent: Mutex<SentDatagrams>,
 }
 
 struct ConnectedSocket {
@@ -55,6 +58,7 @@ impl ServiceSocket {
             build_header,
             current: watch::Sender::new(Arc::new(socket)),
             refusal: CancellationToken::new(),
+            sent: Mutex::default(),
         })
     }
 
@@ -77,6 +81,11 @@ impl ServiceSocket {
             .get_last_send()
             .filter(|time| time.elapsed() < idle_timeout)?;
         Some([current.socket.local_addr().ok()?, history.address])
+    }
+
+    /// What the flow has sent since the previous call.
+    pub fn take_sent_datagrams(&self) -> SentDatagrams {
+        std::mem::take(&mut self.sent.lock().unwrap())
     }
 
     /// Like [`DatagramSocket::receive`], and records the ICMP errors that arrive meanwhile.
@@ -134,7 +143,14 @@ impl ServiceSocket {
     pub(super) fn try_send(&self, data: &[u8], segment_length: Option<u16>) -> io::Result<()> {
         let current = self.current.borrow();
         (current.destinations).record_send(Instant::now(), &mut current.history.lock().unwrap());
-        let send = || current.socket.try_send(data, segment_length, None);
+        let send = || {
+            let mut sent = self.sent.lock().unwrap();
+            current.socket.try_send(data, segment_length, None)?;
+            sent.count +=
+                segment_length.map_or(1, |length| data.len().div_ceil(length.max(1).into())) as u64;
+            sent.payload_bytes += data.len() as u64;
+            Ok(())
+        };
         match send() {
             // The call may have reported an earlier datagram's error instead of sending this one.
             Err(error) if find_error_interval(&error).is_some() => {

@@ -7,15 +7,22 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use crate::relay::peer_socket::SentDatagrams;
+
+/// Linux allocates an `sk_buff` and at least a small head for each datagram that it does not coalesce.
+const DATAGRAM_OVERHEAD_BYTES: u64 = 256 + 576;
+/// Allocations are rounded up, and a release that is underestimated adds a whole burst to the age.
+const ALLOCATION_MARGIN: f64 = 1.25;
 const MAX_SAMPLE_COUNT: usize = 128;
 /// The random lengths of a busy service's queue fall in at most `MAX_RELEASE_COUNT` of
 /// `WINDOW_LENGTH` intervals with a probability below 1e-6.
 const WINDOW_LENGTH: usize = 32;
 const MAX_RELEASE_COUNT: usize = 7;
 
-/// The time and the allocated bytes of each sample since the queue was last empty. Newest first.
+/// The time, the allocated bytes and the flow's own arrivals of each sample since the queue was last
+/// empty. Newest first.
 #[derive(Default)]
-pub struct Backlog(VecDeque<(Instant, u32)>);
+pub struct Backlog(VecDeque<(Instant, u32, SentDatagrams)>);
 
 /// Two successive samples.
 struct SampleInterval {
@@ -23,21 +30,28 @@ struct SampleInterval {
     duration: Duration,
     start_bytes: f64,
     growth_bytes: f64,
+    arrivals: SentDatagrams,
 }
 
 impl SampleInterval {
+    /// What the flow's own arrivals have allocated.
+    fn estimate_own_bytes(&self) -> f64 {
+        let overhead_bytes = self.arrivals.count * DATAGRAM_OVERHEAD_BYTES;
+        ALLOCATION_MARGIN * (self.arrivals.payload_bytes + overhead_bytes) as f64
+    }
+
     fn has_release(&self) -> bool {
-        self.growth_bytes < 0.0
+        self.growth_bytes < self.arrivals.payload_bytes as f64
     }
 }
 
 impl Backlog {
-    pub fn record_sample(&mut self, now: Instant, allocated_bytes: u32) {
+    pub fn record_sample(&mut self, now: Instant, allocated_bytes: u32, arrivals: SentDatagrams) {
         if allocated_bytes == 0 {
             *self = Self::default();
         } else {
             self.0.truncate(MAX_SAMPLE_COUNT - 1);
-            self.0.push_front((now, allocated_bytes));
+            self.0.push_front((now, allocated_bytes, arrivals));
         }
     }
 
@@ -66,8 +80,9 @@ impl Backlog {
         let (mut released_bytes, mut arrival_time) = (0.0, release_time);
         for interval in intervals {
             if interval.has_release() {
+                let arrival_bytes = arrival_rate * interval.duration.as_secs_f64();
                 released_bytes +=
-                    arrival_rate * interval.duration.as_secs_f64() - interval.growth_bytes;
+                    arrival_bytes.max(interval.estimate_own_bytes()) - interval.growth_bytes;
             }
             if released_bytes >= interval.start_bytes {
                 break;
@@ -81,11 +96,12 @@ impl Backlog {
     fn iter_intervals(&self) -> impl Iterator<Item = SampleInterval> {
         let pairs = self.0.iter().zip(self.0.iter().skip(1));
         pairs.map(
-            |(&(end, end_bytes), &(start, start_bytes))| SampleInterval {
+            |(&(end, end_bytes, arrivals), &(start, start_bytes, _))| SampleInterval {
                 start,
                 duration: end - start,
                 start_bytes: start_bytes.into(),
                 growth_bytes: f64::from(end_bytes) - f64::from(start_bytes),
+                arrivals,
             },
         )
     }
