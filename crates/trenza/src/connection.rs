@@ -362,14 +362,20 @@ impl Connection {
     ) -> Poll<Result<Option<usize>, ReadError>> {
         self.inspect(|connection, entry| match connection.read(id, buffer) {
             Err(ReadError::Blocked) => {
-                let reader = &mut entry.get_held_stream(id).reader;
+                let stream = entry.get_held_stream(id);
+                stream.arrival_time = trenza_proto::Instant::NEVER;
+                let reader = &mut stream.reader;
                 reader.take_if(|reader| !reader.will_wake(context.waker()));
                 reader.get_or_insert_with(|| context.waker().clone());
                 Poll::Pending
             }
             result => {
+                let stream = entry.get_held_stream(id);
                 // A sink must not overtake the bytes that the reader now holds.
-                entry.get_held_stream(id).reader = None;
+                if stream.reader.take().is_some() {
+                    // That time belongs to bytes that the sink has taken.
+                    stream.arrival_time = trenza_proto::Instant::NEVER;
+                }
                 Poll::Ready(result)
             }
         })

@@ -51,6 +51,8 @@ pub(super) struct State {
     /// When the task's timer fires. It is only ever moved to an earlier time, which is rare.
     timer_deadline: Instant,
     pub reader: Option<Waker>,
+    /// When the input arrived for which `reader` was last woken, or `NEVER`.
+    pub arrival_time: Instant,
     /// Takes bytes while `reader` waits.
     pub sink: Option<Weak<dyn StreamSink>>,
     pub writer: Option<Waker>,
@@ -72,6 +74,7 @@ impl Driver {
             task: Waker::noop().clone(),
             timer_deadline: Instant::NEVER,
             reader: None,
+            arrival_time: Instant::NEVER,
             sink: None,
             writer: None,
             end_waiters: SmallVec::new(),
@@ -199,6 +202,9 @@ impl State {
         let reader = self
             .reader
             .take_if(|_| self.stream.poll_readable().is_ready());
+        if reader.is_some() {
+            self.arrival_time = now;
+        }
         let writer = self.writer.take_if(|_| self.stream.is_writable());
         reader.into_iter().chain(writer).for_each(Waker::wake);
         let confirmed_pause_end = (self.unconfirmed_pause_end)

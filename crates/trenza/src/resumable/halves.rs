@@ -6,8 +6,10 @@ use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use trenza_proto::Instant;
 use trenza_proto::resumable::{ResumableId, Stream, StreamError};
 
 use super::driver::{Driver, read_clock, with_scratch};
@@ -175,6 +177,12 @@ impl Receiver {
         poll_fn(|context| self.poll_input(context, Stream::read_datagram)).await
     }
 
+    /// Like [`RecvStream::measure_read_delay`](crate::RecvStream::measure_read_delay).
+    pub fn measure_read_delay(&self) -> Duration {
+        let (arrival_time, now) = (self.driver.lock().arrival_time, read_clock());
+        now - arrival_time.min(now)
+    }
+
     /// Waits, without reading, until this direction can no longer end cleanly. Never completes once
     /// all of it has arrived.
     pub async fn failed(&self) -> StreamError {
@@ -205,7 +213,9 @@ impl Receiver {
         }
         let poll = read(&mut state.stream);
         match poll {
-            Poll::Pending => state.reader = Some(context.waker().clone()),
+            Poll::Pending => {
+                (state.reader, state.arrival_time) = (Some(context.waker().clone()), Instant::NEVER)
+            }
             Poll::Ready(_) => {
                 // A sink must not overtake the bytes that the reader now holds.
                 state.reader = None;

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use thiserror::Error;
 use tokio::io::ReadBuf;
@@ -113,6 +114,17 @@ impl RecvStream {
         self.connection.inspect(|connection, entry| {
             (entry.get_held_stream(self.id)).set_sink(sink, connection.default_class());
         });
+    }
+
+    /// After a read that has waited, the time since its first bytes arrived. It is long if the task
+    /// or the process was paused in between.
+    pub fn measure_read_delay(&self) -> Duration {
+        let arrival_time = (self.connection).inspect(|_, entry| {
+            let stream = entry.get_held_stream(self.id);
+            stream.reader.is_none().then_some(stream.arrival_time)
+        });
+        let now = (self.connection.0.worker).convert_instant(std::time::Instant::now());
+        arrival_time.map_or(Duration::ZERO, |time| now - time.min(now))
     }
 
     /// Fills `buffer`. Not cancel-safe.

@@ -143,7 +143,7 @@ impl Driver {
         if is_timer_due && has_input_backlog {
             self.timer_budget.record_run(now, worker.read_clock());
         }
-        state.dispatch_events(&worker, &mut self.deliveries, &mut self.ready_sinks);
+        state.dispatch_events(now, &worker, &mut self.deliveries, &mut self.ready_sinks);
         self.forward_worker_messages(&mut state);
         let timeout = state.endpoint.next_timeout().unwrap_or(Instant::NEVER);
         let mut deadline = timeout.min(state.pauses.next_deadline());

@@ -263,6 +263,7 @@ impl State {
     /// Wakes the tasks that the endpoint's events concern, or adds their streams to `sinks`.
     fn dispatch_events(
         &mut self,
+        now: Instant,
         worker: &Arc<Worker>,
         deliveries: &mut Vec<Delivery>,
         sinks: &mut Vec<ReadySink>,
@@ -277,7 +278,7 @@ impl State {
                     proto::ConnectionEvent::Stream(StreamEvent::Readable(stream)),
                 ) => {
                     if let Some(Some(entry)) = self.entries.get_mut(connection.index())
-                        && let Some(class) = entry.handle_readable(stream)
+                        && let Some(class) = entry.handle_readable(now, stream)
                     {
                         sinks.push(ReadySink {
                             class,

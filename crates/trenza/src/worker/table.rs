@@ -7,7 +7,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tokio::sync::broadcast;
 use trenza_proto::prefetch::{prefetch_bytes, prefetch_value};
-use trenza_proto::{self as proto, Class, Direction, StreamEvent, StreamId};
+use trenza_proto::{self as proto, Class, Direction, Instant, StreamEvent, StreamId};
 
 use super::confirmation::ApplicationPings;
 use crate::connection::Owner;
@@ -65,6 +65,8 @@ pub(crate) struct StreamEntry {
     id: StreamId,
     handle_count: u8,
     pub reader: Option<Waker>,
+    /// When the bytes arrived for which `reader` was last woken, or `NEVER`.
+    pub arrival_time: Instant,
     pub writer: Option<Waker>,
     pub send_end: Option<SendEnd>,
     /// The keys of the stream's own waiters, so that its events do not scan those of all streams.
@@ -181,6 +183,7 @@ impl Entry {
             id,
             handle_count,
             reader: None,
+            arrival_time: Instant::NEVER,
             writer: None,
             send_end: None,
             is_watched: false,
@@ -202,8 +205,11 @@ impl Entry {
     }
 
     /// Returns the class of the stream's sink, if that gets the bytes instead of the reader.
-    pub fn handle_readable(&mut self, id: StreamId) -> Option<Class> {
+    pub fn handle_readable(&mut self, now: Instant, id: StreamId) -> Option<Class> {
         let stream = self.get_stream(id)?;
+        if stream.reader.is_some() {
+            stream.arrival_time = now;
+        }
         let class = stream.get_active_sink().map(|sink| {
             prefetch_bytes(sink.as_ptr(), SINK_PREFETCH_LENGTH);
             stream.sink_class

@@ -106,7 +106,7 @@ impl<'a> StreamDelivery<'a> {
                 () = async { has_waited = true; flush_time.await } => (Vec::new(), false),
             };
             if has_waited {
-                timer.restart();
+                timer.restart(|| receive.measure_read_delay());
             }
             timer.record_read();
             let (mut offset, mut budget) = (0, std::mem::take(&mut early_input.budget));
@@ -114,7 +114,7 @@ impl<'a> StreamDelivery<'a> {
                 let mut input = &buffer[offset..];
                 if timer.check_expiry() {
                     self.discard_received(input, receive)?;
-                    timer.restart();
+                    timer.restart(Duration::default);
                     break;
                 }
                 self.access(|decoder| decoder.skip_late_frames(input, &timer));

@@ -35,9 +35,10 @@ impl HoldTimer {
         }
     }
 
-    /// No datagram is waiting, or those that are have just arrived.
-    pub fn restart(&mut self) {
-        self.start_time = read_boot_time();
+    /// No datagram is waiting, or those that are have the age that `measure_age` returns.
+    pub fn restart(&mut self, measure_age: impl FnOnce() -> Duration) {
+        // In this order, a pause between the two counts.
+        self.start_time = read_boot_time().saturating_sub(measure_age());
     }
 
     pub fn record_read(&mut self) {

@@ -117,7 +117,7 @@ impl ResumableFlow<'_> {
                     None => {
                         self.flush_writer(&mut writer, &mut timer).await?;
                         let result = receiver.read_datagram().await;
-                        timer.restart();
+                        timer.restart(|| receiver.measure_read_delay());
                         result
                     }
                 };

@@ -10,7 +10,7 @@ use trenza::{Class, ClientConfig, Endpoint, LinkConfig, LinkSource, ServerConfig
 use trenza_proto::pki::{Authority, Role};
 
 use super::*;
-use crate::relay::udp::{DatagramSocket, Peer};
+use crate::relay::udp::{DatagramSocket, Peer, StreamDelivery};
 
 const EXPIRY: Expiry = Expiry {
     deadline: Duration::from_secs(3),
@@ -19,8 +19,8 @@ const EXPIRY: Expiry = Expiry {
 /// Exceeds the deadline of `EXPIRY`.
 const READ_DELAY: Duration = Duration::from_secs(4);
 
-/// Returns a client, its halves of a datagram stream, and the server's halves.
-async fn open_stream() -> (Client, (Sender, Receiver), (Sender, Receiver)) {
+/// Returns a client's endpoint and its server's.
+fn create_endpoints() -> (Endpoint, Endpoint) {
     let authority = Authority::generate().unwrap();
     let issue_credentials = |role| authority.issue_credentials(role, "node.test").unwrap();
     let config = ServerConfig {
@@ -31,7 +31,12 @@ async fn open_stream() -> (Client, (Sender, Receiver), (Sender, Receiver)) {
     let address = server.local_address().unwrap();
     let mut config = ClientConfig::new([address], "node.test", issue_credentials(Role::Vehicle));
     config.links = vec![LinkConfig::new("lo", LinkSource::Address(address.ip()))];
-    let endpoint = Endpoint::client(config).unwrap();
+    (Endpoint::client(config).unwrap(), server)
+}
+
+/// Returns a client, its halves of a datagram stream, and the server's halves.
+async fn open_stream() -> (Client, (Sender, Receiver), (Sender, Receiver)) {
+    let (endpoint, server) = create_endpoints();
     let (stream_sender, mut streams) = mpsc::unbounded_channel();
     tokio::spawn(async move {
         let acceptor = Acceptor::new(AcceptorConfig::default());
@@ -54,11 +59,8 @@ async fn open_stream() -> (Client, (Sender, Receiver), (Sender, Receiver)) {
     (client, halves, streams.recv().await.unwrap())
 }
 
-/// Relays a stream to its end, and returns whether a datagram was delivered.
-async fn relay_stream(
-    (mut sender, mut receiver): (Sender, Receiver),
-    early_input: EarlyInput,
-) -> bool {
+/// Returns a service's socket, and a flow's socket that sends to it.
+fn create_sockets() -> (UdpSocket, FlowSocket) {
     let service = UdpSocket::bind("127.0.0.1:0").unwrap();
     service
         .set_read_timeout(Some(Duration::from_secs(1)))
@@ -68,8 +70,17 @@ async fn relay_stream(
         remote: service.local_addr().unwrap(),
         local_ip: None,
     };
+    (service, FlowSocket::Forward(Arc::new(socket), peer))
+}
+
+/// Relays a stream to its end, and returns whether a datagram was delivered.
+async fn relay_stream(
+    (mut sender, mut receiver): (Sender, Receiver),
+    early_input: EarlyInput,
+) -> bool {
+    let (service, socket) = create_sockets();
     let flow = ResumableFlow {
-        socket: &FlowSocket::Forward(Arc::new(socket), peer),
+        socket: &socket,
         class: ClassName::Standard,
         expiry: EXPIRY,
         counters: &Arc::default(),
@@ -100,13 +111,46 @@ async fn send_unread_datagram(sender: &mut Sender, read: impl Future) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "an expired datagram was delivered")]
 async fn a_datagram_that_expires_between_its_arrival_and_its_read_is_dropped() {
     let (_client, (mut sender, _receiver), halves) = open_stream().await;
     let mut relay = pin!(relay_stream(halves, EarlyInput::default()));
     send_unread_datagram(&mut sender, &mut relay).await;
     sleep(READ_DELAY).await;
     assert!(!relay.await, "an expired datagram was delivered");
+}
+
+#[tokio::test]
+async fn a_plain_stream_drops_only_a_datagram_that_expires_between_its_arrival_and_its_read() {
+    for (idle_duration, read_delay) in [(READ_DELAY, Duration::ZERO), (Duration::ZERO, READ_DELAY)]
+    {
+        let ((client, server), (service, socket)) = (create_endpoints(), create_sockets());
+        let (mut send, _receive) = client
+            .connect(Class::Standard)
+            .await
+            .unwrap()
+            .open_bi()
+            .await
+            .unwrap();
+        send.write_all(b"?").await.unwrap();
+        let (_send, mut receive) = server.accept().await.unwrap().accept_bi().await.unwrap();
+        receive.read_exact(&mut [0]).await.unwrap();
+        let writer = DatagramWriter::new(&socket, ClassName::Standard, &Arc::default());
+        let (mut next_index, early_input) = (0, EarlyInput::default());
+        let delivery = StreamDelivery::new(writer, &Arc::default(), 0, &mut next_index);
+        let timer = HoldTimer::new(EXPIRY, early_input.end_time);
+        let mut relay = pin!(delivery.run(&mut receive, &socket, timer, early_input));
+        assert!((&mut relay).now_or_never().is_none());
+        sleep(idle_duration).await;
+        // The worker leaves a stream that has arrived whole to its task.
+        send.write_all(b"\0\x07\0\0payload").await.unwrap();
+        send.finish().unwrap();
+        send.finished().await.unwrap();
+        let is_delivered_by_worker = service.peek(&mut [0]).is_ok();
+        sleep(read_delay).await;
+        relay.await.unwrap();
+        let expected = is_delivered_by_worker || read_delay.is_zero();
+        assert_eq!(service.recv(&mut [0]).is_ok(), expected, "{read_delay:?}");
+    }
 }
 
 /// Returns whether a datagram is delivered that arrives as the flow's socket opens, `READ_DELAY`
