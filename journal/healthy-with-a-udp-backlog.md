@@ -18,8 +18,16 @@ The age is the time since the earliest sample whose bytes the later batches have
 
 **Cost.** A flow takes ten samples a second instead of one while such a backlog lasts, and keeps up to 3 KiB of them.
 
-**Still open.** A service that reads a batch in under 0.45 s looks like a busy one, whose throughput the kernel does not show. Without an overflow it can be up to 1.8 s behind unnoticed:
-`known_issue_a_backlog_that_is_released_in_short_batches_has_a_delay`. With an overflow, the delay is still the overflow's duration.
-
 **Tests.** `the_delay_of_a_constant_backlog_is_its_age` and `a_long_queue_of_random_lengths_has_no_delay`. Two inputs of `reads_end_no_delay_while_the_queue_stays_long_and_overflows` describe a backlog of 3 s,
 and expected the two wrong answers, 10 s and 0. They now expect that age. Two new inputs with short batches assert the former results.
+
+## Short batches
+
+A service that read a batch in under 0.45 s looked like a busy one. A second window now admits 33 falls in 96 intervals, which random lengths reach with a probability below 1e-6 too.
+A service that stayed 0.70 s behind, with batches of about 0.33 s, was reported at 0.02 s, and is now at 0.74 s. The cost is ten samples a second during such a backlog.
+
+**Still open.** Batches under 0.3 s are not told apart. Without an overflow, the queue holds at most four, so the hidden age is under 1.2 s. With one, the delay of batches under 0.45 s is still the overflow's duration:
+their low estimate would call a feed timely that loses datagrams. `known_issue_a_backlog_that_is_released_at_every_second_sample_has_a_delay` is expected to fail.
+
+**Tests.** `a_backlog_that_is_released_in_short_batches_has_a_delay`. A third input of `reads_end_no_delay_while_the_queue_stays_long_and_overflows` describes a backlog of 3 s and expected 0.
+It now expects that age, and a new input with shorter batches asserts the former result.

@@ -98,6 +98,8 @@ impl QueueDelay {
             .record_sample(now, queue.allocated_bytes, arrivals);
         let period_duration = self.update_period(now, queue, arrivals);
         match self.backlog.estimate_age() {
+            // The estimate from short batches is too low to replace the duration of an overflow.
+            Some((_, age)) if !self.backlog.has_long_batches() => age.max(period_duration),
             Some((release_time, age)) => age.max(period_duration.min(now - release_time)),
             None => period_duration,
         }
@@ -196,9 +198,16 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_that_is_released_in_short_batches_has_a_delay() {
+        for delay_ms in compute_delay_range_ms(12, 4, false) {
+            assert!((1000..=1200).contains(&delay_ms), "{delay_ms} ms");
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "no delay")]
-    fn known_issue_a_backlog_that_is_released_in_short_batches_has_a_delay() {
-        assert!(compute_delay_range_ms(12, 4, false)[0] > 0, "no delay");
+    fn known_issue_a_backlog_that_is_released_at_every_second_sample_has_a_delay() {
+        assert!(compute_delay_range_ms(6, 2, false)[0] > 0, "no delay");
     }
 
     /// A burst of datagrams of 200 bytes arrives in every fifth interval, and the queue holds the latest `queued_count` bursts.
@@ -280,13 +289,17 @@ mod tests {
     fn reads_end_no_delay_while_the_queue_stays_long_and_overflows() {
         assert_eq!(compute_max_delay_s(|index| (30 + index % 3, index / 3)), 10);
         assert_eq!(
-            compute_max_delay_s(|index| (30 + index % 3, index.min(1))),
+            compute_max_delay_s(|index| (30 + index % 2, index.min(1))),
             0
         );
         // With distinct releases, the delay is the age of 30 bytes at 1 byte in each interval.
         assert_eq!(
             compute_max_delay_s(|index| (30 + index % 10, index / 10)),
             3
+        );
+        assert_eq!(
+            compute_max_delay_s(|index| (30 + index % 3, index.min(1))),
+            2
         );
         assert_eq!(
             compute_max_delay_s(|index| (30 + index % 5, index.min(1))),

@@ -18,6 +18,9 @@ const MAX_SAMPLE_COUNT: usize = 128;
 /// `WINDOW_LENGTH` intervals with a probability below 1e-6.
 const WINDOW_LENGTH: usize = 32;
 const MAX_RELEASE_COUNT: usize = 7;
+/// The same holds for these, which admit a release in every third interval.
+const LONG_WINDOW_LENGTH: usize = 96;
+const MAX_LONG_RELEASE_COUNT: usize = 33;
 
 /// The time, the allocated bytes and the flow's own arrivals of each sample since the queue was last
 /// empty. Newest first.
@@ -57,16 +60,31 @@ impl Backlog {
 
     /// Whether one of the latest `interval_count` intervals has a release, and the samples show each release.
     pub fn has_distinct_release(&self, interval_count: usize) -> bool {
-        let count_releases = |count| {
-            let intervals = self.iter_intervals().take(count);
-            intervals.filter(SampleInterval::has_release).count()
-        };
-        count_releases(interval_count) > 0 && count_releases(WINDOW_LENGTH) <= MAX_RELEASE_COUNT
+        let expected_count = self.0.len().min(LONG_WINDOW_LENGTH) / 3;
+        self.count_releases(interval_count) > 0
+            && (self.has_long_batches()
+                || self.count_releases(LONG_WINDOW_LENGTH)
+                    <= MAX_LONG_RELEASE_COUNT.min(expected_count + 2))
+    }
+
+    /// Whether `WINDOW_LENGTH` intervals suffice to tell the releases apart.
+    pub fn has_long_batches(&self) -> bool {
+        self.count_releases(WINDOW_LENGTH) <= MAX_RELEASE_COUNT
+    }
+
+    fn count_releases(&self, interval_count: usize) -> usize {
+        let intervals = self.iter_intervals().take(interval_count);
+        intervals.filter(SampleInterval::has_release).count()
     }
 
     /// The time of the latest release, and a low estimate of the oldest datagram's age at that time.
     pub fn estimate_age(&self) -> Option<(Instant, Duration)> {
-        if self.0.len() <= WINDOW_LENGTH || !self.has_distinct_release(WINDOW_LENGTH) {
+        let window_length = if self.has_long_batches() {
+            WINDOW_LENGTH
+        } else {
+            LONG_WINDOW_LENGTH
+        };
+        if self.0.len() <= window_length || !self.has_distinct_release(WINDOW_LENGTH) {
             return None;
         }
         // Arrivals hide a part of each release. Their highest rate gives the lowest age.
