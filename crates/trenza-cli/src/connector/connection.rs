@@ -211,11 +211,7 @@ impl ResumableRequest {
         let record = service.counters.start_record();
         let (mut early_input, guard) = (EarlyInput::default(), receiver.create_pause_guard());
         let open = Box::pin(service.connect_udp(&self.origin));
-        // A later read repeats the stream's end or error.
-        let datagrams = stream::unfold(&mut *receiver, |receiver| async move {
-            Some((receiver.read_datagram().await.ok()??, receiver))
-        });
-        let socket = Arc::new(early_input.read_during(open, datagrams, guard).await?);
+        let socket = Arc::new(early_input.read_during(open, receiver, guard).await?);
         let flow = ResumableFlow {
             socket: &FlowSocket::Service(Arc::clone(&socket)),
             class: self.class,

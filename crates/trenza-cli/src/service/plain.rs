@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use anyhow::Result;
-use futures_util::stream::unfold;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use trenza::{Connection, StreamId};
@@ -80,11 +79,9 @@ impl PlainStreams {
                 (EarlyInput::default(), stream.receive.create_pause_guard());
             let open = Box::pin(self.open_udp_flow(&service, request, origin, id));
             let flow = if request.carries_uplink() {
-                // A later read repeats the stream's end or error.
-                let chunks = unfold(&mut stream.receive, |receive| async move {
-                    Some((receive.read_with(<[u8]>::to_vec).await.ok()??, receive))
-                });
-                early_input.read_during(open, chunks, guard).await?
+                early_input
+                    .read_during(open, &mut stream.receive, guard)
+                    .await?
             } else {
                 open.await?
             };

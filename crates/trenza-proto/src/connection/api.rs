@@ -131,6 +131,11 @@ impl ConnectionRef<'_> {
         }
     }
 
+    /// The bytes of the stream that have arrived without a gap, and have not been read.
+    pub fn count_unread_bytes(&self, id: StreamId) -> u64 {
+        self.connection.streams.count_unread_bytes(id)
+    }
+
     /// Whether all of the stream has arrived, or the error that reads end in. Changes nothing.
     pub fn check_receive(&self, id: StreamId) -> Result<bool, ReadError> {
         self.check_readable()?;

@@ -192,6 +192,14 @@ impl ReceiveBuffer {
         Some(datagram)
     }
 
+    pub fn count_unread_datagrams(&self) -> usize {
+        std::iter::successors(self.find_datagram(0), |payload| {
+            self.find_datagram(payload.end)
+        })
+        .take_while(|payload| payload.end <= self.readable_length)
+        .count()
+    }
+
     pub fn discard_unread(&mut self) {
         (self.bytes, self.readable_length) = (VecDeque::new(), 0);
         self.has_fin = false;

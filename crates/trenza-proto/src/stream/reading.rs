@@ -71,6 +71,10 @@ impl Streams {
         Ok(Some(length))
     }
 
+    pub fn count_unread_bytes(&self, id: StreamId) -> u64 {
+        (self.table.streams.get(&id)).map_or(0, |stream| stream.receive.buffer.readable_bytes())
+    }
+
     /// Whether all of the stream has arrived, or the error that reads end in. Changes nothing.
     pub fn check_receive(&self, id: StreamId) -> Result<bool, ReadError> {
         let Some(stream) = self.table.streams.get(&id) else {

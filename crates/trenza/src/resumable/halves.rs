@@ -183,6 +183,11 @@ impl Receiver {
         now - arrival_time.min(now)
     }
 
+    /// The datagrams that have arrived, and have not been read.
+    pub fn count_unread_datagrams(&self) -> usize {
+        self.driver.lock().stream.count_unread_datagrams()
+    }
+
     /// Waits, without reading, until this direction can no longer end cleanly. Never completes once
     /// all of it has arrived.
     pub async fn failed(&self) -> StreamError {

@@ -127,6 +127,11 @@ impl RecvStream {
         arrival_time.map_or(Duration::ZERO, |time| now - time.min(now))
     }
 
+    /// The bytes that have arrived without a gap, and have not been read.
+    pub fn count_unread_bytes(&self) -> u64 {
+        (self.connection).inspect(|connection, _| connection.count_unread_bytes(self.id))
+    }
+
     /// Fills `buffer`. Not cancel-safe.
     pub async fn read_exact(&mut self, buffer: &mut [u8]) -> Result<(), ReadExactError> {
         let mut length = 0;

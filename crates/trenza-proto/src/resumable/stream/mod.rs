@@ -301,6 +301,11 @@ impl<P> Stream<P> {
             .map_ok(|_| self.receive.read_datagram())
     }
 
+    /// The datagrams that have arrived whole, and have not been read. 0 on a stream of bytes.
+    pub fn count_unread_datagrams(&self) -> usize {
+        (self.check_kind(true)).map_or(0, |()| self.receive.count_unread_datagrams())
+    }
+
     /// Ready with `true` if there is something to read, and with `false` at the clean end.
     pub fn poll_readable(&self) -> Poll<Result<bool, StreamError>> {
         match self.get_read_error() {

@@ -153,15 +153,42 @@ async fn a_plain_stream_drops_only_a_datagram_that_expires_between_its_arrival_a
     }
 }
 
+/// Sends `count` datagrams of 32 KiB, each once the previous one has arrived.
+async fn send_backlog(sender: &Sender, count: usize) {
+    for index in 1..=count as u64 {
+        sender.send_datagram(&[0; 32 << 10]).unwrap();
+        while sender.confirmed_offset() < index * (32 << 10) {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn datagrams_beyond_the_read_ahead_budget_keep_their_arrival_times() {
+    let (_client, (sender, _receiver), mut halves) = open_stream().await;
+    let (mut early_input, guard) = (EarlyInput::default(), halves.1.create_pause_guard());
+    early_input.budget.add_length(4 << 20);
+    let open = async {
+        for (datagram, delay) in [("late", READ_DELAY), ("timely", READ_DELAY / 4)] {
+            sender.send_datagram(datagram.as_bytes()).unwrap();
+            sleep(delay).await;
+        }
+    };
+    early_input.read_during(open, &mut halves.1, guard).await;
+    let chunks = early_input.take_chunks(&HoldTimer::new(EXPIRY, early_input.end_time));
+    assert_eq!(chunks, (vec![b"late".to_vec()], vec![b"timely".to_vec()]));
+}
+
 /// Returns whether a datagram is delivered that arrives as the flow's socket opens, `READ_DELAY`
 /// after `backlog_count` datagrams of 32 KiB.
 async fn relay_after_slow_opening(backlog_count: usize) -> bool {
     let (_client, (mut sender, _receiver), mut halves) = open_stream().await;
     let (mut early_input, guard) = (EarlyInput::default(), halves.1.create_pause_guard());
-    let backlog = stream::repeat(vec![0; 32 << 10]).take(backlog_count);
-    // The delay starts at the first poll, which follows the read of the backlog.
-    let open = async { sleep(READ_DELAY).await };
-    early_input.read_during(open, backlog, guard).await;
+    let open = async {
+        send_backlog(&sender, backlog_count).await;
+        sleep(READ_DELAY).await;
+    };
+    early_input.read_during(open, &mut halves.1, guard).await;
     send_unread_datagram(&mut sender, halves.1.read_datagram()).await;
     relay_stream(halves, early_input).await
 }
@@ -172,7 +199,6 @@ async fn a_slow_opening_within_the_read_ahead_budget_drops_no_timely_datagram() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "a timely datagram was dropped")]
 async fn a_slow_opening_beyond_the_read_ahead_budget_drops_no_timely_datagram() {
     assert!(
         relay_after_slow_opening(128).await,
