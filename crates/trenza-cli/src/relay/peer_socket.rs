@@ -155,6 +155,30 @@ mod tests {
         }
     }
 
+    /// The premise of journal/unread-requests-of-ended-connections.md.
+    #[test]
+    fn a_request_stays_readable_but_has_no_count_after_a_reset_or_both_fins() {
+        for is_reset in [false, true] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let peer = listener.local_addr().unwrap();
+            let mut client = TcpStream::connect(peer).unwrap();
+            let (mut server, local) = listener.accept().unwrap();
+            client.write_all(b"request").unwrap();
+            server.peek(&mut [0]).unwrap();
+            if is_reset {
+                let linger = Some(std::time::Duration::ZERO);
+                socket2::SockRef::from(&client).set_linger(linger).unwrap();
+            } else {
+                client.shutdown(std::net::Shutdown::Write).unwrap();
+                server.shutdown(std::net::Shutdown::Write).unwrap();
+            }
+            drop(client);
+            let has_no_count = || count_peer_unread_bytes(local, peer).unwrap_or(0) == 0;
+            crate::testbed::wait_for("no count", || Ok(has_no_count().then_some(()))).unwrap();
+            server.read_exact(&mut [0; 7]).unwrap();
+        }
+    }
+
     #[test]
     fn the_count_follows_the_reads_of_the_peer() {
         for address in ["127.0.0.1:0", "[::1]:0"] {
