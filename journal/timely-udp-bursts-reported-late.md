@@ -7,6 +7,8 @@
 **Fix.** A flow counts what it has sent between two samples. Without a drop, a queue that has grown by less than that payload has been read. That ends an unread period,
 and counts as a release of at least the flow's own arrivals. The test uses the payload alone, because a service with `UDP_GRO` has little overhead for each datagram.
 
+Bursts that took 98% of 0.8 s were still late in 16 of 120 polls. A queue therefore also counts as empty once its unread part, `idiag_rqueue`, has just fallen below a quarter of its memory.
+
 | Feed, and its oldest datagram | Late statuses before | After |
 | --- | --- | --- |
 | `status_of_timely_udp_bursts`, 0.52 s | 19 of 180 | 0 |
@@ -17,8 +19,8 @@ and counts as a release of at least the flow's own arrivals. The test uses the p
 **Cost.** One uncontended lock for each send to a service.
 
 **Tried.** Subtracting the flow's own arrivals before taking the highest rate of arrivals. A service that stays 2.5 s behind a burst a second was then late in 120 of 120 polls, against about 90,
-and about 75 before this fix. But timely bursts 0.8 s apart were late again in up to 16, because the kernel's bytes for each datagram are known only to about a quarter.
+and about 75 before this fix. But ages were up to 0.7 s too high, because the kernel's bytes for each datagram are known only to about a quarter.
 
 **Still open.** That age is too low: `known_issue_a_backlog_of_bursts_has_its_age_as_its_delay`.
 
-**Test.** `a_burst_that_replaces_the_previous_one_between_two_samples_shows_a_read`.
+**Tests.** `a_queue_that_is_almost_read_counts_as_empty_unless_its_service_stops` and `a_burst_that_replaces_the_previous_one_between_two_samples_shows_a_read`.

@@ -48,8 +48,12 @@ pub struct SentDatagrams {
     pub payload_bytes: u64,
 }
 
-/// The queue that gets the datagrams from `local` to `peer`. Fails if it is not in this network namespace.
-pub fn read_peer_datagram_queue(local: SocketAddr, peer: SocketAddr) -> io::Result<DatagramQueue> {
+/// The queue that gets the datagrams from `local` to `peer`, and how many of its allocated bytes are
+/// unread. Fails if it is not in this network namespace.
+pub fn read_peer_datagram_queue(
+    local: SocketAddr,
+    peer: SocketAddr,
+) -> io::Result<(DatagramQueue, u32)> {
     // Unlike that for TCP, the lookup for UDP takes the sender's address first (`udp_dump_one`).
     let extensions = 1 << (INET_DIAG_SKMEMINFO - 1);
     let reply = send_request(&encode_request(
@@ -62,10 +66,11 @@ pub fn read_peer_datagram_queue(local: SocketAddr, peer: SocketAddr) -> io::Resu
         let length = usize::from(attribute.get_u16_ne()).max(1);
         if attribute.get_u16_ne() == INET_DIAG_SKMEMINFO {
             let [allocated_bytes, .., drop_count] = [(); 9].map(|()| attribute.get_u32_ne());
-            return Ok(DatagramQueue {
+            let queue = DatagramQueue {
                 allocated_bytes,
                 drop_count,
-            });
+            };
+            return Ok((queue, (&reply[QUEUE_OFFSET..]).get_u32_ne()));
         }
         attributes = attributes
             .get(length.next_multiple_of(4)..)
@@ -139,7 +144,7 @@ mod tests {
             let [client, server] = [(); 2].map(|()| std::net::UdpSocket::bind(address).unwrap());
             let [local, peer] = [&client, &server].map(|socket| socket.local_addr().unwrap());
             assert!(is_local_address(peer).unwrap());
-            let read_queue = || read_peer_datagram_queue(local, peer).unwrap();
+            let read_queue = || read_peer_datagram_queue(local, peer).unwrap().0;
             client.send_to(&[0; 100], peer).unwrap();
             server.peek(&mut [0]).unwrap();
             assert!(read_queue().allocated_bytes >= 100);

@@ -23,8 +23,9 @@ pub struct QueueDelay {
     locality: Option<(SocketAddr, bool)>,
     period: Option<UnreadPeriod>,
     backlog: Backlog,
-    /// That of the latest sample.
+    /// Those of the latest sample.
     drop_count: u32,
+    unread_bytes: u32,
 }
 
 /// Successive samples in which the queue was not empty, and showed a read only after an overflow.
@@ -78,7 +79,13 @@ impl QueueDelay {
         });
         // The sample may already include these.
         take_sent_datagrams();
-        self.record_sample(now, queue.unwrap_or_default(), sent)
+        let (mut queue, unread_bytes) = queue.unwrap_or_default();
+        // The service is about to catch up, and the next burst may hide that.
+        if unread_bytes < self.unread_bytes.min(queue.allocated_bytes / 4) {
+            queue.allocated_bytes = 0;
+        }
+        self.unread_bytes = unread_bytes;
+        self.record_sample(now, queue, sent)
     }
 
     fn record_sample(
@@ -260,6 +267,24 @@ mod tests {
         });
         let delay = Vec::from_iter(delays)[599];
         assert!(delay.as_secs() >= 2, "the delay is too low: {delay:?}");
+    }
+
+    #[test]
+    fn a_queue_that_is_almost_read_counts_as_empty_unless_its_service_stops() {
+        let [client, server] = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+        let addresses = [&client, &server].map(|socket| socket.local_addr().unwrap());
+        for _ in 0..10 {
+            client.send_to(&[0], addresses[1]).unwrap();
+        }
+        let mut delay = QueueDelay::default();
+        for (read_count, expected) in [(0, true), (9, false), (0, true)] {
+            for _ in 0..read_count {
+                server.recv(&mut [0]).unwrap();
+            }
+            server.peek(&mut [0]).unwrap();
+            delay.measure_delay(Instant::now(), Some(addresses), SentDatagrams::default);
+            assert_eq!(delay.period.is_some(), expected);
+        }
     }
 
     #[test]
