@@ -68,6 +68,37 @@ def check_response_after_client_half_close(has_trigger):
     assert lost_count == 0, f"{lost_count} of {request_count} responses were lost"
 
 
+def check_connection_burst_to_distant_service(has_trigger):
+    """The connections of an outage all reach a service with a short accept queue, although their handshakes overlap."""
+    testbed, link, messages, message_count = Testbed([RECORDS]), Link(30), set(), 300
+    listener = testbed.listeners[RECORDS]
+    listener.listen(5)
+    if has_trigger:
+        run_shell(
+            "ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 5mbit burst 1600 limit 10m"
+        )
+    testbed.start_agent([link])
+
+    def read_messages():
+        while True:
+            with contextlib.suppress(OSError), listener.accept()[0] as connection:
+                messages.add(connection.recv(100))
+            time.sleep(0.02)
+
+    start_thread(read_messages)
+    link.is_blocked = True
+    expected = {b"%d" % index for index in range(message_count)}
+    for message in expected:
+        with socket.create_connection(("127.3.0.1", RECORDS.port)) as client:
+            client.sendall(message)
+        time.sleep(0.01)
+    link.is_blocked = False
+    wait_until(lambda: expected <= messages, 30)
+    assert expected <= messages, (
+        f"{len(expected - messages)} of {message_count} messages were lost"
+    )
+
+
 def check_udp_flow_on_silent_address(has_trigger):
     """A UDP flow leaves an address of its service that drops only UDP, and silently."""
     hosts, service = (

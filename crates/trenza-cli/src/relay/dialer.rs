@@ -5,6 +5,7 @@ mod destinations;
 mod host_ports;
 mod host_probes;
 mod ports;
+mod retries;
 mod sources;
 mod udp_sources;
 
@@ -26,6 +27,7 @@ use self::addresses::AddressCache;
 pub use self::destinations::{Destinations, SocketHistory, Verdict};
 use self::host_probes::HostProbes;
 pub use self::ports::{PortLease, PortTable};
+use self::retries::ConnectRetries;
 use self::sources::Sources;
 use self::udp_sources::UdpSource;
 pub use self::udp_sources::UdpSources;
@@ -49,6 +51,7 @@ pub struct ServiceDialer {
     pub destinations: Arc<Destinations>,
     host_probes: Arc<tokio::sync::Mutex<HostProbes>>,
     sources: Arc<Sources>,
+    retries: Arc<ConnectRetries>,
     threads: Arc<Semaphore>,
     queues: Arc<[Semaphore; QUEUE_COUNT]>,
 }
@@ -65,6 +68,7 @@ impl ServiceDialer {
             destinations: Arc::default(),
             host_probes: Arc::default(),
             sources: Arc::new(Sources::new(source_addresses, udp_sources)),
+            retries: Arc::new(ConnectRetries::new()),
             threads: Arc::new(Semaphore::new(THREAD_COUNT)),
             queues: Arc::new(std::array::from_fn(|_| Semaphore::new(THREAD_COUNT))),
         }
@@ -145,12 +149,12 @@ impl ServiceDialer {
                 .map_err(|error| io::Error::new(ErrorKind::QuotaExceeded, error))?;
             Ok(socket)
         };
-        let socket = TcpStream::from_std(self.open_socket(vehicle_name, open).await?.into())?;
-        timeout(CONNECT_TIMEOUT, socket.writable()).await??;
-        if let Some(error) = socket.take_error()? {
-            return Err(error);
-        }
-        Ok(socket)
+        let start_attempt = move || async move {
+            TcpStream::from_std(self.open_socket(vehicle_name, open).await?.into())
+        };
+        self.retries
+            .connect_socket(hash_name(vehicle_name), address, start_attempt)
+            .await
     }
 
     /// Uses another thread, because the kernel's search for a free port can take milliseconds.
@@ -160,7 +164,7 @@ impl ServiceDialer {
         vehicle_name: &str,
         open: impl FnOnce(&Sources, u64) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(vehicle_name);
+        let hash = hash_name(vehicle_name);
         let Self {
             sources,
             threads,
@@ -179,6 +183,10 @@ impl ServiceDialer {
         });
         AbortOnDropHandle::new(task).await?
     }
+}
+
+fn hash_name(vehicle_name: &str) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(vehicle_name)
 }
 
 /// Whether `error` is a limit of this process or of one vehicle, which says nothing about the service.
