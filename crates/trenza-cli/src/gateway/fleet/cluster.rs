@@ -25,6 +25,7 @@ use super::{Fleet, read_clock_ms};
 use crate::backoff::Backoff;
 use crate::config::{GatewayConfig, HostPort};
 use crate::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
+use crate::state_file::StateFile;
 use crate::status::{MAX_GATEWAY_COUNT, NodeStatus, VehicleStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,6 +37,8 @@ const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(8);
 /// The least time between dials of all the addresses that vehicles list and that never answered.
 const UNVERIFIED_DIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a missing node has to answer at a confirmed address before unconfirmed ones are dialled.
+const SEARCH_DELAY: Duration = Duration::from_secs(4);
 /// Holds the whole table of about 100,000 vehicles.
 const MAX_UPDATE_LENGTH: u32 = 256 << 20;
 /// The server name in the handshake. [`PeerRoles::Cluster`] compares certificates instead.
@@ -45,6 +48,11 @@ const SERVER_NAME: &str = "gateway";
 struct PollRequest {
     /// What the sender's vehicles list, for a node that has no vehicle yet.
     gateways: Vec<SocketAddr>,
+    /// The rest of that list, which may hold the sender's own address.
+    #[serde(default)]
+    unconfirmed_gateways: Vec<SocketAddr>,
+    /// As in the sender's updates. Release 6fe6360 sends none.
+    instance: Option<u64>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -60,6 +68,8 @@ struct Update<Vehicle> {
 struct PeerState {
     /// The node's ID and the time of its latest answer.
     answer: Option<(u16, Instant)>,
+    /// The process that has answered last.
+    instance: Option<u64>,
     is_own_address: bool,
     error: Option<String>,
 }
@@ -72,10 +82,14 @@ struct Peer {
 
 #[derive(Default)]
 struct Addresses {
-    /// The `peers` key, which replaces the other two.
+    /// The `peers` key, which replaces the others.
     configured: Option<Vec<HostPort>>,
     from_vehicles: ListedAddresses,
     from_peer: Vec<SocketAddr>,
+    /// The latest poll on each connection, with the time of its arrival.
+    polls: BTreeMap<u64, (Instant, PollRequest)>,
+    /// Since when a node has been known to exist without having been found.
+    missing_node_time: Option<Instant>,
 }
 
 pub struct Cluster {
@@ -88,8 +102,8 @@ pub struct Cluster {
     runtime: Handle,
     addresses: Mutex<Addresses>,
     peers: Mutex<BTreeMap<String, Peer>>,
-    /// Each node that polls this one holds a clone from its second poll on. A node polls itself only once.
-    pollers: Arc<()>,
+    /// The addresses at which another node has answered, also to earlier processes, newest first.
+    verified_addresses: watch::Sender<Vec<String>>,
     next_unverified_dial: tokio::sync::Mutex<Instant>,
 }
 
@@ -100,6 +114,14 @@ impl Cluster {
         fleet: &Arc<Fleet>,
         runtime: Handle,
     ) -> Arc<Self> {
+        let (file, saved_addresses) = StateFile::open(config.state_directory.join("nodes.json"));
+        let (verified_addresses, mut changes) = watch::channel::<Vec<String>>(saved_addresses);
+        runtime.spawn(async move {
+            while changes.changed().await.is_ok() {
+                let addresses = changes.borrow_and_update().clone();
+                file.save(addresses).await;
+            }
+        });
         let cluster = Arc::new(Self {
             fleet: Arc::clone(fleet),
             instance: rand::random(),
@@ -108,7 +130,7 @@ impl Cluster {
             runtime,
             addresses: Mutex::default(),
             peers: Mutex::default(),
-            pollers: Arc::default(),
+            verified_addresses,
             next_unverified_dial: Instant::now().into(),
         });
         cluster.set_peers(config);
@@ -185,21 +207,14 @@ impl Cluster {
         verifier.verify_cluster_node(&identity.certificates, verifier.current_time()?)?;
         let (mut send, mut receive) = timeout(MESSAGE_TIMEOUT, connection.accept_bi()).await??;
         let (node_id, mut version) = (self.fleet.node_id, None);
-        let mut poller = None;
+        let poller_id = rand::random();
         while let Ok(request) = timeout(
             MESSAGE_TIMEOUT,
             read_message(&mut receive, MAX_MESSAGE_LENGTH),
         )
         .await
         {
-            let PollRequest { mut gateways } = request?;
-            if version.is_some() {
-                poller.get_or_insert_with(|| Arc::clone(&self.pollers));
-            }
-            gateways.truncate(MAX_GATEWAY_COUNT);
-            if !gateways.is_empty() {
-                self.addresses.lock().unwrap().from_peer = gateways;
-            }
+            self.record_poll(poller_id, request?);
             let vehicles = self
                 .fleet
                 .table
@@ -218,12 +233,35 @@ impl Cluster {
         Ok(())
     }
 
+    fn record_poll(&self, poller_id: u64, mut request: PollRequest) {
+        request.gateways.truncate(MAX_GATEWAY_COUNT);
+        request.unconfirmed_gateways.truncate(MAX_GATEWAY_COUNT);
+        let mut addresses = self.addresses.lock().unwrap();
+        if !request.gateways.is_empty() {
+            addresses.from_peer.clone_from(&request.gateways);
+        }
+        if request.instance != Some(self.instance) {
+            addresses.polls.insert(poller_id, (Instant::now(), request));
+        }
+    }
+
+    fn record_verified_address(&self, address: &str) {
+        self.verified_addresses.send_if_modified(|addresses| {
+            let is_new = !addresses.iter().any(|known| known == address);
+            if is_new {
+                addresses.insert(0, address.to_owned());
+                addresses.truncate(MAX_GATEWAY_COUNT);
+            }
+            is_new
+        });
+    }
+
     /// Keeps one task for each address.
     fn update_peers(self: &Arc<Self>) {
         let vehicles = self.fleet.table.lock().unwrap().list_vehicles();
         let mut addresses = self.addresses.lock().unwrap();
-        addresses.from_vehicles = select_addresses(&vehicles);
-        self.remove_unconfirmed_addresses(&mut addresses.from_vehicles);
+        addresses.from_vehicles = select_addresses(&vehicles, &self.verified_addresses.borrow());
+        let candidates = self.select_candidates(&mut addresses);
         let expected: BTreeSet<_> = match (
             &addresses.configured,
             &addresses.from_vehicles.addresses[..],
@@ -238,10 +276,11 @@ impl Cluster {
         };
         let is_configured = addresses.configured.is_some();
         let mut peers = self.peers.lock().unwrap();
-        peers.retain(|address, _| expected.contains(address));
-        for address in expected {
+        peers.retain(|address, _| expected.contains(address) || candidates.contains(address));
+        for address in expected.union(&candidates).cloned() {
             let mut rare_addresses = addresses.from_vehicles.rare_addresses.iter();
-            let is_rare = !is_configured && rare_addresses.any(|rare| rare.to_string() == address);
+            let is_rare = !expected.contains(&address)
+                || (!is_configured && rare_addresses.any(|rare| rare.to_string() == address));
             let peer = peers.entry(address.clone()).or_insert_with(|| {
                 let state = Arc::default();
                 let task = Arc::clone(self).follow_peer(address, is_configured, Arc::clone(&state));
@@ -255,22 +294,41 @@ impl Cluster {
         }
     }
 
-    /// Keeps those that have answered, and all of them while a node whose address is unknown polls this one.
-    fn remove_unconfirmed_addresses(&self, listed: &mut ListedAddresses) {
-        let (mut node_ids, mut answered_addresses) = (BTreeSet::new(), BTreeSet::new());
-        for (address, peer) in &*self.peers.lock().unwrap() {
+    /// The addresses that a missing node may have: all that this node's and its pollers' vehicles list.
+    fn select_candidates(&self, addresses: &mut Addresses) -> BTreeSet<String> {
+        (addresses.polls).retain(|_, (time, _)| time.elapsed() < MAX_DATA_AGE);
+        let is_missing = addresses.configured.is_none() && self.has_missing_node(addresses);
+        let start_time = addresses.missing_node_time.unwrap_or_else(Instant::now);
+        addresses.missing_node_time = is_missing.then_some(start_time);
+        if !is_missing || start_time.elapsed() < SEARCH_DELAY {
+            return BTreeSet::new();
+        }
+        (addresses.polls.values())
+            .flat_map(|(_, poll)| poll.gateways.iter().chain(&poll.unconfirmed_gateways))
+            .chain(&addresses.from_vehicles.unconfirmed_addresses)
+            .map(ToString::to_string)
+            .collect()
+    }
+
+    /// Whether an authenticated node exists that has answered at none of the polled addresses.
+    fn has_missing_node(&self, addresses: &Addresses) -> bool {
+        let (mut found_instances, mut answering_instances) = (BTreeSet::new(), BTreeSet::new());
+        for peer in self.peers.lock().unwrap().values() {
             let state = peer.state.lock().unwrap();
-            node_ids.extend(state.answer.map(|(node_id, _)| node_id));
-            if state.answer.is_some() || state.is_own_address {
-                answered_addresses.insert(address.clone());
+            found_instances.extend(state.instance);
+            if (state.answer).is_some_and(|(_, time)| time.elapsed() < MAX_DATA_AGE) {
+                answering_instances.extend(state.instance);
             }
         }
-        let poller_count = Arc::strong_count(&self.pollers) - 1;
-        listed.addresses.retain(|address| {
-            poller_count > node_ids.len()
-                || !listed.unconfirmed_addresses.contains(address)
-                || answered_addresses.contains(&address.to_string())
-        });
+        let pollers = addresses.polls.values().map(|(_, poll)| poll.instance);
+        let polling_instances = BTreeSet::from_iter(pollers.clone().flatten());
+        // Release 6fe6360 polls anonymously, and has saved other nodes' vehicles without their addresses.
+        let anonymous_count = pollers.filter(Option::is_none).count();
+        let mut node_ids = addresses.from_vehicles.node_ids.iter();
+        let has_other_node = node_ids.any(|node_id| *node_id != self.fleet.node_id);
+        !polling_instances.is_subset(&found_instances)
+            || anonymous_count > answering_instances.difference(&polling_instances).count()
+            || (has_other_node && self.verified_addresses.borrow().is_empty())
     }
 
     async fn follow_peer(
@@ -353,14 +411,15 @@ impl Cluster {
         let (mut send, mut receive) = connection.open_bi().await?;
         let mut clock_offset = ClockOffset::default();
         loop {
-            let gateways = self
-                .addresses
-                .lock()
-                .unwrap()
-                .from_vehicles
-                .addresses
-                .clone();
-            write_message(&mut send, &PollRequest { gateways }).await?;
+            let request = {
+                let listed = &self.addresses.lock().unwrap().from_vehicles;
+                PollRequest {
+                    gateways: listed.addresses.clone(),
+                    unconfirmed_gateways: listed.unconfirmed_addresses.clone(),
+                    instance: Some(self.instance),
+                }
+            };
+            write_message(&mut send, &request).await?;
             let update = timeout(
                 MESSAGE_TIMEOUT,
                 read_message(&mut receive, MAX_UPDATE_LENGTH),
@@ -378,11 +437,13 @@ impl Cluster {
             (self.fleet.table.lock().unwrap()).merge_vehicles(update.vehicles, offset_ms);
             let answered = PeerState {
                 answer: Some((node_id, Instant::now())),
+                instance: Some(update.instance),
                 ..PeerState::default()
             };
             let previous = std::mem::replace(&mut *state.lock().unwrap(), answered);
             if previous.answer.is_none() || previous.error.is_some() {
                 info!(address, node_id, "a node answers");
+                self.record_verified_address(address);
             }
             backoff.reset();
             sleep(POLL_INTERVAL).await;

@@ -15,12 +15,15 @@ const RARE_VOTE_RATIO: usize = 10;
 
 #[derive(Default)]
 pub struct ListedAddresses {
-    /// Most votes first.
+    /// Most votes first, without `unconfirmed_addresses`.
     pub addresses: Vec<SocketAddr>,
     /// Those that so few vehicles list that they count as nodes only once they have answered.
     pub rare_addresses: Vec<SocketAddr>,
-    /// Those that one vehicle lists and at least `RARE_VOTE_RATIO` others do not. That vehicle's key may be stolen.
+    /// Those that one vehicle lists and at least `RARE_VOTE_RATIO` others do not, and at which no node
+    /// has ever answered. That vehicle's key may be stolen.
     pub unconfirmed_addresses: Vec<SocketAddr>,
+    /// The nodes to which the voting vehicles have reported.
+    pub node_ids: BTreeSet<u16>,
 }
 
 /// Whether a vehicle whose packets come from `source` can have a gateway at `address`.
@@ -36,9 +39,13 @@ pub fn is_plausible_gateway(address: SocketAddr, source: IpAddr) -> bool {
 }
 
 /// The addresses that the most vehicles list, so that one vehicle cannot displace the real nodes.
-pub fn select_addresses(vehicles: &[Arc<VehicleStatus>]) -> ListedAddresses {
+pub fn select_addresses(
+    vehicles: &[Arc<VehicleStatus>],
+    verified_addresses: &[String],
+) -> ListedAddresses {
     let latest_ms = vehicles.iter().map(|vehicle| vehicle.packet_time_ms).max();
     let recent = (vehicles.iter()).filter(|v| Some(v.packet_time_ms + MAX_VOTE_AGE_MS) > latest_ms);
+    let node_ids = recent.clone().map(|vehicle| vehicle.node_id).collect();
     let lists = recent.filter_map(|vehicle| Some(&vehicle.report.as_ref()?.gateways));
     let mut vote_counts = HashMap::<SocketAddr, usize>::new();
     let has_quorum = lists.clone().count() > RARE_VOTE_RATIO;
@@ -52,11 +59,17 @@ pub fn select_addresses(vehicles: &[Arc<VehicleStatus>]) -> ListedAddresses {
     addresses.truncate(MAX_GATEWAY_COUNT);
     let max_count = vote_counts.values().copied().max().unwrap_or(0);
     let is_rare = |address: &SocketAddr| vote_counts[address] * RARE_VOTE_RATIO <= max_count;
-    let is_unconfirmed = |address: &SocketAddr| has_quorum && vote_counts[address] == 1;
+    let rare_addresses = addresses.iter().copied().filter(is_rare).collect();
+    let (unconfirmed_addresses, addresses) = addresses.into_iter().partition(|address| {
+        has_quorum
+            && vote_counts[address] == 1
+            && !verified_addresses.contains(&address.to_string())
+    });
     ListedAddresses {
-        unconfirmed_addresses: addresses.iter().copied().filter(is_unconfirmed).collect(),
-        rare_addresses: addresses.iter().copied().filter(is_rare).collect(),
         addresses,
+        rare_addresses,
+        unconfirmed_addresses,
+        node_ids,
     }
 }
 
@@ -99,7 +112,8 @@ mod tests {
                     ..Default::default()
                 })
             });
-        let listed = select_addresses(&Vec::from_iter(vehicles));
+        let mut listed = select_addresses(&Vec::from_iter(vehicles), &[]);
+        listed.addresses.append(&mut listed.unconfirmed_addresses);
         assert_eq!(listed.rare_addresses, listed.addresses[3..]);
         let ports = Vec::from_iter(listed.addresses.iter().map(SocketAddr::port));
         assert_eq!(

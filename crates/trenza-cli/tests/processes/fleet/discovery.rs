@@ -102,3 +102,127 @@ fn a_node_that_is_only_one_vehicles_standby_lists_the_fleet() {
     });
     assert!(is_listed, "the standby lists no fleet");
 }
+
+/// Starts the nodes, and eleven vehicles that list those from index 1 on. The twelfth is not started.
+pub fn start_fleet_without_first_node(gateway_count: u8) -> Testbed {
+    let mut testbed = create_clean_testbed(gateway_count, 12, 200);
+    let indices = 1..gateway_count.into();
+    let gateways =
+        Vec::from_iter(indices.map(|index| testbed.get_gateway_address(index).to_string()));
+    testbed
+        .gateways
+        .iter_mut()
+        .try_for_each(Node::start)
+        .unwrap();
+    for agent in &mut testbed.agents[..11] {
+        (agent.merge_config(toml! { gateways = (gateways.clone()) })).unwrap();
+        agent.start().unwrap();
+    }
+    for gateway in &testbed.gateways[1..] {
+        wait_for_saved_reports(gateway, 11);
+    }
+    testbed
+}
+
+fn wait_for_saved_reports(gateway: &Node, report_count: usize) {
+    wait_until("the reports in fleet.json", || {
+        let text = std::fs::read_to_string(gateway.state_directory().join("fleet.json"));
+        text.is_ok_and(|text| text.matches(r#""report":{"#).count() == report_count)
+    });
+}
+
+/// Tells the first node that the twelfth vehicle lists every node.
+fn report_all_nodes(testbed: &Testbed) {
+    let indices = 0..testbed.gateways.len();
+    let gateways = Vec::from_iter(indices.map(|index| testbed.get_gateway_address(index)));
+    report_addresses(testbed, &gateways);
+}
+
+fn report_addresses(testbed: &Testbed, addresses: &[std::net::SocketAddr]) {
+    let report = serde_json::json!({"gateways": addresses, "interval_s": 60}).to_string();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (_endpoint, connection) = connect_client(testbed, "ambulance-012").await;
+        let _stream = send_messages(&connection, &[r#"{"type":"report"}"#, &report]).await;
+        wait_for_address(testbed, 11, &addresses[0].to_string());
+    });
+}
+
+/// Waits until every node answers every other.
+fn wait_for_mutual_polls(gateways: &[Node]) {
+    for gateway in gateways {
+        for index in 0..gateways.len() {
+            wait_for_status(gateway, &format!("/nodes/{index}/answering"), true);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_only_its_own_vehicle_lists_is_found_also_beside_a_stopped_node() {
+    for running_count in [3, 2] {
+        let mut testbed = start_fleet_without_first_node(3);
+        wait_for_mutual_polls(&testbed.gateways[1..]);
+        (testbed.gateways[running_count..].iter_mut()).for_each(Node::kill);
+        report_all_nodes(&testbed);
+        wait_until("the new node's vehicle", || {
+            find_vehicle(&testbed.gateways[1], "ambulance-012").is_object()
+        });
+        wait_for_mutual_polls(&testbed.gateways[..running_count]);
+    }
+}
+
+#[test]
+fn nodes_with_one_common_vehicle_find_each_other_after_a_joint_restart() {
+    let mut testbed = start_fleet_without_first_node(2);
+    report_all_nodes(&testbed);
+    for gateway in &testbed.gateways {
+        wait_for_saved_reports(gateway, 12);
+    }
+    // Release 6fe6360 leaves no `nodes.json`.
+    for is_upgrade in [false, true] {
+        for gateway in &mut testbed.gateways {
+            gateway.kill();
+            if is_upgrade {
+                let _ = std::fs::remove_file(gateway.state_directory().join("nodes.json"));
+            }
+        }
+        testbed
+            .gateways
+            .iter_mut()
+            .try_for_each(Node::start)
+            .unwrap();
+        wait_for_mutual_polls(&testbed.gateways);
+        for (index, gateway) in testbed.gateways.iter().enumerate() {
+            let address = testbed.get_gateway_address(1 - index);
+            let expected = format!(r#"{{"version":1,"content":["{address}"]}}"#);
+            let path = gateway.state_directory().join("nodes.json");
+            wait_until("the address in nodes.json", || {
+                std::fs::read_to_string(&path).is_ok_and(|text| text == expected)
+            });
+        }
+    }
+}
+
+#[test]
+fn a_restart_of_a_node_causes_no_dial_to_an_address_that_only_one_vehicle_lists() {
+    let mut testbed = create_clean_testbed(2, 12, 200);
+    let gateways = [0, 1].map(|index| testbed.get_gateway_address(index).to_string());
+    for agent in &mut testbed.agents {
+        (agent.merge_config(toml! { gateways = (gateways.to_vec()) })).unwrap();
+    }
+    testbed.agents.pop();
+    testbed.start().unwrap();
+    for gateway in &testbed.gateways {
+        wait_for_saved_reports(gateway, 11);
+    }
+    wait_for_mutual_polls(&testbed.gateways);
+    let socket = UdpSocket::bind((testbed.ip(), 0)).unwrap();
+    report_addresses(
+        &testbed,
+        &[socket.local_addr().unwrap(), testbed.get_gateway_address(0)],
+    );
+    wait_for_saved_reports(&testbed.gateways[1], 12);
+    testbed.gateways[1].start().unwrap();
+    (socket.set_read_timeout(Some(Duration::from_secs(15)))).unwrap();
+    assert!(socket.recv(&mut [0; 2000]).is_err(), "a node has dialled");
+    wait_for_mutual_polls(&testbed.gateways);
+}
