@@ -10,6 +10,7 @@ mod measured_feed;
 mod page;
 mod page_faults;
 mod random_faults;
+mod released_peers;
 
 use std::io::{Read, Write};
 use std::net::UdpSocket;
@@ -112,6 +113,26 @@ fn nodes_find_each_other_through_one_vehicle() {
         own_count += usize::from(metrics.contains("trenza_vehicles{state=\"healthy\"} 1"));
     }
     assert_eq!(own_count, 1);
+}
+
+#[test]
+#[should_panic(expected = "both nodes count the vehicle")]
+fn known_issue_a_vehicle_that_changes_its_node_is_counted_once() {
+    let mut testbed = create_clean_testbed(2, 1, 200);
+    testbed.configure_peers().unwrap();
+    testbed.start().unwrap();
+    let addresses = [0, 1].map(|index| testbed.get_gateway_address(index));
+    let is_counted = |index: usize| {
+        let (_, metrics) = get_http(addresses[index], "/metrics");
+        (metrics.lines()).any(|line| line.starts_with("trenza_vehicles{") && line.contains("} 1"))
+    };
+    for index in [0, 1].repeat(20) {
+        let gateways = vec![addresses[index].to_string()];
+        (testbed.agents[0].merge_config(toml! { gateways = gateways })).unwrap();
+        testbed.agents[0].start().unwrap();
+        wait_until("the count on the new node", || is_counted(index));
+        assert!(!is_counted(1 - index), "both nodes count the vehicle");
+    }
 }
 
 #[test]
