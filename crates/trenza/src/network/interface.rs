@@ -271,7 +271,18 @@ fn describe_error(subject: fmt::Arguments, error: io::Error) -> io::Error {
 
 /// A socket of the link with a new port, and the source address that the routing table gives for `gateway`.
 pub(super) fn connect_socket(source: &LinkSource, gateway: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = Socket::new(Domain::for_address(gateway), Type::DGRAM, None)?;
+    let socket = create_socket(source, gateway, Type::DGRAM)?;
+    socket.connect(&gateway.into())?;
+    Ok(socket.into())
+}
+
+/// An unconnected socket of the link, in the address family of `remote`.
+pub(super) fn create_socket(
+    source: &LinkSource,
+    remote: SocketAddr,
+    socket_type: Type,
+) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(remote), socket_type, None)?;
     match source {
         LinkSource::Any => {}
         LinkSource::Custom(_) => return Err(io::ErrorKind::Unsupported.into()),
@@ -282,8 +293,7 @@ pub(super) fn connect_socket(source: &LinkSource, gateway: SocketAddr) -> io::Re
             socket.bind_device(Some(find_short_name(name)?.as_bytes()))?
         }
     }
-    socket.connect(&gateway.into())?;
-    Ok(socket.into())
+    Ok(socket)
 }
 
 /// The index and the addresses of a running interface.

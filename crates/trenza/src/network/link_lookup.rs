@@ -7,18 +7,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use simple_dns::rdata::RData;
-use simple_dns::{CLASS, Name, Packet, PacketFlag, Question, TYPE};
-use tokio::net::UdpSocket;
+use simple_dns::{CLASS, Name, Packet, PacketFlag, Question, TYPE, header_buffer};
+use socket2::Type;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, UdpSocket};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::interface::connect_socket;
+use super::interface::{connect_socket, create_socket};
 use crate::LinkSource;
 
 const CONFIG_PATH: &str = "/etc/resolv.conf";
 const DNS_PORT: u16 = 53;
 /// Without EDNS (RFC 1035 section 4.2.1).
 const MAX_MESSAGE_LENGTH: usize = 512;
+const HEADER_LENGTH: usize = 12;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks the system's name servers for `name`, which is `host:port`, on each of `sources` at once.
@@ -44,9 +47,11 @@ pub(super) async fn resolve_on_links(
     let mut queries = JoinSet::new();
     for source in sources {
         for server in &servers {
-            if let Ok(socket) = connect_socket(source, (*server, DNS_PORT).into()) {
-                queries.spawn(query_server(socket, Arc::clone(&names)));
-            }
+            queries.spawn(query_server(
+                (*source).clone(),
+                (*server, DNS_PORT).into(),
+                Arc::clone(&names),
+            ));
         }
     }
     while let Some(result) = queries.join_next().await {
@@ -68,13 +73,15 @@ fn list_query_names(host: &str, config: &resolv_conf::Config) -> Vec<String> {
 
 /// The addresses of the first of `names` that has any.
 async fn query_server(
-    socket: std::net::UdpSocket,
+    source: LinkSource,
+    server: SocketAddr,
     names: Arc<[String]>,
 ) -> io::Result<Vec<IpAddr>> {
+    let socket = connect_socket(&source, server)?;
     socket.set_nonblocking(true)?;
     let socket = UdpSocket::from_std(socket)?;
     for name in names.iter() {
-        let ips = query_name(&socket, Name::new(name).map_err(io::Error::other)?).await?;
+        let ips = query_name(&source, &socket, Name::new(name).map_err(io::Error::other)?).await?;
         if !ips.is_empty() {
             return Ok(ips);
         }
@@ -82,38 +89,76 @@ async fn query_server(
     Err(io::ErrorKind::NotFound.into())
 }
 
-async fn query_name(socket: &UdpSocket, name: Name<'_>) -> io::Result<Vec<IpAddr>> {
-    let mut pending_ids = Vec::new();
+async fn query_name(
+    source: &LinkSource,
+    socket: &UdpSocket,
+    name: Name<'_>,
+) -> io::Result<Vec<IpAddr>> {
+    let mut pending = Vec::new();
     for (record_type, id_offset) in [(TYPE::A, 0), (TYPE::AAAA, 1)] {
         let mut query = Packet::new_query(rand::random::<u16>() << 1 | id_offset);
         query.set_flags(PacketFlag::RECURSION_DESIRED);
         let question = Question::new(name.clone(), record_type.into(), CLASS::IN.into(), false);
         query.questions.push(question);
-        (socket.send(&query.build_bytes_vec().map_err(io::Error::other)?)).await?;
-        pending_ids.push(query.id());
+        let bytes = query.build_bytes_vec().map_err(io::Error::other)?;
+        socket.send(&bytes).await?;
+        pending.push((query.id(), bytes));
     }
     let (mut ips, mut buffer) = (Vec::new(), [0; MAX_MESSAGE_LENGTH]);
     let deadline = Instant::now() + QUERY_TIMEOUT;
-    while !pending_ids.is_empty() {
+    while !pending.is_empty() {
         let length = match timeout_at(deadline, socket.recv(&mut buffer)).await {
             Err(_) if !ips.is_empty() => break,
             result => result??,
         };
-        if let Ok(reply) = Packet::parse(&buffer[..length])
-            && reply.has_flags(PacketFlag::RESPONSE)
-            && pending_ids.contains(&reply.id())
+        let reply = &buffer[..length];
+        // A truncated reply may end within a record, so only its header is certain to parse.
+        let has_flag = |flag| {
+            length >= HEADER_LENGTH && header_buffer::has_flags(reply, flag).unwrap_or(false)
+        };
+        let is_answered =
+            |(id, _): &(u16, _)| header_buffer::id(reply).is_ok_and(|other| other == *id);
+        if has_flag(PacketFlag::RESPONSE)
+            && let Some(index) = pending.iter().position(is_answered)
         {
-            pending_ids.retain(|id| *id != reply.id());
-            for record in reply.answers {
-                match record.rdata {
-                    RData::A(record) => ips.push(Ipv4Addr::from(record.address).into()),
-                    RData::AAAA(record) => ips.push(Ipv6Addr::from(record.address).into()),
-                    _ => {}
-                }
+            let (_, query) = pending.swap_remove(index);
+            if has_flag(PacketFlag::TRUNCATION)
+                && let retry = query_over_tcp(source, socket.peer_addr()?, &query)
+                && let Ok(Ok(complete)) = timeout(QUERY_TIMEOUT, retry).await
+            {
+                ips.extend(parse_addresses(&complete));
+            } else {
+                ips.extend(parse_addresses(reply));
             }
         }
     }
     Ok(ips)
+}
+
+/// Returns the reply to `query` (RFC 1035 section 4.2.2).
+async fn query_over_tcp(
+    source: &LinkSource,
+    server: SocketAddr,
+    query: &[u8],
+) -> io::Result<Vec<u8>> {
+    let socket = create_socket(source, server, Type::STREAM.nonblocking())?;
+    let mut stream = TcpSocket::from_std_stream(socket.into())
+        .connect(server)
+        .await?;
+    let length = (query.len() as u16).to_be_bytes();
+    stream.write_all(&[&length, query].concat()).await?;
+    let mut reply = vec![0; stream.read_u16().await?.into()];
+    stream.read_exact(&mut reply).await?;
+    Ok(reply)
+}
+
+fn parse_addresses(reply: &[u8]) -> Vec<IpAddr> {
+    let records = Packet::parse(reply).map_or(Vec::new(), |reply| reply.answers);
+    Vec::from_iter(records.into_iter().filter_map(|record| match record.rdata {
+        RData::A(record) => Some(Ipv4Addr::from(record.address).into()),
+        RData::AAAA(record) => Some(Ipv6Addr::from(record.address).into()),
+        _ => None,
+    }))
 }
 
 #[cfg(test)]

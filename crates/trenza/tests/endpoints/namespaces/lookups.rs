@@ -1,31 +1,43 @@
 //! Resolving a gateway's name beside a link that is dead or has a captive portal.
 
-use std::net::{Ipv4Addr, UdpSocket};
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::process::Command;
 use std::time::Duration;
 
 use nix::sched::{CloneFlags, unshare};
 use simple_dns::rdata::RData;
-use simple_dns::{CLASS, Packet, ResourceRecord, TYPE};
+use simple_dns::{CLASS, Packet, PacketFlag, ResourceRecord, TYPE};
 
 use super::{Network, name_interface};
 use crate::support::Pair;
 
 const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 2);
 
-/// Resolves every name to `address`. Each reply takes `delay`.
-fn answer_queries(socket: &UdpSocket, address: Ipv4Addr, delay: Duration) {
+/// Resolves every name to `address`.
+fn build_reply(query: &[u8], address: Ipv4Addr) -> Vec<u8> {
+    let mut reply = Packet::parse(query).unwrap().into_reply();
+    let question = reply.questions[0].clone();
+    if question.qtype == TYPE::A.into() {
+        let data = RData::A(address.into());
+        (reply.answers).push(ResourceRecord::new(question.qname, CLASS::IN, 60, data));
+    }
+    reply.build_bytes_vec().unwrap()
+}
+
+fn serve_queries(socket: &UdpSocket, get_reply: impl Fn(&[u8]) -> Vec<u8>) {
     let mut buffer = [0; 512];
     while let Ok((length, source)) = socket.recv_from(&mut buffer) {
-        let mut reply = Packet::parse(&buffer[..length]).unwrap().into_reply();
-        let question = reply.questions[0].clone();
-        if question.qtype == TYPE::A.into() {
-            let data = RData::A(address.into());
-            (reply.answers).push(ResourceRecord::new(question.qname, CLASS::IN, 60, data));
-        }
-        std::thread::sleep(delay);
-        (socket.send_to(&reply.build_bytes_vec().unwrap(), source)).unwrap();
+        (socket.send_to(&get_reply(&buffer[..length]), source)).unwrap();
     }
+}
+
+/// Resolves every name to `address`. Each reply takes `delay`.
+fn answer_queries(socket: &UdpSocket, address: Ipv4Addr, delay: Duration) {
+    serve_queries(socket, |query| {
+        std::thread::sleep(delay);
+        build_reply(query, address)
+    });
 }
 
 /// Gives this thread, and those that it starts, a resolv.conf that names the gateway's host.
@@ -113,4 +125,47 @@ fn a_name_is_resolved_beside_a_captive_portal_while_another_gateway_answers() {
             socket.recv(&mut [0; 1500]).await.unwrap();
         });
     });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_truncated_answer_on_a_link_is_requested_over_tcp() {
+    let (network, directory) = (Network::new(), tempfile::tempdir().unwrap());
+    (1..=2).for_each(|index| network.add_modem(index));
+    reject_first_link(&network);
+    let address = (GATEWAY_IP, 53);
+    let socket = network.gateway.enter(|| UdpSocket::bind(address).unwrap());
+    let listener = (network.gateway).enter(|| TcpListener::bind(address).unwrap());
+    std::thread::spawn(move || {
+        serve_queries(&socket, |query| {
+            let mut reply = Packet::parse(query).unwrap().into_reply();
+            reply.set_flags(PacketFlag::TRUNCATION);
+            reply.build_bytes_vec().unwrap()
+        });
+    });
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut length = [0; 2];
+            stream.read_exact(&mut length).unwrap();
+            let mut query = vec![0; u16::from_be_bytes(length).into()];
+            stream.read_exact(&mut query).unwrap();
+            let reply = build_reply(&query, GATEWAY_IP);
+            let length = (reply.len() as u16).to_be_bytes();
+            stream.write_all(&[&length, &reply[..]].concat()).unwrap();
+        }
+    });
+    network.vehicle.enter(|| {
+        set_name_server(&directory);
+        network.run_endpoints(&[1, 2].map(name_interface), async |client, server| {
+            client.set_gateways(["gateway.test:4433"]).unwrap();
+            Pair::connect(&client, &server).await;
+        });
+    });
+}
+
+fn reject_first_link(network: &Network) {
+    network.carrier.run_script(
+        "echo 0 > /proc/sys/net/ipv4/icmp_ratelimit
+         nft 'table ip filter { chain in { type filter hook forward priority 0; iif cell1 reject; }; }'",
+    );
 }
