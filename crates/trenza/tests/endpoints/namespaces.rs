@@ -62,6 +62,13 @@ impl Network {
         sources: &[LinkSource],
         test: impl AsyncFnOnce(Endpoint, Endpoint) + Send,
     ) {
+        let (config, server) = self.start_server(sources);
+        self.vehicle
+            .enter(|| run_test(async { test(Endpoint::client(config).unwrap(), server).await }));
+    }
+
+    /// Also returns the configuration of a client that has `sources` as its links.
+    fn start_server(&self, sources: &[LinkSource]) -> (ClientConfig, Endpoint) {
         let authority = Authority::generate().unwrap();
         let config = ServerConfig {
             listen: "192.0.2.2:4433".parse().unwrap(),
@@ -73,8 +80,7 @@ impl Network {
             .iter()
             .map(|source| LinkConfig::new("modem", source.clone()))
             .collect();
-        self.vehicle
-            .enter(|| run_test(async { test(Endpoint::client(config).unwrap(), server).await }));
+        (config, server)
     }
 }
 

@@ -3,14 +3,18 @@
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use nix::sched::{CloneFlags, unshare};
 use simple_dns::rdata::RData;
 use simple_dns::{CLASS, Packet, PacketFlag, ResourceRecord, TYPE};
+use tokio::time::{sleep, timeout};
+use trenza::Endpoint;
 
 use super::{Network, name_interface};
-use crate::support::Pair;
+use crate::support::{Pair, wait_until};
 
 const GATEWAY_IP: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 2);
 
@@ -168,4 +172,68 @@ fn reject_first_link(network: &Network) {
         "echo 0 > /proc/sys/net/ipv4/icmp_ratelimit
          nft 'table ip filter { chain in { type filter hook forward priority 0; iif cell1 reject; }; }'",
     );
+}
+
+/// Starts a name server for link 2 alone. Returns the count of its queries.
+fn start_counting_server(network: &Network) -> Arc<AtomicUsize> {
+    network.carrier.run_script(
+        "nft 'table ip backup { chain dns { type nat hook prerouting priority -100; iif cell2 udp dport 53 redirect; }; }'",
+    );
+    let socket = (network.carrier).enter(|| UdpSocket::bind("10.2.0.1:53").unwrap());
+    let query_count = Arc::new(AtomicUsize::new(0));
+    let counter = Arc::clone(&query_count);
+    std::thread::spawn(move || {
+        serve_queries(&socket, |query| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            build_reply(query, GATEWAY_IP)
+        });
+    });
+    query_count
+}
+
+/// Asserts that the backup link 2 gets one lookup, and no other within `duration`. If `is_connected`,
+/// the client has a connection and link 1 is dead. Otherwise both links work, and it has none.
+fn expect_one_backup_lookup(is_connected: bool, duration: Duration) {
+    let (network, directory) = (Network::new(), tempfile::tempdir().unwrap());
+    (1..=2).for_each(|index| network.add_modem(index));
+    if is_connected {
+        reject_first_link(&network);
+    }
+    let socket = (network.gateway).enter(|| UdpSocket::bind((GATEWAY_IP, 53)).unwrap());
+    std::thread::spawn(move || answer_queries(&socket, GATEWAY_IP, Duration::ZERO));
+    let query_count = start_counting_server(&network);
+    let (mut config, server) = network.start_server(&[1, 2].map(name_interface));
+    config.links[1].backup = true;
+    config.gateways = vec!["gateway.test:4433".into()];
+    network.vehicle.enter(|| {
+        set_name_server(&directory);
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = Endpoint::client(config).unwrap();
+            let _pair = match is_connected {
+                true => Some(Pair::connect(&client, &server).await),
+                false => None,
+            };
+            let wait_for_lookup = wait_until(|| query_count.load(Ordering::Relaxed) >= 2);
+            timeout(Duration::from_secs(60), wait_for_lookup)
+                .await
+                .unwrap();
+            // Lets a lookup end that has begun before the handshake's end.
+            sleep(Duration::from_secs(3)).await;
+            let first_count = query_count.load(Ordering::Relaxed);
+            sleep(duration).await;
+            assert_eq!(query_count.load(Ordering::Relaxed), first_count);
+        });
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_verified_name_is_not_refreshed_every_minute_on_a_backup_link() {
+    expect_one_backup_lookup(true, Duration::from_secs(62));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_backup_link_is_not_asked_again_for_an_answer_that_a_regular_link_gives() {
+    expect_one_backup_lookup(false, Duration::from_secs(6));
 }

@@ -1,0 +1,21 @@
+# Name lookups spent a backup link's bytes
+
+**Found by** two independent checks, by models. With only the satellite link, an idle vehicle looked up each name on it every minute, which took about 95 MB a month for three names.
+That came with [the lookup of unverified names](name-unresolved-beside-a-working-gateway.md). A vehicle that every gateway refused did so every 2 s, beside a working modem.
+
+**Cause.** The backup's answer was forgotten after each round. The system's lookup failed on the dead best route, which counted as an unverified answer, and a refusal counted as an outage.
+
+**Fix.** The backup's latest answer is kept.
+
+| State | The backup link is asked |
+| --- | --- |
+| No gateway answers | Every 2 s, unless the system or a regular link has just given an address of the kept answer. A captive portal's answer or a changed record differs from it |
+| Only backup links work, and a handshake has verified the kept answer | Every 10 minutes |
+| Only backup links work, and the answer is unverified | With a backoff from 2 s to 10 minutes |
+
+**Not chosen.** A backoff while no gateway answers. It would delay a vehicle whose gateways have moved during an outage.
+
+**Cost.** A connected vehicle whose best route is dead, and which has only a backup link, learns of a changed record after up to 10 minutes. It asks at once if its gateways stop answering.
+The system's own lookups follow the routing table, as in 6fe6360.
+
+**Tests.** `a_verified_name_is_not_refreshed_every_minute_on_a_backup_link` and `a_backup_link_is_not_asked_again_for_an_answer_that_a_regular_link_gives`. Both failed without the fix.
