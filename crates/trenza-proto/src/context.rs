@@ -36,6 +36,8 @@ pub(crate) enum EndpointEvent {
     InstanceAcknowledged,
     /// Client: a reachability probe is due on this route.
     Probe(FourTuple, ProbeNonce),
+    /// Client: an echo request follows that probe, in case the link drops packets of its size.
+    Echo(FourTuple, ProbeNonce),
     /// The peer has sent its process identifier in an INSTANCE frame.
     Instance(u64),
 }

@@ -246,6 +246,7 @@ impl Client {
                 write_reserved_version(buffer, &nonce);
                 buffer.len()
             }),
+            EndpointEvent::Echo(route, nonce) => core.send_echo_request(route, &nonce),
             EndpointEvent::Instance(instance) => {
                 (core.connections).register_instance(&mut core.context, handle, instance);
                 self.identify_gateway(core, gateway, instance);

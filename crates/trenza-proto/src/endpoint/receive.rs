@@ -285,19 +285,32 @@ impl Core {
 
     /// Client: a packet for no connection may answer a reachability probe.
     fn handle_probe_answer(&mut self, input: &Input<'_>, destination: &[u8]) -> Outcome {
+        let is_negotiation = matches!(input.parsed.header, Header::VersionNegotiation { .. });
+        match is_negotiation && self.accept_probe_answer(input.route, destination, true) {
+            true => Outcome::Accepted,
+            false => Outcome::Dropped,
+        }
+    }
+
+    /// Client: returns whether `nonce` is that of the probes on `route`. An echo request is not padded.
+    pub(super) fn accept_probe_answer(
+        &mut self,
+        route: FourTuple,
+        nonce: &[u8],
+        is_padded: bool,
+    ) -> bool {
         let (now, links) = (self.context.now, &mut self.context.links);
         for gateway in 0..links.peers.len() {
-            if let Some(link) = links.find(gateway, input.route)
-                && matches!(input.parsed.header, Header::VersionNegotiation { .. })
+            if let Some(link) = links.find(gateway, route)
                 && links
                     .get_mut(link)
-                    .is_some_and(|link| link.reachability.accept_answer(now, destination))
+                    .is_some_and(|link| link.reachability.accept_answer(now, nonce, is_padded))
             {
                 links.mark_changed(link);
-                return Outcome::Accepted;
+                return true;
             }
         }
-        Outcome::Dropped
+        false
     }
 
     /// Answers a packet for a connection that this endpoint has no state for (RFC 9000 section 10.3). The

@@ -304,6 +304,7 @@ impl Server {
             | EndpointEvent::InstanceAcknowledged
             | EndpointEvent::Draining
             | EndpointEvent::Probe(..)
+            | EndpointEvent::Echo(..)
             | EndpointEvent::Token(..) => {}
         }
     }

@@ -1,6 +1,7 @@
 //! Whether a client's link reaches the server, found out without a connection ID.
 //!
 //! A datagram of a reserved version is answered with Version Negotiation (RFC 9000 sections 6.1 and 15).
+//! That needs 1,200 bytes, so an undersized link to our gateway is found with an echo request.
 
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ pub(crate) const REACHABILITY_PROBE_INTERVAL: Duration = Duration::from_millis(5
 const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// A later first answer shows an outage, which counts as uptime of the interface.
 const MAX_ANSWER_DELAY: Duration = Duration::from_millis(700);
+/// This many echo replies, without an answer to a padded probe, suggest that the link is undersized.
+const UNDERSIZED_ECHO_COUNT: u8 = 2;
 
 /// Both connection IDs of a link's probes. An answer echoes it.
 pub(crate) type ProbeNonce = [u8; 8];
@@ -27,6 +30,8 @@ pub(crate) struct Reachability {
     first_probe: Option<Instant>,
     first_answer: Option<Instant>,
     pub(super) last_answer: Instant,
+    has_padded_answer: bool,
+    echo_count: u8,
 }
 
 impl Reachability {
@@ -62,12 +67,32 @@ impl Reachability {
         })
     }
 
-    /// Returns whether Version Negotiation with the ID `destination` answers a probe.
-    pub(crate) fn accept_answer(&mut self, now: Instant, destination: &[u8]) -> bool {
-        let is_answer = self.nonce.is_some_and(|nonce| nonce == destination);
+    pub(crate) fn has_only_echo_replies(&self) -> bool {
+        self.echo_count > 0 && !self.has_padded_answer
+    }
+
+    /// Whether padding may be why no challenge since `first_challenge` has got a response. Version
+    /// Negotiation is small, so it passes an undersized downlink.
+    pub(crate) fn is_padding_suspect(&self, first_challenge: Instant) -> bool {
+        (self.echo_count >= UNDERSIZED_ECHO_COUNT && !self.has_padded_answer)
+            || (self.first_answer).is_some_and(|first| {
+                self.last_answer > first.max(first_challenge) + MAX_ANSWER_DELAY
+            })
+    }
+
+    /// Returns whether `echoed` is the probes' nonce. It is from Version Negotiation if `is_padded`, and
+    /// otherwise from an echo reply.
+    pub(crate) fn accept_answer(&mut self, now: Instant, echoed: &[u8], is_padded: bool) -> bool {
+        let is_answer = self.nonce.is_some_and(|nonce| nonce == echoed);
         if is_answer {
             self.first_answer.get_or_insert(now);
             self.last_answer = now;
+            self.has_padded_answer |= is_padded;
+            self.echo_count = self.echo_count.saturating_add(u8::from(!is_padded));
+            if self.has_only_echo_replies() && self.echo_count < UNDERSIZED_ECHO_COUNT {
+                // The padded probe was sent first, so it is lost.
+                self.next_probe_time = now;
+            }
         }
         is_answer
     }
@@ -84,7 +109,7 @@ mod tests {
         let mut reachability = Reachability::new(Instant::ZERO);
         let nonce = reachability.start_probe(Instant::ZERO, &mut StdRng::seed_from_u64(0));
         let answer_time = Instant::ZERO + Duration::from_secs(5);
-        assert!(reachability.accept_answer(answer_time, &nonce.unwrap()));
+        assert!(reachability.accept_answer(answer_time, &nonce.unwrap(), true));
         assert!(reachability.get_earliest_answer_time() < Instant::ZERO + Duration::from_secs(1));
     }
 }

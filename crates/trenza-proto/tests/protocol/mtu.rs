@@ -393,12 +393,62 @@ fn connection_with_a_path_id_moves_to_an_undersized_link() {
     assert!(is_resumed_after_undersized_outage(7));
 }
 
-/// An open bug: a migration's reachability probes and challenges are always padded.
 #[test]
-#[should_panic(expected = "the feed has not resumed")]
-fn known_issue_connection_without_a_path_id_moves_to_an_undersized_link() {
+fn connection_without_a_path_id_moves_to_an_undersized_link() {
     assert!(
         is_resumed_after_undersized_outage(8),
         "the feed has not resumed"
     );
+}
+
+/// Asserts that feeds in both directions resume within `max_delay` of an outage that has used all path IDs.
+fn expect_undersized_migration(mtus: [u64; 2], rtt_ms: u64, max_delay: Duration) {
+    for (connection_count, restart_count) in [(1, 8), (3, 12), (3, 30)] {
+        let mut config = build_link(10_000, rtt_ms, 0.0);
+        let mut network = Setup::new([config.clone()], 1, 1).start();
+        let mut feeds = Vec::new();
+        for _ in 0..connection_count {
+            let pair = network.connect(Class::Realtime);
+            feeds.extend(
+                [true, false].map(|is_uplink| Feed::start_monitor(&mut network, pair, is_uplink)),
+            );
+        }
+        [config.uplink.mtu, config.downlink.mtu] = mtus;
+        network.links[0].set_config(network.now, config);
+        crate::feed::run_feeds(&mut network, &mut feeds, 10 * SECOND);
+        network.set_black_hole(0, true);
+        for _ in 0..restart_count {
+            network.set_link_up(0, true);
+            crate::feed::run_feeds(&mut network, &mut feeds, SECOND);
+        }
+        network.set_black_hole(0, false);
+        let byte_counts = Vec::from_iter(feeds.iter().map(|feed| feed.read));
+        crate::feed::run_feeds(&mut network, &mut feeds, max_delay);
+        assert!(
+            (feeds.iter().zip(byte_counts)).all(|(feed, count)| feed.read > count),
+            "late migration: MTUs {mtus:?}, {rtt_ms} ms, {restart_count} restarts"
+        );
+    }
+}
+
+#[test]
+fn connections_without_a_path_id_move_whichever_direction_is_undersized() {
+    for mtus in [[1200, 1200], [1200, 1500], [1500, 1200]] {
+        for rtt_ms in [30, 200, 650] {
+            // The next test holds the slower cases to the recovery bound.
+            let factor = 1 + u32::from(mtus[0] == 1500 || rtt_ms > 30);
+            expect_undersized_migration(mtus, rtt_ms, factor * get_recovery_bound(rtt_ms));
+        }
+    }
+}
+
+/// An open bug: challenges keep their padding until two probes or 700 ms have ruled out a loss.
+#[test]
+#[should_panic(expected = "late migration")]
+fn known_issue_migration_to_an_undersized_link_is_within_the_bound() {
+    for mtus in [[1500, 1200], [1200, 1500], [1200, 1200]] {
+        for rtt_ms in [30, 200, 650] {
+            expect_undersized_migration(mtus, rtt_ms, get_recovery_bound(rtt_ms));
+        }
+    }
 }

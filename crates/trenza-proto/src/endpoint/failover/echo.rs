@@ -97,7 +97,7 @@ impl Client {
                 continue;
             };
             let nonce = core.context.rng.random();
-            core.send_echo(route, &nonce, &[0]);
+            core.send_echo_request(route, &nonce);
             if prober.requests.len() == MAX_PENDING_REQUESTS {
                 prober.requests.pop_front();
             }
@@ -123,6 +123,10 @@ impl Client {
 }
 
 impl Core {
+    pub(in crate::endpoint) fn send_echo_request(&mut self, route: FourTuple, nonce: &Nonce) {
+        self.send_echo(route, nonce, &[0]);
+    }
+
     fn send_echo(&mut self, route: FourTuple, nonce: &Nonce, padding: &[u8]) {
         let datagram = [PREFIX, &nonce[..], padding].concat();
         self.responses.push(route, |buffer| {
@@ -142,7 +146,11 @@ impl Endpoint {
         };
         let now = self.core.context.now;
         match (&mut self.role, padding) {
-            (Role::Client(client), []) => client.handle_echo_reply(now, route, nonce),
+            (Role::Client(client), []) => {
+                if !self.core.accept_probe_answer(route, nonce, false) {
+                    client.handle_echo_reply(now, route, nonce);
+                }
+            }
             (Role::Server(_), [_]) if self.core.context.load.admit_response(now) => {
                 self.core.send_echo(route, nonce, &[])
             }

@@ -80,6 +80,14 @@ pub(super) fn may_drop_padding(link: &Link, duration: Duration) -> bool {
 /// Client: whether the new `link` answers only small packets, and a class that it permits has no other.
 /// Beside another link it stays unused, because it would drop large datagrams.
 pub(super) fn needs_unpadded_validation(links: &Links, link: &Link) -> bool {
+    link.is_working()
+        && !link.validation.is_validated()
+        && link.health.last_progress() - link.working_since() > link.probe_timeout()
+        && is_needed_by_a_class(links, link)
+}
+
+/// Client: whether a class that `link` permits has no validated link that works.
+pub(super) fn is_needed_by_a_class(links: &Links, link: &Link) -> bool {
     let has_validated_link = |class| {
         links.list_peer_links(link.peer()).any(|other| {
             other.is_working()
@@ -87,10 +95,13 @@ pub(super) fn needs_unpadded_validation(links: &Links, link: &Link) -> bool {
                 && other.policy().classes.contains(class)
         })
     };
-    link.is_working()
-        && !link.validation.is_validated()
-        && link.health.last_progress() - link.working_since() > link.probe_timeout()
-        && !link.policy().classes.iter().all(has_validated_link)
+    !link.policy().classes.iter().all(has_validated_link)
+}
+
+/// Like `needs_unpadded_validation`, for a path that migrates to `link` and has challenged it since
+/// `first_challenge`.
+fn needs_unpadded_migration(links: &Links, link: &Link, first_challenge: Instant) -> bool {
+    link.reachability.is_padding_suspect(first_challenge) && is_needed_by_a_class(links, link)
 }
 
 /// Returns the data of a new challenge, if one is due.
@@ -275,9 +286,21 @@ impl PathValidator<'_> {
             && !candidate.needs_own_id;
         let age =
             (candidate.validation.as_ref()).and_then(|validation| validation.get_age(context.now));
+        let first_challenge = context.now - age.unwrap_or_default();
+        let is_unpadded_migration = context.side == Side::Client
+            && self.owner.has_fleet_extension
+            && (self.owner.peer)
+                .and_then(|peer| {
+                    context
+                        .links
+                        .get(context.links.find(peer, candidate.route)?)
+                })
+                .is_some_and(|target| {
+                    needs_unpadded_migration(&context.links, target, first_challenge)
+                });
         let limit = match link.filter(|_| is_rebinding) {
             Some(link) if may_drop_padding(link, age.unwrap_or_default()) => UNPADDED_LENGTH,
-            _ if candidate.responses.is_unpadded => UNPADDED_LENGTH,
+            _ if candidate.responses.is_unpadded || is_unpadded_migration => UNPADDED_LENGTH,
             _ => PADDED_LENGTH,
         };
         let max_length = candidate.amplification_budget.min(limit as u64) as usize;

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::PathManager;
 use super::addresses::VALIDATION_TIMEOUT;
+use super::challenges::is_needed_by_a_class;
 use super::get_challenge_spacing;
 use super::opening::is_healthy;
 use crate::context::{EndpointContext, EndpointEvent};
@@ -85,6 +86,7 @@ impl PathManager<'_> {
             if validation
                 .get_age(now)
                 .is_some_and(|age| age >= REACHABILITY_PROBE_INTERVAL)
+                || target.reachability.has_only_echo_replies()
             {
                 self.probe_reachability(context, index, link);
             }
@@ -175,6 +177,9 @@ impl PathManager<'_> {
 
     /// One probe serves all connections. The path at `index` is updated when the next is due.
     fn probe_reachability(&mut self, context: &mut EndpointContext, index: usize, link: LinkId) {
+        let needs_echo = self.owner.has_fleet_extension
+            && (context.links.get(link))
+                .is_some_and(|link| is_needed_by_a_class(&context.links, link));
         let Some(link) = context.links.get_mut(link) else {
             return;
         };
@@ -182,6 +187,12 @@ impl PathManager<'_> {
             context
                 .endpoint_events
                 .push_back((self.owner.handle, EndpointEvent::Probe(link.route(), nonce)));
+            if needs_echo {
+                let event = EndpointEvent::Echo(link.route(), nonce);
+                context
+                    .endpoint_events
+                    .push_back((self.owner.handle, event));
+            }
         }
         let time = link.reachability.next_probe_time();
         if let Some(checks) = self.paths.get_mut(index).map(Path::get_checks_mut)

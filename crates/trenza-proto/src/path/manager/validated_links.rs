@@ -134,7 +134,9 @@ impl PathValidator<'_> {
             )),
         };
         context.links.mark_validated(now, link, Some(rtt));
-        if is_padded || existing.is_none() {
+        if !is_padded && context.side == Side::Client {
+            context.links.get_mut(link)?.mtu.mark_undersized(now);
+        } else if is_padded || existing.is_none() {
             // A queue at the gateway explains a slow validation too, and small packets would lengthen it.
             let old = rebound.and_then(|old| context.links.get(old));
             let is_late = old.is_some_and(|old| {
