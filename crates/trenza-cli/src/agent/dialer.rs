@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use tracing::{info, warn};
 use trenza::resumable::{Client, ClientConfig};
-use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId};
+use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId, ReadExactError};
 
 pub use self::lease::Lease;
 use self::refusals::Refusals;
@@ -40,6 +40,10 @@ pub struct Dialer {
     connection: watch::Sender<Option<Connection>>,
     /// The ID of the latest connection on which a gateway has refused the service.
     refused: watch::Sender<Option<u64>>,
+    /// The ID of the latest connection whose gateway had no connector.
+    unreachable: Mutex<Option<u64>>,
+    /// The ID of the latest connection on which a gateway has announced a connector.
+    announced: watch::Sender<Option<u64>>,
     last_error: Mutex<Option<ConnectionError>>,
 }
 
@@ -51,6 +55,8 @@ impl Dialer {
             endpoint: endpoint.clone(),
             class,
             refused: watch::Sender::new(None),
+            unreachable: Mutex::default(),
+            announced: watch::Sender::new(None),
             current: watch::Sender::new(None),
             connection: watch::Sender::new(None),
             last_error: Mutex::default(),
@@ -80,7 +86,9 @@ impl Dialer {
         let (dialer, mut connection_ids) = (Arc::clone(self), client.watch_unreachable());
         tokio::spawn(async move {
             while connection_ids.changed().await.is_ok() {
-                dialer.report_refusal(*connection_ids.borrow_and_update());
+                let id = *connection_ids.borrow_and_update();
+                *dialer.unreachable.lock().unwrap() = id;
+                dialer.report_refusal(id);
             }
         });
         client
@@ -101,6 +109,11 @@ impl Dialer {
     /// Moves to another gateway, because that of the connection `id` cannot serve the forward.
     pub fn report_refusal(&self, id: Option<u64>) {
         self.refused.send_modify(|latest| *latest = id.max(*latest));
+    }
+
+    /// Records that the gateway of the connection `id` has announced a connector.
+    pub fn report_announcement(&self, id: u64) {
+        (self.announced).send_modify(|latest| *latest = Some(id).max(*latest));
     }
 
     /// Moves to another gateway if `error`, from a stream on `lease`, is a refusal of the service.
@@ -183,11 +196,11 @@ impl Dialer {
     /// Hands out leases on `connection`, and on those that replace it after refusals, until one
     /// closes or is draining.
     async fn offer_connections(
-        &self,
+        self: &Arc<Self>,
         mut connection: Connection,
         refusals: &mut Refusals<GatewayId>,
     ) {
-        let purpose = &self.purpose;
+        let (purpose, mut previous) = (&self.purpose, None);
         loop {
             info!(purpose, gateway = connection.gateway_name(), "connected");
             let lease = Lease::new(connection.clone());
@@ -195,7 +208,13 @@ impl Dialer {
             self.connection.send_replace(Some(connection.clone()));
             tokio::select! {
                 () = lease.connection.draining() => break,
-                next = self.dial_replacement(&lease, refusals) => connection = next,
+                next = self.dial_replacement(&lease, previous, refusals) => connection = next,
+            }
+            let id = Some(lease.connection.id());
+            previous = id.zip(lease.connection.gateway());
+            if *self.unreachable.lock().unwrap() == id {
+                let end_time = refusals.get_next_move_time();
+                tokio::spawn(Arc::clone(self).watch_previous_gateway(lease, end_time));
             }
         }
         self.current.send_replace(None);
@@ -210,10 +229,55 @@ impl Dialer {
         }
     }
 
+    /// Keeps the replaced `lease` until `end_time`, since its gateway may get a connector before the
+    /// present one.
+    async fn watch_previous_gateway(self: Arc<Self>, lease: Lease, end_time: Instant) {
+        let connection = &lease.connection;
+        let wait_for_announcement = async {
+            // A stream with bytes is a silence notice.
+            while let Ok(mut stream) = connection.accept_uni().await {
+                if let Err(ReadExactError::FinishedEarly(_)) = stream.read_exact(&mut [0]).await {
+                    return self.report_announcement(connection.id());
+                }
+            }
+        };
+        tokio::select! {
+            () = wait_for_announcement => {}
+            () = connection.draining() => {}
+            () = sleep_until(end_time) => {}
+        }
+    }
+
+    /// Records the refusal of `gateway`, and waits until the next move is due. That is at once if only
+    /// the gateway of the `previous` connection has announced a connector.
+    async fn wait_for_move(
+        &self,
+        gateway: GatewayId,
+        previous: Option<(u64, GatewayId)>,
+        refusals: &mut Refusals<GatewayId>,
+    ) {
+        let wait_for_recovery = async {
+            let (id, gateway) = previous?;
+            let mut announced = self.announced.subscribe();
+            drop(announced.wait_for(|latest| *latest == Some(id)).await);
+            Some(gateway)
+        };
+        tokio::select! {
+            biased;
+            () = sleep_until(refusals.record_refusal(Instant::now(), gateway)) => {}
+            Some(gateway) = wait_for_recovery => {
+                // An announcement skips the backoff only once.
+                self.announced.send_replace(None);
+                refusals.record_recovery(Instant::now(), &gateway);
+            }
+        }
+    }
+
     /// Waits for a refusal, or for the time to return after one, and dials.
     async fn dial_replacement(
         &self,
         lease: &Lease,
+        previous: Option<(u64, GatewayId)>,
         refusals: &mut Refusals<GatewayId>,
     ) -> Connection {
         let (id, gateway) = (lease.connection.id(), lease.connection.gateway());
@@ -232,7 +296,7 @@ impl Dialer {
             tokio::select! {
                 Some(()) = wait_for_return => refusals.clear_gateways(),
                 Some(gateway) = wait_for_refusal => {
-                    sleep_until(refusals.record_refusal(Instant::now(), gateway)).await;
+                    self.wait_for_move(gateway, previous, refusals).await;
                     self.refused.send_replace(None);
                 }
             }

@@ -47,9 +47,20 @@ impl<Gateway: PartialEq> Refusals<Gateway> {
         if !self.gateways.contains(&gateway) {
             self.gateways.push(gateway);
         }
-        self.last_move = now.max(self.last_move + self.move_interval);
+        self.last_move = now.max(self.get_next_move_time());
         self.move_interval = (2 * self.move_interval).clamp(MIN_MOVE_INTERVAL, MAX_MOVE_INTERVAL);
         self.last_move
+    }
+
+    /// Until then, a further refusal causes no move.
+    pub fn get_next_move_time(&self) -> Instant {
+        self.last_move + self.move_interval
+    }
+
+    /// Makes the pending move due at `now`, because `gateway` no longer refuses.
+    pub fn record_recovery(&mut self, now: Instant, gateway: &Gateway) {
+        self.gateways.retain(|other| other != gateway);
+        self.last_move = now;
     }
 
     /// `None` while no gateway is avoided.

@@ -73,7 +73,10 @@ impl Forward {
         let mut instance = InstanceId(Default::default());
         match stream.read_exact(&mut instance.0).await {
             Ok(()) => self.handle_silence_notice(stream, instance).await,
-            Err(ReadExactError::FinishedEarly(_)) => self.client.repeat_session_request(),
+            Err(ReadExactError::FinishedEarly(_)) => {
+                self.dialer.report_announcement(stream.connection().id());
+                self.client.repeat_session_request();
+            }
             Err(_) => {}
         }
     }
