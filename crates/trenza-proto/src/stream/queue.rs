@@ -14,7 +14,8 @@ const MAX_TURN_LENGTH: u32 = 16 << 10;
 /// A stream that has once sent all its bytes waits for at most this many turns of streams that have
 /// not, so that hundreds of new streams do not stall an open feed.
 const MAX_NEW_STREAM_TURNS: u64 = 8;
-/// For a busy stream, that limit grows by this many turns for each, or many would starve the new ones.
+/// For a busy stream, that limit grows by this many turns for each packet that open streams send in a
+/// round, or many would starve the new ones.
 const TURNS_PER_OPEN_STREAM: u64 = 2;
 /// An open stream is busy while it has more than about one packet to send.
 const BUSY_THRESHOLD_BYTES: u64 = 1200;
@@ -51,8 +52,19 @@ pub(super) struct QueueEntry {
 }
 
 impl QueueEntry {
-    fn is_busy(&self) -> bool {
-        self.has_drained && self.pending_count > BUSY_THRESHOLD_BYTES
+    /// The bytes of an open stream's next packet, or 0 for a new stream.
+    fn get_open_bytes(&self) -> u32 {
+        u32::from(self.has_drained) * self.pending_count.min(BUSY_THRESHOLD_BYTES) as u32
+    }
+
+    /// The turns that an open stream waits for, if all of them send `open_bytes` in a round. The wait of a
+    /// message grows with its length: small ones go first. Those of feeds wait a quarter as long.
+    fn count_waiting_turns(&self, class: Class, open_bytes: u32) -> u64 {
+        let packet_count = u64::from(open_bytes) / BUSY_THRESHOLD_BYTES;
+        let turn_count = TURNS_PER_OPEN_STREAM * packet_count * u64::from(self.get_open_bytes())
+            / BUSY_THRESHOLD_BYTES;
+        let is_feed = class == Class::Realtime && self.pending_count <= BUSY_THRESHOLD_BYTES;
+        MAX_NEW_STREAM_TURNS.max(if is_feed { turn_count / 4 } else { turn_count })
     }
 }
 
@@ -61,8 +73,8 @@ impl QueueEntry {
 pub(super) struct SendQueue {
     streams: BTreeSet<(Position, StreamId)>,
     backlogs: [u64; Class::ALL.len()],
-    /// By class, the streams for which [`QueueEntry::is_busy`] holds.
-    busy_counts: [u32; Class::ALL.len()],
+    /// By class, the sum of [`QueueEntry::get_open_bytes`].
+    open_bytes: [u32; Class::ALL.len()],
     /// Bytes per second of the working links.
     pub send_rate: u32,
     turn_count: u64,
@@ -151,12 +163,12 @@ impl SendQueue {
         let previous = half.queue_entry.position;
         if let Some(position) = previous {
             self.backlogs[position.class.index()] -= half.queue_entry.pending_count;
-            self.busy_counts[position.class.index()] -= u32::from(half.queue_entry.is_busy());
+            self.open_bytes[position.class.index()] -= half.queue_entry.get_open_bytes();
         }
         let pending_count = half.buffer.pending_count();
         self.backlogs[half.class.index()] += pending_count;
         half.queue_entry.pending_count = pending_count;
-        self.busy_counts[half.class.index()] += u32::from(half.queue_entry.is_busy());
+        self.open_bytes[half.class.index()] += half.queue_entry.get_open_bytes();
 
         let kept = previous.filter(|_| !has_turn_ended);
         let position = (pending_count > 0).then(|| self.select_position(half, kept));
@@ -202,11 +214,9 @@ impl SendQueue {
             if let Some(first_rank) = ranks.next() {
                 rank = ranks.next_back().unwrap_or(first_rank) + 1;
                 if half.queue_entry.has_drained {
-                    let turn_count = match half.queue_entry.is_busy() {
-                        true => TURNS_PER_OPEN_STREAM * u64::from(self.busy_counts[class.index()]),
-                        false => 0,
-                    };
-                    rank = rank.min(first_rank + turn_count.max(MAX_NEW_STREAM_TURNS));
+                    let open_bytes = self.open_bytes[class.index()];
+                    rank = rank
+                        .min(first_rank + half.queue_entry.count_waiting_turns(class, open_bytes));
                 }
             }
         }

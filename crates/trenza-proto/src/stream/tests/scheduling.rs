@@ -299,3 +299,27 @@ fn many_open_streams_with_small_messages_pass_hundreds_of_new_ones() {
     let senders: [u64; 80] = list_senders(&mut client);
     assert_eq!(senders.iter().filter(|index| **index < 70).count(), 70);
 }
+
+#[test]
+fn open_request_loops_leave_new_streams_a_fifth_of_the_turns() {
+    let mut client = create_sender(100, 100);
+    list_senders::<100>(&mut client);
+    for _ in 0..150 {
+        let id = client.open(Class::Video);
+        client.streams.write(Instant::ZERO, id, &[0; 5000]).unwrap();
+    }
+    let write_request = |client: &mut Peer, id| {
+        (client.streams.write(Instant::ZERO, id, &[0; 1000])).unwrap();
+    };
+    (0..100).for_each(|index| write_request(&mut client, get_id(index)));
+    let mut new_turn_count = 0;
+    for _ in 0..500 {
+        let chunk = write_chunk(&mut client, 0, 0).chunk;
+        (client.streams).on_acknowledged(client.now, SentStreamFrame::Data(chunk));
+        match chunk.id < get_id(100) {
+            true => write_request(&mut client, chunk.id),
+            false => new_turn_count += 1,
+        }
+    }
+    assert!(new_turn_count >= 100, "{new_turn_count} of 500 turns");
+}
