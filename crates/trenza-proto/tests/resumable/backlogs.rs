@@ -121,3 +121,18 @@ fn an_upload_with_a_backlog_leaves_a_gateway_that_has_lost_the_acceptor() {
         "the upload has not moved"
     );
 }
+
+#[test]
+fn a_flow_leaves_a_crashed_gateway_while_its_standby_has_a_backlog_of_replies() {
+    for crash_ms in (3000..12_000).step_by(100) {
+        let mut testbed = create_testbed(DATAGRAMS, Hedging::Delayed, ACCEPTOR, 80);
+        testbed.run_for(Duration::from_millis(crash_ms));
+        testbed.apply_fault(Fault::Crash(0, Duration::from_secs(5)));
+        testbed.run_for(Duration::from_secs(6));
+        let age = testbed.stores[ACCEPTOR].worst_age;
+        assert!(
+            age < Duration::from_millis(1090),
+            "crash at {crash_ms} ms: {age:?}"
+        );
+    }
+}

@@ -46,6 +46,7 @@ impl<P> Stream<P> {
 
     /// Client: closes a standby attachment that holds a backlog of datagrams beside the primary's, so
     /// that an empty one replaces it. After an expiry, the peer fills each of them in turn.
+    /// Beside an overdue primary, that backlog would delay the answer that lets the standby take over.
     pub(super) fn close_backlogged_standby(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
         if self.backlog.is_some()
             && self.phase == Phase::Open
@@ -53,10 +54,12 @@ impl<P> Stream<P> {
             && (self.router.as_ref()).is_some_and(|router| router.move_time().is_none())
             && !self.hedger.has_replacement()
             && self.attachments.len() == 2
-            && (self.attachments.iter()).all(|each| each.has_input_backlog(now))
-            && let Some(primary) = find_primary(&self.attachments)
+            && let Some(index) = find_primary(&self.attachments)
+            && let (primary, standby) = (&self.attachments[index], &self.attachments[1 - index])
+            && standby.has_input_backlog(now)
+            && (primary.has_input_backlog(now) || primary.detector.is_overdue())
         {
-            self.close_attachment(now, pipes, 1 - primary);
+            self.close_attachment(now, pipes, 1 - index);
         }
     }
 
