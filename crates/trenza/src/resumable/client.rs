@@ -71,7 +71,6 @@ struct ClientState {
     counters: Arc<Counters>,
     connections: watch::Receiver<Connections>,
     session: watch::Sender<SessionState>,
-    session_prefix: Bytes,
     /// Makes the session's task send a request.
     session_demand: Arc<Notify>,
     unreachable: watch::Receiver<Option<u64>>,
@@ -155,17 +154,17 @@ impl Client {
         self.0.session_demand.notify_one();
     }
 
-    /// Sends a session request through the standby gateway, once there is one. Returns the
+    /// Sends `prefix` and a session request through the standby gateway, once there is one. Returns the
     /// [label](Session::label) of the process that answers, or `None` if the request fails.
     /// If the client's own connection is to that gateway, it dials another one for the request.
-    pub async fn probe_standby(&self) -> Option<Vec<u8>> {
+    pub async fn probe_standby(&self, prefix: &[u8]) -> Option<Vec<u8>> {
         let class = self.0.connections.borrow().class;
         let connection = self.connect_to_other_gateway().await?;
         let (mut send, receive) = connection.open_bi().await.ok()?;
         send.set_class(class);
         let previous = self.0.session.borrow().get_session_id();
         let mut pipe = Pipe::new(send, receive);
-        let result = request_session(&mut pipe, &self.0.session_prefix, previous).await;
+        let result = request_session(&mut pipe, prefix, previous).await;
         result.ok().map(|(_, label)| label)
     }
 
@@ -328,7 +327,6 @@ impl Client {
             counters,
             connections,
             session,
-            session_prefix: config.session_prefix,
             session_demand,
             unreachable,
             running_streams: watch::Sender::new(()),

@@ -85,8 +85,12 @@ impl Forward {
     /// does, a move would only add handshakes and repeated backlogs to a connector's overload.
     async fn handle_silence_notice(&self, mut notice: RecvStream, instance: InstanceId) {
         let connection_id = notice.connection().id();
+        // With a session's own prefix, the other gateway could choose another connector.
+        let Ok(prefix) = self.encode_attach_prefix(instance) else {
+            return;
+        };
         let leave_gateway = async {
-            let label = self.client.probe_standby().await;
+            let label = self.client.probe_standby(&prefix).await;
             sleep(NOTICE_END_TIMEOUT).await;
             if label.is_none_or(|label| label != instance.0) {
                 return std::future::pending().await;
@@ -170,11 +174,15 @@ impl Forward {
             .label()
             .try_into()
             .context("the session's label is no instance ID")?;
-        let prefix = encode_message(&Request::Attach {
+        let prefix = self.encode_attach_prefix(InstanceId(instance))?;
+        Ok(session.open_stream(prefix.into(), kind))
+    }
+
+    fn encode_attach_prefix(&self, instance: InstanceId) -> Result<Vec<u8>> {
+        encode_message(&Request::Attach {
             service: self.config.service.clone(),
             class: self.config.class,
-            instance: InstanceId(instance),
-        })?;
-        Ok(session.open_stream(prefix.into(), kind))
+            instance,
+        })
     }
 }

@@ -130,3 +130,28 @@ fn a_stream_leaves_the_standbys_gateway_if_that_has_lost_its_connector() {
         }
     });
 }
+
+#[test]
+#[ignore = "needs root"]
+fn a_stream_on_the_second_connector_leaves_a_gateway_that_has_lost_it() {
+    run_in_namespace("true", || {
+        let mut testbed = start_testbed(2);
+        let preferred = testbed.connect(0, Service::Records).unwrap().gateway_index;
+        testbed.connectors[preferred].kill();
+        let connection = trenza_cli::testbed::wait_for("a stream on the other connector", || {
+            Ok(testbed.connect(0, Service::Records).ok())
+        })
+        .unwrap();
+        testbed.connectors[preferred].start().unwrap();
+        for gateway in &testbed.gateways {
+            for index in 0..2 {
+                wait_for_status(gateway, &format!("/connectors/{index}/state"), "connected");
+            }
+        }
+        assert_delivery(&connection.server, &connection.client);
+        assert_early_move(&testbed, &connection, || {
+            std::thread::sleep(Duration::from_secs(1));
+            assert_delivery(&connection.server, &connection.client);
+        });
+    });
+}
