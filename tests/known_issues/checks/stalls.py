@@ -6,7 +6,7 @@ import time
 
 from flows import DatagramFlow, Flow, assert_delivery, start_flows
 from relay import Link
-from testbed import Service, Testbed, cut_connector, require_condition
+from testbed import Service, Testbed, cut_connector, require_condition, run_shell
 
 DIRECT_FEED, RECORDS = Service(7000, "realtime"), Service(7003, has_connector=True)
 
@@ -42,6 +42,11 @@ def check_idle_stream_after_two_losses_of_connector(has_trigger):
     assert_delivery([downlink], modem.compute_bound(), 10)
 
 
+def has_connector(gateway):
+    status = gateway.get_status()
+    return status and status["connectors"][0]["state"] == "connected"
+
+
 def check_failover_after_connector_outage(has_trigger):
     """After a connector's outage, new connections work within the bound once any gateway reaches it."""
     testbed, modem = Testbed([RECORDS], gateway_count=2), Link(60)
@@ -54,10 +59,6 @@ def check_failover_after_connector_outage(has_trigger):
             lambda: testbed.find_gateway(RECORDS) is not previous,
             "move to another gateway",
         )
-
-    def has_connector(gateway):
-        status = gateway.get_status()
-        return status and status["connectors"][0]["state"] == "connected"
 
     connector.stop_process()
     wait_for_move()
@@ -73,6 +74,27 @@ def check_failover_after_connector_outage(has_trigger):
         lambda: all(map(has_connector, others)), "connection to the restarted connector"
     )
     testbed.assert_new_connection(RECORDS, modem.compute_bound())
+
+
+def check_crash_of_the_standbys_gateway(has_trigger):
+    """A feed that has moved to the standby's gateway survives the crash of that within the bound."""
+    feed = Service(7000, "realtime", has_connector=True)
+    testbed, modem = Testbed([feed], gateway_count=2), Link(60)
+    testbed.start_agent([modem])
+    sockets = testbed.open_connection(feed)
+    time.sleep(3)
+    primary = testbed.find_gateway(feed)
+    if has_trigger:
+        cut_connector(primary, testbed.connectors[0])
+        require_condition(
+            lambda: testbed.find_gateway(feed) is not primary, "move to the standby"
+        )
+        run_shell("nft flush ruleset")
+        require_condition(lambda: has_connector(primary), "connection to the connector")
+    flows = start_flows(sockets)
+    time.sleep(3)
+    testbed.find_gateway(feed).stop_process()
+    assert_delivery(flows, modem.compute_bound(), 6)
 
 
 def check_gateway_crash_on_satellite(has_trigger):

@@ -1,6 +1,7 @@
 //! The end of resumable streams that opens them, and keeps them attached.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trenza_proto::resumable::{Budget, Counters, Stream};
 
 use super::driver::{Driver, read_clock};
@@ -24,6 +25,8 @@ use crate::{Class, Connection, ConnectionError, Endpoint};
 
 /// The least time between the starts of two dials.
 const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// Failed dials for a substitute of the standby connection back off to this interval.
+const MAX_SUBSTITUTE_INTERVAL: Duration = Duration::from_secs(60);
 /// How often `deliver_resets` examines which classes the working links permit.
 const RESET_CLASS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -305,7 +308,7 @@ impl Client {
             let follow_connections = async {
                 tokio::join!(
                     follow_primary(primary, &publisher),
-                    follow_standby(&task_endpoint, &publisher),
+                    follow_standby(&task_endpoint, &publisher, manager.state.subscribe()),
                     manager.run(publisher.subscribe()),
                 )
             };
@@ -416,10 +419,63 @@ async fn follow_primary(
     }
 }
 
-async fn follow_standby(endpoint: &Endpoint, publisher: &watch::Sender<Connections>) {
+async fn follow_standby(
+    endpoint: &Endpoint,
+    publisher: &watch::Sender<Connections>,
+    mut session: watch::Receiver<SessionState>,
+) {
+    let publish_standby = |standby: Option<&Connection>| {
+        publisher.send_modify(|connections| connections.standby = standby.cloned());
+    };
+    let mut connections = publisher.subscribe();
     while let Ok(standby) = endpoint.standby().await {
-        publisher.send_modify(|connections| connections.standby = Some(standby.clone()));
-        standby.draining().await;
-        publisher.send_modify(|connections| connections.standby = None);
+        let is_shared = |each: &Connections| {
+            (each.primary.as_ref()).is_some_and(|primary| primary.gateway() == standby.gateway())
+        };
+        // A refusal or a slow handshake can put the client on the standby's gateway.
+        let keep_second_route = async {
+            loop {
+                publish_standby(Some(&standby));
+                drop(connections.wait_for(is_shared).await);
+                let class = connections.borrow().class;
+                tokio::select! {
+                    biased;
+                    () = async { drop(connections.wait_for(|each| !is_shared(each)).await) } => {}
+                    never = keep_substitute(endpoint, class, &standby, &mut session, publish_standby) => match never {},
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = standby.draining() => {}
+            () = keep_second_route => {}
+        }
+        publish_standby(None);
     }
+}
+
+/// While the client has a session, publishes a connection to another gateway instead of `standby`.
+async fn keep_substitute(
+    endpoint: &Endpoint,
+    class: Class,
+    standby: &Connection,
+    session: &mut watch::Receiver<SessionState>,
+    publish_standby: impl Fn(Option<&Connection>),
+) -> Infallible {
+    let (avoided, mut interval) = (Vec::from_iter(standby.gateway()), REDIAL_INTERVAL);
+    while (session
+        .wait_for(|state| state.get_session_id().is_some())
+        .await)
+        .is_ok()
+    {
+        if let Ok(substitute) = endpoint.connect_avoiding(class, &avoided).await {
+            substitute.set_movable(true);
+            publish_standby(Some(&substitute));
+            substitute.draining().await;
+            publish_standby(Some(standby));
+        }
+        sleep(interval).await;
+        interval = MAX_SUBSTITUTE_INTERVAL.min(2 * interval);
+    }
+    std::future::pending().await
 }
