@@ -1,6 +1,7 @@
 //! The order in which the streams of a class send.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 
 use super::send_half::SendHalf;
 use crate::{Class, ClassSet, StreamId};
@@ -42,9 +43,11 @@ struct Position {
 #[derive(Debug, Default)]
 pub(super) struct QueueEntry {
     position: Option<Position>,
+    /// The low bits of the turn for which the stream waited before it got lost data, until it sends a frame.
+    suspended_turn: Option<NonZeroU32>,
     pending_count: u64,
     /// Bytes sent in the current turn.
-    turn_length: u32,
+    turn_length: u16,
     /// The stream was predicted to miss its deadline.
     pub is_late: bool,
     /// The stream has once sent all that it had.
@@ -149,12 +152,13 @@ impl SendQueue {
         let stream_count = self.streams.len() as u32;
         let turn_rate = MIN_TURNS_PER_SECOND.max(MIN_ROUNDS_PER_SECOND * stream_count);
         let entry = &mut half.queue_entry;
-        entry.turn_length += entry
-            .pending_count
-            .saturating_sub(half.buffer.pending_count()) as u32;
-        if entry.turn_length >= MAX_TURN_LENGTH.min(self.send_rate / turn_rate) {
-            entry.turn_length = 0;
-        }
+        entry.suspended_turn = None;
+        let turn_length = u32::from(entry.turn_length)
+            + (entry.pending_count).saturating_sub(half.buffer.pending_count()) as u32;
+        entry.turn_length = match turn_length < MAX_TURN_LENGTH.min(self.send_rate / turn_rate) {
+            true => turn_length as u16,
+            false => 0,
+        };
         let has_turn_ended = entry.turn_length == 0 && stream_count > 1;
         self.reposition_stream(id, half, has_turn_ended);
     }
@@ -173,6 +177,14 @@ impl SendQueue {
         let kept = previous.filter(|_| !has_turn_ended);
         let position = (pending_count > 0).then(|| self.select_position(half, kept));
         if position != previous {
+            half.queue_entry.suspended_turn = match previous.zip(position) {
+                Some((old, new))
+                    if (old.group, new.group) == (Group::RoundRobin, Group::Retransmission) =>
+                {
+                    NonZeroU32::new(old.rank as u32)
+                }
+                _ => None,
+            };
             if let Some(previous) = previous {
                 self.streams.remove(&(previous, id));
             }
@@ -187,7 +199,7 @@ impl SendQueue {
     }
 
     fn select_position(&mut self, half: &SendHalf, previous: Option<Position>) -> Position {
-        let is_late = half.queue_entry.is_late;
+        let (is_late, latest_turn) = (half.queue_entry.is_late, self.turn_count);
         let group = match half.deadline() {
             Some(_) if is_late => Group::Deadline,
             _ if half.buffer.pending_count() > half.buffer.unsent_count() => Group::Retransmission,
@@ -198,7 +210,11 @@ impl SendQueue {
             (Some(deadline), _) if is_late => u64::MAX - deadline.as_nanos(),
             (Some(deadline), _) if group == Group::Deadline => deadline.as_nanos(),
             (_, Some(previous)) if previous.group == group => previous.rank,
-            _ => self.assign_turn(half, group),
+            // The bytes of a stall probe count as lost for a moment, which must not postpone the turn.
+            _ => (half.queue_entry.suspended_turn).map_or_else(
+                || self.assign_turn(half, group),
+                |turn| latest_turn - u64::from((latest_turn as u32).wrapping_sub(turn.get())),
+            ),
         };
         let class = half.class;
         Position { class, group, rank }

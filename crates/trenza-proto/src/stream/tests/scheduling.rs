@@ -323,3 +323,22 @@ fn open_request_loops_leave_new_streams_a_fifth_of_the_turns() {
     }
     assert!(new_turn_count >= 100, "{new_turn_count} of 500 turns");
 }
+
+#[test]
+fn a_stall_probe_does_not_postpone_the_streams_turn() {
+    let mut client = create_sender(3, 5000);
+    let range = ProbeRange {
+        head_length: 24,
+        continued_length: None,
+        record_length: 0,
+    };
+    let (mut chunks, mut buffer) = (Vec::new(), [0; 600]);
+    let writer = &mut Writer::new(&mut buffer);
+    (client.streams).write_stall_probe(get_id(0), range, writer, |written| {
+        chunks.push(written.chunk)
+    });
+    for chunk in chunks {
+        client.streams.cancel_retransmission(chunk);
+    }
+    assert_eq!(list_senders(&mut client), [0, 1, 2]);
+}
