@@ -1,10 +1,11 @@
 """Stalls past promise 3's bound, and the cost of an idle backup link."""
 
+import signal
 import socket
 import struct
 import time
 
-from flows import DatagramFlow, Flow, assert_delivery, start_flows
+from flows import DatagramFlow, Flow, assert_delivery, start_flows, wait_until
 from relay import Link
 from testbed import Service, Testbed, cut_connector, require_condition, run_shell
 
@@ -95,6 +96,25 @@ def check_crash_of_the_standbys_gateway(has_trigger):
     time.sleep(3)
     testbed.find_gateway(feed).stop_process()
     assert_delivery(flows, modem.compute_bound(), 6)
+
+
+def check_return_to_a_restarted_gateway(has_trigger):
+    """A forward returns to the gateway that had lost the connector, also if that restarts meanwhile."""
+    testbed = Testbed([RECORDS], gateway_count=2)
+    testbed.start_agent([Link(30)])
+    time.sleep(3)
+    primary = testbed.find_gateway(RECORDS)
+    cut_connector(primary, testbed.connectors[0])
+    require_condition(
+        lambda: testbed.find_gateway(RECORDS) is not primary, "move to the standby"
+    )
+    run_shell("nft flush ruleset")
+    if has_trigger:
+        primary.stop_process(signal.SIGTERM)
+        primary.start_process()
+    assert wait_until(lambda: testbed.find_gateway(RECORDS) is primary, 100), (
+        "the forward has not returned within two rounds of rebalancing"
+    )
 
 
 def check_gateway_crash_on_satellite(has_trigger):

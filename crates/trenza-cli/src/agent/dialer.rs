@@ -15,7 +15,7 @@ use trenza::resumable::{Client, ClientConfig};
 use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId, ReadExactError};
 
 pub use self::lease::Lease;
-use self::refusals::Refusals;
+use self::refusals::{MIN_RETURN_DELAY, Refusals};
 use crate::backoff::Backoff;
 use crate::protocol::{Refusal, find_error_code};
 use crate::status::{ConnectionState, ConnectionStatus};
@@ -282,8 +282,11 @@ impl Dialer {
     ) -> Connection {
         let (id, gateway) = (lease.connection.id(), lease.connection.gateway());
         let mut refused = self.refused.subscribe();
+        // The endpoint never moves a connection that avoids gateways, so one that does not must replace it.
+        let is_avoiding = !refusals.gateways().is_empty();
         loop {
-            let return_time = refusals.get_return_time();
+            let retry_time = is_avoiding.then(|| Instant::now() + MIN_RETURN_DELAY);
+            let return_time = refusals.get_return_time().or(retry_time);
             let wait_for_return = async {
                 sleep_until(return_time?).await;
                 lease.wait_until_unpinned().await;
@@ -301,7 +304,7 @@ impl Dialer {
                 }
             }
             if let Ok(next) = self.dial(refusals, MOVE_TIMEOUT).await
-                && next.gateway() != gateway
+                && (next.gateway() != gateway || is_avoiding && refusals.gateways().is_empty())
             {
                 return next;
             }

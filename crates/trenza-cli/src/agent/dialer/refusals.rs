@@ -9,7 +9,7 @@ use tokio::time::Instant;
 const MIN_MOVE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(10);
 /// The time until the forward returns to the primary gateway doubles with each refused return.
-const MIN_RETURN_DELAY: Duration = Duration::from_secs(10);
+pub(super) const MIN_RETURN_DELAY: Duration = Duration::from_secs(10);
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(600);
 /// Both delays are reset if no refusal follows this soon after the time to return.
 const RESET_DELAY: Duration = Duration::from_secs(60);
