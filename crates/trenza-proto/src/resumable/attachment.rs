@@ -270,11 +270,12 @@ impl<P> Attachment<P> {
     }
 
     /// When to ask for a report because of a steady flow. One request follows the flow's end, which may
-    /// be a gateway's failure.
+    /// be a gateway's failure. A received flow has ended only once its next message is overdue.
     pub fn compute_flow_check_time(&self, delay: Duration) -> Instant {
         let flow_end = self.last_data.max(self.last_received_data);
+        let check_end = flow_end.max(self.last_received_data + FLOW_CHECK_INTERVAL);
         let is_due = flow_end - self.flow_start >= MIN_FLOW_DURATION
-            && flow_end >= self.last_request
+            && check_end >= self.last_request
             && !self.detector.has_request();
         match is_due {
             true => self.align_with_write(self.last_request + FLOW_CHECK_INTERVAL, delay),

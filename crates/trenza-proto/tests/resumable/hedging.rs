@@ -296,3 +296,29 @@ fn an_overloaded_standby_gets_a_hedge_only_for_a_failed_gateway() {
     let (_, age) = run_fault(true, CRASH);
     assert!(age < SECOND, "{age:?}");
 }
+
+#[test]
+fn a_stream_that_only_receives_leaves_a_crashed_gateway_in_any_phase() {
+    for (interval_ms, phase_ms) in [100, 200, 240].into_iter().flat_map(|interval_ms| {
+        (0..1000)
+            .step_by(17)
+            .map(move |phase_ms| (interval_ms, phase_ms))
+    }) {
+        let network = Network::new(0);
+        let traffic = [100_000, interval_ms].map(|interval_ms| Traffic {
+            start: network.now,
+            interval: Duration::from_millis(interval_ms),
+            message_length: 200,
+            message_count: 1500,
+            content_seed: 1,
+        });
+        let mut testbed = Testbed::new(network, StreamKind::Bytes, Hedging::Off, traffic);
+        testbed.schedule_fault(5 * SECOND + Duration::from_millis(phase_ms), CRASH);
+        testbed.run_for(12 * SECOND);
+        let age = testbed.stores[CLIENT].worst_age;
+        assert!(
+            age < SECOND + 6 * testbed.network.one_way_delay,
+            "interval {interval_ms} ms, phase {phase_ms} ms: {age:?}"
+        );
+    }
+}
