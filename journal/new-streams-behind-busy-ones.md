@@ -29,3 +29,27 @@ The idle timeout and the RTT of the flow control windows now take 32 bits each, 
 **Cost.** The last two rows: small messages of open streams go first.
 
 **Test.** `many_open_streams_with_small_messages_pass_hundreds_of_new_ones`.
+
+## Request loops starved new connections
+
+**Found by** a further independent check of the core, by a model. Beside 100 open connections that each send 1,000 bytes and await an answer, 150 new ones of 5 kB took 43 s on 4 Mbit/s.
+
+**First guess.** Such messages do not count as busy, so the new streams get eight turns in each round. A wait that grows with the message's length passed its unit test, and changed nothing on the programs.
+
+**Cause,** from a trace of the queue: new streams sent 27 of 4,489 frames. A stall probe's bytes count as lost until they are marked as sent. Each probe therefore moved its stream to the retransmissions, and from there
+to the end of the queue. The open streams advanced through the vacated turns more slowly than probes added new ones.
+
+**Fix.** A stream that leaves the retransmissions without having sent a frame gets its turn back. An open stream waits two turns for each packet that all open ones have queued for their next turn, in proportion
+to its own next packet's length. A `realtime` message waits a quarter of that.
+
+Seconds until the last new connection has ended, in one run each:
+
+| Loops | 6fe6360 | Before | A quarter of the wait alone | Also the kept turn | Also the whole wait |
+| --- | --- | --- | --- | --- | --- |
+| 100 of 1,000 bytes | 2.9 | 43 | 43.1 | 6.4 | 3.4 |
+| 250 of 400 bytes | 3.2 | Not run | 46.0 | 11.0 | 4.9 |
+| 70 of 1,000 bytes, with 70 new ones on 2 Mbit/s | Not run | 27 | 30.3 | 5.8 | 3.6 |
+
+**Cost.** Open streams with large messages wait longer behind new ones. The 70 small feeds above stall for 0.32 s instead of 0.23 s.
+
+**Tests.** `a_stall_probe_does_not_postpone_the_streams_turn` and `open_request_loops_leave_new_streams_a_fifth_of_the_turns`. Both failed without their fix.

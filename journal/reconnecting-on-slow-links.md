@@ -19,3 +19,5 @@ That seed, 20060791, now passes. In seed 784019091, two gateways crash as the on
 
 **A class loses its gateway on 650 ms** (`class_failover_on_satellite`). A `realtime`-only link still reaches the gateway, which doubles the verdict's 1 s plus four RTTs to 7.2 s. With the link's failure
 before it and a handshake after it, that takes 13 s. The verdict resets direct connections, and even its single timeout exceeds the bound. New connections would need a second connection from the first suspicion on.
+The least possible time is one RTT to miss an acknowledgment, two for a confirmed handshake and half of one for the request: 2.3 s of the bound's 2.95 s. Direct connections would be reset
+whenever an acknowledgment is 0.65 s late, which one lost packet causes on that link.

@@ -26,3 +26,13 @@ It costs such a flow its hedge for one round trip. In runs of 45 s with the prog
 | One gateway, for comparison | 4 | 0.21 to 0.23 | 1,004 to 1,008 |
 
 Test: `reports_still_pass_the_backlog_of_a_hedged_flow_after_its_expiries`.
+
+## A crash just after an expiry
+
+An independent check, by a model, saw the uplink 2 to 4 s late after 3 of 36 kills of the gateway. A sweep of 48 kill times found all four stalls within 0.7 s of the replies' first expiry.
+
+**Cause.** The standby's attachment then holds the backlog, and the new primary's gateway is dead. The request on the standby was sent before the suspicion, so its data is no evidence, and no other can follow until it is answered.
+
+**Fix.** A backlogged standby attachment is also replaced beside an overdue primary. Ten kills in that period then gave 0.4 to 1.0 s.
+
+Test: `a_flow_leaves_a_crashed_gateway_while_its_standby_has_a_backlog_of_replies`, which failed without the fix.

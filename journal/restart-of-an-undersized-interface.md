@@ -27,4 +27,4 @@ Ten of those 14 are stalls, as are all of the others. One of the two further sta
 With 60 other seeds, that schedule fails three times both with and without them.
 
 **Open.** Both limits have a test at the recovery bound: `known_issue_link_with_an_undersized_downlink_takes_over_within_the_bound` and `known_issue_connection_without_a_path_id_moves_to_an_undersized_link`.
-After seven restarts in one outage, a feed resumes in time; after eight, not within 100 s. A fix needs a small reachability probe and unpadded challenges for migrations, and has not been tried.
+After seven restarts in one outage, a feed resumes in time; after eight, not within 100 s. That limit has since been [removed](migration-to-an-undersized-link.md).

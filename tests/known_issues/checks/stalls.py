@@ -48,9 +48,9 @@ def has_connector(gateway):
     return status and status["connectors"][0]["state"] == "connected"
 
 
-def check_failover_after_connector_outage(has_trigger):
+def check_failover_after_connector_outage(has_trigger, loss_count=1):
     """After a connector's outage, new connections work within the bound once any gateway reaches it."""
-    testbed, modem = Testbed([RECORDS], gateway_count=2), Link(60)
+    testbed, modem = Testbed([RECORDS], gateway_count=loss_count + 1), Link(60)
     connector = testbed.connectors[0]
     testbed.start_agent([modem])
 
@@ -60,21 +60,26 @@ def check_failover_after_connector_outage(has_trigger):
             lambda: testbed.find_gateway(RECORDS) is not previous,
             "move to another gateway",
         )
+        return [testbed.find_gateway(RECORDS), previous]
 
     connector.stop_process()
     wait_for_move()
     # After 8 s of refusals, the next move starts a whole `MAX_MOVE_INTERVAL`.
     time.sleep(8)
-    wait_for_move()
-    isolated = testbed.find_gateway(RECORDS) if has_trigger else None
-    if isolated:
-        cut_connector(isolated, connector)
+    isolated = wait_for_move()[: loss_count if has_trigger else 0]
+    for gateway in isolated:
+        cut_connector(gateway, connector)
     connector.start_process()
-    others = [gateway for gateway in testbed.gateways if gateway is not isolated]
+    others = [gateway for gateway in testbed.gateways if gateway not in isolated]
     require_condition(
         lambda: all(map(has_connector, others)), "connection to the restarted connector"
     )
     testbed.assert_new_connection(RECORDS, modem.compute_bound())
+
+
+def check_failover_after_connector_outage_and_two_losses(has_trigger):
+    """The same holds if the forward's previous gateway stays cut off too."""
+    check_failover_after_connector_outage(has_trigger, loss_count=2)
 
 
 def check_crash_of_the_standbys_gateway(has_trigger):
