@@ -22,3 +22,5 @@ Seconds from the outage's end until all feeds resume, in virtual time, with 8 to
 **Tests.** `connection_without_a_path_id_moves_to_an_undersized_link`, which was an expected failure, and `connections_without_a_path_id_move_whichever_direction_is_undersized`.
 
 **Open.** The cases past the bound, and one connection at 200 ms: `known_issue_migration_to_an_undersized_link_is_within_the_bound`.
+
+With this fix and that to [the streams' turns](new-streams-behind-busy-ones.md), 6 of 10,000 random schedules from seed 803000000 fail, against 6 before them and 9 on 6fe6360.
