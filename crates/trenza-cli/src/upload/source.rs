@@ -228,11 +228,16 @@ impl SourceFile {
         is_open_for_writing(&self.file)
     }
 
+    /// Returns the file with its present fingerprint. Fails with [`FileChanged`] if it is unfinished.
+    pub fn open_present_version(&self) -> Result<Self> {
+        let version = Self::from_file(self.file.try_clone()?, self.name.as_ref())?;
+        version.ensure_finished().map(|()| version)
+    }
+
     /// Writes the present content to `output`, and returns its hash. Fails with [`FileChanged`] if that
     /// content is unfinished.
     pub fn copy_present_version(&self, output: &File) -> Result<[u8; 32]> {
-        let version = Self::from_file(self.file.try_clone()?, self.name.as_ref())?;
-        version.ensure_finished()?;
+        let version = self.open_present_version()?;
         let mut hash = digest::Context::new(&SHA256);
         for offset in (0..version.fingerprint.size).step_by(CHUNK_LENGTH as usize) {
             let chunk = version.read_chunk_blocking(offset)?;

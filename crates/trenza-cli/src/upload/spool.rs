@@ -17,14 +17,15 @@ mod watcher;
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
 
+use self::deleted_files::DeletedFiles;
 use self::directory::Directory;
 use self::entries::Entries;
 pub use self::own_directories::OwnDirectories;
@@ -62,6 +63,8 @@ enum State {
     Open {
         entries: Arc<Entries>,
         next_scan_time: Arc<Mutex<Instant>>,
+        /// Weak, so that the state keeps no unmounted disk in use.
+        deleted_files: Weak<DeletedFiles>,
     },
 }
 
@@ -111,11 +114,29 @@ impl Spool {
         let _ = timeout_at(self.start_deadline, start).await;
     }
 
+    /// Returns the files that were written after their removal to the spool. It waits for the disk.
+    pub async fn restore_deleted_files(&self) {
+        let files = match &*self.state.borrow() {
+            State::Open { deleted_files, .. } => deleted_files.clone(),
+            State::Starting | State::Unavailable => return,
+        };
+        let (check_guard, check_end) = oneshot::channel::<()>();
+        // Unlike a blocking task, a thread does not hold up the shutdown of the caller's runtime.
+        let _ = std::thread::Builder::new().spawn(move || {
+            if let Some(files) = files.upgrade() {
+                files.run_last_check();
+            }
+            drop(check_guard);
+        });
+        let _ = check_end.await;
+    }
+
     pub fn get_status(&self) -> SpoolStatus {
         match &*self.state.borrow() {
             State::Open {
                 entries,
                 next_scan_time,
+                ..
             } => {
                 let mut status = entries.get_status();
                 let is_blocked = next_scan_time.lock().unwrap().elapsed() > SCAN_TIMEOUT;
@@ -151,6 +172,7 @@ async fn run_spool(settings: &Arc<Settings>, state: &watch::Sender<State>) {
                 state.send_replace(State::Open {
                     entries: Arc::clone(&uploader.entries),
                     next_scan_time: Arc::clone(&uploader.next_scan_time),
+                    deleted_files: Arc::downgrade(&uploader.deleted_files),
                 });
                 uploader.run_scan_loop().await;
                 info!("spool_directory was unmounted or replaced");

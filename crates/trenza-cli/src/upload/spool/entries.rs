@@ -30,6 +30,17 @@ struct Entry {
     store_failure_count: u32,
 }
 
+impl Entry {
+    fn new(fingerprint: Fingerprint, state: EntryState) -> Self {
+        Self {
+            fingerprint,
+            state,
+            last_failure_time: None,
+            store_failure_count: 0,
+        }
+    }
+}
+
 /// Never locked during disk I/O, because the thread of the feeds reads the status.
 #[derive(Default)]
 pub struct Entries(Mutex<HashMap<OsString, Entry>>);
@@ -66,13 +77,7 @@ impl Entries {
         let mut ready = Vec::with_capacity(entries.len());
         for (name, fingerprint) in files {
             let Some(entry) = entries.get(&name) else {
-                let entry = Entry {
-                    fingerprint,
-                    state: EntryState::Waiting,
-                    last_failure_time: None,
-                    store_failure_count: 0,
-                };
-                entries.insert(name, entry);
+                entries.insert(name, Entry::new(fingerprint, EntryState::Waiting));
                 continue;
             };
             match entry.state {
@@ -88,6 +93,12 @@ impl Entries {
         drop(entries);
         ready.sort_unstable();
         (ready.into_iter().map(|(_, name, size)| (name, size))).collect()
+    }
+
+    /// Counts a file that no scan lists as pending, until [`Self::remove`].
+    pub fn insert_upload(&self, name: &OsStr, fingerprint: Fingerprint) {
+        let entry = Entry::new(fingerprint, EntryState::Uploading);
+        self.0.lock().unwrap().insert(name.to_owned(), entry);
     }
 
     pub fn get_fingerprint(&self, name: &OsStr) -> Option<Fingerprint> {

@@ -34,9 +34,9 @@ use crate::upload::{PART_LENGTH, SPACE_WAIT_REASON};
 /// The interval is also at least this much for each ready file, so a backlog's scans are cheap.
 const SCAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 /// Delay before an unchanged file whose upload failed is tried again.
-const RETRY_DELAY: Duration = Duration::from_secs(300);
+pub const RETRY_DELAY: Duration = Duration::from_secs(300);
 /// With the sender's backoff, these attempts take about 5 minutes.
-const MAX_STORE_FAILURE_COUNT: u32 = 13;
+pub const MAX_STORE_FAILURE_COUNT: u32 = 13;
 /// After this many, a large file gives its slot to one that has not failed, which the store may have room
 /// for. A wait for space sends no content, so it also gives way to a file that has not failed recently.
 const CONTENDED_STORE_FAILURE_COUNT: u32 = 3;
@@ -65,7 +65,7 @@ pub struct Uploader {
     /// Locked during syncs, so only on blocking threads.
     sync_log: Mutex<SyncLog>,
     saved_hashes: SavedHashes,
-    deleted_files: Arc<DeletedFiles>,
+    pub deleted_files: Arc<DeletedFiles>,
     has_log_error: AtomicBool,
     /// Whether a file of several parts without a recent failure has found no slot since the last scan.
     is_large_file_waiting: AtomicBool,
@@ -125,7 +125,8 @@ impl Uploader {
     /// Ends its uploads and returns once the spool's path leads to another directory, or to none.
     pub async fn run_scan_loop(self: &Arc<Self>) {
         let (slots, mut uploads) = (UploadSlots::default(), JoinSet::new());
-        uploads.spawn(Arc::clone(&self.deleted_files).run_check_loop());
+        let (settings, entries) = (Arc::clone(&self.settings), Arc::clone(&self.entries));
+        uploads.spawn(Arc::clone(&self.deleted_files).run_check_loop(settings, entries));
         while self.directory.is_at(&self.settings.path) {
             while uploads.try_join_next().is_some() {}
             let uploader = Arc::clone(self);

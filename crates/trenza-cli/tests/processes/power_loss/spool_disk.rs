@@ -14,6 +14,8 @@ use crate::spool::faults::{
     assert_feed_works, assert_saved_as_truncated, assert_spool_works, create_injector,
     start_wrapped,
 };
+use crate::spool::late_writers::{open_deleted_report, wait_for_later_release};
+use crate::spool::read_saved_files;
 
 pub fn run_script(directory: &Path, script: &str) {
     run_successfully(
@@ -195,4 +197,60 @@ fn a_file_that_replaces_a_saved_one_on_a_full_disk_is_not_removed() {
     });
     run_script(&tmpfs.directory, "mv report.tmp report");
     wait_for_status(&testbed.agents[0], "/uploads/saved_count", 2);
+}
+
+/// Leaves about 24 MiB free.
+fn reduce_free_space(spool: &Path) {
+    let script = "fallocate -l $(($(df --output=avail -BM . | tr -dc 0-9) - 24))M .filler";
+    run_script(spool, script);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn the_space_of_a_large_file_is_free_after_its_removal() {
+    let (mut testbed, mount) = start_spool_testbed();
+    reduce_free_space(&mount.directory);
+    fs::write(mount.directory.join("video"), generate_bytes(8 << 20)).unwrap();
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 1);
+    testbed.gateways[0].start().unwrap();
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    run_script(&mount.directory, "sync -f .");
+    let status = rustix::fs::statvfs(&mount.directory).unwrap();
+    let free_bytes = status.f_bavail * status.f_frsize;
+    assert!(free_bytes > 20 << 20, "only {free_bytes} bytes are free");
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_write_after_the_removal_is_saved_without_space_for_a_copy() {
+    let (mut testbed, mount) = start_spool_testbed();
+    reduce_free_space(&mount.directory);
+    testbed.gateways[0].start().unwrap();
+    let mut writer = open_deleted_report(&mount.directory, "old", || ());
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    testbed.gateways[0].kill();
+    let content = "x".repeat(22 << 20);
+    writer.write_all(content.as_bytes()).unwrap();
+    drop(writer);
+    wait_for_status(&testbed.agents[0], "/spool/pending_bytes", content.len());
+    testbed.gateways[0].start().unwrap();
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    assert!(read_saved_files(&testbed) == ["old", &content]);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the write is lost")]
+fn a_write_after_the_removal_of_a_large_file_is_saved() {
+    let (mut testbed, mount) = start_spool_testbed();
+    testbed.gateways[0].start().unwrap();
+    let wait_for_close = || wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    let mut writer = open_deleted_report(&mount.directory, &"x".repeat(2 << 20), wait_for_close);
+    writer.write_all(b"new").unwrap();
+    drop(writer);
+    wait_for_later_release(&testbed);
+    assert!(
+        read_saved_files(&testbed).contains(&"new".to_owned()),
+        "the write is lost"
+    );
 }

@@ -4,28 +4,35 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
 
+use rustix::process::Signal;
 use trenza_cli::testbed::Testbed;
 
 use super::{create_spool_testbed, read_saved_files};
 use crate::operations::*;
 
-/// Returns a writer of a deleted file. Like an unfinished `open`, `O_PATH` holds only the entry.
 fn open_after_removal() -> (Testbed, File) {
     let (mut testbed, spool) = create_spool_testbed();
     testbed.start().unwrap();
-    fs::write(spool.join(".report"), "old").unwrap();
+    let writer = open_deleted_report(&spool, "old", || ());
+    (testbed, writer)
+}
+
+/// Returns a writer of a deleted file. Like an unfinished `open`, `O_PATH` holds only the entry.
+pub fn open_deleted_report(spool: &Path, content: &str, before_open: impl FnOnce()) -> File {
+    fs::write(spool.join(".report"), content).unwrap();
     let mut options = File::options();
     options.read(true).custom_flags(libc::O_PATH);
     let entry = options.open(spool.join(".report")).unwrap();
     fs::rename(spool.join(".report"), spool.join("report")).unwrap();
     wait_until("the deletion", || entry.metadata().unwrap().nlink() == 0);
-    let writer = File::create(format!("/proc/self/fd/{}", entry.as_raw_fd()));
-    (testbed, writer.unwrap())
+    before_open();
+    File::create(format!("/proc/self/fd/{}", entry.as_raw_fd())).unwrap()
 }
 
 /// Spools the file "later", and waits until the agent has closed it, and so checked every earlier one.
-fn wait_for_later_release(testbed: &Testbed) {
+pub fn wait_for_later_release(testbed: &Testbed) {
     fs::write(testbed.directory().join("outbox/later"), "later").unwrap();
     wait_until("the receipt", || {
         testbed.get_upload_path(0, "later").exists()
@@ -52,6 +59,19 @@ fn a_write_whose_open_began_before_the_removal_is_saved() {
     drop(writer);
     wait_for_status(&testbed.agents[0], "/uploads/saved_count", 3);
     assert_eq!(read_saved_files(&testbed), ["later", "new version", "old"]);
+}
+
+#[test]
+fn a_write_after_the_removal_survives_a_stop_just_after_its_close() {
+    let (mut testbed, mut writer) = open_after_removal();
+    writer.write_all(b"new").unwrap();
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    drop(writer);
+    testbed.agents[0].send_signal(Signal::TERM).unwrap();
+    assert_successful_exit(&mut testbed.agents[0]);
+    testbed.agents[0].start().unwrap();
+    wait_for_later_release(&testbed);
+    assert_eq!(read_saved_files(&testbed), ["later", "new", "old"]);
 }
 
 #[test]
