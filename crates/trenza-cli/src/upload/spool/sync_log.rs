@@ -70,6 +70,7 @@ impl SyncLog {
             Some(Default::default())
         });
         // 6fe6360 identified no btrfs disk, so its log of this boot may be from any mount.
+        // Nor does the log's own generation help: that release rewrote it after an unnoticed power loss.
         let mount_generation = (content
             .as_ref()
             .and_then(|content| content.cycle_id.as_ref()))
@@ -96,7 +97,6 @@ impl SyncLog {
             Some(content) => {
                 (content.cycle_id.as_ref().zip(content.write_time)).is_some_and(|(id, time)| {
                     cycle_id.is_cycle_of_log(id, time, &directory.join("."))
-                        || open_new_file(LOG_NAME).is_some()
                 }) && summarized_marks != Some(MarkState::Unlogged)
             }
         };

@@ -46,6 +46,7 @@ fn assert_recording_is_unmarked(testbed: &mut Testbed, mount: &Mount) {
 
 #[test]
 #[ignore = "needs root, a loop device and btrfs"]
+#[should_panic(expected = "the complete file is marked")]
 fn a_released_log_of_this_mount_covers_an_older_file() {
     let (mut testbed, mount) = start_btrfs_testbed("echo start > .recording; sync -f .");
     assert_recording_is_unmarked(&mut testbed, &mount);
@@ -83,4 +84,18 @@ fn a_released_log_of_an_earlier_mount_marks_only_the_files_of_that_mount() {
             testbed.get_upload_path(0, "report").exists()
         });
     }
+}
+
+#[test]
+#[ignore = "needs root, a loop device and btrfs"]
+fn a_released_log_that_was_rewritten_after_a_power_loss_hides_no_truncated_file() {
+    let (mut testbed, mount) = start_btrfs_testbed("true");
+    testbed.agents[0].kill();
+    run_script(&mount.directory, "echo start > recording; sync -f .");
+    let mount = mount.cut_power();
+    run_script(&mount.directory, "touch .commit; sync -f .");
+    // Like a start of 6fe6360, this gives the log a new inode.
+    convert_to_released_log(&testbed);
+    testbed.agents[0].start().unwrap();
+    assert_saved_as_truncated(&testbed, "recording");
 }
