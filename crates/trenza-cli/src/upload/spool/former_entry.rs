@@ -101,10 +101,17 @@ impl FormerEntry {
                 anyhow::Ok(ReferenceWatch::create(directory, source, &generate_tag())?)
             };
             let watch = create_watch();
-            if exchange_placeholder(&placeholder, target.as_ref(), &spool_path, &path)
+            while exchange_placeholder(spool, &placeholder, target.as_ref(), &spool_path, &path)
                 && is_placeholder(&path)
             {
-                return remove_file(&path).and(watch);
+                // Each name that a producer's `link` has given the symbolic link must get the file.
+                let has_other_name = has_other_link(&path);
+                remove_file(&path)?;
+                if !has_other_name
+                    || fs::hard_link(link_directory.directory.join(name), &path).is_err()
+                {
+                    return watch;
+                }
             }
             // A producer has removed or replaced the symbolic link, or moved it out of reach.
             restore_file(spool, &path, name.as_ref()).and(watch)
@@ -152,8 +159,7 @@ impl FormerEntry {
         };
         let path = directory.join(&self.name);
         let remove_or_restore = move || {
-            let has_other_link = (path.symlink_metadata()).is_ok_and(|file| file.nlink() > 1);
-            let needs_receipt = state.removal_count > 0 || (is_delayed && !has_other_link);
+            let needs_receipt = state.removal_count > 0 || (is_delayed && !has_other_link(&path));
             match is_saved || !needs_receipt {
                 true => remove_file(&path)?,
                 false => restore_file(&self.spool, &path, self.name.as_ref())?,
@@ -165,13 +171,23 @@ impl FormerEntry {
     }
 }
 
+fn has_other_link(path: &Path) -> bool {
+    (path.symlink_metadata()).is_ok_and(|file| file.nlink() > 1)
+}
+
 fn exchange_entries(path: &Path, other_path: &Path) -> rustix::io::Result<()> {
     renameat_with(CWD, path, CWD, other_path, RenameFlags::EXCHANGE)
 }
 
 /// Exchanges `path` for `placeholder`, the symbolic link to `target`, which is at `spool_path` unless
-/// a producer has renamed it. Returns whether it succeeded.
-fn exchange_placeholder(placeholder: &File, target: &Path, spool_path: &Path, path: &Path) -> bool {
+/// a producer has renamed it, or linked it elsewhere in `spool`. Returns whether it succeeded.
+fn exchange_placeholder(
+    spool: &Directory,
+    placeholder: &File,
+    target: &Path,
+    spool_path: &Path,
+    path: &Path,
+) -> bool {
     let try_exchange = |link_path: &Path| {
         link_path.read_link().is_ok_and(|link| link == target)
             && exchange_entries(link_path, path).is_ok()
@@ -179,6 +195,8 @@ fn exchange_placeholder(placeholder: &File, target: &Path, spool_path: &Path, pa
     try_exchange(spool_path)
         || Directory::locate_entry(placeholder)
             .is_some_and(|(directory, name)| try_exchange(&directory.join(name)))
+        || (spool.list_entries().unwrap_or_default().iter())
+            .any(|(name, _)| try_exchange(&spool.join(name)))
 }
 
 /// Whether `path` is a symbolic link of [`FormerEntry::replace_entry`].

@@ -292,7 +292,10 @@ fn a_file_keeps_its_name_during_the_probe_and_after_a_crash_in_it() {
     assert_eq!(fs::read(&path).expect("the name is absent"), b"content");
     testbed.agents[0].kill();
     // The agent ends after `unshare`, and holds its locks until then.
-    wait_until("the restart", || testbed.agents[0].start().is_ok());
+    let state_directory = fs::File::open(testbed.agents[0].state_directory()).unwrap();
+    wait_until("the lock's release", || state_directory.try_lock().is_ok());
+    state_directory.unlock().unwrap();
+    testbed.agents[0].start().unwrap();
     wait_until("the receipt and the removal", || {
         testbed.get_upload_path(0, "report").exists() && path.symlink_metadata().is_err()
     });
@@ -634,6 +637,36 @@ fn a_file_that_grew_beside_a_reader_is_not_saved_again_at_its_close() {
 #[test]
 #[ignore = "needs root and a loop device"]
 fn a_file_that_is_renamed_during_its_probe_is_saved_under_its_new_name() {
+    assert_saved_under_new_name(|path, new_path| fs::rename(path, new_path).unwrap());
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_that_is_linked_and_unlinked_during_its_probe_is_saved_under_its_new_name() {
+    assert_saved_under_new_name(|path, new_path| {
+        fs::hard_link(path, new_path).unwrap();
+        fs::remove_file(path).unwrap();
+    });
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_that_is_linked_during_its_probe_is_saved_under_both_names() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("draft"));
+    testbed.gateways[0].start().unwrap();
+    start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=1s"));
+    wait_until("the log", || spool.join(".trenza-synced").exists());
+    fs::write(&path, "content").unwrap();
+    wait_until("the probe", || path.is_symlink());
+    fs::hard_link(path, spool.join("report")).unwrap();
+    for name in ["draft", "report"] {
+        wait_until(name, || testbed.get_upload_path(0, name).exists());
+    }
+    assert_eq!(read_saved_files(&testbed), ["content", "content"]);
+}
+
+fn assert_saved_under_new_name(rename_file: impl FnOnce(&Path, &Path)) {
     let (mut testbed, mounts) = create_overlay_testbed();
     let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("draft"));
     testbed.gateways[0].start().unwrap();
@@ -641,7 +674,7 @@ fn a_file_that_is_renamed_during_its_probe_is_saved_under_its_new_name() {
     wait_until("the log", || spool.join(".trenza-synced").exists());
     fs::write(&path, "content").unwrap();
     wait_until("the probe", || path.is_symlink());
-    fs::rename(path, spool.join("report")).unwrap();
+    rename_file(&path, &spool.join("report"));
     wait_for_status(&testbed.agents[0], "/uploads/saved_count", 1);
     assert!(testbed.get_upload_path(0, "report").exists());
     wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
@@ -659,6 +692,35 @@ fn a_file_that_is_deleted_beside_a_reader_before_its_receipt_stays_deleted() {
 #[should_panic(expected = "the deleted file has returned to the spool")]
 fn a_file_that_is_deleted_beside_a_reader_stays_deleted_after_a_restart() {
     assert_deleted_file_stays_deleted(true);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the deleted file has returned to the spool")]
+fn a_file_that_is_deleted_beside_a_hidden_read_only_mapping_stays_deleted() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("report"));
+    start_unprivileged_agent(&mut testbed);
+    testbed.gateways[0].kill();
+    fs::write(spool.join(".report"), "content").unwrap();
+    let file = fs::File::open(spool.join(".report")).unwrap();
+    let (address, descriptor) = (std::ptr::null_mut(), file.as_raw_fd());
+    // SAFETY: nothing accesses the mapping.
+    let mapping =
+        unsafe { libc::mmap(address, 1, libc::PROT_READ, libc::MAP_SHARED, descriptor, 0) };
+    assert_ne!(mapping, libc::MAP_FAILED);
+    drop(file);
+    fs::rename(spool.join(".report"), &path).unwrap();
+    wait_until("the wait", || {
+        testbed.agents[0].read_log().contains("has it mapped")
+    });
+    fs::remove_file(&path).unwrap();
+    // SAFETY: this is the whole mapping, and nothing refers to it.
+    unsafe { libc::munmap(mapping, 1) };
+    wait_until("an empty removal directory", || {
+        spool.join(".trenza-removing").read_dir().unwrap().count() == 0
+    });
+    assert!(!path.exists(), "the deleted file has returned to the spool");
 }
 
 fn assert_deleted_file_stays_deleted(has_restart: bool) {
