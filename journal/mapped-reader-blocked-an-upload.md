@@ -17,6 +17,9 @@ A reader's pages could conceal a writer in another PID namespace, so the removal
 
 **Tests.** `a_read_only_mapping_delays_no_upload`, and the expected failure `a_read_only_mapping_that_the_agent_cannot_inspect_delays_no_upload`.
 
-**Why no fix is possible.** Take two hidden processes that map a file, read its first page and close their descriptors. One has a read-only mapping, and the other a writable one through which it writes later.
+**Why no fix is possible where `upperdir` is out of reach,** as in a container. Take two hidden processes that map a file, read its first page and close their descriptors. One has a read-only mapping, and the other a writable one through which it writes later.
 Until then the page is clean and mapped once by each, the timestamps are equal, and both hold the overlay's entry and no count of its inode. They differ only in their mapping's flags, which the agent may not read,
 and in the upper inode's count of writers, for which it has no descriptor. An agent that uploads beside the first therefore saves the second's unfinished file under its name. Waiting costs only time.
+
+**Untried where it is in reach: a read lease on the upper file.** In an independent check, by a model, the kernel refused that lease to a user with only `CAP_LEASE` beside an untouched writable mapping, and granted it beside a read-only one.
+The agent would first have to prove that the upper file is the spool's, across bind mounts, renames and `metacopy`.

@@ -17,7 +17,7 @@ The wait also relied on one search for readers, and `a_read_only_mapping_delays_
 
 **Cost.** On overlayfs, about ten more directory operations for each file, during which its name is a symbolic link to it. A rename just then [is followed where possible](faults-of-the-probe-before-an-upload.md). Nothing more is synced or hashed. An unused mapping of a [hidden reader](mapped-reader-blocked-an-upload.md) delays the upload, as a used one did, and is logged.
 
-**Still open: a file that the agent may not link.** Nothing that was considered sees its mapping and keeps its data:
+**Still open: a file that the agent may not link.** None of these options sees its mapping and keeps its data:
 
 | Option | Why not |
 | --- | --- |
@@ -30,7 +30,8 @@ The wait also relied on one search for readers, and `a_read_only_mapping_delays_
 | [Keep the deleted file open for some seconds](spool-deleted-a-file-during-its-open.md) | This is done, but the first write can come at any later time |
 
 Without a link, the file has one entry, and every descriptor or mapping of the agent holds it. The kernel reports only that the last holder has gone. So the agent learns of another holder only after it has given up its own access, for good.
-Before that, the file looks like any finished one, and the agent must delete both or keep both.
+Before that, the file looks like any finished one on the overlay, and the agent must delete both or keep both.
+That holds only where `upperdir` is out of reach. Elsewhere [a lease on the upper file](mapped-reader-blocked-an-upload.md) shows the mapping, and is untried.
 
 `an_agent_that_cannot_link_a_file_saves_a_write_through_an_unused_mapping` is the expected failure.
 
