@@ -21,6 +21,11 @@ const SHARDS_PER_THREAD: usize = 3;
 pub const MAX_SHARD_COUNT: usize = 128;
 /// A shard whose work is due for this long has missed a tick of its own thread.
 const STEAL_DELAY: Time = 3 * TICK / 2;
+/// A shard that is this late goes before a thread's own. Otherwise a saturated machine's whole deficit falls
+/// on a few shards, whose vehicles retransmit without limit while no gateway sees a queue.
+const BACKLOG_DELAY: Time = 5 * TICK;
+/// After serving such shards for this long, a thread reads the sockets of its own.
+const MAX_BACKLOG_PERIOD: Time = 20 * TICK;
 
 /// The number of shards for `thread_count` threads.
 pub fn count_shards(thread_count: usize) -> usize {
@@ -52,6 +57,12 @@ impl<S: Sockets> Shard<'_, '_, S> {
     }
 }
 
+/// The index of the earliest of `due_times`, if that is more than `BACKLOG_DELAY` before `now`.
+fn find_longest_backlog(due_times: impl Iterator<Item = Time>, now: Time) -> Option<usize> {
+    let (index, due_time) = due_times.enumerate().min_by_key(|(_, time)| *time)?;
+    (now.saturating_sub(due_time) > BACKLOG_DELAY).then_some(index)
+}
+
 /// Runs `generators` until `end`, or until another thread sets `is_aborted`.
 pub fn run_generators(
     generators: &mut [Generator<impl Sockets + Send>],
@@ -64,6 +75,7 @@ pub fn run_generators(
         due_time: AtomicU64::new(0),
     };
     let shards: Vec<_> = generators.iter_mut().map(create_shard).collect();
+    let list_due_times = || (shards.iter()).map(|shard| shard.due_time.load(Ordering::Relaxed));
     let run_thread = &|index: usize| {
         clock.sleep_until(0);
         while clock.now() < end && !is_aborted.load(Ordering::Relaxed) {
@@ -78,6 +90,12 @@ pub fn run_generators(
                     now = clock.now();
                 }
             }
+            while now < end.min(next_tick + MAX_BACKLOG_PERIOD)
+                && let Some(index) = find_longest_backlog(list_due_times(), now)
+            {
+                shards[index].try_serve(clock, end)?;
+                now = clock.now();
+            }
             clock.sleep_until(next_tick);
         }
         Ok(())
@@ -88,4 +106,17 @@ pub fn run_generators(
         let threads = (0..thread_count.min(shards.len())).map(spawn_thread);
         join_threads(threads.collect()).map(drop)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn longest_backlog_that_no_thread_serves_goes_first() {
+        let due_times = [3 * TICK, NEVER, TICK, 2 * TICK].into_iter();
+        let find_index = |now| find_longest_backlog(due_times.clone(), now);
+        assert_eq!(find_index(TICK + BACKLOG_DELAY), None);
+        assert_eq!(find_index(100 * TICK), Some(2));
+    }
 }
