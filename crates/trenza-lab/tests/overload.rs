@@ -11,10 +11,14 @@ use trenza_lab::simulation::simulate;
 /// From 5 s after each rebinding's end until the next one.
 const RECOVERED_WINDOWS_S: [[f64; 2]; 2] = [[52.0, 65.0], [72.0, 90.0]];
 
-static REPORT: LazyLock<Report> = LazyLock::new(|| {
+static REPORT: LazyLock<Report> = LazyLock::new(|| simulate_overload(None));
+
+/// Runs the scenario with `seed`, or with its own.
+fn simulate_overload(seed: Option<u64>) -> Report {
     let path = Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("../../scenarios/nat_reboot_at_packet_limit.toml");
     let mut scenario = Scenario::load(&path).unwrap();
+    scenario.seed = seed.unwrap_or(scenario.seed);
     scenario
         .checks
         .extend(RECOVERED_WINDOWS_S.map(|window| Check {
@@ -24,7 +28,7 @@ static REPORT: LazyLock<Report> = LazyLock::new(|| {
         }));
     let plan = Plan::new(scenario, 1.0, None).unwrap();
     Report::new(&plan, simulate(&plan).unwrap(), None)
-});
+}
 
 #[test]
 fn overload_ends_with_its_cause() {
@@ -47,4 +51,8 @@ fn overload_stalls_under_two_percent_of_the_flows() {
 #[should_panic(expected = "FAIL promise recovery_violation_count")]
 fn known_issue_no_flow_stalls_during_the_overload() {
     assert!(REPORT.is_success(), "{}", *REPORT);
+    for seed in 1..=5 {
+        let report = simulate_overload(Some(seed));
+        assert!(report.is_success(), "{report}");
+    }
 }

@@ -179,9 +179,9 @@ impl Connection {
         {
             // The stream may be stalled, so the link is verified now to detect a NAT rebinding within the
             // recovery bound.
-            context
-                .links
-                .modify(link, |link| link.health.start_verification(context.now));
+            context.links.modify(link, |link| {
+                link.health.start_long_verification(context.now)
+            });
         }
         if let StreamFrame::Data { id, .. } = frame
             && (accepted == Accepted::Stale

@@ -172,7 +172,8 @@ impl Client {
     }
 
     /// Probes the standby's link on each interface on which the primary's has been rebound or has
-    /// recovered, so that the standby's gateway learns the new address too.
+    /// recovered, so that the standby's gateway learns the new address too. On the fastest link, a rebinding
+    /// waits for the next regular probe, which spreads the validations after a NAT's reboot.
     fn follow_primary_links(&mut self, links: &mut Links, now: Instant) {
         let Some((primary, standby)) = self.directory.primary().zip(self.standby.gateway()) else {
             return;
@@ -184,11 +185,16 @@ impl Client {
             let interface = link.route().interface;
             let version = (link.observed_address.epoch(), link.working_since());
             let known = &mut self.interfaces[usize::from(interface.0)].link_version;
-            if std::mem::replace(known, version) != version
+            let previous @ (_, previous_start) = std::mem::replace(known, version);
+            let has_recovered = previous_start != link.working_since();
+            if previous != version
                 && let Some(link) = links.find_on_interface(standby, interface)
-                && links.get(link).map(Link::probe_role) != Some(ProbeRole::StandbyGatewayBackup)
             {
-                links.request_probe(link, now);
+                match links.get(link).map(Link::probe_role) {
+                    Some(ProbeRole::StandbyGatewayBackup) => {}
+                    Some(ProbeRole::StandbyGateway) if !has_recovered => {}
+                    _ => links.request_probe(link, now),
+                }
             }
         }
     }
@@ -340,7 +346,7 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) -> Instant {
         if previous != role && previous == ProbeRole::Standby {
             context
                 .links
-                .modify(id, |link| link.health.start_verification(context.now));
+                .modify(id, |link| link.health.start_long_verification(context.now));
             // The link's paths may have postponed their announcements.
             context.links.mark_changed(id);
         }

@@ -199,7 +199,7 @@ impl Health {
         if !self.is_working() || is_rerouted {
             // Later packets may still be on their way.
             self.outage_end = sent_time.min(now);
-            self.start_verification(now);
+            self.start_long_verification(now);
             // The packet preceded the failure, and nothing else may be in flight to reveal it again.
             self.probe_requested |=
                 self.state == LinkHealth::Failed && sent_time < self.unhealthy_since;

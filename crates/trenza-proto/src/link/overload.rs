@@ -149,7 +149,7 @@ impl Link {
         self.overload.is_severe(now) && self.is_to_standby_gateway()
     }
 
-    fn is_to_standby_gateway(&self) -> bool {
+    pub(crate) fn is_to_standby_gateway(&self) -> bool {
         matches!(
             self.probe_role(),
             ProbeRole::StandbyGateway | ProbeRole::StandbyGatewaySecondary

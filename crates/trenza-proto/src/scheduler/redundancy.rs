@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::{Choice, Ranking, Scheduler};
 use crate::context::EndpointContext;
-use crate::link::{Link, LinkHealth, LinkId};
+use crate::link::{Link, LinkHealth, LinkId, Links};
 use crate::packet::Packet;
 use crate::rate_limit::RateLimit;
 use crate::recovery::SentFrame;
@@ -18,6 +18,9 @@ use crate::{Class, ConnectionStats, Instant, PathId};
 const BUDGET_BYTES_PER_SECOND: u64 = 64 << 10;
 /// Second retransmissions take at most 2% of the last link.
 const RETRANSMISSION_RATE_DIVISOR: u64 = 50;
+
+/// Covers a resumable stream's report, and hardly any frame with data.
+const MAX_REPORT_LENGTH: u16 = 16;
 
 const MAX_QUEUED_COPIES: usize = 32;
 /// Consecutive copies that wait for one path are merged up to this length, which fits any packet.
@@ -83,6 +86,14 @@ pub(super) fn has_room_for_repetition(link: &Link) -> bool {
     !displaces_video && !displaces_messages
 }
 
+/// Whether `chunk` is a report on the standby gateway's link `id`, while no link's health suggests that a feed
+/// waits for it.
+fn is_routine_standby_report(links: &Links, id: LinkId, chunk: Chunk) -> bool {
+    chunk.length <= MAX_REPORT_LENGTH
+        && links.get(id).is_some_and(Link::is_to_standby_gateway)
+        && (links.iter()).all(|(_, link)| link.health.state() == LinkHealth::Healthy)
+}
+
 impl Scheduler<'_> {
     /// How many earlier chunks the next realtime frame repeats.
     pub(super) fn select_repeat_count(
@@ -140,6 +151,7 @@ impl Scheduler<'_> {
         }
         if !self.redundancy.has_budget(now)
             || (context.links.get(own.link)).is_some_and(|link| link.must_shed_copies(now))
+            || is_routine_standby_report(&context.links, own.link, chunk)
         {
             return;
         }

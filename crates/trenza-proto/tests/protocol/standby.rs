@@ -282,18 +282,64 @@ fn renewal_replaces_the_standby_and_each_connection_once_it_is_movable() {
     assert!(new.iter().all(|pair| !is_draining(&network, *pair)));
 }
 
+/// Runs `network` for `duration`, and returns the datagrams that nodes 0 and 1 have received in it.
+fn count_datagrams(network: &mut Network, duration: Duration) -> [u64; 2] {
+    let get_total = |network: &Network, node: usize| -> u64 {
+        let workers = network.nodes[node].workers.iter();
+        workers
+            .map(|worker| worker.stats().received_datagrams)
+            .sum()
+    };
+    let before = [0, 1].map(|node| get_total(network, node));
+    network.run_for(duration);
+    [0, 1].map(|node| get_total(network, node) - before[node])
+}
+
+/// The datagrams of 20 rebindings of the fastest link, each within `duration`.
+fn count_rebinding_datagrams(duration: Duration) -> [u64; 2] {
+    let (mut network, ..) = connect_with_standby(2);
+    (0..20).fold([0; 2], |totals, index| {
+        network.run_for(milliseconds(5000 + 110 * index));
+        network.links[0].rebind(network.now, RebindMode::AddressAndPort);
+        let counts = count_datagrams(&mut network, duration);
+        [0, 1].map(|node| totals[node] + counts[node])
+    })
+}
+
+#[test]
+fn rebinding_costs_the_primary_few_probes() {
+    let [count, _] = count_rebinding_datagrams(Duration::from_secs(2));
+    assert!(count < 240, "{count} datagrams");
+}
+
+#[test]
+fn standby_validates_a_rebinding_later_than_the_primary() {
+    let [_, count] = count_rebinding_datagrams(milliseconds(700));
+    assert!(count < 35, "{count} datagrams");
+}
+
+#[test]
+fn routine_report_to_the_standby_has_no_copy() {
+    let (mut network, _, standby) = connect_with_standby(2);
+    let mut connection = network.borrow_client(standby.client);
+    let id = connection
+        .open_stream(trenza_proto::Direction::Bidirectional)
+        .unwrap();
+    let counts = (0..50).map(|_| {
+        network
+            .borrow_client(standby.client)
+            .write(id, &[0; 8])
+            .unwrap();
+        count_datagrams(&mut network, Duration::from_secs(1))[1]
+    });
+    let count: u64 = counts.sum();
+    assert!(count < 85, "{count} datagrams for 50 reports");
+}
+
 #[test]
 fn idle_standby_sends_few_packets_and_follows_a_rebinding() {
     let (mut network, _, standby) = connect_with_standby(2);
-    let count_datagrams = |network: &Network| {
-        let workers = network.nodes[1].workers.iter();
-        workers
-            .map(|worker| worker.stats().received_datagrams)
-            .sum::<u64>()
-    };
-    let before = count_datagrams(&network);
-    network.run_for(Duration::from_secs(100));
-    let count = count_datagrams(&network) - before;
+    let [_, count] = count_datagrams(&mut network, Duration::from_secs(100));
     assert!(count < 70, "{count} datagrams in 100 s");
 
     network.links[1].rebind(network.now, RebindMode::AddressAndPort);

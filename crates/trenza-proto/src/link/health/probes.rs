@@ -22,6 +22,11 @@ pub(crate) const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(120);
 const VERIFICATION_PERIOD: Duration = Duration::from_millis(1200);
+/// After a rebinding. A NAT's reboot makes all its clients send these probes at once, and a stream that
+/// is still stalled starts the full period with its next probe.
+const REBINDING_VERIFICATION_PERIOD: Duration = Duration::from_millis(250);
+/// A challenge on a link that has worked for longer than this shows a rebinding.
+const NEW_LINK_PERIOD: Duration = Duration::from_secs(5);
 /// After this silence a server leaves the probing to the client, whose address has probably changed.
 const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(2);
 const SERVER_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -87,8 +92,17 @@ impl Health {
     }
 
     /// Client: probes often for a while, because streams may have used part of the recovery bound already.
-    pub(crate) fn start_verification(&mut self, now: Instant) {
+    pub(crate) fn start_long_verification(&mut self, now: Instant) {
         self.verification_end = now + VERIFICATION_PERIOD;
+    }
+
+    /// Client: probes often for a while, because the address that is being validated may change again.
+    pub(crate) fn start_verification(&mut self, now: Instant) {
+        let period = match self.is_working() && now - self.outage_end > NEW_LINK_PERIOD {
+            true => REBINDING_VERIFICATION_PERIOD,
+            false => VERIFICATION_PERIOD,
+        };
+        self.verification_end = self.verification_end.max(now + period);
     }
 
     /// Client: probes the idle link at least once in each `interval`, unless a faster link is healthy.
@@ -190,7 +204,7 @@ mod tests {
         );
         let mut health = Health::new(Instant::ZERO);
         health.on_round_trip(Instant::ZERO + rtt, Instant::ZERO);
-        health.start_verification(start);
+        health.start_long_verification(start);
         health.on_probe_sent(start);
         let get_interval =
             |health: &Health| health.next_probe_time(ProbeRole::Stalled, 1, rtt) - start;
