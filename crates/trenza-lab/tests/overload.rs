@@ -11,14 +11,13 @@ use trenza_lab::simulation::simulate;
 /// From 5 s after each rebinding's end until the next one.
 const RECOVERED_WINDOWS_S: [[f64; 2]; 2] = [[52.0, 65.0], [72.0, 90.0]];
 
-static REPORT: LazyLock<Report> = LazyLock::new(|| simulate_overload(None));
+static REPORT: LazyLock<Report> = LazyLock::new(|| simulate_overload(|_| {}));
 
-/// Runs the scenario with `seed`, or with its own.
-fn simulate_overload(seed: Option<u64>) -> Report {
+/// Runs the scenario after `modify` has changed it.
+fn simulate_overload(modify: impl FnOnce(&mut Scenario)) -> Report {
     let path = Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("../../scenarios/nat_reboot_at_packet_limit.toml");
     let mut scenario = Scenario::load(&path).unwrap();
-    scenario.seed = seed.unwrap_or(scenario.seed);
     scenario
         .checks
         .extend(RECOVERED_WINDOWS_S.map(|window| Check {
@@ -26,6 +25,7 @@ fn simulate_overload(seed: Option<u64>) -> Report {
             window_s: Some(window),
             ..Check::new(Level::Promise, Metric::RecoveryViolationCount)
         }));
+    modify(&mut scenario);
     let plan = Plan::new(scenario, 1.0, None).unwrap();
     Report::new(&plan, simulate(&plan).unwrap(), None)
 }
@@ -49,10 +49,30 @@ fn overload_stalls_under_two_percent_of_the_flows() {
 
 #[test]
 #[should_panic(expected = "FAIL promise recovery_violation_count")]
+fn known_issue_overload_ends_behind_a_queue_of_seconds() {
+    for seed in [7003, 1, 2, 3] {
+        let report = simulate_overload(|scenario| {
+            scenario.seed = seed;
+            let limit = scenario.node_limit.as_mut().unwrap();
+            (limit.packets_per_s, limit.queue_ms) = (1700, 5000);
+            scenario.checks = [[60.0, 65.0], [80.0, 90.0]]
+                .map(|window| Check {
+                    max: Some(0.0),
+                    window_s: Some(window),
+                    ..Check::new(Level::Promise, Metric::RecoveryViolationCount)
+                })
+                .into();
+        });
+        assert!(report.is_success(), "{report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "FAIL promise recovery_violation_count")]
 fn known_issue_no_flow_stalls_during_the_overload() {
     assert!(REPORT.is_success(), "{}", *REPORT);
     for seed in 1..=5 {
-        let report = simulate_overload(Some(seed));
+        let report = simulate_overload(|scenario| scenario.seed = seed);
         assert!(report.is_success(), "{report}");
     }
 }

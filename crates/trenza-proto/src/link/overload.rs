@@ -10,6 +10,8 @@ use crate::congestion::RttEstimator;
 
 /// How long one OVERLOAD frame counts. The vehicle's probes are answered more often.
 pub(crate) const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+/// A standby gateway's report of a severe queue counts until the link's next probe.
+const STANDBY_REPORT_LIFETIME: Duration = Duration::from_millis(2500);
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// Covers a growing queue, and leaves the recovery bound time for four retransmissions.
 const MAX_GROWTH_ALLOWANCE: Duration = Duration::from_millis(100);
@@ -119,6 +121,9 @@ impl Link {
     pub(crate) fn set_queue_delay(&mut self, now: Instant, queue_delay: Duration) {
         self.overload.report_end_time = now + REPORT_LIFETIME;
         self.presume_queue_delay(now, queue_delay);
+        if self.must_shed_copies(now) {
+            self.overload.end_time = now + STANDBY_REPORT_LIFETIME;
+        }
     }
 
     /// Acts as on a report, without counting the gateway as one that has reported.
@@ -140,11 +145,12 @@ impl Link {
             LinkHealth::Failed => RECOVERY_PROBE_INTERVAL.min(4 * queue_delay),
             _ => (4 * queue_delay).clamp(MIN_PROBE_SPACING, RECOVERY_PROBE_INTERVAL),
         };
-        health.last_probe() + spacing
+        // At most one probe waits in a severe queue.
+        health.last_probe() + spacing.max(queue_delay * u32::from(is_severe))
     }
 
-    /// Whether `realtime` data on this link gets no copy on a second one. What goes to a standby gateway
-    /// is itself redundant, whereas a feed needs its copies to pass the primary's full queue.
+    /// Whether `realtime` data on this link gets no second copy and no stall probe. What goes to a standby
+    /// gateway is itself redundant, whereas a feed needs its copies to pass the primary's full queue.
     pub(crate) fn must_shed_copies(&self, now: Instant) -> bool {
         self.overload.is_severe(now) && self.is_to_standby_gateway()
     }

@@ -296,6 +296,19 @@ fn probes_are_spaced_before_any_report_and_more_for_a_standby() {
 }
 
 #[test]
+fn long_queue_holds_one_probe_and_a_standbys_report_lasts_until_the_next() {
+    let mut worker = Worker::start(false);
+    let (now, link) = (worker.now, &mut worker.links[0]);
+    let queue_delay = Duration::from_millis(900);
+    link.health.on_probe_sent(now);
+    link.set_queue_delay(now, queue_delay);
+    assert_eq!(link.get_earliest_probe_time(now), now + queue_delay);
+    link.replace_probe_role(ProbeRole::StandbyGateway);
+    link.set_queue_delay(now, queue_delay);
+    assert!(link.must_shed_copies(now + Duration::from_secs(2)));
+}
+
+#[test]
 fn only_copies_to_a_standby_yield_to_a_severe_queue() {
     let mut worker = Worker::start(false);
     let (now, link) = (worker.now, &mut worker.links[0]);
