@@ -47,7 +47,7 @@ While a standby reports a queue, a feed leaves a crashed gateway after about 0.6
 
 - A few [stalls during the first seconds](stalls-as-a-queue-forms.md).
 - Full-size `nat_reboot --tun` on 32 vCPUs of an AMD EPYC still collapses in three of three runs at commit c4db6cf, with 461,000 to 482,000 stalls and 1 to 12 closes. 6558d14 had 0, 0 and 53 stalls there.
-  The collapse begins at 13 s, while the vehicles connect. The generator saturates the machine and falls behind, so its vehicles see an outage, in which no report reaches them.
+  The collapse begins at 13 s, while the vehicles connect. The generator saturates the machine and falls behind, so its vehicles see an outage, in which no report reaches them. [Continued](collapse-of-a-saturated-machine.md).
 - A carrier's delay for most of a worker's vehicles still limits the others' uploads for up to 20 s.
 
 ## Tests

@@ -113,7 +113,7 @@ KNOWN_ISSUES = [
     create_lab_run("cell_rate_fall", "simulate regressions/cell_rate_fall 21", "stalls on some seeds"),
     create_lab_run("pause_behind_a_packet_limit", "simulate regressions/pause_behind_a_packet_limit 7001 1 2", "status flows stall", strict=True),
     create_lab_run("node_added_beside_a_full_one", "simulate regressions/node_added_beside_a_full_one 7001 1 2", "status flows stall", strict=True),
-    create_lab_run("nat_reboot_at_full_size", "tun nat_reboot 1", "the overload of a saturated machine lasts", marks=NEEDS_WHOLE_MACHINE),
+    create_lab_run("nat_reboot_at_full_size", "tun nat_reboot 1", "the run saturates the machine", marks=NEEDS_WHOLE_MACHINE),
 ]
 # fmt: on
 
