@@ -16,7 +16,7 @@ The ID of the mount on `/` identifies the namespace. Both IDs are used only sinc
 
 **Limit.** An overlay that is mounted again under the same process 1 is missed if the agent also gets a new mount namespace, or Linux is older than 6.8, and `upperdir` is out of reach. The device number, the inode numbers and the ID in `mountinfo` were all the same after such a mount.
 `a_truncated_file_is_marked_if_the_overlay_and_the_mount_namespace_are_new` is the expected failure.
-No safe fix is known, because an ordinary restart of the unit must mark nothing:
+These fixes were rejected, because an ordinary restart of the unit must mark nothing:
 
 | Further evidence | Why not |
 | --- | --- |
@@ -25,5 +25,7 @@ No safe fix is known, because an ordinary restart of the unit must mark nothing:
 | The overlay's `workdir` | It is in reach in the test, but in practice is as hidden as `upperdir` |
 | A page of the log that is still cached | Memory pressure evicts it, and any reader loads it after a new mount |
 | A process that keeps the overlay open | systemd kills it with the agent, and it would prevent the unmount |
+
+An independent check, by a model, named two that remain untried, both for the packaged unit alone: an `ExecStartPre=+` that records the host's mount ID, and an inotify descriptor in systemd's descriptor store.
 
 **Tests.** `a_truncated_file_is_marked_if_the_disk_below_the_overlay_is_out_of_reach` and `an_unlogged_file_is_marked_in_a_new_container_but_not_in_a_new_mount_namespace`.
