@@ -46,6 +46,9 @@ In simulation:
 | A link takes its own delay for the queue, where that exceeds a severe report | 0 to 17 stalls behind the long queue. Feeds stall in `node_added_beside_a_full_one` on 3 of 16 seeds, against none | Rejected |
 | Standby dials and notifications wait during reports | No gain above the noise | Rejected |
 
+Of 10,000 random schedules from seed 801000000, 6 fail, against 7 before and 12 on 6fe6360. All 6 failed before too.
+On the programs, the packet rate still doubles during an overload, with or without the fix, and is back to normal within 10 s of its end.
+
 ## Cost
 
 For up to 2 s after a rebinding, the standby gateway cannot reach the vehicle on its fastest link, unless the vehicle sends to it first. A request to the standby may need a retransmission where it had a copy.
