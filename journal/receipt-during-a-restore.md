@@ -52,7 +52,7 @@ on the vehicle, which the receipt frees of it, or in a second store.
 
 **Cause.** Only a marker showed a restore, so the directory passed for the emptied store, or for a new one.
 
-**Fix.** Without any marker, an entry that was born in the last hour with an earlier mtime shows it too. The existing rules then decide whether the copy is complete.
+**Fix.** Without any marker, a directory that was born in the last hour with an earlier mtime shows it too. The existing rules then decide whether the copy is complete.
 The first attempt let an entry under `.trenza` speak for the vehicles' directories, and refused the stores of `stored_formats`, which `tar --touch` has rewritten.
 
 **Cost.** One listing of a store without markers.
@@ -62,3 +62,6 @@ The first attempt let an entry under `.trenza` speak for the vehicles' directori
 **Still open.** The rule needs birth times, and one restored mtime. The same check found that `tar` continues after a failed write, as on a full disk, and sets every mtime. A gateway that first sees that copy once space is free sees a complete copy
 with fewer or shorter files, as consumers may leave it: `a_copy_gives_no_receipt_after_tar_has_continued_past_an_error`.
 `chown -R` or `chmod -R` after a failed `tar` renews every ctime, as does the `touch` with which an operator declares a copy complete: `a_copy_gives_no_receipt_after_a_failed_tar_and_chmod`.
+
+An independent check of the store fixes, by a model, named two fixes that were not tried, so neither case is shown to be unfixable. For that `tar`, a gateway could record saved names in its state directory, and tag their reuse after an adoption.
+For `chmod -R`, it could compare an mtime with the birth time and not the ctime. The first needs a new stored format, and the second changes the test that every rule of the detector uses.

@@ -67,6 +67,11 @@ impl RestoreDetector {
 }
 
 /// Whether a program that restores mtimes, such as `tar`, `cp -a` or `rsync -a`, has written `store`.
+pub fn has_restored_marker(store: &RootDirectory) -> bool {
+    list_markers(store).any(|marker| get_restore_time(&marker).is_some())
+}
+
+/// Like [`has_restored_marker`], but also for a `store` without markers.
 pub fn has_restored_entry(store: &RootDirectory) -> bool {
     has_restored_content(store)
         || (list_markers(store).next().is_none()
@@ -76,19 +81,20 @@ pub fn has_restored_entry(store: &RootDirectory) -> bool {
 /// Like [`has_restored_entry`], but without the unfinished uploads.
 fn has_restored_content(store: &RootDirectory) -> bool {
     if list_markers(store).next().is_some() {
-        return list_markers(store).any(|marker| get_restore_time(&marker).is_some());
+        return has_restored_marker(store);
     }
     // An archive can have the markers last.
     (store.join("").read_dir().into_iter().flatten().flatten())
         .filter(|entry| entry.file_name() != METADATA_DIRECTORY)
-        .any(|entry| list_metadata(&entry.path(), 1).any(is_recently_restored))
+        .any(|entry| list_metadata(&entry.path(), 0).any(is_recently_restored))
 }
 
-/// Only a copy has an mtime from before its birth.
+/// Only a copied directory has an mtime from before its birth. A file also has one after `gzip`.
 fn is_recently_restored(metadata: Metadata) -> bool {
     let times = metadata.modified().ok().zip(metadata.created().ok());
     times.is_some_and(|(modification_time, birth_time)| {
-        birth_time > SystemTime::now() - MAX_PAUSE_DURATION
+        metadata.is_dir()
+            && birth_time > SystemTime::now() - MAX_PAUSE_DURATION
             && (birth_time.duration_since(modification_time)).is_ok_and(|age| age > MIN_BACKUP_AGE)
     })
 }
@@ -165,8 +171,9 @@ fn has_unfinished_directory(copy: &RootDirectory) -> bool {
             let (path, name) = (entry.path(), entry.file_name());
             let write_time = read_write_time(&path);
             if name == METADATA_DIRECTORY {
-                // A node that uses the copy has added its marker.
+                // A node that uses the copy has added its marker. A new store has none.
                 return write_time.is_some()
+                    && list_markers(copy).next().is_some()
                     && read_write_time(&copy.join(MARKER_DIRECTORY)).is_none();
             }
             let has_upload = read_write_time(&copy.join(WORK_PREFIX).join(&name)).is_some();

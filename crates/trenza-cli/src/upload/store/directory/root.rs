@@ -18,7 +18,7 @@ use super::generation::{
     read_generation_birth_time, reset_generations, write_generation,
 };
 use super::mounts::{StoreMounts, mark_hidden_stores, split_existing_path};
-use super::restore::{RestoreDetector, has_restored_entry};
+use super::restore::{RestoreDetector, has_restored_entry, has_restored_marker};
 use super::root_directory::{DirectoryId, MountId, RootDirectory};
 use super::space::{check_free_space, is_out_of_space};
 use crate::upload::Cause;
@@ -99,6 +99,10 @@ impl StoreRecord {
             Some(generation) if generation > self.generation => None,
             Some(generation) => read_generation_birth_time(directory, &self.marker, generation),
             None => match read_marker_time(directory, &self.previous_marker) {
+                // Gateways are stopped for a restore, whereas consumers delete markers at any time.
+                None if self.generation_mount_id == Some(directory.mount_id) => {
+                    return Ok(has_restored_marker(directory));
+                }
                 // The backup can precede this gateway's first start.
                 None => return Ok(has_restored_entry(directory)),
                 time => time,

@@ -233,6 +233,77 @@ fn a_backup_without_the_markers_is_accepted_in_the_emptied_store() {
     assert_upload_saved(&testbed, "second");
 }
 
+/// Deletes the markers and the work directories.
+const CLEANUP_COMMAND: &str = "find uploads -mindepth 1 -type d -empty -delete";
+
+#[test]
+fn a_consumer_may_compress_a_file_and_delete_the_markers() {
+    let mut testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "first");
+    let script = "cd uploads/ambulance-001 && touch -d yesterday first && gzip first";
+    run_shell(&testbed, &format!("({script}) && {CLEANUP_COMMAND}"));
+    assert_upload_saved(&testbed, "second");
+    testbed.gateways[0].kill();
+    let script = script.replace("first", "second");
+    run_shell(&testbed, &format!("({script}) && {CLEANUP_COMMAND}"));
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "third");
+}
+
+fn copy_directory_within_store(testbed: &Testbed) {
+    let script = format!(
+        "touch -d yesterday uploads/ambulance-001 && cp -a uploads/ambulance-001 uploads/archive &&
+        touch uploads/ambulance-001/index && {CLEANUP_COMMAND}"
+    );
+    run_shell(testbed, &script);
+}
+
+#[test]
+fn a_consumer_may_copy_a_directory_and_delete_the_markers() {
+    let testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "first");
+    copy_directory_within_store(&testbed);
+    assert_upload_saved(&testbed, "second");
+}
+
+#[test]
+#[should_panic(expected = "the store is taken for a restore")]
+fn a_gateway_starts_after_a_consumer_has_copied_a_directory_and_deleted_the_markers() {
+    let mut testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "first");
+    testbed.gateways[0].kill();
+    copy_directory_within_store(&testbed);
+    // Longer than a complete copy must stay unchanged.
+    std::thread::sleep(Duration::from_secs(6));
+    testbed.start().unwrap();
+    let upload = Upload::start(&testbed, 0, "second", 100).unwrap();
+    wait_until("an attempt", || {
+        testbed.gateways[0].read_log().contains("being written") || upload.stored_path.exists()
+    });
+    assert!(
+        upload.stored_path.exists(),
+        "the store is taken for a restore"
+    );
+}
+
+#[test]
+fn a_new_store_is_accepted_with_copies_of_earlier_files() {
+    let mut testbed = create_backup("ambulance-001/large");
+    let script = "rm -r uploads */upload-store && mkdir uploads && cp -a backup/* uploads &&
+        mkdir uploads/.trenza";
+    run_shell(&testbed, script);
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+}
+
+/// A killed `tar` does not set the mtime of its last directory.
+#[test]
+#[should_panic(expected = "the saved file is lost")]
+fn the_emptied_store_gives_no_receipt_after_tar_was_killed_in_its_first_directory() {
+    let script = format!("{FAILING_TAR} && touch uploads/ambulance-001");
+    assert_restore_is_awaited(create_backup("ambulance-001/large"), &script);
+}
+
 /// After a failed write, as on a full disk, `tar` continues and sets every mtime.
 #[test]
 #[should_panic(expected = "the saved file is lost")]

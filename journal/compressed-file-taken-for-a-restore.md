@@ -1,0 +1,16 @@
+# A compressed file was taken for a restore
+
+**Found by** an independent check of the store fixes, by a model. A consumer ran `gzip` on a saved file and deleted the empty directories, and every upload was then refused. So was a new store that held a complete `cp -a` of earlier files.
+
+**Cause.** The [rule for a restore without markers](receipt-during-a-restore.md). Markers are empty directories, and `gzip` gives its output an mtime from before its birth. A new `.trenza` without markers counted as unfinished.
+
+**Fix.** That rule needs a restored directory, and is skipped by a process that has a generation on the mount, since gateways are stopped for a restore. A `.trenza` counts as unfinished only if it has markers.
+A revert would have lost a confirmed file after a failed `tar` again.
+
+**Cost.** As in 6fe6360, a restore that fails before the markers is missed by a gateway that was left running, and after a `tar` that was killed in its first directory
+(`the_emptied_store_gives_no_receipt_after_tar_was_killed_in_its_first_directory`).
+
+**Still open.** A gateway that starts without markers, within an hour after a consumer has copied a directory within the store, can wait for the rest of that hour
+(`a_gateway_starts_after_a_consumer_has_copied_a_directory_and_deleted_the_markers`).
+
+**Tests.** `a_consumer_may_compress_a_file_and_delete_the_markers`, `a_consumer_may_copy_a_directory_and_delete_the_markers` and `a_new_store_is_accepted_with_copies_of_earlier_files`.
