@@ -42,3 +42,15 @@ Success would be the wrong answer for a file whose present content is not saved.
 **Cost.** A large file that has no sender any more fails 4 s later.
 
 **Test.** `s3_completes_an_abandoned_assembly_for_a_rerun_of_send`.
+
+## Reruns after a pause never saved it either
+
+**Found by** an independent check of the store fixes, by a model: 8 MiB, S3 behind 1 MiB/s, `--timeout-s 10` and 15 s between runs. 6fe6360 saves that file.
+
+**Cause.** The gateway aborted the finished assembly unless a rerun arrived within 4 s.
+
+**Fix.** It checks the sender before it sends any completion request. If that fails, it keeps the multipart ID and the segments' IDs in memory, for the next attempt with that vehicle, name and content. An expired assembly is repeated.
+
+**Cost.** One more check for each large file. Up to 64 incomplete multipart uploads for each run of a node stay until the lifecycle rule aborts them. Another node, or a restarted one, repeats the assembly once.
+
+**Test.** `s3_keeps_an_abandoned_assembly_for_a_delayed_rerun_of_send`.

@@ -248,6 +248,17 @@ fn s3_keeps_a_file_that_takes_the_name_during_an_assembly() {
 #[test]
 #[ignore = "needs SeaweedFS; scripts/test runs it"]
 fn s3_completes_an_abandoned_assembly_for_a_rerun_of_send() {
+    assert_rerun_reuses_assembly(false);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS; scripts/test runs it"]
+fn s3_keeps_an_abandoned_assembly_for_a_delayed_rerun_of_send() {
+    assert_rerun_reuses_assembly(true);
+}
+
+/// With `is_delayed`, the rerun starts after the abandoned attempt has ended.
+fn assert_rerun_reuses_assembly(is_delayed: bool) {
     // Each CreateMultipartUpload request waits until the channel that it sends is dropped.
     let (pause_sender, pauses) = mpsc::channel();
     let (testbed, server) = start_proxied_testbed(move |request_line| {
@@ -264,8 +275,15 @@ fn s3_completes_an_abandoned_assembly_for_a_rerun_of_send() {
     let pause = pauses.recv_timeout(WAIT_TIMEOUT).unwrap();
     drop(first_run);
     wait_for_status(agent, "/uploads/active_count", 0);
+    let mut pause = Some(pause);
+    if is_delayed {
+        drop(pause.take());
+        wait_for_status(&testbed.gateways[0], "/uploads/active_count", 0);
+    }
     let mut rerun = agent.spawn_logged(&mut command).unwrap();
-    wait_until("the rerun", || agent.read_log().contains("is in progress"));
+    wait_until("the rerun", || {
+        is_delayed || agent.read_log().contains("is in progress")
+    });
     drop(pause);
     wait_until("the file", || {
         assert!(pauses.try_recv().is_err(), "the assembly was repeated");

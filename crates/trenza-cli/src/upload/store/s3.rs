@@ -3,7 +3,7 @@
 
 mod connector;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +43,16 @@ const NODE_SEGMENT_COUNT: usize = 16;
 const COMPARISON_PART_COUNT: usize = 8;
 /// After this time without a response, a node tests whether S3 answers.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// Beyond this count, a node aborts the oldest abandoned assembly.
+const MAX_ABANDONED_ASSEMBLY_COUNT: usize = 64;
+
+/// A multipart upload to `path` that has all verified parts under `prefix`, and no completion request yet.
+struct Assembly {
+    prefix: Path,
+    path: Path,
+    id: MultipartId,
+    segment_ids: Vec<PartId>,
+}
 
 pub struct S3Store {
     pub objects: PrefixStore<AmazonS3>,
@@ -53,6 +63,8 @@ pub struct S3Store {
     small_file_slots: Semaphore,
     link: LinkConnector,
     probe_lock: Mutex<()>,
+    /// Oldest first. A sender that has timed out during an assembly would time out in each repetition.
+    abandoned_assemblies: std::sync::Mutex<VecDeque<Assembly>>,
 }
 
 impl S3Store {
@@ -75,6 +87,7 @@ impl S3Store {
             small_file_slots: create_small_file_slots(),
             link,
             probe_lock: Mutex::default(),
+            abandoned_assemblies: Default::default(),
         })
     }
 
@@ -237,23 +250,74 @@ impl S3Store {
             KeyContent::Absent => {}
             content => return Ok(content),
         }
-        let id = self.objects.create_multipart(&path).await?;
-        let copy_and_complete = async {
-            let segment_ids = self.copy_segments(upload, prefix, &path, &id).await?;
-            is_created(
-                self.conditional_objects
-                    .complete_multipart(&path, &id, segment_ids)
-                    .await,
-            )
+        let (
+            Assembly {
+                id, segment_ids, ..
+            },
+            is_reused,
+        ) = match self.take_abandoned_assembly(prefix, &path) {
+            Some(assembly) => (assembly, true),
+            None => (self.create_assembly(upload, prefix, &path).await?, false),
         };
-        let result = copy_and_complete.await;
+        let completion = self
+            .conditional_objects
+            .complete_multipart(&path, &id, segment_ids);
+        let result = is_created(completion.await);
         if let Ok(true) = result {
             return Ok(KeyContent::Same);
         }
-        // The lifecycle rule removes what this leaves.
-        let _ = self.objects.abort_multipart(&path, &id).await;
-        result?;
+        self.abort_assembly(&path, &id).await;
+        // A reused assembly may have expired. The object is then absent, so the caller tries again.
+        if !is_reused {
+            result?;
+        }
         self.compare_object(&path, upload).await
+    }
+
+    /// Fails if the sender has abandoned the attempt, and then keeps the assembly for the next one.
+    async fn create_assembly(
+        &self,
+        upload: &Upload,
+        prefix: &Path,
+        path: &Path,
+    ) -> Result<Assembly> {
+        let id = self.objects.create_multipart(path).await?;
+        let segment_ids = self.copy_segments(upload, prefix, path, &id).await;
+        if segment_ids.is_err() {
+            self.abort_assembly(path, &id).await;
+        }
+        let assembly = Assembly {
+            prefix: prefix.clone(),
+            path: path.clone(),
+            id,
+            segment_ids: segment_ids?,
+        };
+        let confirmation = upload.sender_check.confirm_sender();
+        let Err(error) = upload.heartbeat.wait_for_sender(confirmation).await else {
+            return Ok(assembly);
+        };
+        let oldest_assembly = {
+            let mut assemblies = self.abandoned_assemblies.lock().unwrap();
+            assemblies.push_back(assembly);
+            let is_full = assemblies.len() > MAX_ABANDONED_ASSEMBLY_COUNT;
+            is_full.then(|| assemblies.pop_front()).flatten()
+        };
+        if let Some(Assembly { path, id, .. }) = oldest_assembly {
+            self.abort_assembly(&path, &id).await;
+        }
+        Err(error)
+    }
+
+    fn take_abandoned_assembly(&self, prefix: &Path, path: &Path) -> Option<Assembly> {
+        let mut assemblies = self.abandoned_assemblies.lock().unwrap();
+        let index = (assemblies.iter())
+            .position(|assembly| (&assembly.prefix, &assembly.path) == (prefix, path))?;
+        assemblies.remove(index)
+    }
+
+    async fn abort_assembly(&self, path: &Path, id: &MultipartId) {
+        // The lifecycle rule removes what this leaves.
+        let _ = self.objects.abort_multipart(path, id).await;
     }
 
     /// Copies the parts to the multipart upload `id`, several segments at a time.
