@@ -57,3 +57,6 @@ It now widens them too, with `ProtectHome=no` for `/home` and `/root`. `/etc` ho
 Under systemd, no file was lost with the disk on `/usr/local/data`, `/home`, `/home/data`, `/etc/trenza/data` or `/opt/data`, and the unit started without it. The cost is that only file permissions protect that directory on such a host.
 
 Test: `a_path_below_a_system_directory_is_widened_too`.
+
+An independent check of the store fixes, by a model, lost the 5 files again on a host whose `/srv` is a network mount. The fallback's `ProtectSystem=full` kept `/usr` read-only, so the store was a bind mount.
+The generator now writes `ProtectSystem=no` if it needs both. Only file permissions then protect `/usr`, `/etc` and `/boot`. Test: `a_system_directory_stays_writable_beside_a_network_mount`.

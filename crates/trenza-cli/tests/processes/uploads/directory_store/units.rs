@@ -107,6 +107,15 @@ fn a_path_below_a_system_directory_is_widened_too() {
     }
 }
 
+#[test]
+fn a_system_directory_stays_writable_beside_a_network_mount() {
+    let drop_in = "ReadWritePaths=/usr/local/data/uploads";
+    assert_eq!(
+        generate_unit_settings("gateway", drop_in, "nas:/ /srv nfs", "gateway"),
+        r#"ProtectSystem=no ReadWritePaths="-/usr" ReadWritePaths=/"#
+    );
+}
+
 /// At boot, the generator runs before a separate `/var` is mounted, so it misses a link there.
 #[test]
 fn the_spool_unit_runs_the_generator_again_only_for_a_linked_spool() {
