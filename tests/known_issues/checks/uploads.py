@@ -30,6 +30,30 @@ def check_store_filled_by_one_file(has_trigger):
     )
 
 
+def check_wrong_bind_mount_on_one_node(has_trigger):
+    """One node's bind mount of a backup does not stop the uploads of a node that has the store."""
+    testbed = Testbed([], 2, is_started=False)
+    run_shell("mkdir view; mount --bind store view")
+    testbed.gateways[0].config["upload_store"] = "view"
+    for gateway in testbed.gateways:
+        gateway.start_process()
+    testbed.start_agent(gateways=["127.2.0.2:4433"])
+    (SPOOL / "first").write_text("first")
+    require_condition((SAVED / "first").exists, "first upload")
+    record_path = Path("gateway-0.state/upload-store")
+    require_condition(record_path.exists, "first record")
+    run_shell("cp -a store backup")
+    if has_trigger:
+        first_record = record_path.read_text()
+        require_condition(lambda: os.system("umount view") == 0, "unmount")
+        run_shell("mount --bind backup view")
+        require_condition(lambda: record_path.read_text() != first_record, "adoption")
+    # The other node verifies its store again after this time.
+    time.sleep(3)
+    (SPOOL / "second").write_text("second")
+    assert wait_until((SAVED / "second").exists, 60), "the file is not saved after 60 s"
+
+
 def mount_disk(mount_point):
     """Mounts an ext4 image without periodic commits. The first call creates it."""
     run_shell(

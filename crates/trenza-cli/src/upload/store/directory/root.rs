@@ -116,6 +116,15 @@ impl StoreRecord {
         let marker_time = read_marker_time(directory, &self.previous_marker);
         marker_time.is_some() && marker_time < self.previous_marker_time
     }
+
+    /// Whether `path` is a symbolic link or was a mount point. Other nodes may then use the recorded
+    /// directory under its own name.
+    fn is_path_alias(&self) -> bool {
+        let path = Path::new(&self.path);
+        path.is_symlink()
+            || (path.canonicalize().ok().zip(self.mount_point.as_ref()))
+                .is_some_and(|(path, mount_point)| path == Path::new(mount_point))
+    }
 }
 
 /// The configured path of the store, and the record of which directory is expected there.
@@ -347,7 +356,8 @@ impl StoreRoot {
         (self.restore_detector.lock().unwrap()).ensure_complete(&directory)?;
         let (directory, new_record) = self.adopt_directory(directory, mounts, true)?;
         // A gateway that is stopped now can learn of the move only from the original.
-        if let Some(original) = RootDirectory::find_sibling(record.path.as_ref(), &record.directory_id)
+        if !record.is_path_alias()
+            && let Some(original) = RootDirectory::find_sibling(record.path.as_ref(), &record.directory_id)
             // Both may share their markers, through a symbolic link.
             && !original.join(build_marker_path(&new_record.marker)).exists()
             && let Err(error) = reset_generations(&original)

@@ -173,6 +173,22 @@ fn a_stopped_gateway_refuses_an_original_that_the_others_could_not_find() {
     assert_stopped_gateway_refuses_original("disk/original");
 }
 
+/// Other nodes, whose links are right, still use the store.
+#[test]
+fn a_link_to_a_backup_resets_no_generation_in_the_store() {
+    let mut testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "first");
+    testbed.gateways[0].kill();
+    run_shell(&testbed, "mv uploads store && ln -s store uploads");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+    testbed.gateways[0].kill();
+    run_shell(&testbed, "cp -a store backup && ln -sfn backup uploads");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "third");
+    run_shell(&testbed, "! ls -d store/.trenza/gateways/*.0");
+}
+
 #[test]
 fn a_gateway_without_a_record_waits_for_a_copy_that_keeps_no_mtimes() {
     let mut testbed = create_backup("ambulance-001/large");
@@ -383,4 +399,23 @@ fn the_store_may_be_emptied_while_a_gateway_begins_a_generation() {
     });
     run_shell(&testbed, "find uploads -mindepth 1 -delete");
     assert_upload_saved(&testbed, "report");
+}
+
+#[test]
+#[should_panic(expected = "a receipt from the original")]
+fn a_gateway_that_was_stopped_under_release_6fe6360_refuses_the_renamed_original() {
+    let mut testbed = move_store_beside_stopped_gateway("original");
+    // That release records no generation.
+    let path = testbed.gateways[1].state_directory().join("upload-store");
+    let mut record: serde_json::Map<_, _> =
+        serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    record.retain(|key, _| !key.contains("generation"));
+    fs::write(path, serde_json::to_vec(&record).unwrap()).unwrap();
+    run_shell(&testbed, "mv uploads copy && mv original uploads");
+    testbed.gateways[1].start().unwrap();
+    let output = create_send_command(&testbed, "third", b"1").output();
+    assert!(
+        !output.unwrap().status.success(),
+        "a receipt from the original"
+    );
 }
