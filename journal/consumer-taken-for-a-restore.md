@@ -22,3 +22,5 @@ The rename must follow by a second. At first it need not, and `a_copy_gives_no_r
 
 **Why added files still count.** The failed `tar` itself can be told apart: its last file is born before the root's mtime is set, and a consumer's after that. In a trial, a paused rerun of `tar` differed too, by newer ctimes under `.trenza`.
 But a restore's second step, such as `cp -r` of an incremental backup, only creates and writes files in a complete copy, as the consumer does. A rule that ignores those files gives receipts during that step, and the step replaces the files. Waiting loses none.
+
+An independent check of the store fixes, by a model, agrees that the states are alike, but a refusal does not follow: during that hour a gateway could save under the hash-tagged name. That was not tried. It suspends the promise that a free name is used, and `rsync --delete` would remove a confirmed file.

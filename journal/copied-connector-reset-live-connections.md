@@ -22,3 +22,5 @@ A restart or a reboot changes none of them. A directory without the file keeps 0
 **Tried and not kept: a random `node_id` for a directory without the file.** It separates the copies from before the upgrade. But a copy's first start has the inputs of the original's, so a connector that is killed for its upgrade would reset nothing either.
 With two gateways, a killed connector that returned with another `node_id` had its clients reset after 4.08 to 4.09 s, against at most 0.04 s with the same one (three runs each). That would delay every feed after an ordinary fault.
 The open bug needs a copied secret and someone who reads the backend's packets, and a new `endpoint-secret` ends it.
+
+An independent check of the store fixes, by a model, showed that this does not rule out a fix. A connector could take a random `node_id`, and also reset for node 0 during one idle timeout after that first start, as `set_previous_node_id` allows. That would bound the exposure without the delay. It was not tried.

@@ -29,3 +29,5 @@ a page from an encrypted bucket has the header as well. The tests use a mock, no
 | Compare `x-amz-checksum-crc64nvme`, which AWS returns for a request without a checksum | Other servers need not add it |
 
 **Still open.** A server with neither an MD5 nor that header answers as a proxy does that discards a write, so the vehicle sends an absent file again (`a_removed_file_gets_its_receipt_if_its_etag_is_no_md5`).
+
+An independent check of the store fixes, by a model, showed that this does not rule out a fix. On such a server, small files could be saved by a multipart completion, whose XML answer proves the write, or be confirmed by a checksum's echo where there is one. Neither was tried: the first needs a second write path, and a rule that detects such a server.

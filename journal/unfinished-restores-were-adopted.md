@@ -18,3 +18,4 @@ The files stay on the vehicles, whereas the other choice loses them. `a_copy_by_
 
 **Why the cost stays.** One copy was made by `rsync -a`, and its last file removed 2 s later. In another, `rsync` got SIGINT after 2 s in that file. Both had the same names, modes and restored mtimes, and one directory with a new mtime,
 2.0 and 2.4 s after the root's. A rule that adopts the first adopts the second, and the next `rsync` then replaces a saved file.
+That does not show that a refusal is needed: [tagged names](consumer-taken-for-a-restore.md) remain untried.
