@@ -4,12 +4,11 @@
 
 **Cause.** Unread requests of successive connections count together for 15 s after one was last seen. The second connection's own samples renewed that time, so the first request counted for good, although it had been reset.
 
-**Fix.** Requests that have ended count for twice the time from the first unread request to the newest, within 15 to 150 s. A client that gives up on a hung service has made another by then.
-25 s after the reconnect, the reported age fell from 28.7 s to 0.
+**Tried and reverted.** Requests that had ended counted only for twice the time from the first unread request to the newest, within 15 to 150 s. 25 s after the reconnect, the reported age fell from 28.7 s to 0.
+An independent check, by a model, then gave a hung service a client whose timeout rose from 3 to 60 s. Its dead feed was timely in 41 of 65 statuses, against none before, and for good if the client retried only once.
 
-**Cost.** A client that retries once at a hung service, and then waits for good, becomes healthy again, as one that never retries is.
+**Still open.** The relay sees the same as at a hung service with two messages: two requests unread, and no byte sent. No timeout separates them, and a missed hang is the worse error.
+Whether the service has [closed the first connection](unread-requests-of-ended-connections.md) would be further evidence, which is not used.
+`readiness_after_one_reconnect` and `known_issue_a_reconnect_to_a_service_that_needs_no_request_causes_no_delay` are expected to fail.
 
-**Still open.** The vehicle is late within that time, and while the first connection is only half-closed. The sockets then have the same history as those of a hung service with two messages: two requests unread, and no byte sent.
-No rule can give both the right state, and a missed hang is the worse error. `known_issue_a_reconnect_to_a_service_that_needs_no_request_causes_no_delay` is expected to fail.
-
-**Tests.** `a_request_that_was_reset_counts_only_until_the_next_retry_is_overdue`, which also covers clients with timeouts of 2 to 120 s, and `readiness_after_one_reconnect`.
+**Tests** against the reverted rule: `a_hung_service_has_a_delay_at_any_retry_timeout` and `readiness_with_hung_service_and_longer_retry`.

@@ -1,10 +1,10 @@
-"""The status of a healthy feed."""
+"""The status of a feed."""
 
 import socket
 import struct
 import time
 
-from flows import SEND_TIME, start_thread
+from flows import SEND_TIME, start_thread, wait_until
 from testbed import Service, Testbed
 
 
@@ -32,6 +32,42 @@ def check_readiness_after_one_reconnect(has_trigger):
     assert (status["age_ms"] or 0) < 3000, (
         f"the age is {status['age_ms']} ms with one unread message"
     )
+
+
+def assert_feed_stays_late(agent, duration_s, max_timely_count=0):
+    def is_late():
+        return agent.get_status()["realtime"]["late"]
+
+    wait_until(is_late, 10)
+    timely_count = 0
+    for _ in range(duration_s):
+        timely_count += not is_late()
+        time.sleep(1)
+    assert timely_count <= max_timely_count, (
+        f"{timely_count} of {duration_s} statuses are not late"
+    )
+
+
+def check_readiness_with_hung_service_and_longer_retry(has_trigger):
+    """A service hangs. Its client resets the first request after 3 s, and each later one after 60 s."""
+    service = Service(7000, "realtime")
+    testbed = Testbed([service])
+    agent = testbed.start_agent()
+
+    def send_requests():
+        timeout_s = 3
+        while True:
+            with socket.create_connection(("127.3.0.1", service.port)) as client:
+                client.setsockopt(
+                    socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+                )
+                client.sendall(b"vitals")
+                time.sleep(timeout_s)
+            timeout_s = 60 if has_trigger else 3
+
+    start_thread(send_requests)
+    time.sleep(8)
+    assert_feed_stays_late(agent, 65)
 
 
 def check_status_of_timely_udp_bursts(has_trigger):

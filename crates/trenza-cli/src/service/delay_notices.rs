@@ -93,21 +93,11 @@ pub struct NoticeHistory {
     latest: Option<(Instant, Duration)>,
     /// Since when connection attempts have had no answer, and when that was last seen.
     silence: Option<(Instant, Instant)>,
-    unread: Option<UnreadSeries>,
+    /// The start of the first of successive connections with an unread request, and when one was last seen.
+    unread: Option<(Instant, Instant)>,
     /// The start of the newest connection whose request the service has accepted.
     accepted_start: Option<Instant>,
     discards: Option<DiscardSeries>,
-}
-
-/// Successive connections with an unread request.
-#[derive(Clone, Copy)]
-struct UnreadSeries {
-    first_start: Instant,
-    newest_start: Instant,
-    /// When any of them was last seen.
-    sample_time: Instant,
-    /// When one before the newest was last seen.
-    earlier_sample_time: Instant,
 }
 
 /// Successive connections that the service has half-closed without reading.
@@ -140,28 +130,14 @@ impl NoticeHistory {
     }
 
     /// For the connection that began at `start`. Returns the delay, unless its request is the only unread one.
-    /// Those that were reset count until a program that retries would have made another.
     pub fn record_unread_request(&mut self, now: Instant, start: Instant) -> Option<Duration> {
         if Some(start) < self.accepted_start {
             return None;
         }
-        (self.unread).take_if(|series| now - series.sample_time >= MAX_RETRY_DELAY);
-        let series = self.unread.get_or_insert(UnreadSeries {
-            first_start: start,
-            newest_start: start,
-            sample_time: now,
-            earlier_sample_time: now,
-        });
-        if start != series.newest_start {
-            series.earlier_sample_time = now;
-        }
-        series.first_start = series.first_start.min(start);
-        series.newest_start = series.newest_start.max(start);
-        series.sample_time = now;
-        let retry_timeout = (2 * (series.newest_start - series.first_start))
-            .clamp(MAX_RETRY_DELAY, MAX_DISCARD_INTERVAL);
-        (series.first_start < start && now - series.earlier_sample_time < retry_timeout)
-            .then(|| now - series.first_start)
+        let previous = (self.unread).filter(|(_, time)| now - *time < MAX_RETRY_DELAY);
+        let first_start = previous.map_or(start, |(first_start, _)| first_start.min(start));
+        self.unread = Some((first_start, now));
+        (first_start < start).then(|| now - first_start)
     }
 
     /// For the connection that began at `start` and ended at `now`.
@@ -193,7 +169,8 @@ impl NoticeHistory {
     /// For a connection that has ended cleanly, although no read was seen.
     pub fn record_unverified_request(&mut self, start: Instant) {
         self.accepted_start = self.accepted_start.max(Some(start));
-        self.unread.take_if(|series| series.first_start <= start);
+        self.unread
+            .take_if(|(first_start, _)| *first_start <= start);
     }
 
     pub fn record_connection(&mut self) {
@@ -220,18 +197,14 @@ mod tests {
     }
 
     #[test]
-    fn a_request_that_was_reset_counts_only_until_the_next_retry_is_overdue() {
-        assert!(list_delayed_seconds(&[(0, 4), (4, 300)]).last() < Some(&20));
-        assert_eq!(
-            list_delayed_seconds(&[(0, 300), (4, 300)]),
-            Vec::from_iter(5..300)
-        );
-        for timeout_s in [2, 30, 120] {
+    fn a_hung_service_has_a_delay_at_any_retry_timeout() {
+        for (first_s, later_s) in [(2, 2), (30, 30), (120, 120), (3, 60), (3, 300)] {
             let retries =
-                Vec::from_iter((0..150).map(|index| (index * timeout_s, (index + 1) * timeout_s)));
+                (0..150).map(|index| (first_s + index * later_s, first_s + (index + 1) * later_s));
+            let connections = Vec::from_iter([(0, first_s)].into_iter().chain(retries));
             assert_eq!(
-                list_delayed_seconds(&retries),
-                Vec::from_iter(timeout_s + 1..300)
+                list_delayed_seconds(&connections),
+                Vec::from_iter(first_s + 1..300)
             );
         }
     }
