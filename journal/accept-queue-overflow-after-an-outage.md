@@ -6,7 +6,7 @@
 The service's kernel answered them all, mostly with SYN cookies, then dropped their ACKs, and reset them at their FINs. The rest timed out after 10 s.
 
 **Fix.** An attempt that is unanswered after 0.8 s is closed, if its address has just accepted another. It then waits in its vehicle's queue, which repeats one attempt at a time,
-with a timeout from 50 ms plus four RTTs. It fails only once that address has accepted nothing for 10 s. Attempts that are answered at once, or go to a silent host, are unchanged.
+with a timeout from 50 ms plus four RTTs. It fails once that address has accepted nothing for 10 s, or as its queue grows (see below). Attempts that are answered at once, or go to a silent host, are unchanged.
 
 | Lost messages | Before | After |
 | --- | --- | --- |
@@ -20,3 +20,22 @@ with a timeout from 50 ms plus four RTTs. It fails only once that address has ac
 One handshake at a time would prevent it for one vehicle, but would limit every healthy burst to one connection for each RTT, and was not built. `connection_burst_to_distant_service` is expected to fail.
 
 **Tests.** `a_burst_waits_beyond_the_connect_timeout_only_while_its_service_accepts`.
+
+## Three faults of that fix
+
+An independent check of it, by a model, found these.
+
+| Fault | Cause and fix | Before | After | Test |
+| --- | --- | --- | --- | --- |
+| A service with two addresses still lost a backlog | Only one handshake was recorded, so that of the other address looked like silence. Each address now has an entry | 314 to 452 of 600 lost | 0 | `connection_burst_to_two_addresses` |
+| A feed stayed on an overloaded service, although another gateway had a healthy one | No attempt failed, so no refusal moved the forward. From 10 s on, an attempt now fails if its vehicle's queue has grown over 8 s without shrinking | 3 of 900 timely | 425, and 574 with a listen backlog of 5 | `failover_from_overloaded_service` |
+| A feed waited behind another vehicle's backlog | Vehicles shared 256 queues. Each now has its own | 19 and 25 of 100 late, by up to 12.5 s | 1, at 1.2 s | `only_the_attempts_of_one_vehicle_share_a_queue` |
+
+A total timeout would also move the forward, but would lose the end of every backlog that takes longer. Before the first fix, 397 and 582 were timely.
+A first rule failed attempts at any growth within 5 s. It lost 51 of 300 messages when a second outage's burst joined the queue: `connection_bursts_of_two_outages` now loses none.
+
+**Still open**, each with an expected failure:
+
+- A burst that keeps growing for 10 s looks like an overload. `long_connection_burst` loses 55 of 400 messages, against 202 with commit 6fe6360. That is the cost of the rule on growth.
+- A vehicle repeats one attempt at a time over all addresses, so its backlog drains at about one address's rate. 47 of the 600 took over 55 s: `burst_rate_with_two_addresses`.
+- Another vehicle's attempt that the full accept queue drops is first repeated after 0.8 s: `feed_beside_another_vehicles_burst`.

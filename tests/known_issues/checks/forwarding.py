@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import select
 import signal
 import socket
@@ -28,6 +29,7 @@ from testbed import (
 )
 
 RECORDS = Service(7000)
+MESSAGE_INDICES = itertools.count()
 
 
 def deliver_response(service_socket, vehicle_socket):
@@ -41,12 +43,12 @@ def deliver_response(service_socket, vehicle_socket):
         return False
 
 
-def check_response_before_reset(has_trigger):
+def check_response_before_reset(has_trigger, service=RECORDS):
     """A half-closed response arrives although its service then closes with unread input, as over plain TCP."""
-    testbed, request_count, lost_count = Testbed([RECORDS]), 40, 0
+    testbed, request_count, lost_count = Testbed([service]), 40, 0
     testbed.start_agent([Link(60)])
     for _ in range(request_count):
-        vehicle_socket, service_socket = testbed.open_connection(RECORDS)
+        vehicle_socket, service_socket = testbed.open_connection(service)
         vehicle_socket.sendall(b"body")
         service_socket.recv(4, socket.MSG_PEEK if has_trigger else 0)
         lost_count += not deliver_response(service_socket, vehicle_socket)
@@ -68,9 +70,133 @@ def check_response_after_client_half_close(has_trigger):
     assert lost_count == 0, f"{lost_count} of {request_count} responses were lost"
 
 
+def read_messages(listener, arrival_times, delay_s):
+    while True:
+        with contextlib.suppress(OSError), listener.accept()[0] as connection:
+            message = connection.recv(100)
+            arrival_times[message] = time.monotonic()
+        time.sleep(delay_s)
+
+
+def send_messages(count, interval_s, host="127.3.0.1"):
+    """Uses one connection for each message. Returns the send times by message."""
+    send_times = {}
+    for _ in range(count):
+        message = b"%d" % next(MESSAGE_INDICES)
+        send_times[message] = time.monotonic()
+        with (
+            contextlib.suppress(ConnectionResetError),
+            socket.create_connection((host, RECORDS.port)) as client,
+        ):
+            client.sendall(message)
+        time.sleep(interval_s)
+    return send_times
+
+
+def send_messages_in_outage(link, count, interval_s=0.005):
+    link.is_blocked = True
+    messages = set(send_messages(count, interval_s))
+    link.is_blocked = False
+    return messages
+
+
+def assert_messages_arrive(expected, arrival_times, timeout_s):
+    wait_until(lambda: expected <= set(arrival_times), timeout_s)
+    lost_count = len(expected - set(arrival_times))
+    assert not lost_count, f"{lost_count} of {len(expected)} messages were lost"
+
+
+def check_connection_burst_to_two_addresses(has_trigger, timeout_s=120):
+    """The connections of an outage all reach a service whose name has two addresses."""
+    hosts = [SERVICE_HOST, "127.4.0.2"][: 1 + has_trigger]
+    Path("hosts").write_text("".join(f"{host} service.test\n" for host in hosts))
+    run_shell("mount --bind hosts /etc/hosts")
+    service, link = Service(7000, host="service.test"), Link(30)
+    testbed, arrival_times = Testbed([service]), {}
+    for listener in (
+        testbed.listeners[service],
+        socket.create_server(("127.4.0.2", service.port)),
+    ):
+        listener.listen(5)
+        start_thread(read_messages, listener, arrival_times, 0.05 * len(hosts))
+    testbed.start_agent([link])
+    assert_messages_arrive(send_messages_in_outage(link, 600), arrival_times, timeout_s)
+
+
+def check_burst_rate_with_two_addresses(has_trigger):
+    """They arrive as soon as at one address with the same total rate."""
+    check_connection_burst_to_two_addresses(has_trigger, 55)
+
+
+def start_serial_service(link, delay_s):
+    """Its listen backlog is 5. Returns the testbed, with one agent, and the arrival times by message."""
+    service = Service(7000, "realtime")
+    testbed, arrival_times = Testbed([service]), {}
+    testbed.listeners[service].listen(5)
+    testbed.start_agent([link])
+    start_thread(read_messages, testbed.listeners[service], arrival_times, delay_s)
+    return testbed, arrival_times
+
+
+def check_feed_beside_another_vehicles_burst(has_trigger):
+    """A feed with one connection for each message is timely while another vehicle's backlog drains."""
+    link = Link(30)
+    testbed, arrival_times = start_serial_service(link, 0.02)
+    testbed.start_agent(certificate_name="agent-62")
+    send_messages_in_outage(link, 600 if has_trigger else 3)
+    send_times = send_messages(100, 0.21, "127.3.0.2")
+    assert_messages_arrive(set(send_times), arrival_times, 15)
+    age_s = max(arrival_times[message] - send_times[message] for message in send_times)
+    assert age_s < 1.1, f"a message took {age_s:.2f} s"
+
+
+def check_connection_bursts_of_two_outages(has_trigger):
+    """The connections of an outage all reach a slow service, although those of a second one join them."""
+    link = Link(30)
+    _, arrival_times = start_serial_service(link, 0.1)
+    expected = send_messages_in_outage(link, 200)
+    time.sleep(7 if has_trigger else 30)
+    expected |= send_messages_in_outage(link, 100)
+    assert_messages_arrive(expected, arrival_times, 50)
+
+
+def check_long_connection_burst(has_trigger):
+    """All connections reach a slow service, although they arrive at three times its rate for 12 s."""
+    _, arrival_times = start_serial_service(Link(30), 0.1)
+    expected = set(send_messages(400, 0.03 if has_trigger else 0.005))
+    assert_messages_arrive(expected, arrival_times, 60)
+
+
+def check_failover_from_overloaded_service(has_trigger):
+    """Each gateway has its own service. A feed leaves the one that accepts 2 of its 10 connections a second."""
+    service = Service(7000, "realtime")
+    testbed = Testbed([service], 2, is_started=False)
+    listeners = [
+        testbed.listeners[service],
+        socket.create_server(("127.4.0.2", service.port)),
+    ]
+    testbed.gateways[1].config["services"] = [
+        {"name": service.name, "tcp": f"127.4.0.2:{service.port}"}
+    ]
+    for gateway in testbed.gateways:
+        gateway.start_process()
+    testbed.start_agent([Link(30)])
+    time.sleep(8)
+    primary, healthy_arrival_times = testbed.find_gateway(service), {}
+    for index, listener in enumerate(listeners):
+        listener.listen(128)
+        if has_trigger and index == primary.index:
+            start_thread(read_messages, listener, {}, 0.5)
+        else:
+            start_thread(read_messages, listener, healthy_arrival_times, 0)
+    start_thread(send_messages, 900, 0.1)
+    wait_until(lambda: len(healthy_arrival_times) >= 90, 90)
+    assert len(healthy_arrival_times) >= 90, "the feed stays on the overloaded service"
+
+
 def check_connection_burst_to_distant_service(has_trigger):
     """The connections of an outage all reach a service with a short accept queue, although their handshakes overlap."""
-    testbed, link, messages, message_count = Testbed([RECORDS]), Link(30), set(), 300
+    testbed, link, arrival_times = Testbed([RECORDS]), Link(30), {}
     listener = testbed.listeners[RECORDS]
     listener.listen(5)
     if has_trigger:
@@ -78,25 +204,8 @@ def check_connection_burst_to_distant_service(has_trigger):
             "ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 5mbit burst 1600 limit 10m"
         )
     testbed.start_agent([link])
-
-    def read_messages():
-        while True:
-            with contextlib.suppress(OSError), listener.accept()[0] as connection:
-                messages.add(connection.recv(100))
-            time.sleep(0.02)
-
-    start_thread(read_messages)
-    link.is_blocked = True
-    expected = {b"%d" % index for index in range(message_count)}
-    for message in expected:
-        with socket.create_connection(("127.3.0.1", RECORDS.port)) as client:
-            client.sendall(message)
-        time.sleep(0.01)
-    link.is_blocked = False
-    wait_until(lambda: expected <= messages, 30)
-    assert expected <= messages, (
-        f"{len(expected - messages)} of {message_count} messages were lost"
-    )
+    start_thread(read_messages, listener, arrival_times, 0.02)
+    assert_messages_arrive(send_messages_in_outage(link, 300, 0.01), arrival_times, 30)
 
 
 def check_udp_flow_on_silent_address(has_trigger):

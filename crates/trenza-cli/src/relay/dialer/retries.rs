@@ -1,17 +1,18 @@
 //! Repeats the connection attempts that a service's full accept queue has dropped
 //! (journal/accept-queue-overflow-after-an-outage.md).
 
+use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::{CONNECT_TIMEOUT, QUEUE_COUNT};
+use super::CONNECT_TIMEOUT;
 use crate::relay::tcp::read_tcp_info;
 
 /// Linux repeats a SYN at multiples of this time, so those of a burst stay a burst.
@@ -22,17 +23,17 @@ const FIRST_CHECK_DELAY: Duration = Duration::from_millis(800);
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub struct ConnectRetries {
-    /// The address, the time and the RTT of the service's latest handshake.
-    latest_handshake: Mutex<Option<(SocketAddr, Instant, Duration)>>,
-    /// Each repeats one attempt at a time.
-    queues: [Semaphore; QUEUE_COUNT],
+    /// The time and the RTT of each address's latest handshake.
+    latest_handshakes: Mutex<HashMap<SocketAddr, (Instant, Duration)>>,
+    /// By the vehicle's hash. Each repeats one attempt at a time, and has one strong reference for each attempt.
+    queues: Mutex<HashMap<u64, Weak<Semaphore>>>,
 }
 
 impl ConnectRetries {
     pub fn new() -> Self {
         Self {
-            latest_handshake: Mutex::default(),
-            queues: std::array::from_fn(|_| Semaphore::new(1)),
+            latest_handshakes: Mutex::default(),
+            queues: Mutex::default(),
         }
     }
 
@@ -64,10 +65,9 @@ impl ConnectRetries {
             }
         };
         drop(socket);
+        let queue = self.join_queue(vehicle_hash);
         let repeat_attempt = async {
-            let _permit = self.queues[vehicle_hash as usize % QUEUE_COUNT]
-                .acquire()
-                .await;
+            let _permit = queue.acquire().await;
             let mut duration = MIN_RETRY_TIMEOUT;
             loop {
                 let socket = start_attempt().await?;
@@ -82,7 +82,19 @@ impl ConnectRetries {
             biased;
             result = repeat_attempt => result,
             () = self.wait_for_silence(address, start) => Err(ErrorKind::TimedOut.into()),
+            () = wait_for_queue_growth(&queue, start) => Err(ErrorKind::TimedOut.into()),
         }
+    }
+
+    fn join_queue(&self, vehicle_hash: u64) -> Arc<Semaphore> {
+        let mut queues = self.queues.lock().unwrap();
+        if let Some(queue) = queues.get(&vehicle_hash).and_then(Weak::upgrade) {
+            return queue;
+        }
+        queues.retain(|_, queue| queue.strong_count() > 0);
+        let queue = Arc::new(Semaphore::new(1));
+        queues.insert(vehicle_hash, Arc::downgrade(&queue));
+        queue
     }
 
     /// Waits until `address` has completed no handshake for `CONNECT_TIMEOUT`, from `start` on.
@@ -97,8 +109,8 @@ impl ConnectRetries {
     }
 
     fn find_handshake(&self, address: SocketAddr) -> Option<(Instant, Duration)> {
-        let (latest_address, time, rtt) = (*self.latest_handshake.lock().unwrap())?;
-        (latest_address == address).then_some((time, rtt))
+        let handshakes = self.latest_handshakes.lock().unwrap();
+        handshakes.get(&address).copied()
     }
 
     fn complete_attempt(&self, socket: TcpStream, address: SocketAddr) -> io::Result<TcpStream> {
@@ -106,13 +118,30 @@ impl ConnectRetries {
             return Err(error);
         }
         let rtt_us = read_tcp_info(socket.as_raw_fd()).map_or(0, |info| info.tcpi_rtt);
-        let handshake = (
-            address,
-            Instant::now(),
-            Duration::from_micros(rtt_us.into()),
-        );
-        *self.latest_handshake.lock().unwrap() = Some(handshake);
+        let handshake = (Instant::now(), Duration::from_micros(rtt_us.into()));
+        let mut handshakes = self.latest_handshakes.lock().unwrap();
+        handshakes.retain(|_, (time, _)| time.elapsed() < CONNECT_TIMEOUT);
+        handshakes.insert(address, handshake);
         Ok(socket)
+    }
+}
+
+/// Waits until `queue` has grown over `GROWTH_SAMPLE_COUNT` or more intervals, and shrunk in none. That
+/// takes at least `CONNECT_TIMEOUT` from `start`. The backlog of an outage arrives at once and then
+/// shrinks. That of an overload keeps growing, and only a refusal moves its forward.
+async fn wait_for_queue_growth(queue: &Arc<Semaphore>, start: Instant) {
+    const GROWTH_SAMPLE_COUNT: u32 = 4;
+    let interval = CONNECT_TIMEOUT / (GROWTH_SAMPLE_COUNT + 1);
+    sleep_until(start + interval).await;
+    let mut length = Arc::strong_count(queue);
+    let (mut initial_length, mut sample_count) = (length, 0);
+    while sample_count < GROWTH_SAMPLE_COUNT || length == initial_length {
+        sleep(interval).await;
+        let previous_length = std::mem::replace(&mut length, Arc::strong_count(queue));
+        sample_count += 1;
+        if length < previous_length {
+            (initial_length, sample_count) = (length, 0);
+        }
     }
 }
 
@@ -124,14 +153,21 @@ fn is_connecting(socket: &TcpStream) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use futures_util::future::join_all;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::super::{PortTable, ServiceDialer, UdpSources};
     use super::*;
     use crate::daemon::descriptors::Priority;
+
+    #[test]
+    fn only_the_attempts_of_one_vehicle_share_a_queue() {
+        let retries = ConnectRetries::new();
+        let [first, second, other] = [1, 1, 257].map(|hash| retries.join_queue(hash));
+        let _permit = first.try_acquire().unwrap();
+        assert!(second.try_acquire().is_err());
+        assert!(other.try_acquire().is_ok());
+    }
 
     #[tokio::test]
     async fn a_burst_waits_beyond_the_connect_timeout_only_while_its_service_accepts() {
