@@ -84,3 +84,18 @@ In 23 of 24 combinations of lengths and half-closes, the client read the same by
 **Limit.** A message that needs longer to leave, through loss, the congestion window or a busy host, is still lost with a reset. Plain TCP does not repeat it after a reset either.
 
 **Test.** `a_message_precedes_the_reset_of_a_close_with_unread_input`. The two checks in `tests/known_issues` allow no loss at all, so they accept both results.
+
+## The delay hid a feed's rejections
+
+**Found by** an independent check of that fix, by a model. A `realtime` service wrote "503", half-closed and closed each request unread. At an RTT of 30 ms the feed was never late, and before the fix always.
+
+**Cause.** The client's FIN arrived within the 40 ms, so the stream ended cleanly at the agent, which derives the feed's state from resets.
+
+**Fix.** A `realtime` service's stream never has both a FIN and a delayed reset. If the relay knows of the reset, it forwards the bytes without the FIN, and resets after the interval. If it has already forwarded the FIN, it resets at once.
+The feed is late in 29 of 29 statuses, direct and through a connector.
+
+**Cost.** Such a client reads a reset after the response, in place of the end of file. A reset just after a forwarded FIN can discard the response, as it did before the first fix.
+
+**Still open.** If a busy host delays the reset by an RTT after the FIN, the stream still ends cleanly. At 2 ms, one status in five runs was timely: `every_status_with_rejecting_service`.
+
+**Tests.** `readiness_with_rejecting_service`, which therefore needs 20 late statuses of 30. `realtime_response_before_reset` lost none of 40 responses, and accepts both results.

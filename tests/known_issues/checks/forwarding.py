@@ -55,6 +55,11 @@ def check_response_before_reset(has_trigger, service=RECORDS):
     assert lost_count == 0, f"{lost_count} of {request_count} responses were lost"
 
 
+def check_realtime_response_before_reset(has_trigger):
+    """Likewise from a feed's service."""
+    check_response_before_reset(has_trigger, Service(7000, "realtime"))
+
+
 def check_response_after_client_half_close(has_trigger):
     """Likewise after the client has half-closed a request that exceeds the service's receive buffer."""
     testbed, request_count, lost_count = Testbed([RECORDS]), 20, 0

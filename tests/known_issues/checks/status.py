@@ -1,10 +1,12 @@
 """The status of a feed."""
 
+import contextlib
 import socket
 import struct
 import time
 
 from flows import SEND_TIME, start_thread, wait_until
+from relay import Link
 from testbed import Service, Testbed
 
 
@@ -68,6 +70,45 @@ def check_readiness_with_hung_service_and_longer_retry(has_trigger):
     start_thread(send_requests)
     time.sleep(8)
     assert_feed_stays_late(agent, 65)
+
+
+def check_readiness_with_rejecting_service(has_trigger, rtt_ms=30, max_timely_count=10):
+    """A service answers each message with an error, half-closes, and closes without reading it."""
+    service = Service(7000, "realtime")
+    testbed = Testbed([service])
+    agent = testbed.start_agent([Link(rtt_ms)])
+
+    def reject_requests():
+        while True:
+            with (
+                contextlib.suppress(OSError),
+                testbed.listeners[service].accept()[0] as server,
+            ):
+                server.recv(1, socket.MSG_PEEK)
+                if has_trigger:
+                    server.sendall(b"503")
+                    server.shutdown(socket.SHUT_WR)
+
+    def send_requests():
+        while True:
+            with (
+                contextlib.suppress(OSError),
+                socket.create_connection(("127.3.0.1", service.port)) as client,
+            ):
+                client.sendall(b"vitals")
+                while client.recv(100):
+                    pass
+            time.sleep(0.2)
+
+    start_thread(reject_requests)
+    start_thread(send_requests)
+    time.sleep(5)
+    assert_feed_stays_late(agent, 30, max_timely_count)
+
+
+def check_every_status_with_rejecting_service(has_trigger):
+    """No status is timely, although a busy host can delay a reset by more than this RTT."""
+    check_readiness_with_rejecting_service(has_trigger, rtt_ms=2, max_timely_count=0)
 
 
 def check_status_of_timely_udp_bursts(has_trigger):

@@ -11,6 +11,11 @@ pub trait ByteSender: Send + Sync {
     fn finish(&mut self) -> Result<()>;
     fn finished(&self) -> impl Future<Output = Result<()>> + Send;
     fn reset(&mut self, code: u64);
+    /// Whether the peer derives a feed's state from resets, so that the stream must not end cleanly
+    /// while one is delayed. Valid before the first write.
+    fn must_report_reset(&self) -> bool {
+        false
+    }
 }
 
 /// The methods of [`RecvStream`] with the same names.

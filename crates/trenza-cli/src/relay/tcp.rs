@@ -63,6 +63,10 @@ struct SocketSink {
     ignores_reset: AtomicBool,
     /// Whether [`Self::delay_reset`] has taken the socket's error.
     has_delayed_reset: AtomicBool,
+    /// See [`ByteSender::must_report_reset`].
+    must_report_reset: bool,
+    /// Whether the stream has been given the program's FIN.
+    has_forwarded_fin: AtomicBool,
 }
 
 impl SocketSink {
@@ -90,6 +94,9 @@ impl SocketSink {
 
     /// The rest of `MIN_RESET_INTERVAL`. The kernel's time of arrival includes a pause of this process.
     fn compute_reset_delay(&self) -> Option<Duration> {
+        if self.must_report_reset && self.has_forwarded_fin.load(Relaxed) {
+            return None;
+        }
         let info = read_tcp_info(self.socket.as_raw_fd()).ok()?;
         let age = Duration::from_millis(info.tcpi_last_data_recv.into());
         (info.tcpi_data_segs_out > 0 && info.tcpi_data_segs_in > 0 && age < MIN_RESET_INTERVAL)
@@ -159,6 +166,8 @@ pub async fn relay(
         write_error: Mutex::default(),
         ignores_reset: AtomicBool::new(false),
         has_delayed_reset: AtomicBool::new(false),
+        must_report_reset: send.must_report_reset(),
+        has_forwarded_fin: AtomicBool::new(false),
     });
     receive.set_sink(&sink);
     let socket = &sink.socket;
@@ -231,9 +240,13 @@ async fn copy_to_stream(sink: &SocketSink, send: &mut impl ByteSender) -> Result
         has_backlog = length >= Some(MESSAGE_LENGTH);
     }
     let error = (sink.check_error().err()).or_else(|| sink.write_error.lock().unwrap().take());
-    if error.is_none() || (sink.compute_reset_delay().is_some() && sink.has_fin_after(read_length))
+    if error.is_none()
+        || (!sink.must_report_reset
+            && sink.compute_reset_delay().is_some()
+            && sink.has_fin_after(read_length))
     {
         send.finish()?;
+        sink.has_forwarded_fin.store(true, Relaxed);
     }
     error.map_or(Ok(()), Err)?;
     send.finished().await

@@ -169,6 +169,10 @@ impl<H: ByteSender> ByteSender for MonitoredHalf<'_, H> {
     fn reset(&mut self, code: u64) {
         self.0.reset(code);
     }
+
+    fn must_report_reset(&self) -> bool {
+        self.1.is_some()
+    }
 }
 
 impl<H: ByteReceiver> ByteReceiver for MonitoredHalf<'_, H> {
