@@ -1,4 +1,4 @@
-# Why two kinds of unread request cannot make a feed late
+# Why two kinds of unread request do not make a feed late
 
 Independent checks of the clients, by models, found a vehicle healthy in two cases. Both tests stay expected to fail.
 
@@ -12,7 +12,7 @@ Independent checks of the clients, by models, found a vehicle healthy in two cas
    `a_request_stays_readable_but_has_no_count_after_a_reset_or_both_fins` shows both.
 3. That socket is closed, so neither a read nor its last `close` sends a packet.
 
-All that the relay can observe of the connection is therefore the same. The healthy service has every message within the bound, so any rule that calls the failed one late also calls a timely feed late.
+The packets and the queue samples, which are all that the relay uses, are therefore the same. The healthy service has every message within the bound, so any rule on those that calls the failed one late also calls a timely feed late.
 A request that was unread for 0.9 s is different, since it is at the bound whatever follows, and it does count.
 
 | Other evidence | Why not |
@@ -21,3 +21,13 @@ A request that was unread for 0.9 s is different, since it is at the bound whate
 | Doing so for a sample of the connections | Not built. A fleet's samples would still block such a service, and one that reads only after the FIN looks hung |
 | Withholding the reset for 0.9 s | Not built. A service would act on an [aborted request](aborted-requests.md), and write its response without an error |
 | The service's descriptors, by `pidfd_getfd` | It needs the right to trace that process, which a gateway's user does not have |
+
+## A fix is not ruled out
+
+This file first concluded that the relay can observe nothing else. An independent check, by a model, refuted that with an unprivileged process:
+
+- The sock_diag group `SKNLGRP_INET_TCP_DESTROY` reports the service's last `close` after a reset or both FINs, and nothing while it holds the socket.
+- A listener's `idiag_rqueue` counts the connections that were reset before their `accept`.
+
+These would show a local service that stops accepting, or keeps its ended connections open. They show a close, and not a read, so a rule would have to allow for healthy services that close late.
+Neither was built or measured, for lack of time.
