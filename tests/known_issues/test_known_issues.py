@@ -65,6 +65,7 @@ def create_lab_run(name, arguments, reason, strict=False, marks=()):
 # fmt: off
 KNOWN_ISSUES = [
     pytest.param(["run_check.py", "forwarding.check_pause_during_udp_open"], id="pause_during_udp_open", marks=NEEDS_ROOT),
+    pytest.param(["run_check.py", "uploads.check_wrong_bind_mount_on_one_node"], id="wrong_bind_mount_on_one_node", marks=NEEDS_ROOT),
     create_check("uploads.check_power_loss_after_reopening", "the file returns to its logged version", marks=[NEEDS_LOOP_DEVICE]),
     create_check("uploads.check_exit_with_frozen_store", "a blocked thread outlives SIGKILL", marks=[NEEDS_LOOP_DEVICE]),
     create_check("uploads.check_store_filled_by_one_file", "a vehicle without files may send any that fits", strict=True),
