@@ -317,6 +317,11 @@ mod tests {
             compute_max_delay_s(|index| (30 + index % 2, index.min(1))),
             0
         );
+        // A release in every third interval causes no delay either, if the queue is 0.3 s old.
+        assert_eq!(
+            compute_max_delay_s(|index| (3 + index % 3, index.min(1))),
+            0
+        );
         // With distinct releases, the delay is the age of 30 bytes at 1 byte in each interval.
         assert_eq!(
             compute_max_delay_s(|index| (30 + index % 10, index / 10)),
