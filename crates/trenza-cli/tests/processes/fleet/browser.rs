@@ -1,7 +1,7 @@
 //! A headless Chromium, controlled through WebDriver.
 
 use std::io::{BufRead, BufReader};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::process::{Command, Stdio};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -14,26 +14,29 @@ pub struct Browser {
     runtime: tokio::runtime::Runtime,
     session_url: String,
     _driver: Process,
+    _port_reservation: TcpListener,
 }
 
 impl Browser {
     pub fn start() -> Self {
+        // With port 0, the driver picks an ephemeral IPv6 port, and exits if IPv4 has it in use.
+        let reserve_port = |port| Some((port, TcpListener::bind(("127.0.0.2", port)).ok()?));
+        let (port, port_reservation) = (32000..32100).find_map(reserve_port).unwrap();
         let mut command = Command::new("chromedriver");
-        let mut driver = Process::spawn(command.arg("--port=0").stdout(Stdio::piped())).unwrap();
+        command.arg(format!("--port={port}")).stdout(Stdio::piped());
+        let mut driver = Process::spawn(&mut command).unwrap();
         let mut lines = BufReader::new(driver.0.stdout.as_mut().unwrap()).lines();
-        let port = lines.find_map(|line| {
-            let line = line.unwrap();
-            let (_, port) = line.split_once("started successfully on port ")?;
-            port.trim_end_matches('.').parse::<u16>().ok()
-        });
+        let has_started = lines.any(|line| line.unwrap().contains("started successfully"));
+        assert!(has_started, "chromedriver has not started on port {port}");
         let mut browser = Self {
             client: reqwest::Client::builder().no_proxy().build().unwrap(),
             runtime: tokio::runtime::Builder::new_current_thread()
                 .enable_all()
                 .build()
                 .unwrap(),
-            session_url: format!("http://127.0.0.1:{}/session", port.unwrap()),
+            session_url: format!("http://127.0.0.1:{port}/session"),
             _driver: driver,
+            _port_reservation: port_reservation,
         };
         // With a pipe, Chromium ends when its driver is killed. The rules keep it on loopback.
         let mut arguments = vec![
