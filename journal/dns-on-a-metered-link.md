@@ -21,3 +21,9 @@ With the programs and three names, a refused vehicle's backup link carried 27,60
 The system's own lookups follow the routing table, as in 6fe6360.
 
 **Tests.** `a_verified_name_is_not_refreshed_every_minute_on_a_backup_link` and `a_backup_link_is_not_asked_again_for_an_answer_that_a_regular_link_gives`. Both failed without the fix.
+
+## The kept answer is withdrawn
+
+An independent check, by a model, replaced a gateway in DNS while a vehicle was on its backup link. The vehicle ignored the new address although its only known gateway drained:
+new connections were reset for 39 to 49 s, and a feed stalled 6.5 to 20 s, against 0.8 s before. That is worse than the bytes, so both tests of the kept answer are expected failures.
+Not tried: a lookup at once when a gateway drains.

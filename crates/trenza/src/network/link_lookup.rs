@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::interface::{connect_socket, create_socket};
-use crate::{LinkConfig, LinkSource};
+use crate::LinkSource;
 
 const CONFIG_PATH: &str = "/etc/resolv.conf";
 const DNS_PORT: u16 = 53;
@@ -24,13 +24,13 @@ const MAX_MESSAGE_LENGTH: usize = 512;
 const HEADER_LENGTH: usize = 12;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Asks the system's name servers for `name`, which is `host:port`, on each of `links` at once.
+/// Asks the system's name servers for `name`, which is `host:port`, on each of `sources` at once.
 /// Passes each answer that has addresses to `apply_answer`, since the first may be a captive portal's.
 /// Returns `None` if no server can be asked.
 pub(super) async fn resolve_on_links(
     name: &str,
-    links: &[&LinkConfig],
-    mut apply_answer: impl FnMut(&LinkConfig, Vec<SocketAddr>),
+    sources: &[&LinkSource],
+    mut apply_answer: impl FnMut(Vec<SocketAddr>),
 ) -> Option<()> {
     // RFC 6761 section 6.3: name servers are not asked for `localhost`.
     let (host, port) = name
@@ -45,22 +45,18 @@ pub(super) async fn resolve_on_links(
     let servers = config.nameservers.iter().map(IpAddr::from);
     let servers = Vec::from_iter(servers.filter(|server| !server.is_loopback()));
     let mut queries = JoinSet::new();
-    for (index, link) in links.iter().enumerate() {
+    for source in sources {
         for server in &servers {
-            let query = query_server(
-                link.source.clone(),
+            queries.spawn(query_server(
+                (*source).clone(),
                 (*server, DNS_PORT).into(),
                 Arc::clone(&names),
-            );
-            queries.spawn(async move { (index, query.await) });
+            ));
         }
     }
     while let Some(result) = queries.join_next().await {
-        if let Ok((index, Ok(ips))) = result {
-            apply_answer(
-                links[index],
-                ips.into_iter().map(|ip| (ip, port).into()).collect(),
-            );
+        if let Ok(Ok(ips)) = result {
+            apply_answer(ips.into_iter().map(|ip| (ip, port).into()).collect());
         }
     }
     Some(())

@@ -21,8 +21,6 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// How long the system's resolver has, and then a gateway at its addresses, before each link is tried.
 const LINK_LOOKUP_DELAY: Duration = Duration::from_secs(1);
-/// The longest interval between lookups on a backup link that carries the connections.
-const BACKUP_REFRESH_INTERVAL: Duration = Duration::from_secs(600);
 
 /// One entry of [`ClientConfig::gateways`](crate::ClientConfig::gateways).
 #[derive(Clone, Eq, PartialEq)]
@@ -73,31 +71,6 @@ fn parse_gateway(gateway: &str) -> Result<Option<SocketAddr>, EndpointError> {
 fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
     address.set_ip(address.ip().to_canonical());
     address
-}
-
-/// The time of the next lookup on the links, whose interval doubles.
-struct LookupBackoff {
-    next_time: Instant,
-    interval: Duration,
-}
-
-impl LookupBackoff {
-    fn new(now: Instant) -> Self {
-        Self {
-            next_time: now,
-            interval: RETRY_INTERVAL,
-        }
-    }
-
-    /// Returns whether a lookup is due, and if so schedules the next.
-    fn start_lookup(&mut self, now: Instant, max_interval: Duration) -> bool {
-        let is_due = self.next_time <= now;
-        if is_due {
-            self.next_time = now + self.interval;
-            self.interval = max_interval.min(2 * self.interval);
-        }
-        is_due
-    }
 }
 
 #[derive(Clone)]
@@ -166,22 +139,11 @@ impl Resolver {
         let (mut previous, mut has_failed) = (Vec::new(), false);
         let mut answers = Vec::new();
         // Limits the link lookups for a name without a verified address, whose node may be down for long.
-        let mut backoff = LookupBackoff::new(Instant::now());
-        // A backup link may be metered, so its latest answer is kept instead of being requested again.
-        let mut backup_backoff = LookupBackoff::new(Instant::now());
-        let (mut backup_answer, mut backup_time) = (Vec::new(), Instant::now());
-        // False while the system or a regular link gives an address of `backup_answer`.
-        let mut needs_backup = true;
+        let (mut link_lookup_time, mut backoff) = (Instant::now(), RETRY_INTERVAL);
         loop {
-            let mut earlier_answers = std::mem::take(&mut answers);
-            earlier_answers.extend_from_slice(&backup_answer);
-            let (mut regular_answer, mut new_backup_answer) = (Vec::new(), Vec::new());
+            let earlier_answers = std::mem::take(&mut answers);
             // Only a handshake tells which answer is right, so a wrong one must not replace the others.
-            let mut apply_answer = |answer: Vec<SocketAddr>, is_backup: bool| {
-                match is_backup {
-                    true => new_backup_answer.extend_from_slice(&answer),
-                    false => regular_answer.extend_from_slice(&answer),
-                }
+            let mut apply_answer = |answer: Vec<SocketAddr>| {
                 answers.extend(answer);
                 let mut addresses = answers.clone();
                 if !self.has_working_link() || !self.has_verified_address(&answers) {
@@ -189,9 +151,7 @@ impl Resolver {
                 }
                 self.apply_answer(&entry, addresses, &mut previous);
             };
-            let result = self
-                .resolve_name(name, needs_backup, &mut apply_answer)
-                .await;
+            let result = self.resolve_name(name, &mut apply_answer).await;
             let start = Instant::now();
             // An ICMP error or a captive portal on the best route ends the system's lookup at once.
             if result.is_ok() {
@@ -201,27 +161,15 @@ impl Resolver {
             let is_verified =
                 (result.as_ref()).is_ok_and(|answer| self.has_verified_address(answer));
             if !self.has_working_link() {
-                (backoff, backup_backoff) = (LookupBackoff::new(start), LookupBackoff::new(start));
-                self.query_links(name, needs_backup, apply_answer).await;
-            } else if !is_verified && backoff.start_lookup(start, REFRESH_INTERVAL) {
-                let is_fresh = start < backup_time + BACKUP_REFRESH_INTERVAL
-                    && self.has_verified_address(&backup_answer);
-                let includes_backups = !is_fresh
-                    && !self.has_regular_link()
-                    && backup_backoff.start_lookup(start, BACKUP_REFRESH_INTERVAL);
-                self.query_links(name, includes_backups, apply_answer).await;
+                (link_lookup_time, backoff) = (start, RETRY_INTERVAL);
+                self.query_links(name, true, apply_answer).await;
+            } else if !is_verified && link_lookup_time <= start {
+                link_lookup_time = start + backoff;
+                backoff = REFRESH_INTERVAL.min(2 * backoff);
+                self.query_links(name, !self.has_regular_link(), apply_answer)
+                    .await;
             }
-            if !new_backup_answer.is_empty() {
-                (backup_answer, backup_time) = (new_backup_answer, start);
-            } else if self.has_working_link() && self.has_verified_address(&regular_answer) {
-                backup_answer.retain(|address| regular_answer.contains(address));
-            }
-            needs_backup = !(backup_answer.iter()).any(|address| regular_answer.contains(address));
-            let has_kept_answer =
-                !backup_answer.is_empty() && self.has_working_link() && !self.has_regular_link();
-            let error = result
-                .err()
-                .filter(|_| answers.is_empty() && !has_kept_answer);
+            let error = result.err().filter(|_| answers.is_empty());
             if let (false, Some(error)) =
                 (std::mem::replace(&mut has_failed, error.is_some()), error)
             {
@@ -230,8 +178,8 @@ impl Resolver {
             sleep_until(start + RETRY_INTERVAL).await;
             while !has_failed && self.has_working_link() && start.elapsed() < REFRESH_INTERVAL {
                 if self.has_verified_address(&answers) {
-                    backoff.interval = RETRY_INTERVAL;
-                } else if backoff.next_time <= Instant::now() {
+                    backoff = RETRY_INTERVAL;
+                } else if link_lookup_time <= Instant::now() {
                     break;
                 }
                 sleep(RETRY_INTERVAL).await;
@@ -239,26 +187,20 @@ impl Resolver {
         }
     }
 
-    /// Passes each answer for `name`, and whether a backup link gave it, to `apply_answer`. Returns the
-    /// system's answer, and always waits for it, so that its threads do not accumulate.
+    /// Passes each answer for `name` to `apply_answer`. Returns the system's answer, and always waits for it,
+    /// so that its threads do not accumulate.
     async fn resolve_name(
         &self,
         name: &str,
-        mut needs_backup: bool,
-        mut apply_answer: impl FnMut(Vec<SocketAddr>, bool),
+        mut apply_answer: impl FnMut(Vec<SocketAddr>),
     ) -> io::Result<Vec<SocketAddr>> {
         let mut system_lookup = pin!(resolve_host(name));
         let link_lookups = async {
             sleep(LINK_LOOKUP_DELAY).await;
             while !self
-                .query_links(
-                    name,
-                    needs_backup && !self.has_working_link(),
-                    &mut apply_answer,
-                )
+                .query_links(name, !self.has_working_link(), &mut apply_answer)
                 .await
             {
-                needs_backup = true;
                 sleep(RETRY_INTERVAL).await;
             }
         };
@@ -266,7 +208,7 @@ impl Resolver {
             result = &mut system_lookup => result,
             () = link_lookups => system_lookup.await,
         };
-        result.inspect(|answer| apply_answer(answer.clone(), false))
+        result.inspect(|answer| apply_answer(answer.clone()))
     }
 
     /// Returns whether a link has answered. A backup link may be metered, so it is used only if
@@ -275,16 +217,17 @@ impl Resolver {
         &self,
         name: &str,
         includes_backups: bool,
-        mut apply_answer: impl FnMut(Vec<SocketAddr>, bool),
+        mut apply_answer: impl FnMut(Vec<SocketAddr>),
     ) -> bool {
         let links = (self.links.iter()).filter(|link| includes_backups || !link.backup);
-        let links = Vec::from_iter(links.filter(|link| !matches!(link.source, LinkSource::Any)));
+        let sources = links.map(|link| &link.source);
+        let sources = Vec::from_iter(sources.filter(|source| !matches!(source, LinkSource::Any)));
         let mut has_answer = false;
-        let record_answer = |link: &LinkConfig, answer| {
+        let record_answer = |answer| {
             has_answer = true;
-            apply_answer(answer, link.backup);
+            apply_answer(answer);
         };
-        resolve_on_links(name, &links, record_answer).await;
+        resolve_on_links(name, &sources, record_answer).await;
         has_answer
     }
 
