@@ -1,13 +1,30 @@
 """Stalls past promise 3's bound, and the cost of an idle backup link."""
 
+import contextlib
+import itertools
 import signal
 import socket
 import struct
 import time
 
-from flows import DatagramFlow, Flow, assert_delivery, start_flows, wait_until
+from flows import (
+    DatagramFlow,
+    Flow,
+    assert_delivery,
+    bind_udp_socket,
+    start_flows,
+    start_thread,
+    wait_until,
+)
 from relay import Link
-from testbed import Service, Testbed, cut_connector, require_condition, run_shell
+from testbed import (
+    Service,
+    Testbed,
+    cut_connector,
+    drop_packets,
+    require_condition,
+    run_shell,
+)
 
 DIRECT_FEED, RECORDS = Service(7000, "realtime"), Service(7003, has_connector=True)
 
@@ -122,6 +139,111 @@ def check_return_to_a_restarted_gateway(has_trigger):
     )
 
 
+def check_idle_stream_after_failed_probe(has_trigger):
+    """An idle stream leaves a gateway without the connector, although the standby restarts during the first probe."""
+    testbed, modem = Testbed([RECORDS], gateway_count=2), Link(60)
+    testbed.start_agent([modem])
+    downlink = Flow(*reversed(testbed.open_connection(RECORDS)))
+    time.sleep(5)
+    primary = testbed.find_gateway(RECORDS)
+    standby = testbed.gateways[1 - primary.index]
+    cut_connector(primary, testbed.connectors[0], 1)
+    if has_trigger:
+        standby.process.send_signal(signal.SIGSTOP)
+        time.sleep(1.5)
+        standby.stop_process()
+        standby.start_process()
+    time.sleep(1.5)
+    downlink.send_message()
+    assert_delivery([downlink], modem.compute_bound(), 10)
+
+
+def check_idle_stream_at_gateway_crash(has_trigger):
+    """A message to an idle stream arrives within the bound after its gateway's crash."""
+    testbed, modem = Testbed([RECORDS], gateway_count=2), Link(60)
+    testbed.start_agent([modem])
+    downlink = Flow(*reversed(testbed.open_connection(RECORDS)))
+    time.sleep(5)
+    if has_trigger:
+        testbed.find_gateway(RECORDS).stop_process()
+    downlink.send_message()
+    assert_delivery([downlink], modem.compute_bound(), 10)
+
+
+def check_direct_flow_at_uplink_cut(has_trigger):
+    """A direct UDP flow continues within the bound after only the packets to its gateway are dropped."""
+    service = Service(7000, "realtime", protocol="udp")
+    testbed, modem = Testbed([service], gateway_count=2), Link(60)
+    testbed.start_agent([modem])
+    start_direct_udp_flow(service)
+    time.sleep(5)
+    if has_trigger:
+        drop_packets(f"ip daddr 127.2.0.{testbed.find_gateway(service).index + 1}")
+    assert_datagram_gaps(testbed.listeners[service], modem.compute_bound(), 10)
+
+
+def check_direct_flow_with_links_to_different_gateways(has_trigger):
+    """The same holds when the only link to its gateway loses it, and only another link reaches the standby."""
+    service = Service(7000, "realtime", protocol="udp")
+    testbed, first, second = Testbed([service], gateway_count=2), Link(30), Link(60)
+    testbed.start_agent([first, second])
+    start_direct_udp_flow(service)
+    time.sleep(3)
+    primary_index = testbed.find_gateway(service).index
+    first.blocked_gateways.add(1 - primary_index)
+    second.blocked_gateways.add(primary_index)
+    time.sleep(5)
+    if has_trigger:
+        first.blocked_gateways.add(primary_index)
+    assert_datagram_gaps(testbed.listeners[service], second.compute_bound(), 10)
+
+
+def start_direct_udp_flow(service):
+    def send_datagrams():
+        sender = bind_udp_socket(("127.0.0.1", 0))
+        while True:
+            sender.sendto(bytes(200), ("127.3.0.1", service.port))
+            time.sleep(0.05)
+
+    start_thread(send_datagrams)
+
+
+def assert_datagram_gaps(receiver, bound_s, observation_s):
+    """Asserts that `receiver` waits at most `bound_s` for a datagram from any source in the next `observation_s`."""
+    receive_times = [time.monotonic()]
+    receiver.settimeout(observation_s)
+    while receive_times[-1] < receive_times[0] + observation_s:
+        with contextlib.suppress(TimeoutError):
+            receiver.recv(1)
+        receive_times.append(time.monotonic())
+    gap_s = max(end - start for start, end in itertools.pairwise(receive_times))
+    assert gap_s <= bound_s, (
+        f"a gap of {gap_s:.2f} s exceeds the bound of {bound_s:.2f} s"
+    )
+
+
+def check_second_connector_outage(has_trigger):
+    """New connections work within the bound after a short second outage, in which a gateway loses the connector."""
+    testbed, modem = Testbed([RECORDS], gateway_count=3), Link(60)
+    agent, connector = testbed.start_agent([modem]), testbed.connectors[0]
+    if has_trigger:
+        connector.stop_process(signal.SIGTERM)
+        time.sleep(9)
+        connector.start_process()
+        require_condition(agent.is_connected, "new session")
+        time.sleep(1)
+    connector.stop_process(signal.SIGTERM)
+    time.sleep(0.9)
+    isolated = testbed.find_gateway(RECORDS)
+    cut_connector(isolated, connector)
+    connector.start_process()
+    others = [gateway for gateway in testbed.gateways if gateway is not isolated]
+    require_condition(
+        lambda: all(map(has_connector, others)), "connection to the restarted connector"
+    )
+    testbed.assert_new_connection(RECORDS, modem.compute_bound())
+
+
 def check_gateway_crash_on_satellite(has_trigger):
     """A stream continues within the bound when both of its gateways crash while only the satellite link works."""
     testbed, modem, satellite = (
@@ -220,6 +342,23 @@ def check_backup_beside_unused_bulk_session(has_trigger):
     testbed.start_agent(
         [Link(40, classes=["realtime", "standard", "video"]), satellite]
     )
+    time.sleep(30)
+    start_count = satellite.byte_count
+    time.sleep(30)
+    byte_count = satellite.byte_count - start_count
+    assert byte_count < 3000, f"the backup link carried {byte_count} bytes in 30 s"
+
+
+def check_backup_beside_isolated_gateway(has_trigger):
+    """The only link for an idle `bulk` forward, a backup, stays on standby while a gateway lacks the connector."""
+    bulk = Service(7001, "bulk", has_connector=True)
+    testbed = Testbed([DIRECT_FEED, bulk], gateway_count=2)
+    satellite = Link(650, 256, is_backup=True)
+    testbed.start_agent(
+        [Link(40, classes=["realtime", "standard", "video"]), satellite]
+    )
+    if has_trigger:
+        cut_connector(testbed.find_gateway(bulk), testbed.connectors[0])
     time.sleep(30)
     start_count = satellite.byte_count
     time.sleep(30)
