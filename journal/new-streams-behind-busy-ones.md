@@ -53,3 +53,17 @@ Seconds until the last new connection has ended, in one run each:
 **Cost.** Open streams with large messages wait longer behind new ones. The 70 small feeds above stall for 0.32 s instead of 0.23 s.
 
 **Tests.** `a_stall_probe_does_not_postpone_the_streams_turn` and `open_request_loops_leave_new_streams_a_fifth_of_the_turns`. Both failed without their fix.
+
+## The cost to open feeds
+
+An independent check, by a model, showed that the wait by length and the kept turn delay open feeds of the same class.
+
+| Build | Stall of 70 feeds beside 300 new connections | Median age of a feed beside 70 transfers | New connections beside request loops |
+| --- | --- | --- | --- |
+| Neither | 0.5 to 0.7 s | 0.14 s | 43 s |
+| Only the wait | 0.5 to 3.4 s | 1.8 to 2.4 s | 4.3 s; over 60 s with shorter requests |
+| Only the kept turn | 0.6 to 2.6 s | 2.8 to 5.0 s | 9 s |
+| Both | 2.4 to 6.2 s | 3.5 to 4.7 s | 4 s; 10 s |
+| 6fe6360 | 4.3 to 4.7 s | 1.4 to 1.8 s | 3 s; 8 s |
+
+Both stay, since the starvation is worse. `feed_beside_open_transfers` is an expected failure.

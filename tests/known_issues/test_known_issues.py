@@ -112,6 +112,7 @@ KNOWN_ISSUES = [
     create_check("stalls.check_direct_flow_at_uplink_cut", "the flow waits for the verdict"),
     create_check("stalls.check_direct_flow_with_links_to_different_gateways", "the flow waits for the verdict"),
     create_check("stalls.check_backup_beside_isolated_gateway", "the backup link does not return to standby"),
+    create_check("stalls.check_feed_beside_open_transfers", "a feed with a backlog waits like a transfer"),
     create_check("stalls.check_gateway_crash_on_satellite", "the verdict and the handshake take too many round trips"),
     create_check("stalls.check_class_failover_on_satellite", "the verdict on a live gateway takes twice as long"),
     create_check("stalls.check_video_with_repeated_pauses", "the links stop at their acknowledgment timeout"),

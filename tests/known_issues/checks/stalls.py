@@ -364,3 +364,21 @@ def check_backup_beside_isolated_gateway(has_trigger):
     time.sleep(30)
     byte_count = satellite.byte_count - start_count
     assert byte_count < 3000, f"the backup link carried {byte_count} bytes in 30 s"
+
+
+def check_feed_beside_open_transfers(has_trigger):
+    """A feed's messages stay within the bound beside 70 transfers of its class."""
+    service, modem = Service(7001), Link(60, 1000)
+    testbed = Testbed([service])
+    testbed.start_agent([modem])
+    feed = Flow(*testbed.open_connection(service), 0.04)
+    others = [testbed.open_connection(service) for _ in range(70 if has_trigger else 1)]
+    time.sleep(3)
+    for vehicle_socket, _ in others:
+        vehicle_socket.sendall(bytes(10_000))
+    time.sleep(9)
+    age_s = max(
+        end - start
+        for start, end in zip(feed.send_times, [*feed.receive_times, time.monotonic()])
+    )
+    assert age_s <= modem.compute_bound(), f"a message was {age_s:.2f} s old"
