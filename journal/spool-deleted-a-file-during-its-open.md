@@ -40,3 +40,17 @@ that changes some bytes in place would have zeros saved for the others.
 
 **Still open.** A file above the limit is closed at its deletion, as in 6fe6360, so only the time of its last hash covers an unfinished `open`. On a nearly full disk that applies to every file.
 Its space cannot be both held and free. `a_write_after_the_removal_of_a_large_file_is_saved` is the expected failure. An upload from a descriptor does not survive the agent.
+
+## A failed copy was never repeated
+
+**Found by** an independent check of those fixes, by a model. Without coverage, a late write met a disk that was full for 3 s. SIGTERM lost it 10 s later, with 357 MB free.
+
+**Cause.** The upload from the descriptor took the file out of the list that each check, including the last, copies.
+
+**Fix.** Each check repeats the copy of such a file, if it fits in half of the free space. The first of the copy and the receipt ends the other.
+
+**Cost.** An upload that the copy ends is started again from the spool. A copy that fails for another reason than the free space is repeated every second until the receipt.
+
+**Test.** `a_write_after_the_removal_survives_a_restart_after_a_briefly_full_disk`, which fails without the fix.
+
+**Still open.** If the disk stays full until the agent stops, the write is lost. `a_write_after_the_removal_survives_a_restart_on_a_full_disk` is the expected failure.

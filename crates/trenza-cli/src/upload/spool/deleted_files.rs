@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use rustix::fs::fstatvfs;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
 use super::directory::Directory;
@@ -31,11 +32,14 @@ const DESCRIPTOR_LIMIT_DIVISOR: u64 = 16;
 const FREE_SPACE_DIVISOR: u64 = 256;
 const TEMPORARY_COPY_NAME: &str = ".trenza-copy.tmp";
 
+#[derive(Clone)]
 struct DeletedFile {
     source: SourceFile,
     saved_hash: [u8; 32],
     check_count: u32,
     allocated_bytes: u64,
+    /// After a failed copy, the upload or a later copy cancels this when it succeeds, and so ends the other.
+    completion: CancellationToken,
 }
 
 impl DeletedFile {
@@ -50,14 +54,18 @@ impl DeletedFile {
         Some(has_new_change_time.is_ok_and(|is_new| is_new || source.ensure_unchanged().is_err()))
     }
 
-    /// For a file of which the spool can take no copy. It counts as pending until its receipt.
+    /// For a file of which the spool can take no copy. It counts as pending until its receipt or copy.
     async fn upload_until_saved(mut self, settings: Arc<Settings>, entries: Arc<Entries>) {
         // No file's name has a slash.
         let entry_name = OsString::from(format!("/{}", generate_tag()));
         let metadata = self.source.read_metadata();
         let fingerprint = metadata.as_ref().map(Into::into).unwrap_or_default();
         entries.insert_upload(&entry_name, fingerprint);
-        while let Err(error) = self.upload_new_versions(&settings).await {
+        let completion = self.completion.clone();
+        while let Some(Err(error)) = completion
+            .run_until_cancelled(self.upload_new_versions(&settings))
+            .await
+        {
             if error.is::<FileChanged>() {
                 sleep(SCAN_INTERVAL).await;
             } else {
@@ -69,6 +77,7 @@ impl DeletedFile {
                 sleep(RETRY_DELAY).await;
             }
         }
+        completion.cancel();
         entries.remove(&entry_name);
     }
 
@@ -94,8 +103,9 @@ impl DeletedFile {
 pub struct DeletedFiles {
     spool: Arc<Directory>,
     files: Mutex<Vec<DeletedFile>>,
-    /// Makes the last check wait for a copy that is in progress.
-    check_lock: Mutex<()>,
+    /// The files that are being uploaded from their descriptors. The lock also makes the last check
+    /// wait for a copy that is in progress.
+    uploading_files: Mutex<Vec<DeletedFile>>,
 }
 
 impl DeletedFiles {
@@ -104,7 +114,7 @@ impl DeletedFiles {
         Self {
             spool,
             files: Mutex::default(),
-            check_lock: Mutex::default(),
+            uploading_files: Mutex::default(),
         }
     }
 
@@ -122,6 +132,7 @@ impl DeletedFiles {
             saved_hash,
             check_count: 0,
             allocated_bytes: metadata.blocks() * 512,
+            completion: CancellationToken::new(),
         });
         self.close_excess_files();
     }
@@ -170,22 +181,25 @@ impl DeletedFiles {
     }
 
     /// Closes the unchanged files that have had `min_check_count` checks. Returns the written files
-    /// that it cannot copy to the spool.
+    /// whose first copy to the spool fails. Each later check repeats that copy.
     fn check_files(&self, min_check_count: u32) -> Vec<DeletedFile> {
-        let _guard = self.check_lock.lock().unwrap();
+        let mut uploading_files = self.uploading_files.lock().unwrap();
         self.close_excess_files();
         let is_due = |file: &mut DeletedFile| {
             file.check_count += 1;
             file.check_count >= min_check_count || file.source.ensure_unchanged().is_err()
         };
         let due_files: Vec<_> = self.files.lock().unwrap().extract_if(.., is_due).collect();
+        let copy_file = |file: &DeletedFile| {
+            (self.copy_to_spool(file))
+                .inspect_err(|_| drop(fs::remove_file(self.spool.join(TEMPORARY_COPY_NAME))))
+        };
         let mut uncopied_files = Vec::new();
         for file in due_files {
             let result = match file.check_for_write() {
                 None => Err(FileChanged.into()),
                 Some(false) => Ok(()),
-                Some(true) => (self.copy_to_spool(&file))
-                    .inspect_err(|_| drop(fs::remove_file(self.spool.join(TEMPORARY_COPY_NAME)))),
+                Some(true) => copy_file(&file),
             };
             match result {
                 Ok(()) => {}
@@ -202,6 +216,13 @@ impl DeletedFiles {
                 }
             }
         }
+        uploading_files.retain(|file| {
+            if !file.completion.is_cancelled() && copy_file(file).is_ok() {
+                file.completion.cancel();
+            }
+            !file.completion.is_cancelled()
+        });
+        uploading_files.extend_from_slice(&uncopied_files);
         uncopied_files
     }
 

@@ -254,3 +254,53 @@ fn a_write_after_the_removal_of_a_large_file_is_saved() {
         "the write is lost"
     );
 }
+
+/// Stops the agent with `signal` after the copy of a late write has failed, and `before_stop` has run in the spool.
+fn assert_uncopied_write_survives(signal: Signal, before_stop: impl FnOnce(&Testbed, &Path)) {
+    let (mut testbed, mount) = start_spool_testbed();
+    reduce_free_space(&mount.directory);
+    testbed.gateways[0].start().unwrap();
+    let mut writer = open_deleted_report(&mount.directory, "old", || ());
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    testbed.gateways[0].kill();
+    run_script(&mount.directory, "fallocate -l 16M .second-filler");
+    let content = "x".repeat(4 << 20);
+    writer.write_all(content.as_bytes()).unwrap();
+    drop(writer);
+    wait_for_status(&testbed.agents[0], "/spool/pending_bytes", content.len());
+    before_stop(&testbed, &mount.directory);
+    if signal == Signal::TERM {
+        testbed.agents[0].send_signal(signal).unwrap();
+        assert_successful_exit(&mut testbed.agents[0]);
+    }
+    testbed.agents[0].kill();
+    testbed.start().unwrap();
+    wait_for_later_release(&testbed);
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    assert!(
+        read_saved_files(&testbed) == ["later", "old", &content],
+        "the write is lost"
+    );
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_write_after_the_removal_survives_a_restart_after_a_briefly_full_disk() {
+    let free_space = |_: &Testbed, spool: &Path| run_script(spool, "rm .second-filler; sync -f .");
+    assert_uncopied_write_survives(Signal::TERM, free_space);
+    assert_uncopied_write_survives(Signal::KILL, |testbed, spool| {
+        free_space(testbed, spool);
+        wait_until("the copy", || {
+            testbed.agents[0]
+                .read_log()
+                .contains("has returned to the spool")
+        });
+    });
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the write is lost")]
+fn a_write_after_the_removal_survives_a_restart_on_a_full_disk() {
+    assert_uncopied_write_survives(Signal::TERM, |_, _| ());
+}
