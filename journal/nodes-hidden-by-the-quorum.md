@@ -29,3 +29,17 @@ A search dials every unconfirmed address, including a false one.
 - **`healthy` 6 s after a revocation** did not repeat. In four runs (the vehicle's or the gateways' certificate, a released or a new agent), both nodes showed `unknown` within 2.9 s.
 - **A sum of 3 for 2 vehicles** repeats, also on commit 6fe6360: for 0.8 s after a change of node, both nodes counted the vehicle. The old node learns of the move only at its next poll.
   Nodes are scraped at different moments, so even an agreed handover would leave a window. No fix was tried. `known_issue_a_vehicle_that_changes_its_node_is_counted_once` is the expected failure.
+
+## The search ended at the first node
+
+**Found by** an independent check of the fix, by a model. Eleven vehicles listed one of three nodes each, and one listed all. After a joint upgrade from 6fe6360, two nodes showed each other's live vehicles as `stalled`.
+
+**Cause.** A node searched only while it had no saved address, so the first answer dropped the other candidates.
+
+**Fix.** It searches while the voting vehicles belong to more other nodes than it has addresses. Addresses at which the same process has answered count once.
+
+**Rejected.** A node ID beside each saved address is more exact, but changes the format of `nodes.json`.
+
+**Cost.** A node also searches, and so dials unconfirmed addresses, if it has vehicles of a stopped node that never answered it, or of a node's former ID. That ends when they report elsewhere, or after 10 minutes.
+
+**Test.** `the_search_after_an_upgrade_continues_until_every_node_is_found`, which fails without the fix.

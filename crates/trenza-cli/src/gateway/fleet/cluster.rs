@@ -313,9 +313,13 @@ impl Cluster {
     /// Whether an authenticated node exists that has answered at none of the polled addresses.
     fn has_missing_node(&self, addresses: &Addresses) -> bool {
         let (mut found_instances, mut answering_instances) = (BTreeSet::new(), BTreeSet::new());
+        // A node's second address accounts for no other node.
+        let mut duplicate_count = 0;
         for peer in self.peers.lock().unwrap().values() {
             let state = peer.state.lock().unwrap();
-            found_instances.extend(state.instance);
+            if (state.instance).is_some_and(|instance| !found_instances.insert(instance)) {
+                duplicate_count += 1;
+            }
             if (state.answer).is_some_and(|(_, time)| time.elapsed() < MAX_DATA_AGE) {
                 answering_instances.extend(state.instance);
             }
@@ -324,11 +328,11 @@ impl Cluster {
         let polling_instances = BTreeSet::from_iter(pollers.clone().flatten());
         // Release 6fe6360 polls anonymously, and has saved other nodes' vehicles without their addresses.
         let anonymous_count = pollers.filter(Option::is_none).count();
-        let mut node_ids = addresses.from_vehicles.node_ids.iter();
-        let has_other_node = node_ids.any(|node_id| *node_id != self.fleet.node_id);
+        let node_ids = addresses.from_vehicles.node_ids.iter();
+        let other_node_count = node_ids.filter(|id| **id != self.fleet.node_id).count();
         !polling_instances.is_subset(&found_instances)
             || anonymous_count > answering_instances.difference(&polling_instances).count()
-            || (has_other_node && self.verified_addresses.borrow().is_empty())
+            || other_node_count + duplicate_count > self.verified_addresses.borrow().len()
     }
 
     async fn follow_peer(

@@ -226,3 +226,27 @@ fn a_restart_of_a_node_causes_no_dial_to_an_address_that_only_one_vehicle_lists(
     assert!(socket.recv(&mut [0; 2000]).is_err(), "a node has dialled");
     wait_for_mutual_polls(&testbed.gateways);
 }
+
+#[test]
+fn the_search_after_an_upgrade_continues_until_every_node_is_found() {
+    let mut testbed = create_clean_testbed(4, 12, 200);
+    (testbed.gateways.iter_mut().try_for_each(Node::start)).unwrap();
+    report_all_nodes(&testbed);
+    wait_for_mutual_polls(&testbed.gateways);
+    for index in 0..11 {
+        let gateways = vec![testbed.get_gateway_address(index % 4).to_string()];
+        let agent = &mut testbed.agents[index];
+        agent.merge_config(toml! { gateways = gateways }).unwrap();
+        agent.start().unwrap();
+    }
+    for gateway in &testbed.gateways {
+        wait_for_saved_reports(gateway, 12);
+    }
+    for gateway in &mut testbed.gateways {
+        gateway.kill();
+        // Release 6fe6360 leaves no `nodes.json`.
+        let _ = std::fs::remove_file(gateway.state_directory().join("nodes.json"));
+    }
+    (testbed.gateways.iter_mut().try_for_each(Node::start)).unwrap();
+    wait_for_mutual_polls(&testbed.gateways);
+}
