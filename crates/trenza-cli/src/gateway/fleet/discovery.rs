@@ -112,13 +112,12 @@ mod tests {
                     ..Default::default()
                 })
             });
-        let mut listed = select_addresses(&Vec::from_iter(vehicles), &[]);
-        listed.addresses.append(&mut listed.unconfirmed_addresses);
-        assert_eq!(listed.rare_addresses, listed.addresses[3..]);
+        let listed = select_addresses(&Vec::from_iter(vehicles), &[]);
         let ports = Vec::from_iter(listed.addresses.iter().map(SocketAddr::port));
-        assert_eq!(
-            (&ports[..3], ports.len()),
-            (&[101, 102, 103][..], MAX_GATEWAY_COUNT)
-        );
+        assert_eq!(ports, [101, 102, 103]);
+        let unconfirmed = listed.unconfirmed_addresses;
+        assert_eq!(unconfirmed.len(), MAX_GATEWAY_COUNT - ports.len());
+        assert!(unconfirmed.iter().all(|address| address.port() < 33));
+        assert_eq!(listed.rare_addresses, unconfirmed);
     }
 }
