@@ -63,6 +63,17 @@ fn a_released_log_marks_no_file_without_a_count_of_commits() {
     assert_recording_is_unmarked(&mut testbed, &mount);
 }
 
+#[test]
+#[ignore = "needs root, a loop device and btrfs"]
+#[should_panic(expected = "the complete file is marked")]
+fn a_released_log_covers_a_file_of_an_earlier_cleanly_unmounted_mount() {
+    let script = "touch .first; sync -f .; touch .second; sync -f .; echo start > .recording; cd ..
+        umount outbox; mount -o loop outbox.image outbox
+        touch outbox/.third; sync -f outbox";
+    let (mut testbed, mount) = start_btrfs_testbed(script);
+    assert_recording_is_unmarked(&mut testbed, &mount);
+}
+
 /// With `sync FILE`, the new mount replays the file in a transaction with the file's generation.
 #[test]
 #[ignore = "needs root, a loop device and btrfs"]

@@ -781,3 +781,27 @@ fn assert_readable_after_move(output_directory: &str) {
     assert!(moved_path.exists(), "the moved file is a dangling link");
     assert_eq!(fs::read(moved_path).unwrap(), b"content");
 }
+
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the hard link is a dangling symbolic link")]
+fn a_hard_link_that_is_made_outside_the_spool_during_the_probe_stays_readable() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    let spool = mounts[0].directory.join("spool");
+    let (path, archive_path) = (spool.join("report"), mounts[0].directory.join("archive"));
+    fs::create_dir(&spool).unwrap();
+    let config = toml::toml! { spool_directory = "outbox/spool" };
+    testbed.agents[0].merge_config(config).unwrap();
+    start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=3s"));
+    wait_until("the log", || spool.join(".trenza-synced").exists());
+    fs::write(&path, "content").unwrap();
+    wait_until("the probe", || path.is_symlink());
+    let link_path = spool.join(path.read_link().unwrap());
+    fs::hard_link(&path, &archive_path).unwrap();
+    wait_until("the end of the probe", || !link_path.exists());
+    assert!(
+        archive_path.exists(),
+        "the hard link is a dangling symbolic link"
+    );
+    assert_eq!(fs::read(archive_path).unwrap(), b"content");
+}
