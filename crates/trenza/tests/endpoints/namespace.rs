@@ -30,7 +30,8 @@ impl Namespace {
                 .map(|()| work())
                 .unwrap()
         };
-        std::thread::scope(|scope| scope.spawn(enter).join().unwrap())
+        std::thread::scope(|scope| scope.spawn(enter).join())
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
     pub fn run_script(&self, script: &str) {

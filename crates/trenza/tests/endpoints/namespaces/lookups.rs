@@ -221,21 +221,25 @@ fn expect_one_backup_lookup(is_connected: bool, duration: Duration) {
             sleep(Duration::from_secs(3)).await;
             let first_count = query_count.load(Ordering::Relaxed);
             sleep(duration).await;
-            assert_eq!(query_count.load(Ordering::Relaxed), first_count);
+            assert_eq!(
+                query_count.load(Ordering::Relaxed),
+                first_count,
+                "the backup link has repeated its lookup"
+            );
         });
     });
 }
 
 #[test]
 #[ignore = "needs root"]
-#[should_panic(expected = "Any { .. }")]
+#[should_panic(expected = "the backup link has repeated its lookup")]
 fn a_verified_name_is_not_refreshed_every_minute_on_a_backup_link() {
     expect_one_backup_lookup(true, Duration::from_secs(62));
 }
 
 #[test]
 #[ignore = "needs root"]
-#[should_panic(expected = "Any { .. }")]
+#[should_panic(expected = "the backup link has repeated its lookup")]
 fn a_backup_link_is_not_asked_again_for_an_answer_that_a_regular_link_gives() {
     expect_one_backup_lookup(false, Duration::from_secs(6));
 }
