@@ -39,3 +39,11 @@ A first rule failed attempts at any growth within 5 s. It lost 51 of 300 message
 - A burst that keeps growing for 10 s looks like an overload. `long_connection_burst` loses 55 of 400 messages, against 202 with commit 6fe6360. That is the cost of the rule on growth.
 - A vehicle repeats one attempt at a time over all addresses, so its backlog drains at about one address's rate. 47 of the 600 took over 55 s: `burst_rate_with_two_addresses`.
 - Another vehicle's attempt that the full accept queue drops is first repeated after 0.8 s: `feed_beside_another_vehicles_burst`.
+
+## Further open faults
+
+A second independent check, by a model, found these. The causes are from reading the code, and no fix was attempted.
+
+- Each vehicle gets about an equal share of the accepts. Beside ten backlogs, the queue of a feed without an outage therefore grows, and it loses 30 to 80 of 300 messages, against 5 without retries.
+  The backlogs lose up to 6 of 1,200, against over 920: `feed_loses_nothing_beside_other_backlogs`. A service that pauses for 8 s has the same effect. Without the rule on growth, no feed would leave an overloaded service.
+- An attempt to a hung address holds its vehicle's permit for 10 s, so the other address looks silent too. 3 of 11 runs lost 78 to 155 of 300 messages, against 210 with commit 6fe6360: `burst_with_one_hung_address`.

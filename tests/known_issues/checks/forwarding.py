@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import itertools
+import math
 import select
 import signal
 import socket
@@ -75,11 +76,15 @@ def check_response_after_client_half_close(has_trigger):
     assert lost_count == 0, f"{lost_count} of {request_count} responses were lost"
 
 
+def read_message(listener, arrival_times):
+    with contextlib.suppress(OSError), listener.accept()[0] as connection:
+        message = connection.recv(100)
+        arrival_times[message] = time.monotonic()
+
+
 def read_messages(listener, arrival_times, delay_s):
     while True:
-        with contextlib.suppress(OSError), listener.accept()[0] as connection:
-            message = connection.recv(100)
-            arrival_times[message] = time.monotonic()
+        read_message(listener, arrival_times)
         time.sleep(delay_s)
 
 
@@ -143,7 +148,7 @@ def start_serial_service(link, delay_s):
     return testbed, arrival_times
 
 
-def check_feed_beside_another_vehicles_burst(has_trigger):
+def check_feed_beside_another_vehicles_burst(has_trigger, max_age_s=1.1):
     """A feed with one connection for each message is timely while another vehicle's backlog drains."""
     link = Link(30)
     testbed, arrival_times = start_serial_service(link, 0.02)
@@ -152,7 +157,49 @@ def check_feed_beside_another_vehicles_burst(has_trigger):
     send_times = send_messages(100, 0.21, "127.3.0.2")
     assert_messages_arrive(set(send_times), arrival_times, 15)
     age_s = max(arrival_times[message] - send_times[message] for message in send_times)
-    assert age_s < 1.1, f"a message took {age_s:.2f} s"
+    assert age_s < max_age_s, f"a message took {age_s:.2f} s"
+
+
+def check_no_loss_beside_another_vehicles_burst(has_trigger):
+    """Every message of that feed arrives, at any age."""
+    check_feed_beside_another_vehicles_burst(has_trigger, math.inf)
+
+
+def check_feed_loses_nothing_beside_other_backlogs(has_trigger):
+    """A vehicle without an outage sends 10 messages a second to a service that takes 20, while ten backlogs drain."""
+    service = Service(7000, "realtime")
+    testbed, arrival_times = Testbed([service]), {}
+    testbed.listeners[service].listen(128)
+    links = [Link(30) for _ in range(10)]
+    for link in [Link(30), *links]:
+        testbed.start_agent([link])
+    start_thread(read_messages, testbed.listeners[service], arrival_times, 0.05)
+    for index, link in enumerate(links):
+        link.is_blocked = True
+        send_messages(120 if has_trigger else 3, 0.005, f"127.3.0.{index + 2}")
+    for link in links:
+        link.is_blocked = False
+    assert_messages_arrive(set(send_messages(300, 0.1)), arrival_times, 70)
+
+
+def check_burst_with_one_hung_address(has_trigger):
+    """One of a service's two addresses stops accepting for 20 s while an outage's connections drain."""
+    Path("hosts").write_text(f"{SERVICE_HOST} service.test\n127.4.0.2 service.test\n")
+    run_shell("mount --bind hosts /etc/hosts")
+    service, link = Service(7000, host="service.test"), Link(30)
+    testbed, arrival_times = Testbed([service]), {}
+    second_listener = socket.create_server(("127.4.0.2", service.port), backlog=5)
+    testbed.listeners[service].listen(5)
+    start_thread(read_messages, testbed.listeners[service], arrival_times, 0.05)
+
+    def read_messages_with_pause():
+        for index in itertools.count():
+            read_message(second_listener, arrival_times)
+            time.sleep(20 if has_trigger and index == 10 else 0.05)
+
+    start_thread(read_messages_with_pause)
+    testbed.start_agent([link])
+    assert_messages_arrive(send_messages_in_outage(link, 300), arrival_times, 60)
 
 
 def check_connection_bursts_of_two_outages(has_trigger):
@@ -172,7 +219,7 @@ def check_long_connection_burst(has_trigger):
     assert_messages_arrive(expected, arrival_times, 60)
 
 
-def check_failover_from_overloaded_service(has_trigger):
+def check_failover_from_overloaded_service(has_trigger, batch_size=1):
     """Each gateway has its own service. A feed leaves the one that accepts 2 of its 10 connections a second."""
     service = Service(7000, "realtime")
     testbed = Testbed([service], 2, is_started=False)
@@ -194,9 +241,20 @@ def check_failover_from_overloaded_service(has_trigger):
             start_thread(read_messages, listener, {}, 0.5)
         else:
             start_thread(read_messages, listener, healthy_arrival_times, 0)
-    start_thread(send_messages, 900, 0.1)
+
+    def send_batches():
+        for _ in range(900 // batch_size):
+            send_messages(batch_size, 0)
+            time.sleep(0.1 * batch_size)
+
+    start_thread(send_batches)
     wait_until(lambda: len(healthy_arrival_times) >= 90, 90)
     assert len(healthy_arrival_times) >= 90, "the feed stays on the overloaded service"
+
+
+def check_failover_from_overload_with_batches(has_trigger):
+    """Likewise if the connections come in one batch every 5 s."""
+    check_failover_from_overloaded_service(True, 50 if has_trigger else 1)
 
 
 def check_connection_burst_to_distant_service(has_trigger):

@@ -72,7 +72,9 @@ def check_readiness_with_hung_service_and_longer_retry(has_trigger):
     assert_feed_stays_late(agent, 65)
 
 
-def check_readiness_with_rejecting_service(has_trigger, rtt_ms=30, max_timely_count=10):
+def check_readiness_with_rejecting_service(
+    has_trigger, rtt_ms=30, max_timely_count=10, client_mode="read"
+):
     """A service answers each message with an error, half-closes, and closes without reading it."""
     service = Service(7000, "realtime")
     testbed = Testbed([service])
@@ -96,7 +98,9 @@ def check_readiness_with_rejecting_service(has_trigger, rtt_ms=30, max_timely_co
                 socket.create_connection(("127.3.0.1", service.port)) as client,
             ):
                 client.sendall(b"vitals")
-                while client.recv(100):
+                if client_mode == "half_close":
+                    client.shutdown(socket.SHUT_WR)
+                while client_mode != "close" and client.recv(100):
                     pass
             time.sleep(0.2)
 
@@ -104,6 +108,16 @@ def check_readiness_with_rejecting_service(has_trigger, rtt_ms=30, max_timely_co
     start_thread(send_requests)
     time.sleep(5)
     assert_feed_stays_late(agent, 30, max_timely_count)
+
+
+def check_readiness_with_rejecting_service_and_closed_client(has_trigger):
+    """Likewise if the client closes without waiting for a response."""
+    check_readiness_with_rejecting_service(has_trigger, client_mode="close")
+
+
+def check_readiness_with_rejecting_service_and_half_closed_client(has_trigger):
+    """Likewise if the client half-closes before it reads the response."""
+    check_readiness_with_rejecting_service(has_trigger, client_mode="half_close")
 
 
 def check_every_status_with_rejecting_service(has_trigger):

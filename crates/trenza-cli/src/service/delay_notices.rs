@@ -210,6 +210,14 @@ mod tests {
     }
 
     #[test]
+    fn two_concurrent_unread_requests_have_a_delay() {
+        assert_eq!(
+            list_delayed_seconds(&[(0, 300), (4, 300)]),
+            Vec::from_iter(5..300)
+        );
+    }
+
+    #[test]
     #[should_panic(expected = "a reconnect causes a delay")]
     fn known_issue_a_reconnect_to_a_service_that_needs_no_request_causes_no_delay() {
         let delays = list_delayed_seconds(&[(0, 4), (4, 300)]);
