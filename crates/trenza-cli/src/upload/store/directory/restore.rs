@@ -171,9 +171,10 @@ fn has_unfinished_directory(copy: &RootDirectory) -> bool {
             let (path, name) = (entry.path(), entry.file_name());
             let write_time = read_write_time(&path);
             if name == METADATA_DIRECTORY {
-                // A node that uses the copy has added its marker. A new store has none.
+                // A node that uses the copy has added its marker. A new store has none, and no uploads.
                 return write_time.is_some()
-                    && list_markers(copy).next().is_some()
+                    && (list_markers(copy).next().is_some()
+                        || read_write_time(&copy.join(WORK_PREFIX)).is_some())
                     && read_write_time(&copy.join(MARKER_DIRECTORY)).is_none();
             }
             let has_upload = read_write_time(&copy.join(WORK_PREFIX).join(&name)).is_some();

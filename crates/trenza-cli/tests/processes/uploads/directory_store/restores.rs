@@ -419,3 +419,11 @@ fn a_gateway_that_was_stopped_under_release_6fe6360_refuses_the_renamed_original
         "a receipt from the original"
     );
 }
+
+/// That `tar` has finished a vehicle's directory, and has set no mtime in `.trenza`.
+#[test]
+fn the_emptied_store_gives_no_receipt_after_tar_was_killed_in_an_unfinished_upload() {
+    let script = "find uploads -mindepth 1 -delete && cp -a backup/ambulance-002 uploads &&
+        mkdir -p uploads/.trenza/v1/ambulance-002/0 && echo 1 > uploads/.trenza/v1/ambulance-002/0/large";
+    assert_restore_is_awaited(create_backup("ambulance-002/large"), script);
+}
