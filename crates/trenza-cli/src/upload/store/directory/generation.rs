@@ -1,6 +1,7 @@
 //! A counter in the store, which distinguishes a snapshot or a disk's clone from its original once
 //! the gateway has used either (journal/receipts-from-the-original-of-a-clone.md).
 
+use std::fs::Metadata;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
@@ -132,7 +133,11 @@ pub fn read_generation_birth_time(
 }
 
 pub fn read_birth_time(path: &Path) -> Option<StoreTime> {
-    let time = path.metadata().ok()?.created().ok()?;
+    get_birth_time(&path.metadata().ok()?)
+}
+
+pub fn get_birth_time(metadata: &Metadata) -> Option<StoreTime> {
+    let time = metadata.created().ok()?;
     let time = time.duration_since(UNIX_EPOCH).ok()?;
     Some((time.as_secs().try_into().ok()?, time.subsec_nanos().into()))
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, anyhow};
 use walkdir::WalkDir;
 
+use super::generation::{StoreTime, get_birth_time};
 use super::root::{MARKER_DIRECTORY, METADATA_DIRECTORY};
 use super::root_directory::RootDirectory;
 use crate::upload::Cause;
@@ -71,29 +72,33 @@ pub fn has_restored_marker(store: &RootDirectory) -> bool {
     list_markers(store).any(|marker| get_restore_time(&marker).is_some())
 }
 
-/// Like [`has_restored_marker`], but also for a `store` without markers.
-pub fn has_restored_entry(store: &RootDirectory) -> bool {
-    has_restored_content(store)
+/// Like [`has_restored_marker`], but also for a `store` without markers. There, only a directory that
+/// was born after `start_time` counts.
+pub fn has_restored_entry(store: &RootDirectory, start_time: Option<StoreTime>) -> bool {
+    has_restored_content(store, start_time)
         || (list_markers(store).next().is_none()
-            && list_metadata(&store.join(WORK_PREFIX), 3).any(is_recently_restored))
+            && list_metadata(&store.join(WORK_PREFIX), 3)
+                .any(|metadata| is_recently_restored(metadata, start_time)))
 }
 
 /// Like [`has_restored_entry`], but without the unfinished uploads.
-fn has_restored_content(store: &RootDirectory) -> bool {
+fn has_restored_content(store: &RootDirectory, start_time: Option<StoreTime>) -> bool {
     if list_markers(store).next().is_some() {
         return has_restored_marker(store);
     }
     // An archive can have the markers last.
     (store.join("").read_dir().into_iter().flatten().flatten())
         .filter(|entry| entry.file_name() != METADATA_DIRECTORY)
-        .any(|entry| list_metadata(&entry.path(), 0).any(is_recently_restored))
+        .flat_map(|entry| list_metadata(&entry.path(), 0))
+        .any(|metadata| is_recently_restored(metadata, start_time))
 }
 
 /// Only a copied directory has an mtime from before its birth. A file also has one after `gzip`.
-fn is_recently_restored(metadata: Metadata) -> bool {
+fn is_recently_restored(metadata: Metadata, start_time: Option<StoreTime>) -> bool {
     let times = metadata.modified().ok().zip(metadata.created().ok());
     times.is_some_and(|(modification_time, birth_time)| {
         metadata.is_dir()
+            && get_birth_time(&metadata) > start_time
             && birth_time > SystemTime::now() - MAX_PAUSE_DURATION
             && (birth_time.duration_since(modification_time)).is_ok_and(|age| age > MIN_BACKUP_AGE)
     })
@@ -166,7 +171,7 @@ fn has_unfinished_directory(copy: &RootDirectory) -> bool {
     let read_write_time =
         |path: &Path| get_write_time(&path.symlink_metadata().ok().filter(Metadata::is_dir)?);
     let mut entries = copy.join("").read_dir().into_iter().flatten().flatten();
-    has_restored_content(copy)
+    has_restored_content(copy, None)
         && entries.any(|entry| {
             let (path, name) = (entry.path(), entry.file_name());
             let write_time = read_write_time(&path);
@@ -204,10 +209,10 @@ fn has_unfinished_work_file(copy: &RootDirectory) -> bool {
         let directory = path.parent()?.metadata().ok().filter(has_restored_mtime)?;
         get_recent_ctime(&directory, get_recent_ctime(&file, start_time)?)
             // Nothing else then tells a restore from `chown`.
-            .filter(|_| has_marker || is_recently_restored(directory))
+            .filter(|_| has_marker || is_recently_restored(directory, None))
     };
     let mut entries = WalkDir::new(copy.join(WORK_PREFIX)).into_iter().flatten();
-    has_restored_entry(copy) && entries.any(|entry| find_failure_time(entry.path()).is_some())
+    has_restored_entry(copy, None) && entries.any(|entry| find_failure_time(entry.path()).is_some())
 }
 
 /// Finds an unfinished `rsync`, which sets the root's mtime before those below it. When it is interrupted,

@@ -104,7 +104,7 @@ impl StoreRecord {
                     return Ok(has_restored_marker(directory));
                 }
                 // The backup can precede this gateway's first start.
-                None => return Ok(has_restored_entry(directory)),
+                None => return Ok(has_restored_entry(directory, self.generation_time)),
                 time => time,
             },
         };
@@ -235,7 +235,7 @@ impl StoreRoot {
             })?,
             None => {
                 let directory = self.open_or_create(&mounts)?;
-                if has_restored_entry(&directory) || has_lost_time_attribute(&directory) {
+                if has_restored_entry(&directory, None) || has_lost_time_attribute(&directory) {
                     (self.restore_detector.lock().unwrap()).ensure_complete(&directory)?;
                 }
                 self.adopt_directory(directory, &mounts, false)?

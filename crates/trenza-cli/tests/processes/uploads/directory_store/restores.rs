@@ -427,3 +427,15 @@ fn the_emptied_store_gives_no_receipt_after_tar_was_killed_in_an_unfinished_uplo
         mkdir -p uploads/.trenza/v1/ambulance-002/0 && echo 1 > uploads/.trenza/v1/ambulance-002/0/large";
     assert_restore_is_awaited(create_backup("ambulance-002/large"), script);
 }
+
+#[test]
+fn a_gateway_restarts_after_a_move_and_the_deletion_of_the_markers() {
+    let mut testbed = create_backup("ambulance-002/large");
+    run_shell(&testbed, "mv uploads original && cp -a backup uploads");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+    testbed.gateways[0].kill();
+    run_shell(&testbed, CLEANUP_COMMAND);
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "third");
+}
