@@ -50,6 +50,8 @@ struct StoreRecord {
     /// See [`RootDirectory::read_tag`].
     directory_tag: Option<String>,
     mount_point: Option<String>,
+    /// Whether `path` was a symbolic link when it last led to the recorded directory.
+    is_symlink: Option<bool>,
     /// Increases at each start and each mount, also in the store.
     #[serde(default)]
     generation: u64,
@@ -117,11 +119,11 @@ impl StoreRecord {
         marker_time.is_some() && marker_time < self.previous_marker_time
     }
 
-    /// Whether `path` is a symbolic link or was a mount point. Other nodes may then use the recorded
+    /// Whether `path` was a symbolic link or a mount point. Other nodes may then use the recorded
     /// directory under its own name.
     fn is_path_alias(&self) -> bool {
         let path = Path::new(&self.path);
-        path.is_symlink()
+        self.is_symlink.unwrap_or_else(|| path.is_symlink())
             || (path.canonicalize().ok().zip(self.mount_point.as_ref()))
                 .is_some_and(|(path, mount_point)| path == Path::new(mount_point))
     }
@@ -320,12 +322,15 @@ impl StoreRoot {
                 self.update_generation(&directory, &mut record)?;
             }
             let tag = tag.or_else(|| directory.create_tag());
+            let is_symlink = Some(Path::new(&record.path).is_symlink());
             if record.mount_point != mounts.mount_point
+                || record.is_symlink != is_symlink
                 || record.directory_id != directory.id
                 || record.directory_tag != tag
             {
                 (record.directory_id, record.directory_tag) = (directory.id, tag);
                 record.mount_point.clone_from(&mounts.mount_point);
+                record.is_symlink = is_symlink;
                 // A new mount gets a generation next, which requires the write.
                 let _ = write_record(&self.state_directory, &record);
             }
@@ -417,8 +422,10 @@ impl StoreRoot {
         previous_marker: Option<String>,
         is_copy: bool,
     ) -> Result<StoreRecord> {
+        let path = normalize_path(&self.path)?;
         let record = StoreRecord {
-            path: normalize_path(&self.path)?,
+            is_symlink: Some(Path::new(&path).is_symlink()),
+            path,
             marker: format!("{:032x}", rand::random::<u128>()),
             is_marker_unique: true,
             previous_marker_time: read_marker_time(directory, &previous_marker),

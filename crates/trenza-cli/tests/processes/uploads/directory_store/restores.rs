@@ -439,3 +439,25 @@ fn a_gateway_restarts_after_a_move_and_the_deletion_of_the_markers() {
     testbed.start().unwrap();
     assert_upload_saved(&testbed, "third");
 }
+
+#[test]
+fn a_link_in_place_of_the_renamed_original_resets_its_generations() {
+    let mut testbed = create_backup("ambulance-001/large");
+    run_shell(&testbed, "mv uploads original && ln -s backup uploads");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+    run_shell(&testbed, "ls -d original/.trenza/gateways/*.0");
+}
+
+#[test]
+fn a_backup_in_place_of_a_link_resets_no_generation_in_the_store() {
+    let mut testbed = create_backup("ambulance-001/large");
+    run_shell(&testbed, "mv uploads store && ln -s store uploads");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+    testbed.gateways[0].kill();
+    run_shell(&testbed, "rm uploads && cp -a store uploads");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "third");
+    run_shell(&testbed, "! ls -d store/.trenza/gateways/*.0");
+}
