@@ -21,6 +21,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use object_store::PutPayload;
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 use tracing::warn;
@@ -40,6 +41,17 @@ use crate::upload::transfer::Transfer;
 
 const STAGED_NAME_PREFIX: &str = "staged-";
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
+/// Makes `utimensat` use the clock of the store's file system.
+const CURRENT_TIMESTAMPS: Timestamps = {
+    let now = Timespec {
+        tv_sec: 0,
+        tv_nsec: UTIME_NOW,
+    };
+    Timestamps {
+        last_access: now,
+        last_modification: now,
+    }
+};
 
 pub struct DirectoryStore {
     root: StoreRoot,

@@ -7,15 +7,13 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
-use rustix::fs::{
-    AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, XattrFlags, getxattr, setxattr, utimensat,
-};
+use rustix::fs::{AtFlags, CWD, XattrFlags, getxattr, setxattr, utimensat};
 use rustix::io::Errno;
 
-use super::ignore_not_found;
 use super::root::MARKER_DIRECTORY;
 use super::root_directory::RootDirectory;
 use super::space::is_out_of_space;
+use super::{CURRENT_TIMESTAMPS, ignore_not_found};
 use crate::upload::source::get_change_time;
 
 /// Holds the time of the last generation of any gateway. It stays when the store is emptied.
@@ -64,14 +62,6 @@ pub fn write_generation(store: &RootDirectory, marker: &str, generation: u64) ->
 
 /// Sets the generation of every gateway to 0, so that each takes `original` for an earlier state of its store.
 pub fn reset_generations(original: &RootDirectory) -> io::Result<()> {
-    let now = Timespec {
-        tv_sec: 0,
-        tv_nsec: UTIME_NOW,
-    };
-    let times = Timestamps {
-        last_access: now,
-        last_modification: now,
-    };
     let entries = original.join(MARKER_DIRECTORY).read_dir()?;
     for entry in entries.collect::<io::Result<Vec<_>>>()? {
         let (path, new_path) = (entry.path(), entry.path().with_extension("0"));
@@ -79,7 +69,12 @@ pub fn reset_generations(original: &RootDirectory) -> io::Result<()> {
         if path.extension().is_some()
             && ignore_not_found(std::fs::rename(path, &new_path))?.is_some()
         {
-            let _ = utimensat(CWD, &new_path, &times, AtFlags::SYMLINK_NOFOLLOW);
+            let _ = utimensat(
+                CWD,
+                &new_path,
+                &CURRENT_TIMESTAMPS,
+                AtFlags::SYMLINK_NOFOLLOW,
+            );
         }
     }
     original.sync_directories(MARKER_DIRECTORY)

@@ -16,14 +16,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
+use rustix::fs::{AtFlags, CWD, utimensat};
 use tokio::task::block_in_place;
 
 use super::checkpoint::Checkpoint;
 use super::direct_io::{read_blocks, write_blocks_at};
 use super::root::StoreRoot;
 use super::space::{SpaceManager, get_allocated_bytes};
-use super::{STAGED_NAME_PREFIX, ignore_not_found};
+use super::{CURRENT_TIMESTAMPS, STAGED_NAME_PREFIX, ignore_not_found};
 use crate::upload::store::{HashMismatch, Upload};
 use crate::upload::{Cause, PART_LENGTH};
 
@@ -168,16 +168,13 @@ impl<'a> PartialFile<'a> {
         let mut activity_time = self.activity_time.lock().unwrap();
         if activity_time.elapsed() >= ACTIVITY_INTERVAL {
             *activity_time = Instant::now();
-            let now = Timespec {
-                tv_sec: 0,
-                tv_nsec: UTIME_NOW,
-            };
-            let times = Timestamps {
-                last_access: now,
-                last_modification: now,
-            };
             // If the file was taken over or removed, its publication fails.
-            let _ = utimensat(CWD, self.build_path(), &times, AtFlags::empty());
+            let _ = utimensat(
+                CWD,
+                self.build_path(),
+                &CURRENT_TIMESTAMPS,
+                AtFlags::empty(),
+            );
         }
     }
 
