@@ -14,3 +14,15 @@ A revert would have lost a confirmed file after a failed `tar` again.
 (`a_gateway_starts_after_a_consumer_has_copied_a_directory_and_deleted_the_markers`).
 
 **Tests.** `a_consumer_may_compress_a_file_and_delete_the_markers`, `a_consumer_may_copy_a_directory_and_delete_the_markers` and `a_new_store_is_accepted_with_copies_of_earlier_files`.
+
+## That fix missed a killed `tar`, and still refused a moved store
+
+**Found by** an independent check of the fix, by a model.
+
+A `tar` was killed in `.trenza/v1`, before the markers, and its rerun replaced a saved file. A `.trenza` without markers now also counts as unfinished if `v1` has no restored mtime. A new store has no `v1`.
+Test: `the_emptied_store_gives_no_receipt_after_tar_was_killed_in_an_unfinished_upload`.
+
+After a move with `cp -a`, the deletion of empty directories and a restart, an idle vehicle's directory looked like a restore, and uploads were refused. A gateway now counts only directories that were born after its last generation.
+Test: `a_gateway_restarts_after_a_move_and_the_deletion_of_the_markers`.
+
+**Cost.** A gateway without a record has no generation. In the hour after a move, it can wait in a store without markers until another gateway adds one.

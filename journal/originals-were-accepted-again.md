@@ -37,3 +37,9 @@ Tests: `a_link_to_a_backup_resets_no_generation_in_the_store` and `wrong_bind_mo
 **Still open,** from the same check: a record of 6fe6360 has generation 0, so the reset tells its gateway nothing (`a_gateway_that_was_stopped_under_release_6fe6360_refuses_the_renamed_original`).
 Such a gateway could refuse a directory that is marked as moved. That was not built: 6fe6360 would not remove the mark, so after a rollback and a deliberate return to the original, the next upgrade would stop all uploads.
 Comparing the times of the mark and the record might separate the two.
+
+## The link was tested at the wrong time
+
+An independent check of that fix, by a model, replaced the renamed original with a link to its copy. Nothing was reset, so a stopped gateway later accepted the original. Conversely, a copy in place of one node's link reset the live store.
+The gateway tested whether the path is a link now. The record's optional `is_symlink` now says whether it was one; without that field, the present state still decides.
+Tests: `a_link_in_place_of_the_renamed_original_resets_its_generations` and `a_backup_in_place_of_a_link_resets_no_generation_in_the_store`.

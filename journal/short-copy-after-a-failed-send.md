@@ -54,3 +54,6 @@ Success would be the wrong answer for a file whose present content is not saved.
 **Cost.** One more check for each large file. Up to 64 incomplete multipart uploads for each run of a node stay until the lifecycle rule aborts them. Another node, or a restarted one, repeats the assembly once.
 
 **Test.** `s3_keeps_an_abandoned_assembly_for_a_delayed_rerun_of_send`.
+
+**Still open,** from an independent check of this fix, by a model. The completion request checks the sender again, up to 2 s later, and a failure there discards the assembly. The next run repeats it and saves the file
+(`s3_keeps_an_assembly_whose_rerun_ends_between_the_sender_checks`). Keeping it there too was not tried: that check also precedes each retry, when S3 may already have received a completion.

@@ -257,9 +257,47 @@ fn s3_keeps_an_abandoned_assembly_for_a_delayed_rerun_of_send() {
     assert_rerun_reuses_assembly(true);
 }
 
-/// With `is_delayed`, the rerun starts after the abandoned attempt has ended.
-fn assert_rerun_reuses_assembly(is_delayed: bool) {
-    // Each CreateMultipartUpload request waits until the channel that it sends is dropped.
+/// A known issue that depends on timing, so the marker accepts both results.
+#[test]
+#[ignore = "needs SeaweedFS; scripts/test runs it"]
+#[should_panic(expected = "the assembly was")]
+fn s3_keeps_an_assembly_whose_rerun_ends_between_the_sender_checks() {
+    let (testbed, _server, pauses) = start_testbed_with_paused_assemblies();
+    let (agent, gateway) = (&testbed.agents[0], &testbed.gateways[0]);
+    let wait_for_attempt = || {
+        let status = get_status(gateway);
+        wait_until("an attempt of the rerun", || {
+            get_status(gateway)["uploads"] != status["uploads"]
+        });
+    };
+    let mut command = create_send_command(&testbed, "scan.dcm", &generate_bytes(2 * MIB));
+    let first_run = agent.spawn_logged(&mut command).unwrap();
+    let pause = pauses.recv_timeout(WAIT_TIMEOUT).unwrap();
+    drop(first_run);
+    let rerun = agent.spawn_logged(&mut command).unwrap();
+    // The rerun's backoff reaches its maximum.
+    thread::sleep(Duration::from_secs(6));
+    wait_for_attempt();
+    drop(pause);
+    pauses.try_iter().for_each(drop);
+    wait_for_attempt();
+    thread::sleep(Duration::from_millis(300));
+    drop(rerun);
+    wait_until("the end of the attempt", || {
+        pauses.try_iter().for_each(drop);
+        get_status(gateway)["uploads"]["active_count"] == 0
+    });
+    let mut last_run = agent.spawn_logged(&mut command).unwrap();
+    wait_until("the last run's exit", || {
+        assert!(pauses.try_recv().is_err(), "the assembly was repeated");
+        last_run.0.try_wait().unwrap().is_some()
+    });
+    assert!(last_run.wait_for_exit().unwrap().success());
+    panic!("the assembly was reused in this run");
+}
+
+/// Each CreateMultipartUpload request waits until the channel that it sends is dropped.
+fn start_testbed_with_paused_assemblies() -> (Testbed, S3Server, mpsc::Receiver<mpsc::Sender<()>>) {
     let (pause_sender, pauses) = mpsc::channel();
     let (testbed, server) = start_proxied_testbed(move |request_line| {
         if request_line.contains("?uploads") {
@@ -269,6 +307,12 @@ fn assert_rerun_reuses_assembly(is_delayed: bool) {
         }
         None
     });
+    (testbed, server, pauses)
+}
+
+/// With `is_delayed`, the rerun starts after the abandoned attempt has ended.
+fn assert_rerun_reuses_assembly(is_delayed: bool) {
+    let (testbed, server, pauses) = start_testbed_with_paused_assemblies();
     let (agent, content) = (&testbed.agents[0], generate_bytes(2 * MIB));
     let mut command = create_send_command(&testbed, "scan.dcm", &content);
     let first_run = agent.spawn_logged(&mut command).unwrap();
