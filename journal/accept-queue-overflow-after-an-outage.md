@@ -47,3 +47,13 @@ A second independent check, by a model, found these. The causes are from reading
 - Each vehicle gets about an equal share of the accepts. Beside ten backlogs, the queue of a feed without an outage therefore grows, and it loses 30 to 80 of 300 messages, against 5 without retries.
   The backlogs lose up to 6 of 1,200, against over 920: `feed_loses_nothing_beside_other_backlogs`. A service that pauses for 8 s has the same effect. Without the rule on growth, no feed would leave an overloaded service.
 - An attempt to a hung address holds its vehicle's permit for 10 s, so the other address looks silent too. 3 of 11 runs lost 78 to 155 of 300 messages, against 210 with commit 6fe6360: `burst_with_one_hung_address`.
+
+## Batches hid an overload
+
+**Found by** the same check. A feed that connected in one batch every 3 to 5 s was still on an overloaded service after 90 s.
+
+**Cause.** Its queue shrank a little between batches, and each shorter sample restarted the rule on growth.
+
+**Fix.** An attempt also fails at the fourth successive batch that starts from a longer queue than the previous one. The feed has moved after about 45 s, against 30 s without retries: `failover_from_overload_with_batches`.
+
+**Cost.** As with an even feed, those attempts fail even if no other gateway is better.
