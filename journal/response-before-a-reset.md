@@ -99,3 +99,16 @@ The feed is late in 29 of 29 statuses, direct and through a connector.
 **Still open.** If a busy host delays the reset by an RTT after the FIN, the stream still ends cleanly. At 2 ms, one status in five runs was timely: `every_status_with_rejecting_service`.
 
 **Tests.** `readiness_with_rejecting_service`, which therefore needs 20 late statuses of 30. `realtime_response_before_reset` lost none of 40 responses, and accepts both results.
+
+## It also hid them if the client had closed
+
+**Found by** a second independent check, by a model. With a client that sends and closes, the feed of a rejecting service was timely in 30 of 30 statuses.
+
+**Cause.** The response reached the closed client 40 ms before the reset. Its kernel reset the connection, which the agent takes for the program's own abort.
+
+**Fix.** A `realtime` service's reset is not delayed after the client's FIN either. No status is then timely: `readiness_with_rejecting_service_and_closed_client`. On a busy host, one run with a shutdown after the response had 5 of 20.
+
+**Cost.** The gateway cannot distinguish a closed client from a half-closed one, which again gets the reset without the response: in 16 of 20 requests, against 18 before the first fix and none after it
+(`realtime_response_after_client_half_close`). That client sees an error, whereas nothing showed the wrong status.
+
+**Still open.** If both programs half-close, the stream can end cleanly before the reset, as with commit 6fe6360: `readiness_with_rejecting_service_and_half_closed_client`.

@@ -61,12 +61,12 @@ def check_realtime_response_before_reset(has_trigger):
     check_response_before_reset(has_trigger, Service(7000, "realtime"))
 
 
-def check_response_after_client_half_close(has_trigger):
+def check_response_after_client_half_close(has_trigger, service=RECORDS):
     """Likewise after the client has half-closed a request that exceeds the service's receive buffer."""
-    testbed, request_count, lost_count = Testbed([RECORDS]), 20, 0
+    testbed, request_count, lost_count = Testbed([service]), 20, 0
     testbed.start_agent([Link(40, 50_000)])
     for _ in range(request_count):
-        vehicle_socket, service_socket = testbed.open_connection(RECORDS)
+        vehicle_socket, service_socket = testbed.open_connection(service)
         vehicle_socket.sendall(bytes(200_000))
         vehicle_socket.shutdown(socket.SHUT_WR)
         while service_socket.recv(100) and not has_trigger:
@@ -74,6 +74,11 @@ def check_response_after_client_half_close(has_trigger):
         time.sleep(0.4)
         lost_count += not deliver_response(service_socket, vehicle_socket)
     assert lost_count == 0, f"{lost_count} of {request_count} responses were lost"
+
+
+def check_realtime_response_after_client_half_close(has_trigger):
+    """Likewise from a feed's service."""
+    check_response_after_client_half_close(has_trigger, Service(7000, "realtime"))
 
 
 def read_message(listener, arrival_times):

@@ -65,7 +65,7 @@ struct SocketSink {
     has_delayed_reset: AtomicBool,
     /// See [`ByteSender::must_report_reset`].
     must_report_reset: bool,
-    /// Whether the stream has been given the program's FIN.
+    /// Whether the relay has forwarded a FIN in either direction.
     has_forwarded_fin: AtomicBool,
 }
 
@@ -341,6 +341,7 @@ async fn copy_to_socket(
         tokio::task::consume_budget().await;
     }
     guard.wait_for_confirmation(receive).await?;
+    sink.has_forwarded_fin.store(true, Relaxed);
     Ok(sink.shut_down_writing()?)
 }
 
