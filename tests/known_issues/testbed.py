@@ -284,11 +284,11 @@ class Testbed:
         require_condition(agent.is_connected, f"connection of {agent.name}")
         return agent
 
-    def find_gateway(self, service):
-        """The gateway of the first vehicle's forward."""
+    def find_gateway(self, service, vehicle_index=0):
+        """The gateway of that vehicle's forward."""
 
         def get_address():
-            status = self.agents[0].get_status()
+            status = self.agents[vehicle_index].get_status()
             return (
                 status and status["forwards"][self.services.index(service)]["gateway"]
             )

@@ -93,11 +93,11 @@ def read_messages(listener, arrival_times, delay_s):
         time.sleep(delay_s)
 
 
-def send_messages(count, interval_s, host="127.3.0.1"):
+def send_messages(count, interval_s, host="127.3.0.1", min_length=0):
     """Uses one connection for each message. Returns the send times by message."""
     send_times = {}
     for _ in range(count):
-        message = b"%d" % next(MESSAGE_INDICES)
+        message = (b"%d" % next(MESSAGE_INDICES)).ljust(min_length)
         send_times[message] = time.monotonic()
         with (
             contextlib.suppress(ConnectionResetError),
@@ -185,6 +185,28 @@ def check_feed_loses_nothing_beside_other_backlogs(has_trigger):
     for link in links:
         link.is_blocked = False
     assert_messages_arrive(set(send_messages(300, 0.1)), arrival_times, 70)
+
+
+def check_outage_backlog_on_slow_link(has_trigger):
+    """The 500 messages of an outage, of 1 kB each, return over 256 kbit/s to a service that takes 10 a second."""
+    service = Service(7000, "realtime")
+    testbed, arrival_times = Testbed([service]), {}
+    listener = testbed.listeners[service]
+    listener.listen(5)
+    link = Link(60, rate_kbit_s=256 if has_trigger else 10_000)
+    testbed.start_agent([link])
+
+    def read_whole_messages():
+        while True:
+            with contextlib.suppress(OSError), listener.accept()[0] as connection:
+                arrival_times[connection.makefile("rb").read()] = time.monotonic()
+            time.sleep(0.1)
+
+    start_thread(read_whole_messages)
+    link.is_blocked = True
+    expected = set(send_messages(500, 0.005, min_length=1000))
+    link.is_blocked = False
+    assert_messages_arrive(expected, arrival_times, 120)
 
 
 def check_burst_with_one_hung_address(has_trigger):

@@ -382,3 +382,57 @@ def check_feed_beside_open_transfers(has_trigger):
         for start, end in zip(feed.send_times, [*feed.receive_times, time.monotonic()])
     )
     assert age_s <= modem.compute_bound(), f"a message was {age_s:.2f} s old"
+
+
+def start_feeds_with_standby(vehicle_count):
+    """Returns the testbed, the links, the first vehicle's gateway and the flows through it.
+
+    A gateway reports a queue only from 12 clients.
+    """
+    service = Service(7000, "realtime", has_connector=True)
+    testbed = Testbed([service], gateway_count=2)
+    links, flow_pairs = [Link(100) for _ in range(vehicle_count)], []
+    for index, link in enumerate(links):
+        testbed.start_agent([link])
+        flow_pairs.append(start_flows(testbed.open_connection(service, index), 0.1))
+    time.sleep(6)
+    gateways = [testbed.find_gateway(service, index) for index in range(vehicle_count)]
+    flows = []
+    for gateway, flow_pair in zip(gateways, flow_pairs):
+        if gateway is gateways[0]:
+            flows += flow_pair
+    return testbed, links, gateways[0], flows
+
+
+def check_crash_after_pause_of_standby(has_trigger):
+    """The standby pauses for 1.4 s, and has run again for 0.3 s when the primary crashes."""
+    testbed, links, primary, flows = start_feeds_with_standby(14)
+    if has_trigger:
+        testbed.gateways[1 - primary.index].pause_process(1.4)
+    time.sleep(0.3)
+    primary.stop_process()
+    assert_delivery(flows, links[0].compute_bound(), 5)
+
+
+def check_crash_after_rebinding_and_queue_report(has_trigger):
+    """The primary crashes 1.8 s after a pause of the standby, and with the trigger 0.85 s after a rebinding."""
+    testbed, links, primary, flows = start_feeds_with_standby(20)
+    testbed.gateways[1 - primary.index].pause_process(1.1)
+    time.sleep(0.95)
+    for link in links if has_trigger else []:
+        testbed.relay.rebind_link(link)
+    time.sleep(0.85)
+    primary.stop_process()
+    assert_delivery(flows, links[0].compute_bound(), 3)
+
+
+def check_standard_stream_at_crash_with_medium_rtt(has_trigger):
+    """The primary crashes while the only link has an RTT of 250 ms, or 40 ms without the trigger."""
+    service = Service(7000, "standard", has_connector=True)
+    testbed = Testbed([service], gateway_count=2)
+    link = Link(250 if has_trigger else 40)
+    testbed.start_agent([link])
+    flows = start_flows(testbed.open_connection(service), 0.1)
+    time.sleep(8)
+    testbed.find_gateway(service).stop_process()
+    assert_delivery(flows, link.compute_bound(), 6)
