@@ -28,3 +28,14 @@ The same at commit fff19b1, on another such machine:
 | Packets received a second | 193,740 | 194,340 |
 
 CPU time is within the spread of the runs. The gateways now need 17% more memory, which is not traced either.
+
+And at commit 7d18524:
+
+| | 6fe6360 | 7d18524 |
+| --- | --- | --- |
+| Gateways, cores | 1.97, 1.90, 2.06 | 2.07, 2.19, 2.08 |
+| Connectors, cores | 0.58, 0.57, 0.60 | 0.62, 0.65, 0.62 |
+| Gateways, MiB | 297, 297, 300 | 356, 358, 350 |
+| Monitor age p99.9, ms | 42.4, 42.4, 42.6 | 42.5, 42.4, 42.5 |
+
+By the medians, all fixes together cost the gateways 6% more CPU time and 20% more memory, and the connectors 7% more CPU time.
