@@ -54,6 +54,7 @@ A second independent check, by a model, found these. The causes are from reading
 
 **Cause.** Its queue shrank a little between batches, and each shorter sample restarted the rule on growth.
 
-**Fix.** An attempt also fails at the fourth successive batch that starts from a longer queue than the previous one. The feed has moved after about 45 s, against 30 s without retries: `failover_from_overload_with_batches`.
+**Tried.** An attempt also failed at the fourth successive batch that started from a longer queue than the previous one. The feed had moved after about 45 s, against 30 s without retries.
 
-**Cost.** As with an even feed, those attempts fail even if no other gateway is better.
+**Withdrawn.** A third independent check, by a model, drained 400 connections of an outage beside batches of 42 every 4.5 s. The 2 s samples aliased with that period, so the shrinking backlog looked like an overload,
+and 21 to 23 of 820 messages were lost, against none without the rule. A silent loss is worse than a feed that is reported late. `failover_from_overload_with_batches` is an expected failure, which 6fe6360 passes.

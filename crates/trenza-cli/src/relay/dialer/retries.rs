@@ -129,28 +129,18 @@ impl ConnectRetries {
 /// Waits until `queue` has grown over `GROWTH_SAMPLE_COUNT` or more intervals, and shrunk in none. That
 /// takes at least `CONNECT_TIMEOUT` from `start`. The backlog of an outage arrives at once and then
 /// shrinks. That of an overload keeps growing, and only a refusal moves its forward.
-/// A queue of batches shrinks between them, so `GROWTH_BATCH_COUNT` successively higher minima count too.
 async fn wait_for_queue_growth(queue: &Arc<Semaphore>, start: Instant) {
     const GROWTH_SAMPLE_COUNT: u32 = 4;
-    const GROWTH_BATCH_COUNT: u32 = 4;
     let interval = CONNECT_TIMEOUT / (GROWTH_SAMPLE_COUNT + 1);
     sleep_until(start + interval).await;
     let mut length = Arc::strong_count(queue);
     let (mut initial_length, mut sample_count) = (length, 0);
-    let (mut minimum_length, mut batch_count) = (0, 0);
-    while (sample_count < GROWTH_SAMPLE_COUNT || length == initial_length)
-        && batch_count < GROWTH_BATCH_COUNT
-    {
+    while sample_count < GROWTH_SAMPLE_COUNT || length == initial_length {
         sleep(interval).await;
         let previous_length = std::mem::replace(&mut length, Arc::strong_count(queue));
         sample_count += 1;
         if length < previous_length {
             (initial_length, sample_count) = (length, 0);
-        } else if length > previous_length && previous_length == initial_length {
-            if initial_length <= minimum_length {
-                batch_count = 0;
-            }
-            (minimum_length, batch_count) = (initial_length, batch_count + 1);
         }
     }
 }
