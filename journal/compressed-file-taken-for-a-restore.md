@@ -26,3 +26,6 @@ After a move with `cp -a`, the deletion of empty directories and a restart, an i
 Test: `a_gateway_restarts_after_a_move_and_the_deletion_of_the_markers`.
 
 **Cost.** A gateway without a record has no generation. In the hour after a move, it can wait in a store without markers until another gateway adds one.
+
+An independent check, by a model, confirmed a cost of the rule on `.trenza/v1`: a consumer that deletes the markers of a complete restore renews that mtime, so uploads wait for an hour or for the logged `touch`.
+`a_complete_restore_is_accepted_after_the_deletion_of_its_markers` is the expected failure. The rule stays, because it prevents the loss of a confirmed file.

@@ -289,6 +289,19 @@ fn a_gateway_starts_after_a_consumer_has_copied_a_directory_and_deleted_the_mark
     assert_upload_saved(&testbed, "first");
     testbed.gateways[0].kill();
     copy_directory_within_store(&testbed);
+    assert_store_is_accepted(testbed);
+}
+
+#[test]
+#[should_panic(expected = "the store is taken for a restore")]
+fn a_complete_restore_is_accepted_after_the_deletion_of_its_markers() {
+    let testbed = create_backup(".trenza/v1/ambulance-002/0/large");
+    let script = "find uploads -mindepth 1 -delete && cp -a backup/. uploads && sleep 2";
+    run_shell(&testbed, &format!("{script} && {CLEANUP_COMMAND}"));
+    assert_store_is_accepted(testbed);
+}
+
+fn assert_store_is_accepted(mut testbed: Testbed) {
     // Longer than a complete copy must stay unchanged.
     std::thread::sleep(Duration::from_secs(6));
     testbed.start().unwrap();
