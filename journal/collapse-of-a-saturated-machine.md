@@ -54,6 +54,10 @@ On the programs, the packet rate still doubles during an overload, with or witho
 For up to 2 s after a rebinding, the standby gateway cannot reach the vehicle on its fastest link, unless the vehicle sends to it first. A request to the standby may need a retransmission where it had a copy.
 Behind a severe queue, a returning link is noticed up to 2 s later, and a verdict that needs such a standby's answers takes longer.
 
+## At full size
+
+At commit 793ea53, three of three runs on an idle machine with 32 vCPUs were valid, without a stall or a close. They took 14.4 to 14.6 cores, and the generator's lag was at most 9.8 ms. No earlier build ran beside them.
+
 ## Left
 
 A saturated generator makes a run invalid, and flows still stall while a rebinding saturates the machine. Behind a queue of seconds, stalls can continue for 15 s or more.
