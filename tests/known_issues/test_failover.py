@@ -1,0 +1,42 @@
+"""Open bugs and regression checks of failover."""
+
+import pytest
+from entries import (
+    NEEDS_WHOLE_MACHINE,
+    create_check,
+    create_entry,
+    create_lab_run,
+    create_regression,
+    run_entry,
+)
+
+# fmt: off
+ENTRIES = [
+    create_regression("stalls.check_idle_stream_after_loss_of_connector"),
+    create_regression("stalls.check_uplink_beside_backlog_of_replies"),
+    create_regression("stalls.check_aborts_of_a_barred_class"),
+    create_regression("stalls.check_backup_beside_unused_bulk_session"),
+    create_check("stalls.check_idle_stream_at_loss_of_connector", "the move waits until a pause is ruled out"),
+    create_check("stalls.check_idle_stream_after_two_losses_of_connector", "the stream waits for the gateway's timeout"),
+    create_regression("stalls.check_failover_after_connector_outage"),
+    create_regression("stalls.check_crash_of_the_standbys_gateway"),
+    create_regression("stalls.check_return_to_a_restarted_gateway"),
+    create_check("stalls.check_failover_after_connector_outage_and_two_losses", "the move waits for the backoff of earlier refusals"),
+    create_check("stalls.check_second_connector_outage", "the backoff of the first outage still applies"),
+    create_check("stalls.check_idle_stream_after_failed_probe", "a failed probe of the standby is not repeated"),
+    create_check("stalls.check_idle_stream_at_gateway_crash", "the stream waits for the verdict"),
+    create_check("stalls.check_standard_stream_at_crash_with_medium_rtt", "the move takes longer than the bound"),
+    create_check("stalls.check_direct_flow_at_uplink_cut", "the flow waits for the verdict"),
+    create_check("stalls.check_direct_flow_with_links_to_different_gateways", "the flow waits for the verdict"),
+    create_check("stalls.check_backup_beside_isolated_gateway", "the backup link does not return to standby"),
+    create_check("stalls.check_gateway_crash_on_satellite", "the verdict and the handshake take too many round trips"),
+    create_check("stalls.check_class_failover_on_satellite", "the verdict on a live gateway takes twice as long"),
+    create_entry("slow_link_failure_with_noq", "run_cargo.py interop noq_tests::known_issue_feed_continues_after_the_failure_of_a_slow_link a gap of", "a noq client may answer too late to keep its path"),
+    create_lab_run("nat_reboot_at_full_size", "tun nat_reboot 1", "the run saturates the machine", marks=NEEDS_WHOLE_MACHINE),
+]
+# fmt: on
+
+
+@pytest.mark.parametrize("command", ENTRIES)
+def test_failover(command):
+    run_entry(command)

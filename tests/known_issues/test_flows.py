@@ -1,0 +1,26 @@
+"""Open bugs and regression checks of many flows and random schedules."""
+
+import pytest
+from entries import create_check, create_lab_run, run_entry
+
+# fmt: off
+ENTRIES = [
+    create_check("stalls.check_feed_beside_open_transfers", "a feed with a backlog waits like a transfer"),
+    create_lab_run("weakening_link", "explore 20089054 20005102 20069338", "stalls when a link's rate or RTT changes"),
+    create_lab_run("crash_or_partition", "explore 20084182 20031185", "stalls after a crash or a partition"),
+    create_lab_run("outages_and_rebindings", "explore 20089500 20030322", "stalls after outages and rebindings"),
+    create_lab_run("other_random_schedules", "explore 752002222 752000569 752003051 752003077 790004588 790005946 790008428", "stalls in schedules that are not classified"),
+    create_lab_run("feed_backlog_beside_many_flows", "explore 782003311", "the feed has not caught up when the run ends"),
+    create_lab_run("gateway_fault_on_long_link", "explore 20060791 784019091", "the vehicle lacks a gateway for 20 s"),
+    create_lab_run("many_dials_on_slow_link", "explore 8067711 8083119 8097849", "75 dials take over 30 s"),
+    create_lab_run("challenges_released_by_a_stall", "simulate regressions/challenges_released_by_a_stall 78 90", "stalls on some seeds"),
+    create_lab_run("announcement_seen_as_a_copy", "simulate regressions/announcement_seen_as_a_copy 60", "stalls on some seeds"),
+    create_lab_run("handshakes_beside_a_feed", "simulate regressions/handshakes_beside_a_feed 75 84 99 164 195 197 262 305 317 472 599 695", "stalls on some seeds"),
+    create_lab_run("cell_rate_fall", "simulate regressions/cell_rate_fall 21", "stalls on some seeds"),
+]
+# fmt: on
+
+
+@pytest.mark.parametrize("command", ENTRIES)
+def test_flows(command):
+    run_entry(command)
