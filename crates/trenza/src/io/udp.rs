@@ -1,4 +1,6 @@
 //! The back end that needs no privileges: a UDP socket with batching and segmentation offload.
+//!
+//! Only an option that decides which datagrams a socket may send or receive can make it fail to open.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -53,45 +55,34 @@ impl UdpIo {
             Type::DGRAM.nonblocking(),
             None,
         )?;
-        let set = |level, name, value| set_option(socket.as_fd(), level, name, value);
-        let is_wildcard = address.ip().is_unspecified().into();
-        // PROBE sets don't-fragment and ignores ICMP, which RFC 8899's discovery does not need.
-        set(libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
-        if address.is_ipv4() {
-            set(libc::SOL_IP, libc::IP_PKTINFO, is_wildcard)?;
-        } else {
+        if address.is_ipv6() {
             socket.set_only_v6(false)?;
-            set(
-                libc::SOL_IPV6,
-                libc::IPV6_MTU_DISCOVER,
-                libc::IPV6_PMTUDISC_PROBE,
-            )?;
-            set(libc::SOL_IPV6, libc::IPV6_RECVPKTINFO, is_wildcard)?;
         }
-        set(libc::SOL_UDP, libc::UDP_GRO, 1)?;
-        let size = options.buffer_size.try_into().unwrap_or(i32::MAX);
-        for (forced, capped) in [
-            (libc::SO_RCVBUFFORCE, libc::SO_RCVBUF),
-            (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF),
-        ] {
-            set(libc::SOL_SOCKET, forced, size).or_else(|_| set(libc::SOL_SOCKET, capped, size))?;
-        }
+        set_optional_options(&socket, address, options);
         if let Some(device) = &options.device {
             socket.bind_device(Some(device.as_bytes()))?;
         }
-        socket.set_reuse_port(options.reuse_port)?;
+        if options.reuse_port {
+            socket.set_reuse_port(true)?;
+        }
         socket.bind(&address.into())?;
-        let socket = UdpSocket::from(socket);
+        Self::from_socket(socket.into())
+    }
+
+    fn from_socket(socket: UdpSocket) -> io::Result<Self> {
+        // A kernel without `UDP_SEGMENT` ignores the control message, and sends one long datagram.
+        let segmentation = set_option(socket.as_fd(), libc::SOL_UDP, libc::UDP_SEGMENT, 0);
         Ok(Self {
             local_address: socket.local_addr()?,
             socket,
             headers: Headers::default(),
-            segmentation_failed: false,
+            segmentation_failed: segmentation.is_err(),
         })
     }
 
     /// Opens `socket_count` sockets on one address. The classic BPF program `filter` reads each
-    /// datagram's payload and returns the index of the socket that receives it.
+    /// datagram's payload and returns the index of the socket that receives it. If the kernel
+    /// refuses the filter or `SO_REUSEPORT`, any of the sockets may receive any datagram.
     pub fn bind_group(
         address: SocketAddr,
         socket_count: usize,
@@ -100,15 +91,22 @@ impl UdpIo {
         // The first socket binds exclusively, so that it cannot join another process's group.
         let mut sockets = vec![Self::bind(address, &SocketOptions::default())?];
         if socket_count > 1 {
-            SockRef::from(&sockets[0]).set_reuse_port(true)?;
+            let reuse_port = SockRef::from(&sockets[0]).set_reuse_port(true);
             let options = SocketOptions {
                 reuse_port: true,
                 ..SocketOptions::default()
             };
             for _ in 1..socket_count {
-                sockets.push(Self::bind(sockets[0].local_address, &options)?);
+                sockets.push(match reuse_port {
+                    Ok(()) => Self::bind(sockets[0].local_address, &options)?,
+                    Err(_) => Self::from_socket(sockets[0].socket.try_clone()?)?,
+                });
             }
-            attach_group_filter(sockets[0].as_fd(), filter)?;
+            if let Err(error) =
+                reuse_port.and_then(|()| attach_group_filter(sockets[0].as_fd(), filter))
+            {
+                tracing::warn!(%error, "the kernel cannot steer datagrams to their sockets");
+            }
         }
         Ok(sockets)
     }
@@ -146,6 +144,35 @@ impl UdpIo {
             // This message cannot be segmented, but some of its datagrams may pass.
             Some(libc::EINVAL | libc::EMSGSIZE) if message.is_segmented() => batch.split_segments(),
             _ => drop(batch.messages.pop_front()),
+        }
+    }
+}
+
+/// Sets the options without which the socket still carries datagrams.
+fn set_optional_options(socket: &Socket, address: SocketAddr, options: &SocketOptions) {
+    let try_set = |level, name, value| {
+        set_option(socket.as_fd(), level, name, value)
+            .inspect_err(|error| tracing::debug!(level, name, %error, "cannot set a socket option"))
+            .is_ok()
+    };
+    let is_wildcard = address.ip().is_unspecified().into();
+    // PROBE sets don't-fragment and ignores ICMP, which RFC 8899's discovery does not need.
+    try_set(libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE);
+    if address.is_ipv4() {
+        try_set(libc::SOL_IP, libc::IP_PKTINFO, is_wildcard);
+    } else {
+        let mode = libc::IPV6_PMTUDISC_PROBE;
+        try_set(libc::SOL_IPV6, libc::IPV6_MTU_DISCOVER, mode);
+        try_set(libc::SOL_IPV6, libc::IPV6_RECVPKTINFO, is_wildcard);
+    }
+    try_set(libc::SOL_UDP, libc::UDP_GRO, 1);
+    let size = options.buffer_size.try_into().unwrap_or(i32::MAX);
+    for (forced, capped) in [
+        (libc::SO_RCVBUFFORCE, libc::SO_RCVBUF),
+        (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF),
+    ] {
+        if !try_set(libc::SOL_SOCKET, forced, size) {
+            try_set(libc::SOL_SOCKET, capped, size);
         }
     }
 }
