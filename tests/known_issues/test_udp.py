@@ -6,7 +6,14 @@ from entries import create_check, create_regression, run_entry
 # fmt: off
 ENTRIES = [
     create_regression("forwarding.check_pause_during_udp_open"),
-    create_check("forwarding.check_udp_port_reuse_after_silence", "a silent port looks unused", strict=True),
+    create_regression("udp.check_udp_burst_after_thousands_of_flows"),
+    create_regression("udp.check_udp_port_reuse_after_silence"),
+    create_regression("udp.check_udp_ports_after_crash_and_reboot"),
+    create_regression("udp.check_udp_ports_after_lost_records"),
+    create_regression("udp.check_udp_ports_without_writable_storage"),
+    create_regression("udp.check_udp_share_of_busy_vehicle"),
+    create_regression("udp.check_udp_reply_from_another_port"),
+    create_regression("udp.check_udp_reply_from_link_local_address"),
     create_check("forwarding.check_udp_flow_on_silent_address", "the flow is taken for a one-way flow", strict=True),
 ]
 # fmt: on

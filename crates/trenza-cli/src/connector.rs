@@ -71,7 +71,6 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
         build_server_config(&config, arguments.key_log)?,
         move |connection| connection::serve(Arc::clone(&handler_shared), connection),
     )?;
-    context.services.start_port_checks();
     monitor_credentials(
         &endpoint,
         &config.tls,

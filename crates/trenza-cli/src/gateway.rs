@@ -123,7 +123,6 @@ async fn serve(
     })?;
     tokio::spawn(publish_credentials(endpoint.watch_credentials(), publisher));
     tokio::spawn(monitor_connectors(endpoint.clone(), connector_channels));
-    node.services.start_port_checks();
     node.cluster.start(&endpoint);
     monitor_credentials(
         &endpoint,

@@ -3,6 +3,7 @@
 mod agent;
 pub mod allocator;
 mod backoff;
+mod boot_id;
 mod cert;
 mod check;
 mod command;

@@ -37,7 +37,7 @@ use self::socket_limit::{SocketLimit, SocketPermit};
 use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::daemon::descriptors::check_descriptor;
 use crate::protocol::Refusal;
-use crate::relay::dialer::{PortTable, ServiceDialer, UdpSources, is_local_limit};
+use crate::relay::dialer::{ServiceDialer, UdpSources, is_local_limit};
 use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
 use crate::relay::udp::{QueueBudget, ServiceSocket};
 use crate::relay::{TrafficCounters, tcp};
@@ -280,12 +280,11 @@ pub struct Services {
 }
 
 impl Services {
-    /// An empty list. See [`PortTable::open`] for `port_partition`.
+    /// An empty list. See [`UdpSources::open`] for `port_partition`.
     pub fn new(state_directory: &Path, port_partition: u16) -> Arc<Self> {
-        let udp_ports = PortTable::open(state_directory, port_partition);
         Arc::new(Self {
             list: RwLock::default(),
-            udp_sources: Arc::new(UdpSources::new(udp_ports)),
+            udp_sources: UdpSources::open(state_directory, port_partition),
             notices: Arc::default(),
         })
     }
@@ -313,14 +312,7 @@ impl Services {
                 });
         let services = services.collect();
         *self.list.write().unwrap() = services;
-        self.udp_sources.retain_listeners(&self.list_udp_ports());
-    }
-
-    /// Checks used UDP source ports ahead of the first flows. Call it once the process has bound
-    /// its own ports, which a check could otherwise take.
-    pub fn start_port_checks(&self) {
-        let (sources, service_ports) = (Arc::clone(&self.udp_sources), self.list_udp_ports());
-        tokio::task::spawn_blocking(move || sources.start_listeners(&service_ports));
+        self.udp_sources.set_service_ports(self.list_udp_ports());
     }
 
     fn list_udp_ports(&self) -> Vec<u16> {
@@ -356,6 +348,9 @@ impl Services {
             protocol: Some(service.config.protocol),
             address: service.config.address.to_string(),
             traffic: service.counters.take_snapshot(),
+            udp: (service.config.address.parse_port())
+                .filter(|_| service.config.protocol == Protocol::Udp)
+                .map(|port| service.dialer.get_udp_status(port)),
         };
         services.iter().map(describe).collect()
     }

@@ -271,6 +271,8 @@ pub struct ServiceStatus {
     pub address: String,
     #[serde(flatten)]
     pub traffic: Traffic,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub udp: Option<crate::relay::dialer::UdpStatus>,
 }
 
 /// Counts of TCP connections or UDP streams, and of payload sent into and received from the tunnel.

@@ -4,8 +4,6 @@ import contextlib
 import http.client
 import itertools
 import math
-import select
-import signal
 import socket
 import time
 from pathlib import Path
@@ -20,7 +18,6 @@ from relay import Link
 from testbed import (
     CONNECTOR_PORT,
     SERVICE_HOST,
-    SETUP_TIMEOUT_S,
     Service,
     Testbed,
     add_filter_rule,
@@ -333,40 +330,6 @@ def check_udp_flow_on_silent_address(has_trigger):
         "input", f"ip daddr {host} {'ip protocol udp' if has_trigger else ''} drop"
     )
     assert wait_until(lambda: send_request(0.1), 30), "no request was answered in 30 s"
-
-
-def check_udp_port_reuse_after_silence(has_trigger):
-    """A vehicle gets no datagram for another vehicle whose flows had every port over 120 s earlier."""
-    service, source_count = Service(7000, protocol="udp"), 4
-    testbed = Testbed([service], is_started=False)
-    testbed.gateways[0].config["services"][0]["source_addresses"] = ["127.0.0.1"]
-    testbed.gateways[0].start_process()
-    listener = testbed.listeners[service]
-    listener.settimeout(SETUP_TIMEOUT_S)
-    port_range = Path("/proc/sys/net/ipv4/ip_local_port_range")
-
-    def start_sources():
-        port_range.write_text("40000 50000")
-        agent = testbed.start_agent()
-        port_count = source_count if has_trigger else 4 * source_count
-        port_range.write_text(f"20000 {20000 + port_count - 1}")
-        sources = [
-            bind_udp_socket((f"127.7.0.{agent.index + 1}", 10_000 + index))
-            for index in range(source_count)
-        ]
-        for source in sources:
-            source.sendto(b"subscribe", (f"127.3.0.{agent.index + 1}", service.port))
-        return sources, [listener.recvfrom(100)[1] for _ in sources]
-
-    _, first_addresses = start_sources()
-    testbed.agents[0].stop_process(signal.SIGTERM)
-    time.sleep(125)
-    second_sources, _ = start_sources()
-    for address in first_addresses:
-        listener.sendto(b"for the first vehicle", address)
-    assert not select.select(second_sources, [], [], 5)[0], (
-        "the second vehicle got a datagram for the first"
-    )
 
 
 def check_connector_behind_rejecting_filter(has_trigger):

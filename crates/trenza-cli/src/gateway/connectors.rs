@@ -216,6 +216,7 @@ impl ConnectorServices {
             address: Vec::from_iter(service.config.connectors.iter().map(HostPort::as_str))
                 .join(", "),
             traffic: service.counters.take_snapshot(),
+            udp: None,
         };
         self.services.read().unwrap().iter().map(describe).collect()
     }

@@ -2,12 +2,10 @@
 
 mod addresses;
 mod destinations;
-mod host_ports;
 mod host_probes;
-mod ports;
 mod retries;
 mod sources;
-mod udp_sources;
+mod udp_status;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind};
@@ -26,11 +24,12 @@ use tokio_util::task::AbortOnDropHandle;
 use self::addresses::AddressCache;
 pub use self::destinations::{Destinations, SocketHistory, Verdict};
 use self::host_probes::HostProbes;
-pub use self::ports::{PortLease, PortTable};
 use self::retries::ConnectRetries;
 use self::sources::Sources;
-use self::udp_sources::UdpSource;
-pub use self::udp_sources::UdpSources;
+pub use self::sources::{bind_source, list_ephemeral_ports};
+pub use self::udp_status::UdpStatus;
+use super::udp::ports::UdpSource;
+pub use super::udp::ports::{PortLease, UdpSources};
 use crate::config::HostPort;
 use crate::daemon::descriptors::{Priority, check_descriptor};
 
@@ -127,14 +126,9 @@ impl ServiceDialer {
     }
 
     async fn attempt_udp(&self, vehicle_name: &str, address: SocketAddr) -> io::Result<UdpSource> {
-        loop {
-            let open = move |sources: &Sources, hash| sources.connect_udp(hash, address);
-            let mut source = self.open_socket(vehicle_name, open).await?;
-            if source.confirm_silence().await {
-                return Ok(source);
-            }
-            source.port.record_activity();
-        }
+        let name = vehicle_name.to_owned();
+        let open = move |sources: &Sources, _| sources.connect_udp(&name, address);
+        self.open_socket(vehicle_name, open).await
     }
 
     async fn attempt_tcp(

@@ -6,6 +6,7 @@ mod decoder;
 mod early_input;
 mod hold_timer;
 mod neighbours;
+pub mod ports;
 mod read_ahead;
 mod resumable;
 mod service_socket;
@@ -31,7 +32,7 @@ use self::hold_timer::HoldTimer;
 use self::read_ahead::ReadAheadBudget;
 pub use self::resumable::ResumableFlow;
 pub use self::service_socket::ServiceSocket;
-pub use self::socket::{DatagramSocket, Peer, RECEIVE_BUFFER_LENGTH, create_socket};
+pub use self::socket::{DatagramSocket, Peer, create_socket};
 use self::writer::DatagramWriter;
 use super::{TrafficCounters, add_to_counter};
 use crate::protocol::{EXPIRY_CODE, UdpRequest};
@@ -70,7 +71,7 @@ pub enum FlowSocket {
 impl FlowSocket {
     fn try_send(&self, data: &[u8], segment_length: Option<u16>) -> std::io::Result<()> {
         match self {
-            Self::Forward(socket, peer) => socket.try_send(data, segment_length, Some(*peer)),
+            Self::Forward(socket, peer) => socket.try_send(data, segment_length, *peer),
             Self::Service(socket) => socket.try_send(data, segment_length),
         }
     }

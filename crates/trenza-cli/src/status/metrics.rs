@@ -67,6 +67,13 @@ const TRAFFIC: &[Definition<Traffic>] = &[
 ];
 
 #[rustfmt::skip]
+const UDP: &[Definition<crate::relay::dialer::UdpStatus>] = &[
+    ("service_udp_port_utilization", Gauge, "Use of the source ports; flows are refused at 1", |u| u.source_port_utilization),
+    ("service_udp_refused_flows", Counter, "Attempts that got no source port", |u| u.refused_flow_count as f64),
+    ("service_udp_warnings", Gauge, "Warnings in the service's status", |u| u.warnings.len() as f64),
+];
+
+#[rustfmt::skip]
 const LINK: &[Definition<super::LinkStatus>] = &[
     ("link_healthy", Gauge, "1 if the link works", |l| (l.state == LinkState::Healthy).into()),
     ("link_undersized", Gauge, "1 if the link passes only small packets", |l| l.undersized.into()),
@@ -217,6 +224,9 @@ impl MetricWriter<'_> {
 
     fn write_services(&mut self, services: &[ServiceStatus]) -> fmt::Result {
         let services = services.iter();
+        let udp_services = (services.clone())
+            .filter_map(|s| Some((build_label("service", &s.name), s.udp.as_ref()?)));
+        self.write(UDP, udp_services)?;
         self.write(
             TRAFFIC,
             services.map(|s| (build_label("service", &s.name), &s.traffic)),

@@ -192,7 +192,11 @@ fn format_services(services: &[ServiceStatus]) -> String {
         ];
         [&cells[..], &format_traffic(&service.traffic)].concat()
     });
-    format_table(&format!("SERVICE,ADDRESS,{TRAFFIC_COLUMNS}"), rows)
+    let warnings = services.iter().flat_map(|service| {
+        let warnings = service.udp.iter().flat_map(|udp| &udp.warnings);
+        warnings.map(|warning| format!("\nWarning: service {}: {warning}", service.name))
+    });
+    format_table(&format!("SERVICE,ADDRESS,{TRAFFIC_COLUMNS}"), rows) + &String::from_iter(warnings)
 }
 
 fn format_connection(connection: &ConnectionStatus) -> String {

@@ -156,7 +156,7 @@ mod tests {
     use futures_util::future::join_all;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-    use super::super::{PortTable, ServiceDialer, UdpSources};
+    use super::super::{ServiceDialer, UdpSources};
     use super::*;
     use crate::daemon::descriptors::Priority;
 
@@ -176,7 +176,7 @@ mod tests {
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (listener, directory) = (socket.listen(5).unwrap(), tempfile::tempdir().unwrap());
         let address = listener.local_addr().unwrap().to_string();
-        let sources = Arc::new(UdpSources::new(PortTable::open(directory.path(), 0)));
+        let sources = UdpSources::open(directory.path(), 0);
         let dialer = ServiceDialer::new(&address.try_into().unwrap(), &[], &sources);
         let send_message = async |_| {
             let mut socket = dialer.connect_tcp("vehicle", Priority::Standard).await?;

@@ -15,8 +15,9 @@ use std::time::{Duration, Instant};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
-use super::udp_sources::{UdpSource, UdpSources};
+use super::udp_status::FaultRecord;
 use crate::relay::tcp;
+use crate::relay::udp::ports::{PoolUsage, PortError, PortShortage, UdpSource, UdpSources};
 
 /// A search that fails is the most expensive one, so a full pool is skipped for this long.
 const FULL_POOL_DELAY: Duration = Duration::from_secs(1);
@@ -40,7 +41,11 @@ pub struct Sources {
     /// The ports that are neither ephemeral nor reserved.
     spare_ports: OnceLock<Vec<u16>>,
     next_spare_index: AtomicUsize,
-    udp: Arc<UdpSources>,
+    pub udp: Arc<UdpSources>,
+    /// UDP flows that got no port.
+    pub refused_flows: FaultRecord,
+    /// Datagrams that the service's host has sent to a flow from another port.
+    pub foreign_replies: FaultRecord,
 }
 
 impl Sources {
@@ -51,56 +56,89 @@ impl Sources {
             spare_ports: OnceLock::new(),
             next_spare_index: AtomicUsize::new(0),
             udp: Arc::clone(udp),
+            refused_flows: FaultRecord::default(),
+            foreign_replies: FaultRecord::default(),
         }
     }
 
     /// Returns a non-blocking socket that is connected or connecting to `destination`.
     pub fn start_tcp_connection(&self, destination: SocketAddr) -> io::Result<Socket> {
-        self.start_connection(destination, MAX_SPARE_PORT_ATTEMPTS, |source| {
-            connect_tcp_from(source, destination)
-        })
-    }
-
-    /// Returns a socket whose port no other flow to the service has had lately.
-    /// Fails with [`ErrorKind::QuotaExceeded`] if the vehicle has released too many.
-    pub fn connect_udp(&self, vehicle_hash: u64, destination: SocketAddr) -> io::Result<UdpSource> {
-        // A UDP socket on a spare port would keep a server from binding that port.
-        self.start_connection(destination, 0, |source| {
-            (self.udp).connect_from(vehicle_hash, source.ip(), destination)
-        })
-    }
-
-    /// `connect` returns `None` if the port of its source is in use, or for port 0, if every
-    /// ephemeral port is.
-    fn start_connection<T>(
-        &self,
-        destination: SocketAddr,
-        spare_attempt_count: usize,
-        connect: impl Fn(SocketAddr) -> io::Result<Option<T>>,
-    ) -> io::Result<T> {
-        let sources = self.list_addresses(destination);
+        let sources = self.list_addresses(destination.ip());
         let (full, available): (Vec<_>, Vec<_>) = (sources.iter())
             .map(|&source| SocketAddr::new(source, 0))
             .partition(|source| self.is_pool_full(source.ip(), destination));
-        let spare = (0..spare_attempt_count).map_while(|_| self.select_spare_source(&sources));
-        let mut kind = ErrorKind::AddrNotAvailable;
+        let spare = (0..MAX_SPARE_PORT_ATTEMPTS).map_while(|_| self.select_spare_source(&sources));
         for source in available.into_iter().chain(spare).chain(full) {
-            match connect(source) {
-                Ok(Some(socket)) => return Ok(socket),
-                Ok(None) if source.port() == 0 => self.record_full_pool(source.ip(), destination),
-                Ok(None) => {}
-                Err(error) if error.kind() == ErrorKind::QuotaExceeded => kind = error.kind(),
-                Err(error) => return Err(error),
+            match connect_tcp_from(source, destination)? {
+                Some(socket) => return Ok(socket),
+                None if source.port() == 0 => self.record_full_pool(source.ip(), destination),
+                None => {}
             }
         }
         let message = format!("no free source port for {destination}; add source_addresses");
+        Err(io::Error::new(ErrorKind::AddrNotAvailable, message))
+    }
+
+    /// Returns a socket whose port is the vehicle's own, or else a free one of the first address that has any.
+    /// Fails with [`ErrorKind::QuotaExceeded`] if only the vehicle's share prevents that.
+    pub fn connect_udp(
+        &self,
+        vehicle_name: &str,
+        destination: SocketAddr,
+    ) -> io::Result<UdpSource> {
+        let (mut kind, mut cause) = (ErrorKind::AddrNotAvailable, PortShortage::PoolExhausted);
+        let mut sources = self.list_addresses(destination.ip());
+        let is_reusable = |source: &IpAddr| {
+            self.udp
+                .has_reusable_port(vehicle_name, *source, destination.port())
+        };
+        if let Some(index) = sources[1..].iter().position(is_reusable) {
+            sources[..index + 2].rotate_right(1);
+        }
+        for source in sources {
+            match self.udp.open_source(vehicle_name, source, destination) {
+                Ok(source) => return Ok(source),
+                Err(PortError::Io(error)) => return Err(error),
+                Err(PortError::Shortage(PortShortage::PoolExhausted)) => {}
+                Err(PortError::Shortage(share)) => {
+                    (kind, cause) = (ErrorKind::QuotaExceeded, share)
+                }
+            }
+        }
+        let message = format!(
+            "no free source port for a UDP flow of {vehicle_name:?} to {destination}: {cause}; add source_addresses"
+        );
+        self.refused_flows.record_fault(|| message.clone());
         Err(io::Error::new(kind, message))
     }
 
-    fn list_addresses(&self, destination: SocketAddr) -> Vec<IpAddr> {
+    /// The usage of all source addresses together, in the address family where it is highest.
+    pub fn measure_udp_usage(&self, service_port: u16) -> PoolUsage {
+        let mut families = HashMap::<_, Vec<PoolUsage>>::new();
+        for (source, usage) in self.udp.measure_usage(service_port) {
+            // A source has the family of its destination, and is a loopback address if that is one.
+            let addresses = self.list_addresses(source);
+            if (addresses.iter()).any(|address| *address == source || address.is_unspecified()) {
+                families.entry(addresses).or_default().push(usage);
+            }
+        }
+        let totals = families.into_iter().map(|(addresses, pools)| {
+            let address_count = addresses.len().max(pools.len());
+            let utilization: f64 = pools.iter().map(|pool| pool.utilization).sum();
+            PoolUsage {
+                port_count: address_count * pools[0].port_count,
+                owned_count: pools.iter().map(|pool| pool.owned_count).sum(),
+                utilization: utilization / address_count as f64,
+            }
+        });
+        (totals.max_by(|left, right| left.utilization.total_cmp(&right.utilization)))
+            .unwrap_or_default()
+    }
+
+    fn list_addresses(&self, destination: IpAddr) -> Vec<IpAddr> {
         let mut sources = self.configured_addresses.clone();
         sources.retain(|source| source.is_ipv4() == destination.is_ipv4());
-        match destination.ip() {
+        match destination {
             _ if !sources.is_empty() => {}
             IpAddr::V6(_) => sources.push(Ipv6Addr::UNSPECIFIED.into()),
             IpAddr::V4(ip) => {
@@ -131,6 +169,7 @@ impl Sources {
     }
 }
 
+/// Returns `None` if the port of `source` is in use, or for port 0, if every ephemeral port is.
 fn connect_tcp_from(source: SocketAddr, destination: SocketAddr) -> io::Result<Option<Socket>> {
     // On the service's own host, such a socket could connect to itself.
     if source.port() == destination.port() {

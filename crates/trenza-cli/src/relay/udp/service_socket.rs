@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::DatagramSocket;
+use super::{DatagramSocket, Peer};
 use crate::protocol::Refusal;
 use crate::relay::TrafficCounters;
 use crate::relay::dialer::{Destinations, PortLease, ServiceDialer, SocketHistory, Verdict};
@@ -40,6 +40,8 @@ struct ConnectedSocket {
     /// Dropped before `socket`.
     port: PortLease,
     socket: DatagramSocket,
+    /// The service's address as the kernel uses it.
+    address: SocketAddr,
     header: Arc<[u8]>,
     destinations: Arc<Destinations>,
     history: Mutex<SocketHistory>,
@@ -100,6 +102,13 @@ impl ServiceSocket {
                 _ = sockets.changed() => continue,
             };
             match result {
+                Some((_, Peer { remote, .. })) if remote.ip() != current.address.ip() => {
+                    // It has arrived before the socket was connected.
+                }
+                Some((_, Peer { remote, .. })) if remote.port() != current.address.port() => {
+                    counters.record_dropped_datagrams(1);
+                    self.dialer.record_foreign_reply(current.address, remote);
+                }
                 Some((payload, _)) => {
                     let mut history = current.history.lock().unwrap();
                     (current.destinations).record_reply(Instant::now(), &mut history);
@@ -145,7 +154,7 @@ impl ServiceSocket {
         (current.destinations).record_send(Instant::now(), &mut current.history.lock().unwrap());
         let send = || {
             let mut sent = self.sent.lock().unwrap();
-            current.socket.try_send(data, segment_length, None)?;
+            (current.socket).try_send_to(data, segment_length, current.address, None)?;
             sent.count +=
                 segment_length.map_or(1, |length| data.len().div_ceil(length.max(1).into())) as u64;
             sent.payload_bytes += data.len() as u64;
@@ -178,6 +187,14 @@ impl ServiceSocket {
     }
 }
 
+/// Linux sends datagrams for an unspecified address to the socket's own.
+fn resolve_unspecified(mut address: SocketAddr, local_address: SocketAddr) -> SocketAddr {
+    if address.ip().to_canonical().is_unspecified() {
+        address.set_ip(local_address.ip());
+    }
+    address
+}
+
 /// The time within which `error` recurs, if it says that a destination is unreachable.
 fn find_error_interval(error: &io::Error) -> Option<Duration> {
     match error.raw_os_error()? {
@@ -206,6 +223,7 @@ impl ConnectedSocket {
         let socket = DatagramSocket::from_connected(socket)?;
         (dialer.destinations).update_socket_count(Instant::now(), address, 1);
         Ok(Self {
+            address: resolve_unspecified(address, socket.local_addr()?),
             socket,
             header,
             destinations: Arc::clone(&dialer.destinations),

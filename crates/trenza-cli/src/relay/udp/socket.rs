@@ -23,7 +23,7 @@ use crate::daemon::listener::bind_address;
 use crate::relay::{TrafficCounters, read_boot_time};
 
 /// Holds a burst such as a video key frame.
-pub const RECEIVE_BUFFER_LENGTH: usize = 4 << 20;
+const RECEIVE_BUFFER_LENGTH: usize = 4 << 20;
 /// Datagrams for a device that has left wait for ARP, and each such device then takes up to
 /// `unres_qlen_bytes` (208 KiB) of the send buffer that all sources of a forward share.
 const FORWARD_SEND_BUFFER_LENGTH: usize = 8 << 20;
@@ -41,7 +41,15 @@ thread_local! {
 pub struct Peer {
     pub remote: SocketAddr,
     /// On a wildcard socket, the address that the peer used, from which its replies must come.
-    pub local_ip: Option<IpAddr>,
+    pub local: Option<LocalAddress>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct LocalAddress {
+    ip: IpAddr,
+    /// The interface of a link-local IPv6 address, without which Linux refuses it as a source
+    /// (`ip6_datagram_send_ctl`). It is 0 for others, whose replies follow the routing table.
+    interface_index: u32,
 }
 
 pub struct DatagramSocket {
@@ -147,27 +155,36 @@ impl DatagramSocket {
             .filter(|age| *age <= read_boot_time() - *self.empty_time.lock().unwrap());
         let peer = Peer {
             remote: (message.address.and_then(convert_address)).ok_or(ErrorKind::InvalidData)?,
-            local_ip: message.cmsgs()?.find_map(find_reply_source),
+            local: message.cmsgs()?.find_map(find_reply_source),
         };
         let length = message.bytes;
         Ok((buffer[..length].to_vec(), peer, age.unwrap_or_default()))
     }
 
-    /// Sends a datagram, or several of `segment_length`, to `peer` or else to the connected address.
+    /// Sends a datagram, or several of `segment_length`, to a source of a forward.
     pub(super) fn try_send(
         &self,
         data: &[u8],
         segment_length: Option<u16>,
-        peer: Option<Peer>,
+        peer: Peer,
     ) -> io::Result<()> {
-        if let Some(peer) = peer
-            && (self.absent_hosts.lock().unwrap())
-                .is_host_absent(self.socket.get_ref(), peer.remote.ip())
+        if (self.absent_hosts.lock().unwrap())
+            .is_host_absent(self.socket.get_ref(), peer.remote.ip())
         {
             return Err(ErrorKind::HostUnreachable.into());
         }
+        self.try_send_to(data, segment_length, peer.remote, peer.local)
+    }
+
+    pub(super) fn try_send_to(
+        &self,
+        data: &[u8],
+        segment_length: Option<u16>,
+        destination: SocketAddr,
+        local: Option<LocalAddress>,
+    ) -> io::Result<()> {
         let (ipv4_info, ipv6_info);
-        let source = match peer.and_then(|peer| peer.local_ip) {
+        let source = match local.map(|local| local.ip) {
             None => None,
             Some(IpAddr::V4(ip)) => {
                 let s_addr = ip.to_bits().to_be();
@@ -181,20 +198,19 @@ impl DatagramSocket {
             Some(IpAddr::V6(ip)) => {
                 let s6_addr = ip.octets();
                 ipv6_info = libc::in6_pktinfo {
-                    ipi6_ifindex: 0,
+                    ipi6_ifindex: local.map_or(0, |local| local.interface_index),
                     ipi6_addr: libc::in6_addr { s6_addr },
                 };
                 Some(ControlMessage::Ipv6PacketInfo(&ipv6_info))
             }
         };
         let segments = segment_length.as_ref().map(ControlMessage::UdpGsoSegments);
-        let destination = peer.map(|peer| SockaddrStorage::from(peer.remote));
         sendmsg(
             self.socket.as_raw_fd(),
             &[IoSlice::new(data)],
             &Vec::from_iter(source.into_iter().chain(segments)),
             MsgFlags::empty(),
-            destination.as_ref(),
+            Some(&SockaddrStorage::from(destination)),
         )?;
         Ok(())
     }
@@ -230,15 +246,23 @@ fn find_error(control: ControlMessageOwned) -> Option<io::Error> {
     (!is_lost_fragment).then(|| io::Error::from_raw_os_error(error.ee_errno as i32))
 }
 
-fn find_reply_source(control: ControlMessageOwned) -> Option<IpAddr> {
+fn find_reply_source(control: ControlMessageOwned) -> Option<LocalAddress> {
     match control {
         // Unlike `ipi_addr`, this is a local address for a broadcast too (ip(7)).
-        ControlMessageOwned::Ipv4PacketInfo(info) => {
-            Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into())
-        }
+        ControlMessageOwned::Ipv4PacketInfo(info) => Some(LocalAddress {
+            ip: info.ipi_spec_dst.s_addr.to_ne_bytes().into(),
+            interface_index: 0,
+        }),
         ControlMessageOwned::Ipv6PacketInfo(info) => {
             let ip = Ipv6Addr::from(info.ipi6_addr.s6_addr);
-            (!ip.is_multicast() && ip.to_ipv4_mapped().is_none()).then_some(ip.into())
+            (!ip.is_multicast() && ip.to_ipv4_mapped().is_none()).then_some(LocalAddress {
+                ip: ip.into(),
+                interface_index: if ip.is_unicast_link_local() {
+                    info.ipi6_ifindex
+                } else {
+                    0
+                },
+            })
         }
         _ => None,
     }

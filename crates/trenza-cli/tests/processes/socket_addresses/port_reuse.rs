@@ -1,4 +1,4 @@
-//! Which source ports UDP flows get when the hold-down does not protect an earlier flow's.
+//! Which source ports UDP flows get when the owners of earlier flows' ports are unknown.
 
 use std::collections::HashSet;
 use std::net::UdpSocket;
@@ -98,30 +98,6 @@ fn a_used_port_is_not_reused_while_unused_ones_are_left() {
 
 #[test]
 #[ignore = "needs root"]
-fn a_port_to_which_the_service_still_sends_is_not_reused() {
-    run_in_namespace("true", || {
-        let (mut testbed, busy_ports) = (PortTestbed::new(7102), 20000..20024);
-        testbed.record_used_ports(EPHEMERAL_PORTS);
-        let service = testbed.service.try_clone().unwrap();
-        let ports = std::thread::scope(|scope| {
-            let flows = scope.spawn(|| testbed.collect_source_ports(0));
-            while !flows.is_finished() {
-                for port in busy_ports.clone() {
-                    service.send_to(b"update", ("127.0.0.1", port)).unwrap();
-                }
-                sleep(Duration::from_millis(20));
-            }
-            flows.join().unwrap()
-        });
-        assert!(
-            !ports.iter().any(|port| busy_ports.contains(port)),
-            "{ports:?}"
-        );
-    });
-}
-
-#[test]
-#[ignore = "needs root"]
 fn gateways_that_share_no_table_use_different_ports() {
     run_in_namespace("true", || {
         let mut testbed = PortTestbed::new(7103);
@@ -132,10 +108,8 @@ fn gateways_that_share_no_table_use_different_ports() {
 
 const DEFAULT_PORTS: Range<u16> = 32768..61000;
 const NAMED_FORWARD_PORT: u16 = 30001;
-/// Longer than a port check.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A service `cluster.test:7000`, and a forward whose deadline is shorter than a port check.
+/// A service `cluster.test:7000`, and a forward with a short deadline.
 impl PortTestbed {
     fn start_with_name(has_connector: bool, used_ports: Range<u16>) -> Self {
         let mut testbed = create_clean_testbed(1, 1, 200);
@@ -184,92 +158,18 @@ impl PortTestbed {
     }
 }
 
-/// Waits until 256 ports have been checked, and returns their addresses.
-fn wait_for_listeners() -> Vec<SocketAddr> {
-    let addresses = trenza_cli::testbed::wait_for("256 listeners", || {
-        let filter = "src 127.0.0.1 and sport >= 32768";
-        let text = run_successfully(Command::new("ss").args(["-Hlun", filter]));
-        let addresses = Vec::from_iter(text.split_whitespace().flat_map(str::parse));
-        Ok((addresses.len() >= 256).then_some(addresses))
-    });
-    sleep(CHECK_TIMEOUT);
-    addresses.unwrap()
-}
-
 #[test]
 #[ignore = "needs root"]
-fn flows_wait_for_no_port_check_after_a_restart_or_for_a_new_address() {
+fn no_flow_waits_after_an_upgrade_of_a_node_that_has_used_every_port() {
     for has_connector in [false, true] {
         run_in_namespace("true", || {
             let mut testbed = PortTestbed::start_with_name(has_connector, DEFAULT_PORTS);
-            wait_for_listeners();
             testbed.assert_first_datagrams_arrive(21000..21020);
             testbed.service = bind_socket("127.0.0.101:7000".parse().unwrap());
             write_hosts_file(&testbed.testbed, &[[127, 0, 0, 101].into()]);
             // A name with flows is looked up every 2 s.
             sleep(Duration::from_secs(4));
             testbed.assert_first_datagrams_arrive(21020..21040);
-        });
-    }
-}
-
-#[test]
-#[ignore = "needs root"]
-fn a_flow_takes_an_unused_port_of_another_block_instead_of_waiting_for_a_check() {
-    let script = "echo 40000 42047 > /proc/sys/net/ipv4/ip_local_port_range";
-    run_in_namespace(script, || {
-        let testbed = PortTestbed::start_with_name(false, 40000..40512);
-        testbed.assert_first_datagrams_arrive(21000..21100);
-    });
-}
-
-#[test]
-#[ignore = "needs root"]
-fn a_port_check_counts_towards_the_deadline_and_no_other_senders_datagram_is_a_reply() {
-    for has_connector in [false, true] {
-        run_in_namespace("true", || {
-            let testbed = PortTestbed::start_with_name(has_connector, DEFAULT_PORTS);
-            let sender = bind_socket("127.0.0.102:7001".parse().unwrap());
-            for address in wait_for_listeners() {
-                sender.send_to(&[0; 65_507], address).unwrap();
-            }
-            testbed.send_from(21000, b"late");
-            let pointer = "/services/4/dropped_datagram_count";
-            wait_for_status(testbed.get_service_node(), pointer, 1);
-            let client = testbed.send_from(21000, b"request");
-            let (payload, source) = receive_datagram(&testbed.service);
-            assert_eq!(payload, b"request");
-            testbed.service.send_to(b"reply", source).unwrap();
-            assert_eq!(receive_datagram(&client).0, b"reply");
-        });
-    }
-}
-
-/// The datagrams are 100 ms apart, which exceeds the largest interval that their headers hold.
-#[test]
-#[ignore = "needs root"]
-fn a_port_check_drops_only_the_datagrams_that_it_makes_late() {
-    for has_connector in [false, true] {
-        run_in_namespace("true", || {
-            let testbed = PortTestbed::start_with_name(has_connector, DEFAULT_PORTS);
-            let sender = bind_socket("127.0.0.102:7001".parse().unwrap());
-            for address in wait_for_listeners() {
-                sender.send_to(b"scan", address).unwrap();
-            }
-            let ip = testbed.testbed.ip();
-            let client = bind_socket((ip, 21000).into());
-            // The check takes 1.5 s, and the deadline is 1.2 s.
-            for index in 0..=13 {
-                client.send_to(&[index], (ip, NAMED_FORWARD_PORT)).unwrap();
-                sleep(Duration::from_millis(100));
-            }
-            let first_index = receive_datagram(&testbed.service).0[0];
-            assert!((1..=12).contains(&first_index), "{first_index}");
-            for index in first_index + 1..=13 {
-                assert_eq!(receive_datagram(&testbed.service).0, [index]);
-            }
-            let pointer = "/services/4/dropped_datagram_count";
-            wait_for_status(testbed.get_service_node(), pointer, first_index);
         });
     }
 }

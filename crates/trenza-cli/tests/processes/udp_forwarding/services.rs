@@ -40,7 +40,7 @@ fn a_source_port_is_not_reused_after_an_agents_stop_or_a_gateways_crash() {
 
     let path = testbed.gateways[0].state_directory().join("udp-ports");
     wait_until("the record of each port", || {
-        let text = std::fs::read_to_string(&path).unwrap();
+        let text = std::fs::read_to_string(&path).unwrap_or_default();
         (sources.iter()).all(|source| text.contains(&format!("\"{source}\"")))
     });
     testbed.agents[0].kill();
@@ -143,9 +143,10 @@ fn a_flow_to_a_stopped_service_keeps_no_socket_of_its_earlier_attempts() {
         client.send_to(b"sample", forward).unwrap();
         get_status(gateway)["services"][4]["opened_count"].as_u64() >= Some(5)
     });
-    let text = std::fs::read_to_string(gateway.state_directory().join("udp-ports")).unwrap();
-    let release_count = text.lines().filter(|line| !line.contains("null")).count();
-    assert!(release_count >= 2, "{text}");
+    let filter = format!("src {0} and dst {0}", forward.ip());
+    let sockets = run_successfully(std::process::Command::new("ss").args(["-Hun", &filter]));
+    let socket_count = sockets.lines().filter(|line| line.contains(":*")).count();
+    assert!((1..=3).contains(&socket_count), "{sockets}");
 }
 
 #[test]

@@ -122,7 +122,7 @@ mod tests {
     fn send_datagram(table: &mut FlowTable, port: usize) -> Option<NewFlow> {
         let source = Peer {
             remote: ([127, 0, 0, 1], port as u16).into(),
-            local_ip: None,
+            local: None,
         };
         let mut new_flow = None;
         table.find_queue(source, |flow| new_flow = Some(flow));

@@ -68,7 +68,7 @@ fn create_sockets() -> (UdpSocket, FlowSocket) {
     let socket = DatagramSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let peer = Peer {
         remote: service.local_addr().unwrap(),
-        local_ip: None,
+        local: None,
     };
     (service, FlowSocket::Forward(Arc::new(socket), peer))
 }

@@ -1,0 +1,165 @@
+//! The entries of one pool, in a file in memory that the processes of a host share.
+//!
+//! Invariant: a flow's claim and release are written while its socket is bound to the port. The file
+//! therefore needs no lock, with which a paused process could block the others.
+//!
+//! An owner is stored XORed with its `free_time_s`. If only one of the two words was written, as at
+//! a crash or by a release without owners, the entry thus names no vehicle.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::sync::Mutex;
+
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::process::geteuid;
+
+use super::PoolKey;
+use super::ownership::{Entry, Owner};
+
+const DIRECTORY: &str = "/dev/shm";
+/// Positions in the file, in 64-bit little-endian words. It starts with each port's `free_time_s`.
+const OWNERS_INDEX: usize = 1 << 16;
+const ID_INDEX: usize = 2 << 16;
+const VERSION_INDEX: usize = ID_INDEX + 1;
+const WORD_COUNT: usize = VERSION_INDEX + 1;
+
+type Word = [u8; size_of::<u64>()];
+
+pub enum Table {
+    Shared(File),
+    /// For a process that cannot use [`DIRECTORY`].
+    Private(Mutex<Vec<Word>>),
+}
+
+impl Table {
+    /// `name_prefix` is the result of [`build_name_prefix`].
+    pub fn open_shared(name_prefix: &str, key: PoolKey) -> io::Result<Self> {
+        let (source, service_port) = (key.source_address, key.service_port);
+        let path = format!("{DIRECTORY}/{name_prefix}{source}-{service_port}");
+        // Every user can create names in the directory.
+        let file = (File::options().read(true).write(true).create(true))
+            .mode(0o600)
+            .custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK)
+            .open(&path)?;
+        let metadata = file.metadata()?;
+        if metadata.uid() != geteuid().as_raw() || metadata.nlink() != 1 {
+            let message = format!("{path} belongs to another user, or has another name");
+            return Err(io::Error::new(ErrorKind::PermissionDenied, message));
+        }
+        // No later write can then fail for lack of space.
+        let length = compute_offset(WORD_COUNT);
+        fallocate(&file, FallocateFlags::empty(), 0, length)?;
+        Ok(Self::Shared(file))
+    }
+
+    pub fn create_private() -> Self {
+        Self::Private(Mutex::new(vec![Word::default(); WORD_COUNT]))
+    }
+
+    /// Whether a process that starts now would use the same table.
+    pub fn is_shared(&self) -> bool {
+        matches!(self, Self::Shared(file) if file.metadata().is_ok_and(|each| each.nlink() > 0))
+    }
+
+    /// A random number that tells this table from one that replaces it, as after a reboot.
+    pub fn read_or_create_id(&self) -> io::Result<u64> {
+        if self.read_word(ID_INDEX)? == 0 {
+            self.write_word(ID_INDEX, rand::random_range(1..=u64::MAX))?;
+        }
+        self.read_word(ID_INDEX)
+    }
+
+    /// A number that changes after each write of an entry.
+    pub fn read_version(&self) -> io::Result<u64> {
+        self.read_word(VERSION_INDEX)
+    }
+
+    pub fn read_entries(&self, ports: RangeInclusive<u16>) -> io::Result<Vec<(u16, Entry)>> {
+        let first_port = *ports.start();
+        let times = self.read_words(first_port.into(), ports.len())?;
+        let owners = self.read_words(OWNERS_INDEX + usize::from(first_port), ports.len())?;
+        let words = times.into_iter().zip(owners).enumerate();
+        Ok(Vec::from_iter(words.map(|(index, (time, owner))| {
+            let free_time_s = u64::from_le_bytes(time);
+            let owner = Owner::from(u64::from_le_bytes(owner) ^ free_time_s);
+            (first_port + index as u16, Entry { owner, free_time_s })
+        })))
+    }
+
+    pub fn read_entry(&self, port: u16) -> io::Result<Entry> {
+        Ok(self.read_entries(port..=port)?[0].1)
+    }
+
+    pub fn write_entry(&self, port: u16, entry: Entry) -> io::Result<()> {
+        self.write_word(port.into(), entry.free_time_s)?;
+        let owner = entry.owner.to_bits() ^ entry.free_time_s;
+        self.write_word(OWNERS_INDEX + usize::from(port), owner)?;
+        self.write_word(VERSION_INDEX, rand::random())
+    }
+
+    fn read_word(&self, index: usize) -> io::Result<u64> {
+        Ok(u64::from_le_bytes(self.read_words(index, 1)?[0]))
+    }
+
+    fn read_words(&self, index: usize, count: usize) -> io::Result<Vec<Word>> {
+        match self {
+            Self::Shared(file) => {
+                let mut words = vec![Word::default(); count];
+                file.read_exact_at(words.as_flattened_mut(), compute_offset(index))?;
+                Ok(words)
+            }
+            Self::Private(words) => Ok(words.lock().unwrap()[index..index + count].to_vec()),
+        }
+    }
+
+    fn write_word(&self, index: usize, value: u64) -> io::Result<()> {
+        match self {
+            Self::Shared(file) => file.write_all_at(&value.to_le_bytes(), compute_offset(index))?,
+            Self::Private(words) => words.lock().unwrap()[index] = value.to_le_bytes(),
+        }
+        Ok(())
+    }
+}
+
+/// The start of the names of this user's tables in this network namespace.
+pub fn build_name_prefix() -> String {
+    let namespace = std::fs::metadata("/proc/self/ns/net").map_or(0, |entry| entry.ino());
+    format!("trenza-udp-ports-{}-{namespace}-", geteuid().as_raw())
+}
+
+/// The pools for which some process has created a shared table.
+pub fn list_shared_pools(name_prefix: &str) -> impl Iterator<Item = PoolKey> {
+    let files = std::fs::read_dir(DIRECTORY).into_iter().flatten().flatten();
+    files.filter_map(move |file| {
+        let name = file.file_name().into_string().ok()?;
+        let (source, service_port) = name.strip_prefix(name_prefix)?.split_once('-')?;
+        Some(PoolKey {
+            source_address: source.parse().ok()?,
+            service_port: service_port.parse().ok()?,
+        })
+    })
+}
+
+fn compute_offset(word_index: usize) -> u64 {
+    (word_index * size_of::<Word>()) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_of_only_the_time_takes_a_port_from_its_earlier_owner() {
+        let (table, owner) = (Table::create_private(), Owner::from_name("ambulance-001"));
+        let entry = Entry::new_released(owner, 0);
+        for free_time_s in [u64::MAX, 9121] {
+            table.write_entry(u16::MAX, entry).unwrap();
+            assert_eq!(table.read_entry(u16::MAX).unwrap(), entry);
+            table.write_word(u16::MAX.into(), free_time_s).unwrap();
+            let entry = table.read_entry(u16::MAX).unwrap();
+            assert!(!entry.is_available_to(owner, 9000));
+        }
+    }
+}
