@@ -31,8 +31,6 @@ use crate::upload::{Manifest, Spool};
 
 /// How long a stopping agent waits for its resets and last report to be confirmed: three satellite round trips.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long it then waits for the spool's disk.
-const SPOOL_STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Agent {
     config: AgentConfig,
@@ -74,9 +72,6 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let _ = tokio::time::timeout(STOP_TIMEOUT, join(stop_forwards, agent.send_last_report())).await;
     endpoint.shutdown(0, AGENT_STOP_REASON).await;
     agent.save_usage().await;
-    if let Some(spool) = &agent.spool {
-        let _ = tokio::time::timeout(SPOOL_STOP_TIMEOUT, spool.restore_deleted_files()).await;
-    }
     Ok(())
 }
 

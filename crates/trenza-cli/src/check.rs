@@ -17,7 +17,13 @@ use crate::status::describe_expiry;
 pub fn run(path: &Path) -> Result<()> {
     let describe = || path.display().to_string();
     let (files, state_directory, role) = match AnyConfig::load(path)? {
-        AnyConfig::Agent(config) => (config.tls, config.state_directory, Role::Vehicle),
+        AnyConfig::Agent(config) => {
+            if config.spool_directory.is_some() {
+                (crate::upload::ensure_spool_support().context("key spool_directory"))
+                    .with_context(describe)?;
+            }
+            (config.tls, config.state_directory, Role::Vehicle)
+        }
         AnyConfig::Connector(config) => (config.tls, config.state_directory, Role::Connector),
         AnyConfig::Gateway(config) => {
             config.load_ticket_secret().with_context(describe)?;

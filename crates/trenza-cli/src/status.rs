@@ -294,12 +294,18 @@ pub struct UploadStatus {
     pub failed_attempt_count: u64,
 }
 
-#[derive(Debug, Deserialize, Serialize)]
+#[derive(Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
 pub struct SpoolStatus {
     pub pending_count: usize,
     pub pending_bytes: u64,
     /// Pending files whose latest upload failed.
     pub failed_count: usize,
+    /// Saved files that are not deleted yet, and their disk space.
+    pub retained_count: u64,
+    pub retained_bytes: u64,
+    /// Why the spool uploads nothing.
+    pub error: Option<String>,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]

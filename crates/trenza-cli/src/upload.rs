@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::counters::UploadCounters;
 pub use self::receiver::UploadReceiver;
 pub use self::sender::LocalRelay;
-pub use self::spool::{NamePattern, OwnDirectories, Spool, sync_spool};
+pub use self::spool::{NamePattern, OwnDirectories, Spool, ensure_spool_support, sync_spool};
 pub use self::store::mark_hidden_stores;
 
 /// A file is saved, and resumed, in parts of this many bytes. Part of the stored format.
@@ -37,9 +37,6 @@ const MIN_BUFFER_COST: u64 = 128 << 10;
 /// An agent's budget for files of several parts, and again for smaller ones. A gateway that still
 /// counts streams that the agent has aborted interrupts an attempt, which is then repeated.
 pub const AGENT_BUFFER_BUDGET: usize = VEHICLE_BUFFER_BUDGET / 2;
-
-/// Part of the reason of an attempt that has waited for space. Agents recognize it, so it must not change.
-const SPACE_WAIT_REASON: &str = "bytes of space in upload_store";
 
 /// What the upload of a file of `size` bytes counts against those budgets.
 pub fn compute_buffer_cost(size: u64) -> u32 {
@@ -74,12 +71,13 @@ pub enum Reply {
         acknowledged_bytes: Option<u64>,
     },
     /// The receipt: the whole file is verified and stored durably under `name`.
-    Saved {
-        name: String,
-    },
+    Saved { name: String },
     Failed {
         kind: FailureKind,
         reason: String,
+        /// Whether the attempt has waited for space in the store, which a smaller file may find.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        lacks_space: bool,
     },
 }
 
@@ -92,6 +90,8 @@ enum Cause {
     Interrupted,
     #[error("the store is busy")]
     StoreBusy,
+    #[error("other uploads have filled the store")]
+    NoSpace,
 }
 
 /// Whether another attempt may succeed.
@@ -108,10 +108,15 @@ pub enum FailureKind {
 
 impl FailureKind {
     pub fn with_reason(self, reason: impl Display) -> Reply {
+        self.build_reply(reason, false)
+    }
+
+    fn build_reply(self, reason: impl Display, lacks_space: bool) -> Reply {
         /// Keeps the reply below the message length limit, even with JSON escapes.
         const MAX_REASON_LENGTH: usize = 600;
         Reply::Failed {
             kind: self,
+            lacks_space,
             reason: format!("{reason:#}")
                 .chars()
                 .take(MAX_REASON_LENGTH)

@@ -37,6 +37,9 @@ pub struct AgentConfig {
     pub spool_directory: Option<PathBuf>,
     #[serde(default)]
     pub spool_ignore_patterns: Vec<NamePattern>,
+    /// How long a saved file stays in the spool's `.trenza-sent`.
+    #[serde(default = "get_default_spool_retention_s")]
+    pub spool_retention_s: u32,
     pub metrics_listen: Option<SocketAddr>,
     pub qlog_directory: Option<PathBuf>,
     /// Selects `CongestionAlgorithm::Competitive`, which triples an upload's share beside TCP. It is off
@@ -48,6 +51,11 @@ pub struct AgentConfig {
     pub links: Vec<LinkConfig>,
     #[serde(default)]
     pub forwards: Vec<ForwardConfig>,
+}
+
+/// Far longer than an `open` takes, yet short, because the files are patient data.
+fn get_default_spool_retention_s() -> u32 {
+    300
 }
 
 impl Config for AgentConfig {

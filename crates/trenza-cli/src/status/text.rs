@@ -73,9 +73,10 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
     if let Some(spool) = &agent.spool {
         let (count, bytes) = (spool.pending_count, DecimalBytes(spool.pending_bytes));
         uploads += &format!(
-            "\nSpool: {count} pending ({bytes}), {} failed",
-            spool.failed_count
+            "\nSpool: {count} pending ({bytes}), {} failed, {} retained",
+            spool.failed_count, spool.retained_count
         );
+        uploads.extend(spool.error.iter().map(|error| format!("; {error}")));
     }
     vec![
         format_table("LINK,STATE,RTT,LOSS,CAPACITY,SENT,RECEIVED,FAILURES", links),

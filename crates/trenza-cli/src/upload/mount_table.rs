@@ -23,8 +23,6 @@ struct Mount {
     is_whole: bool,
     /// The `upperdir` option of an overlay, as its creator wrote it.
     upper_directory: Option<PathBuf>,
-    /// Likewise its `workdir`.
-    work_directory: Option<PathBuf>,
 }
 
 pub struct MountTable(Vec<Mount>);
@@ -56,16 +54,15 @@ impl MountTable {
         }
     }
 
-    /// The directory that stores the new files of the overlay that holds `path`.
-    pub fn find_upper_directory(&self, path: &Path) -> Option<&Path> {
-        let directory = self.find_mount(path)?.upper_directory.as_deref();
-        directory.filter(|directory| directory.is_absolute())
-    }
-
-    /// The `workdir` of the overlay that holds `path`.
-    pub fn find_work_directory(&self, path: &Path) -> Option<&Path> {
-        let directory = self.find_mount(path)?.work_directory.as_deref();
-        directory.filter(|directory| directory.is_absolute())
+    /// For `path` on the overlay `mount_id`: the overlay's `upperdir`, and the path relative to that.
+    pub fn find_upper_layer(&self, mount_id: u64, path: &Path) -> Option<(&Path, PathBuf)> {
+        let mount = self.0.iter().find(|mount| mount.id == mount_id)?;
+        let directory = (mount.upper_directory.as_deref()).filter(|path| path.is_absolute())?;
+        let relative_path = path.strip_prefix(&mount.mount_point).ok()?;
+        Some((
+            directory,
+            mount.root.strip_prefix("/").ok()?.join(relative_path),
+        ))
     }
 
     /// The mount that holds `path`. Skips bind mounts of a directory onto itself, which sandboxes
@@ -113,7 +110,6 @@ fn parse_mount(fields: Vec<&[u8]>) -> Option<Mount> {
         root: decode_octal_escapes(root),
         mount_point: decode_octal_escapes(mount_point),
         upper_directory: find_path(b"upperdir="),
-        work_directory: find_path(b"workdir="),
         is_whole: root == b"/"
             || options.any(|option| option.strip_prefix(b"subvol=") == Some(root)),
     })

@@ -93,7 +93,9 @@ impl UploadReceiver {
             Err(error) => {
                 let description = format!("{error:#}");
                 let kind = match error.downcast_ref() {
-                    Some(Cause::Interrupted | Cause::StoreBusy) => FailureKind::Interrupted,
+                    Some(Cause::Interrupted | Cause::StoreBusy | Cause::NoSpace) => {
+                        FailureKind::Interrupted
+                    }
                     Some(Cause::Rejected) => FailureKind::Rejected,
                     None => FailureKind::NotStored,
                 };
@@ -102,7 +104,8 @@ impl UploadReceiver {
                 } else {
                     warn!(vehicle, file, error = description, "upload failed");
                 }
-                kind.with_reason(error.root_cause())
+                let lacks_space = matches!(error.downcast_ref(), Some(Cause::NoSpace));
+                kind.build_reply(error.root_cause(), lacks_space)
             }
         };
         self.counters.record_end(size, &reply);

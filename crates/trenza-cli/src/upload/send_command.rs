@@ -129,7 +129,7 @@ impl Progress {
                 }
                 (self.bar).set_position(self.bar.position() - previous_bytes + saved_bytes);
             }
-            UploadEvent::StoreFailed(_) => {}
+            UploadEvent::StoreFailed(_) | UploadEvent::WaitingForSpace => {}
             UploadEvent::Retrying(reason) => {
                 if self.last_retry_reason.replace(reason.to_owned()) != reason {
                     self.bar.suspend(|| eprintln!("retrying: {reason}"));

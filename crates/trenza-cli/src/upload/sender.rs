@@ -30,6 +30,8 @@ pub enum UploadEvent<'a> {
     Saved(u64),
     /// An attempt failed for this reason, and another follows.
     Retrying(&'a str),
+    /// The attempt has ended because other uploads have filled the store.
+    WaitingForSpace,
     /// The store has failed, for this many times in all.
     StoreFailed(u32),
 }
@@ -97,7 +99,16 @@ impl Sender<'_> {
             source.ensure_unchanged()?;
             let (kind, reason) = match reply {
                 Reply::Saved { name } => return Ok(Receipt { name, sha256 }),
-                Reply::Failed { kind, reason } => (kind, reason.replace(char::is_control, " ")),
+                Reply::Failed {
+                    kind,
+                    reason,
+                    lacks_space,
+                } => {
+                    if lacks_space {
+                        on_event(UploadEvent::WaitingForSpace);
+                    }
+                    (kind, reason.replace(char::is_control, " "))
+                }
                 Reply::Progress { saved_bytes, .. } => {
                     bail!("the gateway reported saved_bytes = {saved_bytes}, past the file's end")
                 }

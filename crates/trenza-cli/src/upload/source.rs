@@ -1,23 +1,21 @@
 //! A local file that is being uploaded, and the checks of whether its producer has finished.
 
-mod mappings;
 mod writers;
 
 use std::fs::{File, Metadata};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use self::mappings::{MappedAccess, find_mapped_access};
-pub use self::writers::is_on_overlayfs;
-use self::writers::{has_other_descriptor, has_writer, is_open_for_writing};
+use self::writers::has_writer;
 use super::Manifest;
 use super::name::validate_file;
 
@@ -27,6 +25,8 @@ const CHUNK_LENGTH: u64 = 64 << 10;
 const HASH_TURN_LENGTH: u64 = 4 << 20;
 /// A verification starts again if the ctime changes during it, which `chmod` and `link` also cause.
 const MAX_VERIFICATION_COUNT: usize = 3;
+/// Delay before a file on which another process has a write lease is opened again.
+const LEASE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The file was modified after its upload began.
 #[derive(Debug, thiserror::Error)]
@@ -54,10 +54,12 @@ impl From<&Metadata> for Fingerprint {
 #[derive(Clone)]
 pub struct SourceFile {
     file: Arc<File>,
+    /// The same file in the upper layer of its overlay. It is never read.
+    upper_file: Option<Arc<File>>,
     pub name: String,
     pub fingerprint: Fingerprint,
-    /// The ctime when the file was opened, or at the last [`Self::verify_if_changed`].
-    initial_change_time: (i64, i64),
+    /// The ctime when the file was opened, or at the last verification that updates it.
+    verified_change_time: (i64, i64),
 }
 
 pub fn get_change_time(metadata: &Metadata) -> (i64, i64) {
@@ -69,8 +71,26 @@ impl SourceFile {
         // Without O_NONBLOCK, opening a FIFO would wait for a writer.
         let mut options = File::options();
         options.read(true).custom_flags(libc::O_NONBLOCK);
-        let path = path.to_owned();
-        spawn_blocking(move || Self::from_file(options.open(&path)?, &path)).await?
+        loop {
+            let (options, path) = (options.clone(), path.to_owned());
+            let try_open = move || match options.open(&path) {
+                // This has begun to break a write lease, which takes at most `fs.lease-break-time`.
+                Err(error) if error.kind() == ErrorKind::WouldBlock => None,
+                result => {
+                    Some((result.map_err(Into::into)).and_then(|file| Self::from_file(file, &path)))
+                }
+            };
+            match spawn_blocking(try_open).await? {
+                Some(result) => return result,
+                None => tokio::time::sleep(LEASE_RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Makes [`Self::ensure_finished`] see the mappings of a file on overlayfs.
+    pub fn with_upper_file(self, file: Option<File>) -> Self {
+        let upper_file = file.map(Arc::new);
+        Self { upper_file, ..self }
     }
 
     /// Only the last component of `path` is used, as the name.
@@ -82,9 +102,10 @@ impl SourceFile {
         validate_file(name, metadata.size())?;
         Ok(Self {
             file: Arc::new(file),
+            upper_file: None,
             name: name.to_owned(),
             fingerprint: Fingerprint::from(&metadata),
-            initial_change_time: get_change_time(&metadata),
+            verified_change_time: get_change_time(&metadata),
         })
     }
 
@@ -100,6 +121,15 @@ impl SourceFile {
     /// Fails with [`FileChanged`] unless the present content has the hash `sha256`. It reads the
     /// whole file, because no timestamp shows every write through a memory mapping.
     pub async fn verify_content(&self, sha256: &[u8; 32], on_progress: impl Fn()) -> Result<()> {
+        self.verify_version(sha256, on_progress).await.map(drop)
+    }
+
+    /// Like [`Self::verify_content`], but returns the ctime of the version that it has hashed.
+    async fn verify_version(
+        &self,
+        sha256: &[u8; 32],
+        on_progress: impl Fn(),
+    ) -> Result<(i64, i64)> {
         for _ in 0..MAX_VERIFICATION_COUNT {
             let change_time = get_change_time(&self.file.metadata()?);
             ensure!(
@@ -107,7 +137,7 @@ impl SourceFile {
                 FileChanged
             );
             if get_change_time(&self.file.metadata()?) == change_time {
-                return Ok(());
+                return Ok(change_time);
             }
         }
         Err(FileChanged.into())
@@ -115,13 +145,19 @@ impl SourceFile {
 
     /// Whether the ctime, which no writer can restore, has changed since the file was opened.
     pub fn has_new_change_time(&self) -> io::Result<bool> {
-        Ok(get_change_time(&self.file.metadata()?) != self.initial_change_time)
+        Ok(get_change_time(&self.file.metadata()?) != self.verified_change_time)
     }
 
-    /// For a change of the ctime before the first hash.
-    pub fn update_change_time(&mut self) -> io::Result<()> {
-        self.initial_change_time = get_change_time(&self.file.metadata()?);
+    /// Like [`Self::verify_content`], but also fails if the file has a writer. The lease comes first, so
+    /// that the hash covers every write of a writer that ends during it.
+    pub async fn verify_finished_content(&mut self, sha256: &[u8; 32]) -> Result<()> {
+        self.ensure_finished()?;
+        self.verified_change_time = self.verify_version(sha256, || ()).await?;
         Ok(())
+    }
+
+    pub fn get_verified_change_time(&self) -> (i64, i64) {
+        self.verified_change_time
     }
 
     /// Like [`Self::verify_content`], but only if the ctime has changed since its last success.
@@ -131,9 +167,9 @@ impl SourceFile {
         on_progress: impl Fn(),
     ) -> Result<()> {
         let change_time = get_change_time(&self.file.metadata()?);
-        if change_time != self.initial_change_time {
+        if change_time != self.verified_change_time {
             self.verify_content(sha256, on_progress).await?;
-            self.initial_change_time = change_time;
+            self.verified_change_time = change_time;
         }
         Ok(())
     }
@@ -220,63 +256,11 @@ impl SourceFile {
         Ok(())
     }
 
-    pub fn is_on_overlayfs(&self) -> io::Result<bool> {
-        is_on_overlayfs(&self.file)
-    }
-
-    pub fn is_open_for_writing(&self) -> io::Result<bool> {
-        is_open_for_writing(&self.file)
-    }
-
-    /// Returns the file with its present fingerprint. Fails with [`FileChanged`] if it is unfinished.
-    pub fn open_present_version(&self) -> Result<Self> {
-        let version = Self::from_file(self.file.try_clone()?, self.name.as_ref())?;
-        version.ensure_finished().map(|()| version)
-    }
-
-    /// Writes the present content to `output`, and returns its hash. Fails with [`FileChanged`] if that
-    /// content is unfinished.
-    pub fn copy_present_version(&self, output: &File) -> Result<[u8; 32]> {
-        let version = self.open_present_version()?;
-        let mut hash = digest::Context::new(&SHA256);
-        for offset in (0..version.fingerprint.size).step_by(CHUNK_LENGTH as usize) {
-            let chunk = version.read_chunk_blocking(offset)?;
-            hash.update(&chunk);
-            output.write_all_at(&chunk, offset)?;
-        }
-        version.ensure_finished()?;
-        ensure!(!version.has_new_change_time()?, FileChanged);
-        Ok(hash.finish().as_ref().try_into()?)
-    }
-
-    pub fn has_other_descriptor(&self) -> io::Result<bool> {
-        has_other_descriptor(&self.file)
-    }
-
-    /// Whether the file is on overlayfs, and mapped by visible processes that cannot write it.
-    pub fn has_mapped_reader(&self) -> Result<bool> {
-        Ok(self.is_on_overlayfs()? && find_mapped_access(&self.file)? == MappedAccess::Read)
-    }
-
-    /// Makes this and all its clones read through `file`, which must be the same inode.
-    pub fn replace_descriptor(&self, file: File) -> io::Result<()> {
-        // SAFETY: both descriptors are open, and the second stays open and keeps its owner.
-        let result =
-            unsafe { libc::dup3(file.as_raw_fd(), self.file.as_raw_fd(), libc::O_CLOEXEC) };
-        Ok(nix::errno::Errno::result(result).map(drop)?)
-    }
-
-    /// Waits until [`Self::ensure_finished`] detects every writer that exists now.
-    pub async fn wait_for_writer_detection(&self) -> io::Result<()> {
-        if is_on_overlayfs(&self.file)? {
-            mappings::expire_snapshot().await;
-        }
-        Ok(())
-    }
-
     /// Fails with [`FileChanged`] if the file has been written since it was opened, or still can be.
     pub fn ensure_finished(&self) -> Result<()> {
-        ensure!(!has_writer(&self.file)?, FileChanged);
+        for file in [&self.file].into_iter().chain(&self.upper_file) {
+            ensure!(!has_writer(file)?, FileChanged);
+        }
         self.ensure_unchanged()
     }
 }

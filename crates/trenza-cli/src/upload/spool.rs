@@ -1,15 +1,14 @@
-//! The spool directory: every finished file in it is uploaded, and removed after its receipt.
+//! The spool directory: every finished file in it is uploaded, and leaves it after its receipt.
 
 mod btrfs;
-mod deleted_files;
 mod directory;
 mod entries;
-mod former_entry;
 mod own_directories;
+mod platform;
 mod power_cycle;
-mod references;
-mod removal;
+mod recovery;
 mod restored_name;
+mod retention;
 mod sync_log;
 mod temporary_names;
 mod uploader;
@@ -17,18 +16,19 @@ mod watcher;
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
 
-use self::deleted_files::DeletedFiles;
 use self::directory::Directory;
 use self::entries::Entries;
 pub use self::own_directories::OwnDirectories;
+pub use self::platform::ensure_spool_support;
+use self::retention::RetainedFiles;
 use self::sync_log::SyncLog;
 pub use self::temporary_names::NamePattern;
 use self::temporary_names::TemporaryNames;
@@ -51,6 +51,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(4);
 struct Settings {
     path: PathBuf,
     state_directory: PathBuf,
+    retention_duration: Duration,
     temporary_names: TemporaryNames,
     own_directories: OwnDirectories,
     relay: LocalRelay,
@@ -58,13 +59,12 @@ struct Settings {
 
 enum State {
     Starting,
-    /// The directory cannot be opened.
-    Unavailable,
+    /// The directory cannot be used, for this reason.
+    Unavailable(String),
     Open {
         entries: Arc<Entries>,
         next_scan_time: Arc<Mutex<Instant>>,
-        /// Weak, so that the state keeps no unmounted disk in use.
-        deleted_files: Weak<DeletedFiles>,
+        retained_files: Arc<RetainedFiles>,
     },
 }
 
@@ -81,6 +81,7 @@ impl Spool {
         let settings = Arc::new(Settings {
             path: directory.to_owned(),
             state_directory: config.state_directory.clone(),
+            retention_duration: Duration::from_secs(config.spool_retention_s.into()),
             temporary_names: TemporaryNames::new(&config.spool_ignore_patterns),
             own_directories: OwnDirectories::new(config, directory),
             relay,
@@ -114,39 +115,27 @@ impl Spool {
         let _ = timeout_at(self.start_deadline, start).await;
     }
 
-    /// Returns the files that were written after their removal to the spool. It waits for the disk.
-    pub async fn restore_deleted_files(&self) {
-        let files = match &*self.state.borrow() {
-            State::Open { deleted_files, .. } => deleted_files.clone(),
-            State::Starting | State::Unavailable => return,
-        };
-        let (check_guard, check_end) = oneshot::channel::<()>();
-        // Unlike a blocking task, a thread does not hold up the shutdown of the caller's runtime.
-        let _ = std::thread::Builder::new().spawn(move || {
-            if let Some(files) = files.upgrade() {
-                files.run_last_check();
-            }
-            drop(check_guard);
-        });
-        let _ = check_end.await;
-    }
-
     pub fn get_status(&self) -> SpoolStatus {
         match &*self.state.borrow() {
             State::Open {
                 entries,
                 next_scan_time,
-                ..
+                retained_files,
             } => {
                 let mut status = entries.get_status();
+                retained_files.add_to_status(&mut status);
                 let is_blocked = next_scan_time.lock().unwrap().elapsed() > SCAN_TIMEOUT;
                 status.failed_count += usize::from(is_blocked);
                 status
             }
-            State::Starting | State::Unavailable => SpoolStatus {
-                pending_count: 0,
-                pending_bytes: 0,
+            State::Starting => SpoolStatus {
                 failed_count: 1,
+                ..SpoolStatus::default()
+            },
+            State::Unavailable(error) => SpoolStatus {
+                failed_count: 1,
+                error: Some(error.clone()),
+                ..SpoolStatus::default()
             },
         }
     }
@@ -157,6 +146,7 @@ async fn run_spool(settings: &Arc<Settings>, state: &watch::Sender<State>) {
     let (mut has_opened, mut last_error) = (false, String::new());
     loop {
         let open_uploader = || {
+            ensure_spool_support()?;
             // Later, it would race with a program that replaces the directory.
             if !has_opened {
                 fs_err::create_dir_all(&settings.path)?;
@@ -172,7 +162,7 @@ async fn run_spool(settings: &Arc<Settings>, state: &watch::Sender<State>) {
                 state.send_replace(State::Open {
                     entries: Arc::clone(&uploader.entries),
                     next_scan_time: Arc::clone(&uploader.next_scan_time),
-                    deleted_files: Arc::downgrade(&uploader.deleted_files),
+                    retained_files: Arc::clone(&uploader.retention.files),
                 });
                 uploader.run_scan_loop().await;
                 info!("spool_directory was unmounted or replaced");
@@ -182,8 +172,8 @@ async fn run_spool(settings: &Arc<Settings>, state: &watch::Sender<State>) {
                 if error != last_error {
                     warn!(path = ?settings.path, error, "cannot open spool_directory");
                 }
+                state.send_replace(State::Unavailable(error.clone()));
                 last_error = error;
-                state.send_replace(State::Unavailable);
             }
         }
         sleep(REOPEN_DELAY).await;
@@ -196,6 +186,7 @@ pub fn sync_spool(config_path: &Path) -> Result<()> {
     let Some(path) = &config.spool_directory else {
         return Ok(());
     };
+    ensure_spool_support()?;
     let sync_files = || match Directory::open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         directory => {

@@ -2,12 +2,15 @@
 
 pub mod faults;
 pub mod late_writers;
+mod platform;
+mod recovery;
+mod retention;
 mod senders;
 mod store_outage;
 
 use std::fs;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -37,6 +40,24 @@ pub fn read_saved_files(testbed: &Testbed) -> Vec<String> {
         .collect();
     contents.sort();
     contents
+}
+
+pub fn set_retention(testbed: &mut Testbed, retention_s: u32) {
+    let config = toml! { spool_retention_s = retention_s };
+    testbed.agents[0].merge_config(config).unwrap();
+}
+
+/// The entries of `.trenza-sent`.
+pub fn list_retained_files(spool: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(spool.join(".trenza-sent")).unwrap();
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Waits until the store has exactly the sorted contents `expected`.
+pub fn wait_for_saved_files(testbed: &Testbed, expected: &[&str]) {
+    wait_until("the expected files in the store", || {
+        testbed.get_upload_path(0, "").exists() && read_saved_files(testbed) == expected
+    });
 }
 
 #[test]
@@ -123,6 +144,7 @@ fn assert_restored_file_is_stored_once(name: &str) {
         testbed.get_upload_path(0, name).exists() && !spool.join(name).exists()
     });
     testbed.agents[0].kill();
+    fs::create_dir(spool.join(".trenza-removing")).unwrap();
     fs::write(spool.join(".trenza-removing").join(name), "old").unwrap();
     fs::write(spool.join(name), "new").unwrap();
     testbed.agents[0].start().unwrap();

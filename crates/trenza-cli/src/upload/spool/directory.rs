@@ -4,17 +4,17 @@ use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
-use rustix::fs::{AtFlags, CWD, StatxFlags, fstatfs, statx};
+use rustix::fs::fstatfs;
 
-use crate::upload::source::{Fingerprint, SourceFile, get_change_time};
+use crate::upload::mount_table::MountTable;
+use crate::upload::source::{FileChanged, Fingerprint, SourceFile, get_change_time};
 
-/// Holds a saved file during its last check, where no producer can open or replace it.
-pub const REMOVAL_DIRECTORY: &str = ".trenza-removing";
+const ENTRY_FLAGS: libc::c_int = libc::O_NOFOLLOW | libc::O_NONBLOCK;
 
 /// The time since the Unix epoch at which an inode was created, in seconds and nanoseconds.
 pub type BirthTime = (u64, u32);
@@ -46,66 +46,133 @@ impl From<&Metadata> for FileState {
 pub type Listing = Vec<(OsString, Option<FileState>)>;
 
 /// Stays the same directory when another is mounted or renamed over its path.
-pub struct Directory(File);
+pub struct Directory {
+    file: File,
+    /// `None` for other file systems than overlayfs, and where the layer is out of reach, as in a container.
+    upper_layer: Option<UpperLayer>,
+}
+
+/// Where an overlay stores the files that are written in one of its directories.
+struct UpperLayer {
+    root: PathBuf,
+    /// It exists only once the directory has been changed.
+    path: PathBuf,
+}
+
+impl UpperLayer {
+    fn find(directory: &File) -> Option<Self> {
+        let table = MountTable::read().ok()?;
+        let path = get_descriptor_path(directory).read_link().ok()?;
+        let (root, path) = table.find_upper_layer(read_mount_id(directory).ok()?, &path)?;
+        root.join(".").is_dir().then(|| Self {
+            root: root.to_owned(),
+            path: root.join(path),
+        })
+    }
+}
 
 impl Directory {
     pub fn open(path: &Path) -> io::Result<Self> {
-        open_with_flags(path, libc::O_DIRECTORY).map(Self)
+        let file = open_with_flags(path, libc::O_DIRECTORY)?;
+        // `is_at` would otherwise take this error for a new mount, at every scan.
+        read_mount_id(&file)?;
+        let upper_layer = UpperLayer::find(&file);
+        Ok(Self { file, upper_layer })
     }
 
     /// Fails with `ENOTDIR` if `name` is a symbolic link.
-    pub fn open_subdirectory(&self, name: &str) -> io::Result<Self> {
-        open_with_flags(&self.join(name), libc::O_DIRECTORY | libc::O_NOFOLLOW).map(Self)
+    pub fn open_subdirectory(&self, name: impl AsRef<Path>) -> io::Result<Self> {
+        Ok(Self {
+            file: open_with_flags(&self.join(&name), libc::O_DIRECTORY | libc::O_NOFOLLOW)?,
+            upper_layer: self.upper_layer.as_ref().map(|layer| UpperLayer {
+                root: layer.root.clone(),
+                path: layer.path.join(name),
+            }),
+        })
+    }
+
+    /// Whether `name` is certainly absent or not a directory.
+    pub fn lacks_subdirectory(&self, name: &str) -> bool {
+        (self.open_subdirectory(name)).is_err_and(|error| {
+            matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+        })
     }
 
     /// Opens the entry `name` for reading, without following a link or waiting for a FIFO's writer.
     pub fn open_file(&self, name: impl AsRef<Path>) -> io::Result<File> {
-        let result = open_with_flags(&self.join(name), libc::O_NOFOLLOW | libc::O_NONBLOCK);
+        let result = open_with_flags(&self.join(name), ENTRY_FLAGS);
         result.map_err(|error| match error.raw_os_error() {
             Some(libc::ELOOP) => io::Error::other("symbolic links are not followed"),
             _ => error,
         })
     }
 
-    /// Opens the entry `name` itself, even a symbolic link, for [`Self::locate_entry`].
-    pub fn open_entry(&self, name: &str) -> io::Result<File> {
-        open_with_flags(&self.join(name), libc::O_PATH | libc::O_NOFOLLOW)
-    }
-
-    /// Returns the directory and the name to which `entry` was last renamed. The caller must check
-    /// the entry there, because it may have been deleted, or its path may have changed again.
-    pub fn locate_entry(entry: &File) -> Option<(Self, OsString)> {
-        let path = fs::read_link(format!("/proc/self/fd/{}", entry.as_raw_fd())).ok()?;
-        Some((Self::open(path.parent()?).ok()?, path.file_name()?.into()))
-    }
-
+    /// Fails with [`FileChanged`] if a producer has a write lease, as a file server does while it writes.
     pub fn open_source(&self, name: impl AsRef<Path>) -> Result<SourceFile> {
-        SourceFile::from_file(self.open_file(&name)?, name.as_ref())
+        let name = name.as_ref();
+        let open_files = || io::Result::Ok((self.open_file(name)?, self.open_upper_file(name)?));
+        let (file, upper_file) = match open_files() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(FileChanged.into()),
+            result => result?,
+        };
+        Ok(SourceFile::from_file(file, name)?.with_upper_file(upper_file))
+    }
+
+    /// A file that is only in a lower layer has never been opened for writing.
+    fn open_upper_file(&self, name: &Path) -> io::Result<Option<File>> {
+        let path = self.upper_layer.as_ref().map(|layer| layer.path.join(name));
+        match (path.map(|path| open_with_flags(&path, ENTRY_FLAGS))).transpose() {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::NotFound | ErrorKind::PermissionDenied
+                ) =>
+            {
+                Ok(None)
+            }
+            result => result,
+        }
     }
 
     /// The path of the entry `name`. It is valid only while `self` exists.
     pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {
-        PathBuf::from(format!("/proc/self/fd/{}", self.0.as_raw_fd())).join(name)
+        get_descriptor_path(&self.file).join(name)
     }
 
     pub fn get_file(&self) -> &File {
-        &self.0
+        &self.file
+    }
+
+    /// The `upperdir` of the overlay that holds this directory, if it is in reach.
+    pub fn get_upper_root(&self) -> Option<&Path> {
+        Some(&self.upper_layer.as_ref()?.root)
+    }
+
+    /// Whether a lease here cannot show a mapping whose descriptor is closed.
+    pub fn hides_mappings(&self) -> bool {
+        self.upper_layer.is_none()
+            && fstatfs(&self.file).is_ok_and(|status| status.f_type == libc::OVERLAYFS_SUPER_MAGIC)
     }
 
     /// Whether `path` leads to this directory, through the same mount.
     pub fn is_at(&self, path: &Path) -> bool {
-        let read_id = |path: &Path| {
-            let mask = StatxFlags::INO | StatxFlags::MNT_ID;
-            let status = statx(CWD, path, AtFlags::empty(), mask).ok()?;
-            let device = (status.stx_dev_major, status.stx_dev_minor);
-            Some((status.stx_mnt_id, device, status.stx_ino))
+        let read_id = |file: &File| {
+            let metadata = file.metadata()?;
+            io::Result::Ok((read_mount_id(file)?, metadata.dev(), metadata.ino()))
         };
-        read_id(path).is_some_and(|id| Some(id) == read_id(&self.join(".")))
+        let compare_ids =
+            || Ok(read_id(&open_with_flags(path, libc::O_PATH)?)? == read_id(&self.file)?);
+        // A lack of descriptors says nothing about the path, and must not end the uploads.
+        compare_ids().unwrap_or_else(|error| is_out_of_descriptors(&error))
     }
 
     /// Whether a power loss removes every file, and so leaves no truncated one.
     pub fn is_in_memory(&self) -> bool {
-        fstatfs(&self.0).is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC)
+        let status = match self.get_upper_root() {
+            Some(path) => rustix::fs::statfs(path),
+            None => fstatfs(&self.file),
+        };
+        status.is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC)
     }
 
     pub fn read_state(&self, name: &str) -> Option<FileState> {
@@ -127,4 +194,20 @@ impl Directory {
 
 fn open_with_flags(path: &Path, flags: libc::c_int) -> io::Result<File> {
     File::options().read(true).custom_flags(flags).open(path)
+}
+
+pub fn is_out_of_descriptors(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}
+
+fn get_descriptor_path(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+/// Reads `mnt_id` of proc_pid_fdinfo(5). statx(2) has it only since Linux 5.8, and some seccomp profiles deny that call.
+fn read_mount_id(file: &File) -> io::Result<u64> {
+    let path = format!("/proc/self/fdinfo/{}", file.as_raw_fd());
+    (fs_err::read_to_string(&path)?.lines())
+        .find_map(|line| line.strip_prefix("mnt_id:")?.trim().parse().ok())
+        .ok_or_else(|| io::Error::other("/proc/self/fdinfo has no mnt_id"))
 }

@@ -54,6 +54,7 @@ impl Entries {
             pending_count: entries.len(),
             pending_bytes: sizes.fold(0, u64::saturating_add),
             failed_count: entries.values().filter(is_failed).count(),
+            ..SpoolStatus::default()
         }
     }
 
@@ -93,12 +94,6 @@ impl Entries {
         drop(entries);
         ready.sort_unstable();
         (ready.into_iter().map(|(_, name, size)| (name, size))).collect()
-    }
-
-    /// Counts a file that no scan lists as pending, until [`Self::remove`].
-    pub fn insert_upload(&self, name: &OsStr, fingerprint: Fingerprint) {
-        let entry = Entry::new(fingerprint, EntryState::Uploading);
-        self.0.lock().unwrap().insert(name.to_owned(), entry);
     }
 
     pub fn get_fingerprint(&self, name: &OsStr) -> Option<Fingerprint> {

@@ -1,11 +1,12 @@
-//! The name of a file that returns to the spool after a producer has reused its own. It is uploaded under
-//! the original name, by which the gateway recognizes content that it has saved.
+//! The name of a file that returns to the spool. It is unique, because a producer that has seen the
+//! original name disappear may reuse that. The file is uploaded under the original name, by which the
+//! gateway recognizes content that it has saved.
 
 use std::fs;
-use std::io;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
+use anyhow::{Context, Result};
 use aws_lc_rs::digest::{SHA256, digest};
 
 use super::directory::Directory;
@@ -16,23 +17,34 @@ const TAG_LENGTH: usize = 12;
 /// Begins the name of a symbolic link whose target is an original name that has no room for `PREFIX`.
 const RECORD_PREFIX: &str = ".trenza-name-";
 
-/// Moves `path` to a name in `spool` that contains `tag`, and for which [`read_original_name`] is
-/// that of `name`.
-pub fn move_to_restored_name(
+/// Returns `TAG_LENGTH` random hexadecimal digits.
+pub fn generate_tag() -> String {
+    hex::encode(rand::random::<[u8; TAG_LENGTH / 2]>())
+}
+
+/// Moves `path` to a new name in `spool`, for which [`read_original_name`] is that of `name`.
+pub fn move_to_restored_name(spool: &Directory, path: &Path, name: &str) -> Result<()> {
+    move_after_callback(spool, path, name, |_| ())
+}
+
+/// Like [`move_to_restored_name`], but first passes the new name to `before_move`.
+pub fn move_after_callback(
     spool: &Directory,
     path: &Path,
     name: &str,
-    tag: &str,
-) -> io::Result<()> {
-    let name = read_original_name(spool, name);
+    before_move: impl FnOnce(&str),
+) -> Result<()> {
+    let (name, tag) = (read_original_name(spool, name), &generate_tag());
     let mut restored_name = format!("{PREFIX}{tag}-{name}");
     if restored_name.len() > MAX_NAME_LENGTH {
         restored_name = insert_name_tag(&name, tag);
         // Without the record, the file is still uploaded, as `restored_name`.
         let _ = symlink(&name, get_record_path(spool, &restored_name));
     }
+    before_move(&restored_name);
     fs::rename(path, spool.join(&restored_name))
         .inspect_err(|_| remove_name_record(spool, &restored_name))
+        .context("cannot rename the file back into the spool")
 }
 
 /// Reverses [`move_to_restored_name`], and returns any other `name` unchanged.

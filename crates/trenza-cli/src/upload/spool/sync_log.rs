@@ -1,5 +1,8 @@
 //! Syncs finished files and logs them, which identifies the files that a power loss may have
 //! truncated (journal/upload-store.md, journal/truncated-spool-files-kept-their-names.md).
+//!
+//! Invariant: a file keeps its name only if it was synced without a writer, and no power loss can have
+//! come between its writes and that sync.
 
 mod log_file;
 mod records;
@@ -10,7 +13,6 @@ mod tests;
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -22,10 +24,9 @@ use self::log_file::{LOG_NAME, Line, LogFile, TEMPORARY_LOG_NAME, read_log};
 pub use self::records::Integrity;
 use self::records::{FileRecord, Marks};
 use self::summary::{MarkState, Summary};
-use super::btrfs::MountGeneration;
-use super::directory::{Directory, FileState, Listing, REMOVAL_DIRECTORY};
+use super::directory::{Directory, FileState, Listing};
 use super::power_cycle::PowerCycleId;
-use super::removal::list_removed_files;
+use super::recovery::{list_removed_files, restore_removed_files};
 use crate::upload::source::{FileChanged, SourceFile};
 
 /// A larger batch shares one `syncfs`, which also waits for every other program's dirty pages.
@@ -39,8 +40,6 @@ pub struct SyncLog {
     spool_path: String,
     cycle_id: PowerCycleId,
     complete_files: HashMap<String, FileState>,
-    /// A later file with the same name withdraws a record, which stays true of a file in the removal directory.
-    withdrawn_files: HashSet<FileRecord>,
     marks: Marks,
     has_unlogged_marks: bool,
     failed_sync_count: usize,
@@ -57,37 +56,16 @@ impl SyncLog {
     /// Marks every file that is not logged as complete, unless there is evidence that the page cache
     /// has survived since the last run, or that this is the first. It writes nothing.
     pub fn open(directory: Arc<Directory>, path: &Path, state_directory: &Path) -> Result<Self> {
-        let cycle_id = PowerCycleId::read(directory.get_file())?;
+        let cycle_id = PowerCycleId::read(&directory)?;
         let spool_path = std::path::absolute(path)?.to_string_lossy().into_owned();
         let summary = Summary::read(state_directory, &spool_path);
         let is_first_start = matches!(summary, Ok(None));
-        let summary =
-            (summary.ok().flatten()).filter(|summary| cycle_id.is_same_cycle(&summary.cycle_id));
-        let has_current_id = (summary.as_ref()).is_some_and(|summary| summary.cycle_id == cycle_id);
+        let summary = (summary.ok().flatten()).filter(|summary| summary.cycle_id == cycle_id);
         let summarized_marks = summary.map(|summary| summary.marks);
         let content = read_log(&directory).unwrap_or_else(|error| {
             warn!(%error, "cannot read {LOG_NAME}, so no file counts as complete");
             Some(Default::default())
         });
-        // 6fe6360 identified no btrfs disk, so its log of this boot may be from any mount.
-        // Nor does the log's own generation help: that release rewrote it after an unnoticed power loss.
-        let mount_generation = (content
-            .as_ref()
-            .and_then(|content| content.cycle_id.as_ref()))
-        .filter(|id| **id != cycle_id && cycle_id.is_same_cycle(id))
-        .filter(|_| summarized_marks != Some(MarkState::Unlogged))
-        .and_then(|_| MountGeneration::read(&directory));
-        let open_new_file = |name: &str| {
-            let generation = mount_generation?;
-            (directory.open_file(name).ok()).filter(|file| generation.precedes_file(file))
-        };
-        let is_new_file = |name: &str, state: Option<FileState>| {
-            // The listed file may be in the removal directory, or may have been renamed.
-            let metadata = open_new_file(name).and_then(|file| file.metadata().ok());
-            (metadata.zip(state)).is_some_and(|(metadata, state)| {
-                FileState::from(&metadata).birth_time == state.birth_time
-            })
-        };
         let has_all_marks = match &content {
             None => {
                 is_first_start
@@ -95,14 +73,12 @@ impl SyncLog {
                     || directory.is_in_memory()
             }
             Some(content) => {
-                (content.cycle_id.as_ref().zip(content.write_time)).is_some_and(|(id, time)| {
-                    cycle_id.is_cycle_of_log(id, time, &directory.join("."))
-                }) && summarized_marks != Some(MarkState::Unlogged)
+                content.cycle_id.as_ref() == Some(&cycle_id)
+                    && summarized_marks != Some(MarkState::Unlogged)
             }
         };
         let content = content.unwrap_or_default();
-        let mut withdrawn_files = content.withdrawn_files;
-        retain_removed_files(&mut withdrawn_files, &directory)?;
+        let withdrawn_files = select_removed_files(content.withdrawn_files, &directory)?;
         let (mut complete_files, mut marks) = (HashMap::new(), Marks::default());
         for (name, state) in list_all_files(&directory)? {
             let file = FileRecord::new(name, state);
@@ -110,7 +86,6 @@ impl SyncLog {
             match state.filter(|state| record.is_some_and(|record| record.describes(state))) {
                 Some(state) => drop(complete_files.insert(file.name, state)),
                 None if content.marks.matches(&file) => marks.insert(file),
-                None if is_new_file(&file.name, state) => {}
                 None if !has_all_marks && !withdrawn_files.contains(&file) => marks.insert(file),
                 None => {}
             }
@@ -123,14 +98,13 @@ impl SyncLog {
             spool_path,
             cycle_id,
             complete_files,
-            withdrawn_files,
             has_unlogged_marks: !marks.is_empty(),
             marks,
             failed_sync_count: 0,
             file: None,
             rewrite_threshold: 0,
             state_directory: None,
-            summarized_marks: summarized_marks.filter(|_| has_current_id),
+            summarized_marks,
         })
     }
 
@@ -158,12 +132,19 @@ impl SyncLog {
         Ok(Integrity::PossiblyTruncated)
     }
 
-    /// Keeps the record of a file whose ctime the agent itself has just changed.
-    pub fn update_change_time(&mut self, name: &str) {
-        let state = self.directory.read_state(name);
-        if let Some(state) = state.filter(|_| self.is_complete(name, state)) {
-            self.complete_files.insert(name.to_owned(), state);
-        }
+    pub fn get_cycle_id(&self) -> &PowerCycleId {
+        &self.cycle_id
+    }
+
+    /// Marks a file that is about to enter the spool.
+    pub fn mark_file(&mut self, name: &str, state: FileState) {
+        self.insert_mark(FileRecord::new(name, Some(state)));
+        let _ = self.append(&[]);
+    }
+
+    fn insert_mark(&mut self, file: FileRecord) {
+        self.marks.insert(file);
+        (self.file, self.has_unlogged_marks) = (None, true);
     }
 
     /// Withdraws the records of those of `names` that have changed. A power loss could otherwise
@@ -212,6 +193,7 @@ impl SyncLog {
     pub fn sync_all_files(&mut self) -> Result<()> {
         // The new power cycle is logged first, since a boot may not wait for the syncs.
         let _ = self.flush();
+        restore_removed_files(&self.directory)?;
         let files = list_all_files(&self.directory)?;
         self.sync_files(files.iter().map(|(name, _)| name));
         self.flush()?;
@@ -223,15 +205,11 @@ impl SyncLog {
         Ok(())
     }
 
-    /// Has the next [`Self::flush`] drop the mark of `source` if no link to it is left. While there
-    /// is a mark, a missing log marks every file.
-    pub fn record_removal(&mut self, source: &SourceFile) {
-        if let Ok(metadata) = source.read_metadata()
-            && metadata.nlink() == 0
-        {
-            let file = FileRecord::new(&source.name, Some(FileState::from(&metadata)));
-            self.marks.record_deletion(file);
-        }
+    /// Has the next [`Self::flush`] drop the mark of a file whose last link has left the spool. While
+    /// there is a mark, a missing log marks every file.
+    pub fn record_removal(&mut self, name: &str, state: FileState) {
+        self.marks
+            .record_deletion(FileRecord::new(name, Some(state)));
     }
 
     /// Follows the renames and removals of marked files, and rewrites a missing or outdated log.
@@ -253,7 +231,7 @@ impl SyncLog {
         self.append(&[])
     }
 
-    /// Ignores the ctime, which the move to the removal directory changes.
+    /// Ignores the ctime, which the log does not store.
     fn is_complete(&self, name: &str, state: Option<FileState>) -> bool {
         let logged_state = self.complete_files.get(name).copied();
         state.is_some() && FileRecord::new(name, logged_state) == FileRecord::new(name, state)
@@ -262,9 +240,7 @@ impl SyncLog {
     fn withdraw_records(&mut self, names: impl IntoIterator<Item = String>) {
         let withdraw = |name| {
             let state = self.complete_files.remove(&name)?;
-            let record = FileRecord::new(name, Some(state));
-            self.withdrawn_files.insert(record.clone());
-            Some((record, Integrity::Withdrawn))
+            Some((FileRecord::new(name, Some(state)), Integrity::Withdrawn))
         };
         let lines: Vec<_> = names.into_iter().filter_map(withdraw).collect();
         if !lines.is_empty() {
@@ -293,9 +269,8 @@ impl SyncLog {
             if let Err(error) = result {
                 // The kernel reports a failed write once, so the next sync would succeed.
                 warn!(file = name, %error, "cannot sync a file, which may now be damaged");
-                self.marks.insert(file);
+                self.insert_mark(file);
                 self.failed_sync_count += 1;
-                (self.file, self.has_unlogged_marks) = (None, true);
             // After the sync, because inotify reports a close just before the kernel completes it.
             } else if new_state == Some(state) && source.ensure_finished().is_ok() {
                 self.complete_files.insert(name, state);
@@ -334,18 +309,11 @@ impl SyncLog {
         let files = list_all_files(&self.directory)?.into_iter();
         let names: HashSet<_> = files.map(|(name, _)| name).collect();
         (self.complete_files).retain(|name, _| names.contains(OsStr::new(name)));
-        retain_removed_files(&mut self.withdrawn_files, &self.directory)?;
-        let withdrawn_lines =
-            (self.withdrawn_files.iter()).map(|record| (record.clone(), Integrity::Withdrawn));
         let complete_lines = (self.complete_files.iter())
             .map(|(name, state)| (FileRecord::new(name, Some(*state)), Integrity::Complete));
         let mark_lines = (self.marks.get_records().iter())
             .map(|record| (record.clone(), Integrity::PossiblyTruncated));
-        // A withdrawal cancels every earlier record of its name.
-        let lines: Vec<_> = withdrawn_lines
-            .chain(complete_lines)
-            .chain(mark_lines)
-            .collect();
+        let lines: Vec<_> = complete_lines.chain(mark_lines).collect();
         self.rewrite_threshold = 2 * lines.len() + MIN_REWRITE_THRESHOLD;
         let file = LogFile::create(&self.directory, &self.cycle_id, &lines)?;
         self.has_unlogged_marks = false;
@@ -378,7 +346,7 @@ impl SyncLog {
 /// reads the spool twice, so that a concurrent rename hides no file; most files thus appear twice.
 fn list_all_files(directory: &Directory) -> io::Result<Listing> {
     let mut files = directory.list_entries()?;
-    files.extend(list_removal_directory(directory)?);
+    files.extend(list_removed_files(directory, &files)?);
     files.extend(directory.list_entries()?);
     files.retain(|(name, state)| {
         name != LOG_NAME && name != TEMPORARY_LOG_NAME && state.is_none_or(|state| state.is_regular)
@@ -386,22 +354,15 @@ fn list_all_files(directory: &Directory) -> io::Result<Listing> {
     Ok(files)
 }
 
-fn list_removal_directory(spool: &Directory) -> io::Result<Listing> {
-    (spool.open_subdirectory(REMOVAL_DIRECTORY))
-        .and_then(|directory| list_removed_files(&directory))
-        .or_else(|error| match error.raw_os_error() {
-            // Unlike these, a lasting error also keeps the files from being restored.
-            Some(libc::EMFILE | libc::ENFILE) => Err(error),
-            _ => Ok(Listing::new()),
-        })
-}
-
-/// Keeps the `records` of files that are only in the removal directory, where no producer reopens them.
-fn retain_removed_files(records: &mut HashSet<FileRecord>, spool: &Directory) -> io::Result<()> {
-    let files = list_removal_directory(spool)?.into_iter();
-    *records = (files.map(|(name, state)| FileRecord::new(name, state)))
+/// Returns those of the withdrawn `records` that describe a file that is only in a removal directory.
+/// A later file with its name has withdrawn such a record, which is still true.
+fn select_removed_files(
+    records: HashSet<FileRecord>,
+    spool: &Directory,
+) -> io::Result<HashSet<FileRecord>> {
+    let files = list_removed_files(spool, &spool.list_entries()?)?.into_iter();
+    Ok((files.map(|(name, state)| FileRecord::new(name, state)))
         .filter(|file| records.contains(file))
         .filter(|file| *file != FileRecord::new(&file.name, spool.read_state(&file.name)))
-        .collect();
-    Ok(())
+        .collect())
 }

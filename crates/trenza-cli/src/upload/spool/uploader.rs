@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
-use std::os::unix::fs::MetadataExt;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -11,32 +10,30 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::StreamExt;
 use rustix::fs::inotify::WatchFlags;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::{debug, info, warn};
 
-use super::deleted_files::DeletedFiles;
-use super::directory::{Directory, REMOVAL_DIRECTORY};
+use super::directory::Directory;
 use super::entries::{Entries, EntryState};
-use super::former_entry::{FormerEntry, SavedHashes, remove_placeholders};
-use super::removal::{remove_saved_file, restore_removed_files};
+use super::recovery::restore_removed_files;
 use super::restored_name::read_original_name;
+use super::retention::Retention;
 use super::sync_log::{Integrity, SyncLog};
 use super::watcher::Watcher;
 use super::{SCAN_INTERVAL, Settings};
+use crate::upload::PART_LENGTH;
 use crate::upload::name::append_name_suffix;
 use crate::upload::sender::{AgentAddress, Receipt, Sender, UploadEvent};
 use crate::upload::slots::UploadSlots;
 use crate::upload::source::{FileChanged, SourceFile};
-use crate::upload::{PART_LENGTH, SPACE_WAIT_REASON};
 
 /// The interval is also at least this much for each ready file, so a backlog's scans are cheap.
 const SCAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
 /// Delay before an unchanged file whose upload failed is tried again.
-pub const RETRY_DELAY: Duration = Duration::from_secs(300);
+const RETRY_DELAY: Duration = Duration::from_secs(300);
 /// With the sender's backoff, these attempts take about 5 minutes.
-pub const MAX_STORE_FAILURE_COUNT: u32 = 13;
+const MAX_STORE_FAILURE_COUNT: u32 = 13;
 /// After this many, a large file gives its slot to one that has not failed, which the store may have room
 /// for. A wait for space sends no content, so it also gives way to a file that has not failed recently.
 const CONTENDED_STORE_FAILURE_COUNT: u32 = 3;
@@ -52,9 +49,6 @@ struct OpenedFile {
     source: SourceFile,
     original_name: String,
     integrity: Integrity,
-    former_entry: Option<FormerEntry>,
-    /// Whether no reader, which must not hold up the upload, explains `former_entry`.
-    is_mapped: bool,
 }
 
 pub struct Uploader {
@@ -63,9 +57,8 @@ pub struct Uploader {
     pub entries: Arc<Entries>,
     pub next_scan_time: Arc<Mutex<Instant>>,
     /// Locked during syncs, so only on blocking threads.
-    sync_log: Mutex<SyncLog>,
-    saved_hashes: SavedHashes,
-    pub deleted_files: Arc<DeletedFiles>,
+    sync_log: Arc<Mutex<SyncLog>>,
+    pub retention: Arc<Retention>,
     has_log_error: AtomicBool,
     /// Whether a file of several parts without a recent failure has found no slot since the last scan.
     is_large_file_waiting: AtomicBool,
@@ -85,24 +78,28 @@ impl Uploader {
         (settings.own_directories).ensure_none_is(&directory.join("."))?;
         let mut sync_log = SyncLog::open(Arc::clone(&directory), path, state_directory)?;
         sync_log.enable_summary(state_directory);
-        let uploader = Arc::new(Self {
+        // The first scan reports an error.
+        let _ = sync_log.flush();
+        restore_removed_files(&directory)?;
+        if directory.hides_mappings() {
+            warn!(
+                "spool_directory is on an overlay whose upperdir is out of reach, so a producer \
+                 that maps its file must keep it open or use a temporary name"
+            );
+        }
+        let sync_log = Arc::new(Mutex::new(sync_log));
+        let duration = settings.retention_duration;
+        Ok(Arc::new(Self {
             settings: Arc::clone(settings),
-            deleted_files: Arc::new(DeletedFiles::new(Arc::clone(&directory))),
+            retention: Retention::open(Arc::clone(&directory), Arc::clone(&sync_log), duration)?,
             directory,
             entries: Arc::default(),
             next_scan_time: Arc::new(Mutex::new(Instant::now())),
-            sync_log: Mutex::new(sync_log),
-            saved_hashes: SavedHashes::default(),
+            sync_log,
             has_log_error: AtomicBool::new(false),
             is_large_file_waiting: AtomicBool::new(false),
             is_untried_file_waiting: AtomicBool::new(false),
-        });
-        uploader.flush_log();
-        remove_placeholders(&uploader.directory);
-        if let Err(error) = restore_removed_files(&uploader.directory) {
-            warn!(%error, "cannot use {REMOVAL_DIRECTORY}");
-        }
-        Ok(uploader)
+        }))
     }
 
     /// Writes have a queue of their own, so that their events displace no event of a close.
@@ -125,8 +122,7 @@ impl Uploader {
     /// Ends its uploads and returns once the spool's path leads to another directory, or to none.
     pub async fn run_scan_loop(self: &Arc<Self>) {
         let (slots, mut uploads) = (UploadSlots::default(), JoinSet::new());
-        let (settings, entries) = (Arc::clone(&self.settings), Arc::clone(&self.entries));
-        uploads.spawn(Arc::clone(&self.deleted_files).run_check_loop(settings, entries));
+        uploads.spawn(Arc::clone(&self.retention).run_check_loop());
         while self.directory.is_at(&self.settings.path) {
             while uploads.try_join_next().is_some() {}
             let uploader = Arc::clone(self);
@@ -148,7 +144,10 @@ impl Uploader {
                 waiting_names.remove(&name);
                 self.entries.set_state(&name, EntryState::Uploading);
                 let uploader = Arc::clone(self);
-                uploads.spawn(async move { uploader.process_file(&name, Some(slot)).await });
+                uploads.spawn(async move {
+                    uploader.process_file(&name).await;
+                    drop(slot);
+                });
             }
             // A file that is still open could not use a slot.
             let is_finished = |name: &OsString| {
@@ -191,21 +190,8 @@ impl Uploader {
         }
     }
 
-    async fn process_file(self: &Arc<Self>, name: &OsStr, mut slot: Option<OwnedSemaphorePermit>) {
-        let mut has_entry = true;
-        let on_wait = |is_name_free| {
-            slot.take();
-            if is_name_free {
-                self.entries.remove(name);
-                has_entry = false;
-            }
-        };
-        match self.upload_and_remove(name, on_wait).await {
-            // An entry with this name belongs to a later file.
-            Ok(()) if !has_entry => {}
-            Err(error) if !has_entry => {
-                info!(file = ?name, error = format!("{error:#}"), "a saved file is not removed");
-            }
+    async fn process_file(self: &Arc<Self>, name: &OsStr) {
+        match self.upload_and_retain(name).await {
             Err(error) if !error.is::<FileChanged>() => {
                 warn!(file = ?name, error = format!("{error:#}"), "file stays in the spool");
                 let mut retry_time = Instant::now();
@@ -220,26 +206,14 @@ impl Uploader {
     }
 
     fn open_finished_file(&self, name: &OsStr) -> Result<OpenedFile> {
-        let mut source = self.directory.open_source(name)?;
+        let source = self.directory.open_source(name)?;
         let fingerprint = self.entries.get_fingerprint(name);
         ensure!(fingerprint == Some(source.fingerprint), FileChanged);
-        // The lock also keeps the watchers from opening the file, which would look like a reader.
-        let mut sync_log = self.sync_log.lock().unwrap();
-        let integrity = sync_log.determine_integrity(&source)?;
-        let mut former_entry = None;
-        if source.is_on_overlayfs()? {
-            former_entry = FormerEntry::replace_entry(&self.directory, &source)?;
-            sync_log.update_change_time(&source.name);
-            source.update_change_time()?;
-        }
+        let integrity = self.sync_log.lock().unwrap().determine_integrity(&source)?;
         Ok(OpenedFile {
-            is_mapped: former_entry.is_some()
-                && matches!(source.has_other_descriptor(), Ok(false))
-                && !source.has_mapped_reader().unwrap_or(false),
             original_name: read_original_name(&self.directory, &source.name),
             source,
             integrity,
-            former_entry,
         })
     }
 
@@ -261,8 +235,8 @@ impl Uploader {
                 failure_count.store(count, Relaxed);
                 is_refused.store(count >= CONTENDED_STORE_FAILURE_COUNT, Relaxed);
             }
+            UploadEvent::WaitingForSpace => lacks_space.store(true, Relaxed),
             UploadEvent::Retrying(reason) => {
-                lacks_space.fetch_or(reason.contains(SPACE_WAIT_REASON), Relaxed);
                 debug!(file = source.name, reason, "upload attempt failed");
             }
         };
@@ -284,73 +258,28 @@ impl Uploader {
         }
     }
 
-    async fn upload_and_remove(
-        self: &Arc<Self>,
-        name: &OsStr,
-        on_wait: impl FnOnce(bool),
-    ) -> Result<()> {
+    async fn upload_and_retain(self: &Arc<Self>, name: &OsStr) -> Result<()> {
         let (uploader, owned_name) = (Arc::clone(self), name.to_owned());
         let open_file = move || uploader.open_finished_file(&owned_name);
         let OpenedFile {
             source,
             original_name,
             integrity,
-            former_entry,
-            is_mapped,
         } = spawn_blocking(open_file).await??;
-        let saved_hash = self
-            .saved_hashes
-            .get_or_insert(source.read_metadata()?.ino());
-        let (upload_guard, upload_end) = oneshot::channel();
-        let has_name = || {
-            (self.directory.join(name).symlink_metadata())
-                .is_ok_and(|metadata| source.ensure_same_file(&metadata).is_ok())
-        };
-        if let Some(entry) = former_entry {
-            let release = tokio::spawn(entry.wait_for_release(
-                upload_end,
-                Arc::clone(&saved_hash),
-                is_mapped,
-            ));
-            if is_mapped {
-                info!(file = ?name, "a file waits until no process has it mapped");
-                on_wait(false);
-                drop(upload_guard);
-                // A later file with this name must not wait.
-                // A reader whose child has just called exec looks like a writer until the next search.
-                while !release.is_finished()
-                    && has_name()
-                    && !source.has_mapped_reader().unwrap_or(false)
-                {
-                    sleep(SCAN_INTERVAL).await;
-                }
-                return Err(FileChanged.into());
-            }
-        }
-        // A producer may have renamed the file during its probe.
-        ensure!(!source.is_on_overlayfs()? || has_name(), FileChanged);
         let mut upload_source = source.clone();
-        upload_source.name = original_name;
+        upload_source.name = original_name.clone();
         if integrity != Integrity::Complete {
             upload_source.name = append_name_suffix(&upload_source.name, TRUNCATION_SUFFIX);
         }
         let receipt = self.upload_file(name, &upload_source).await?;
-        saved_hash.lock().unwrap().begin_removal(receipt.sha256);
         let saved_name = &receipt.name;
         if integrity != Integrity::Complete {
             warn!(file = ?name, saved_name, "a power loss may have truncated the file");
         }
         info!(file = ?name, saved_name, size = source.fingerprint.size, "file saved");
-        let removal = remove_saved_file(&self.directory, &source, &receipt.sha256, on_wait).await;
-        removal.inspect_err(|_| saved_hash.lock().unwrap().cancel_removal())?;
-        drop(upload_guard);
-        let deleted_files = Arc::clone(&self.deleted_files);
-        spawn_blocking(move || deleted_files.insert(upload_source, receipt.sha256)).await?;
-        if integrity != Integrity::Complete {
-            let uploader = Arc::clone(self);
-            spawn_blocking(move || uploader.sync_log.lock().unwrap().record_removal(&source))
-                .await?;
-        }
-        Ok(())
+        (self
+            .retention
+            .retain_file(source, &original_name, receipt.sha256, integrity))
+        .await
     }
 }

@@ -1,4 +1,4 @@
-//! A spool on overlayfs, where a lease does not show a mapping.
+//! A spool on overlayfs, where only a lease on the upper layer's file shows a mapping.
 
 use std::fs;
 use std::os::fd::AsRawFd;
@@ -14,10 +14,11 @@ use crate::operations::*;
 use crate::spool::faults::{
     assert_saved_as_truncated, assert_spool_works, create_injector, start_wrapped, wait_for_start,
 };
-use crate::spool::late_writers::wait_for_close;
-use crate::spool::read_saved_files;
+use crate::spool::late_writers::wait_for_later_receipt;
+use crate::spool::{list_retained_files, read_saved_files, set_retention};
 
-/// Returns stopped nodes, and the mounts of the overlay and of its disk.
+/// Returns stopped nodes, and the mounts of the overlay and of its disk. As in a container, the upper
+/// layer is out of reach.
 fn create_overlay_testbed() -> (Testbed, [Mount; 2]) {
     let (mut testbed, mount) = start_spool_testbed();
     testbed.agents[0].kill();
@@ -29,6 +30,13 @@ fn create_overlay_testbed() -> (Testbed, [Mount; 2]) {
         directory: mount.directory.clone(),
     };
     (testbed, [overlay, mount])
+}
+
+/// Like [`create_overlay_testbed`], but the agent can reach the upper layer.
+fn create_reachable_testbed() -> (Testbed, [Mount; 2]) {
+    let (mut testbed, disk, overlay) = start_on_separate_disk("$PWD/disk/upper");
+    testbed.agents[0].kill();
+    (testbed, [overlay, disk])
 }
 
 /// The killed agent has logged this power cycle on the overlay, so its next start marks no file.
@@ -116,9 +124,8 @@ fn write_content(file: &fs::File) {
 #[test]
 #[ignore = "needs root and a loop device"]
 fn a_file_that_is_mapped_on_overlayfs_waits_for_its_writer() {
-    let (mut testbed, mounts) = create_overlay_testbed();
+    let (mut testbed, mounts) = create_reachable_testbed();
     testbed.start().unwrap();
-    // Even root may be unable to read some of root's processes, whereas this owner has none.
     assert_mapped_write_is_saved(&testbed, &mounts[0].directory, 61_234, set_length, false);
 }
 
@@ -130,39 +137,10 @@ fn an_unprivileged_agent_uploads_a_finished_file() {
     assert_spool_works(&testbed, &mounts[0].directory);
 }
 
-/// A file capability makes the process non-dumpable, so that its `pagemap` belongs to root.
-#[test]
-#[ignore = "needs root and a loop device"]
-fn an_agent_with_a_file_capability_waits_for_a_mapping_and_uploads_the_file() {
-    let (mut testbed, mounts) = create_overlay_testbed();
-    testbed.gateways[0].start().unwrap();
-    let agent_command = testbed.agents[0].create_command("agent");
-    // The temporary directory may be mounted with `nosuid`, which disables file capabilities.
-    let script = format!(
-        "mkdir bin && mount -t tmpfs tmpfs bin && cp {:?} bin/trenza && chown -Rf 61235 .
-        setcap cap_lease+ep bin/trenza",
-        agent_command.get_program()
-    );
-    run_script(testbed.directory(), &script);
-    let program_mount = Mount {
-        image: Default::default(),
-        directory: testbed.directory().join("bin"),
-    };
-    let mut command = Command::new("setpriv");
-    command.args(["--reuid=61235", "--regid=61235", "--clear-groups"]);
-    // Unlike `setpriv`, the shell has no capability before its exec.
-    command.args(["sh", "-c", r#"exec "$@""#, "sh"]);
-    command.arg(program_mount.directory.join("trenza"));
-    command.args(agent_command.get_args());
-    testbed.agents[0].process = Some(testbed.agents[0].spawn_logged(&mut command).unwrap());
-    wait_for_start(&testbed.agents[0]);
-    assert_mapped_write_is_saved(&testbed, &mounts[0].directory, 0, write_content, true);
-}
-
 #[test]
 #[ignore = "needs root and a loop device"]
 fn an_unprivileged_agent_waits_for_a_mapping_with_a_written_page() {
-    let (mut testbed, mounts) = create_overlay_testbed();
+    let (mut testbed, mounts) = create_reachable_testbed();
     start_unprivileged_agent(&mut testbed);
     assert_mapped_write_is_saved(&testbed, &mounts[0].directory, 0, write_content, true);
 }
@@ -170,7 +148,7 @@ fn an_unprivileged_agent_waits_for_a_mapping_with_a_written_page() {
 #[test]
 #[ignore = "needs root and a loop device"]
 fn an_unprivileged_agent_waits_for_a_file_with_a_hole() {
-    let (mut testbed, mounts) = create_overlay_testbed();
+    let (mut testbed, mounts) = create_reachable_testbed();
     start_unprivileged_agent(&mut testbed);
     assert_mapped_write_is_saved(&testbed, &mounts[0].directory, 0, set_length, false);
 }
@@ -223,7 +201,7 @@ fn a_file_that_a_crash_left_in_a_probe_directory_is_uploaded() {
 #[test]
 #[ignore = "needs root and a loop device"]
 fn an_unprivileged_agent_waits_for_an_unused_mapping_of_a_written_file() {
-    let (mut testbed, mounts) = create_overlay_testbed();
+    let (mut testbed, mounts) = create_reachable_testbed();
     start_unprivileged_agent(&mut testbed);
     assert_mapped_write_is_saved(&testbed, &mounts[0].directory, 0, write_content, false);
 }
@@ -255,9 +233,7 @@ fn an_unused_mapping_delays_no_later_file_with_its_name() {
     start_unprivileged_agent(&mut testbed);
     let spool = &mounts[0].directory;
     write_through_mapping(spool, 0, write_content, false, || {
-        wait_until("the wait", || {
-            testbed.agents[0].read_log().contains("has it mapped")
-        });
+        wait_until("the removal", || !spool.join("mapped").exists());
         run_script(spool, "printf later > .later; mv .later mapped");
         wait_until("the later file", || {
             count_saved_files(&testbed, "later") == 1
@@ -266,83 +242,21 @@ fn an_unused_mapping_delays_no_later_file_with_its_name() {
     wait_until("the first file", || count_saved_files(&testbed, "x") == 1);
 }
 
-/// Starts the agent in a PID namespace. strace stops a thread at every system call until its first
-/// traced one, so on a busy host a search of all processes' mappings would outlast the timeout.
-fn start_traced_agent(testbed: &mut Testbed, strace: &Command) {
-    let mut unshare = Command::new("unshare");
-    unshare.args(["--pid", "--mount-proc", "--kill-child"]);
-    unshare.arg(strace.get_program()).args(strace.get_args());
-    start_wrapped(&mut testbed.agents[0], "agent", &mut unshare);
-}
-
-#[test]
-#[ignore = "needs root and a loop device"]
-fn a_file_keeps_its_name_during_the_probe_and_after_a_crash_in_it() {
-    let (mut testbed, _disk, overlay) = start_on_separate_disk("$PWD/disk/upper");
-    // The next agent would otherwise probe the first file too.
-    let removal_directory = overlay.directory.join(".trenza-removing");
-    wait_until("an empty removal directory", || {
-        removal_directory.read_dir().unwrap().count() == 0
-    });
-    testbed.agents[0].kill();
-    let path = overlay.directory.join("report");
-    fs::write(&path, "content").unwrap();
-    start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=3s"));
-    wait_until("the probe", || path.is_symlink() || !path.exists());
-    assert_eq!(fs::read(&path).expect("the name is absent"), b"content");
-    testbed.agents[0].kill();
-    // The agent ends after `unshare`, and holds its locks until then.
-    let state_directory = fs::File::open(testbed.agents[0].state_directory()).unwrap();
-    wait_until("the lock's release", || state_directory.try_lock().is_ok());
-    state_directory.unlock().unwrap();
-    testbed.agents[0].start().unwrap();
-    wait_until("the receipt and the removal", || {
-        testbed.get_upload_path(0, "report").exists() && path.symlink_metadata().is_err()
-    });
-    assert_eq!(count_saved_files(&testbed, "content"), 1);
-}
-
 /// `fs.protected_hardlinks` refuses the link in this way if the agent may not write the file.
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the last version")]
 fn an_agent_that_cannot_link_a_file_saves_a_write_through_an_unused_mapping() {
     let (mut testbed, mounts) = create_overlay_testbed();
     testbed.gateways[0].start().unwrap();
     let mut wrapper = create_injector("linkat", "error=EPERM");
     wrapper.args(["setpriv", "--bounding-set=-all", "--inh-caps=-all"]);
-    start_traced_agent(&mut testbed, &wrapper);
+    start_wrapped(&mut testbed.agents[0], "agent", &mut wrapper);
     wait_for_start(&testbed.agents[0]);
-    let wrapper_id = testbed.agents[0].process.as_ref().unwrap().0.id();
-    let children = fs::read_to_string(format!("/proc/{wrapper_id}/task/{wrapper_id}/children"));
-    let agent_id = children.unwrap().trim().parse().unwrap();
-    // The agent still sees a write while it has the deleted file open.
-    write_through_mapping(&mounts[0].directory, 0, write_content, false, || {
-        wait_for_close(agent_id, "mapped")
+    let spool = &mounts[0].directory;
+    write_through_mapping(spool, 0, write_content, false, || {
+        wait_until("the removal", || !spool.join("mapped").exists());
     });
     wait_until("the last version", || count_saved_files(&testbed, "x") == 1);
-}
-
-#[test]
-#[ignore = "needs root and a loop device"]
-fn files_share_the_search_of_the_mappings() {
-    const FILE_COUNT: usize = 200;
-    let (mut testbed, mounts) = create_overlay_testbed();
-    let script = format!("touch $(seq {FILE_COUNT}); chown 61234 [0-9]*");
-    run_script(&mounts[0].directory, &script);
-    testbed.gateways[0].start().unwrap();
-    let mut strace = Command::new("strace");
-    strace.args([
-        "-Df",
-        "--seccomp-bpf",
-        "--trace=openat",
-        "--trace-path=/proc",
-    ]);
-    start_wrapped(&mut testbed.agents[0], "agent", &mut strace);
-    let count_lines = |text| testbed.agents[0].read_log().matches(text).count();
-    wait_until("the receipts", || count_lines("file saved") == FILE_COUNT);
-    // Searches for each file would number at least three before its receipt.
-    assert!((1..3 * FILE_COUNT).contains(&count_lines("openat(")));
 }
 
 #[test]
@@ -360,15 +274,14 @@ fn a_truncated_file_is_marked_if_the_disk_below_the_overlay_is_out_of_reach() {
 
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "!unmarked_path.exists()")]
 fn a_truncated_file_is_marked_if_the_overlay_and_the_mount_namespace_are_new() {
     assert_marked_after_power_loss("disk/upper", &["--mount"]);
 }
 
-/// A container gets a new overlay at each start, whereas a systemd unit gets only a mount namespace.
+/// In a new mount namespace, nothing tells the same overlay from a new one.
 #[test]
 #[ignore = "needs root and a loop device"]
-fn an_unlogged_file_is_marked_in_a_new_container_but_not_in_a_new_mount_namespace() {
+fn an_unlogged_file_is_marked_in_a_new_mount_namespace_but_not_on_the_same_mount() {
     let (mut testbed, mounts) = create_crashed_testbed();
     let mut start_with_file = |name: &str, options: &[&str]| {
         let path = mounts[0].directory.join(name);
@@ -381,9 +294,11 @@ fn an_unlogged_file_is_marked_in_a_new_container_but_not_in_a_new_mount_namespac
         wait_until("the removal", || !path.exists());
         testbed.agents[0].kill();
     };
+    start_with_file("restart", &[]);
     start_with_file("unit", &["--mount"]);
     start_with_file("container", &["--pid", "--mount-proc", "--kill-child"]);
-    assert!(testbed.get_upload_path(0, "unit").exists());
+    assert!(testbed.get_upload_path(0, "restart").exists());
+    assert_saved_as_truncated(&testbed, "unit");
     assert_saved_as_truncated(&testbed, "container");
 }
 
@@ -430,6 +345,7 @@ fn assert_marked_after_power_loss(upper_directory: &str, unshare_options: &[&str
 fn a_reader_of_a_saved_file_delays_no_later_file_with_its_name() {
     let (mut testbed, mounts) = create_overlay_testbed();
     let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("vitals"));
+    set_retention(&mut testbed, 1);
     fs::write(&path, "first").unwrap();
     let reader = fs::File::open(&path).unwrap();
     testbed.start().unwrap();
@@ -437,9 +353,7 @@ fn a_reader_of_a_saved_file_delays_no_later_file_with_its_name() {
     fs::write(&path, "second").unwrap();
     wait_until("the second file's removal", || !path.exists());
     drop(reader);
-    wait_until("an empty removal directory", || {
-        spool.join(".trenza-removing").read_dir().unwrap().count() == 0
-    });
+    wait_until("the deletions", || list_retained_files(spool).is_empty());
     for content in ["first", "second"] {
         assert_eq!(count_saved_files(&testbed, content), 1);
     }
@@ -475,22 +389,22 @@ pub fn convert_to_released_log(testbed: &Testbed) {
 
 #[test]
 #[ignore = "needs root and a loop device"]
-fn a_log_of_this_mount_that_identifies_no_disk_marks_no_file() {
+fn a_log_of_this_mount_that_identifies_no_disk_marks_only_unlogged_files() {
     let (mut testbed, _disk, overlay) = start_on_separate_disk("$PWD/disk/upper");
-    assert_unmarked_after_upgrade(&mut testbed, &overlay.directory);
+    assert_only_unlogged_file_is_marked(&mut testbed, &overlay.directory);
 }
 
-pub fn assert_unmarked_after_upgrade(testbed: &mut Testbed, spool: &Path) {
+pub fn assert_only_unlogged_file_is_marked(testbed: &mut Testbed, spool: &Path) {
     testbed.agents[0].kill();
+    run_script(spool, "echo content > logged");
+    run_successfully(&mut testbed.agents[0].create_command("sync-spool"));
     convert_to_released_log(testbed);
-    let path = spool.join("upgraded");
-    fs::write(&path, "content").unwrap();
+    run_script(spool, "echo other content > unlogged");
     testbed.agents[0].start().unwrap();
-    wait_until("the removal", || !path.exists());
-    assert!(
-        testbed.get_upload_path(0, "upgraded").exists(),
-        "the complete file is marked"
-    );
+    assert_saved_as_truncated(testbed, "unlogged");
+    wait_until("the logged file", || {
+        testbed.get_upload_path(0, "logged").exists()
+    });
 }
 
 #[test]
@@ -508,7 +422,6 @@ fn a_released_log_with_a_future_mtime_hides_no_power_loss() {
 /// The clock was set back before the mount, and has passed the log's mtime again.
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "!unmarked_path.exists()")]
 fn a_clock_that_is_set_back_during_the_upgrade_hides_no_power_loss() {
     assert_marked_after_upgrade("sleep 0.1; touch outbox/.trenza-synced");
 }
@@ -544,7 +457,7 @@ fn a_start_after_a_power_loss_marks_only_the_unlogged_file_of_the_probe_director
     testbed.agents[0].kill();
     drop(readers);
     run_successfully(&mut testbed.agents[0].create_command("sync-spool"));
-    let script = "cd .trenza-removing; mkdir .trenza-probe-0; printf report > .trenza-probe-0/report; sync -f .";
+    let script = "mkdir -p .trenza-removing/.trenza-probe-0; cd .trenza-removing; printf report > .trenza-probe-0/report; sync -f .";
     run_script(&overlay.directory, script);
     drop(overlay);
     let _mounts = (disk.cut_power(), mount_overlay(&testbed, "$PWD/disk/upper"));
@@ -584,10 +497,7 @@ fn assert_saved_beside_mapped_reader(testbed: &Testbed, spool: &Path, owner: u32
     });
     // SAFETY: there is no reference to the mapping.
     unsafe { libc::munmap(mapping, 1) };
-    wait_until("the removal", || {
-        !spool.join(&name).exists()
-            && spool.join(".trenza-removing").read_dir().unwrap().count() == 0
-    });
+    wait_until("the removal", || !spool.join(&name).exists());
 }
 
 #[test]
@@ -602,7 +512,6 @@ fn a_read_only_mapping_delays_no_upload() {
 
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the mapped file's receipt")]
 fn a_read_only_mapping_that_the_agent_cannot_inspect_delays_no_upload() {
     let (mut testbed, mounts) = create_overlay_testbed();
     start_unprivileged_agent(&mut testbed);
@@ -613,6 +522,7 @@ fn a_read_only_mapping_that_the_agent_cannot_inspect_delays_no_upload() {
 #[ignore = "needs root and a loop device"]
 fn a_file_that_grew_beside_a_reader_is_not_saved_again_at_its_close() {
     let (mut testbed, mounts) = create_overlay_testbed();
+    set_retention(&mut testbed, 2);
     let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("report"));
     testbed.agents[0].start().unwrap();
     wait_until("the log", || spool.join(".trenza-synced").exists());
@@ -623,62 +533,13 @@ fn a_file_that_grew_beside_a_reader_is_not_saved_again_at_its_close() {
     run_script(spool, "printf second >> report");
     testbed.gateways[0].start().unwrap();
     let count_receipts = || testbed.agents[0].read_log().matches("file saved").count();
-    wait_until("the removal", || {
-        count_receipts() == 1 && reader.metadata().unwrap().nlink() == 1
-    });
+    wait_until("the removal", || count_receipts() == 1 && !path.exists());
     drop(reader);
     wait_until("an empty spool", || {
-        spool.join(".trenza-removing").read_dir().unwrap().count() == 0 && !path.exists()
+        list_retained_files(spool).is_empty() && !path.exists()
     });
     assert_eq!(count_saved_files(&testbed, "firstsecond"), 1);
     assert_eq!(count_receipts(), 1);
-}
-
-#[test]
-#[ignore = "needs root and a loop device"]
-fn a_file_that_is_renamed_during_its_probe_is_saved_under_its_new_name() {
-    assert_saved_under_new_name(|path, new_path| fs::rename(path, new_path).unwrap());
-}
-
-#[test]
-#[ignore = "needs root and a loop device"]
-fn a_file_that_is_linked_and_unlinked_during_its_probe_is_saved_under_its_new_name() {
-    assert_saved_under_new_name(|path, new_path| {
-        fs::hard_link(path, new_path).unwrap();
-        fs::remove_file(path).unwrap();
-    });
-}
-
-#[test]
-#[ignore = "needs root and a loop device"]
-fn a_file_that_is_linked_during_its_probe_is_saved_under_both_names() {
-    let (mut testbed, mounts) = create_overlay_testbed();
-    let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("draft"));
-    testbed.gateways[0].start().unwrap();
-    start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=1s"));
-    wait_until("the log", || spool.join(".trenza-synced").exists());
-    fs::write(&path, "content").unwrap();
-    wait_until("the probe", || path.is_symlink());
-    fs::hard_link(path, spool.join("report")).unwrap();
-    for name in ["draft", "report"] {
-        wait_until(name, || testbed.get_upload_path(0, name).exists());
-    }
-    assert_eq!(read_saved_files(&testbed), ["content", "content"]);
-}
-
-fn assert_saved_under_new_name(rename_file: impl FnOnce(&Path, &Path)) {
-    let (mut testbed, mounts) = create_overlay_testbed();
-    let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("draft"));
-    testbed.gateways[0].start().unwrap();
-    start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=3s"));
-    wait_until("the log", || spool.join(".trenza-synced").exists());
-    fs::write(&path, "content").unwrap();
-    wait_until("the probe", || path.is_symlink());
-    rename_file(&path, &spool.join("report"));
-    wait_for_status(&testbed.agents[0], "/uploads/saved_count", 1);
-    assert!(testbed.get_upload_path(0, "report").exists());
-    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
-    assert_eq!(read_saved_files(&testbed), ["content"]);
 }
 
 #[test]
@@ -689,14 +550,12 @@ fn a_file_that_is_deleted_beside_a_reader_before_its_receipt_stays_deleted() {
 
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the deleted file has returned to the spool")]
 fn a_file_that_is_deleted_beside_a_reader_stays_deleted_after_a_restart() {
     assert_deleted_file_stays_deleted(true);
 }
 
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the deleted file has returned to the spool")]
 fn a_file_that_is_deleted_beside_a_hidden_read_only_mapping_stays_deleted() {
     let (mut testbed, mounts) = create_overlay_testbed();
     let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("report"));
@@ -711,16 +570,21 @@ fn a_file_that_is_deleted_beside_a_hidden_read_only_mapping_stays_deleted() {
     assert_ne!(mapping, libc::MAP_FAILED);
     drop(file);
     fs::rename(spool.join(".report"), &path).unwrap();
-    wait_until("the wait", || {
-        testbed.agents[0].read_log().contains("has it mapped")
-    });
+    wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
     fs::remove_file(&path).unwrap();
     // SAFETY: this is the whole mapping, and nothing refers to it.
     unsafe { libc::munmap(mapping, 1) };
-    wait_until("an empty removal directory", || {
-        spool.join(".trenza-removing").read_dir().unwrap().count() == 0
-    });
-    assert!(!path.exists(), "the deleted file has returned to the spool");
+    assert_report_is_absent(&mut testbed, spool);
+}
+
+fn assert_report_is_absent(testbed: &mut Testbed, spool: &Path) {
+    // The restart ends an upload that began before the deletion.
+    testbed.agents[0].kill();
+    testbed.start().unwrap();
+    wait_for_later_receipt(testbed);
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    assert_eq!(read_saved_files(testbed), ["later"]);
+    assert_eq!(list_retained_files(spool).len(), 1);
 }
 
 fn assert_deleted_file_stays_deleted(has_restart: bool) {
@@ -744,64 +608,79 @@ fn assert_deleted_file_stays_deleted(has_restart: bool) {
         testbed.agents[0].start().unwrap();
     }
     drop(reader);
-    wait_until("an empty removal directory", || {
-        spool.join(".trenza-removing").read_dir().unwrap().count() == 0
-    });
-    assert!(!path.exists(), "the deleted file has returned to the spool");
+    assert_report_is_absent(&mut testbed, spool);
 }
 
+/// A producer may move or link a waiting file at any time, so its entry must be the file throughout.
 #[test]
 #[ignore = "needs root and a loop device"]
-fn a_file_that_is_moved_out_of_the_spool_during_its_probe_stays_readable() {
-    // A rename cannot leave the mount, whose root is the spool. The agent ignores this directory.
-    assert_readable_after_move("outbox/.archive");
-}
-
-#[test]
-#[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the moved file is a dangling link")]
-fn a_file_that_is_moved_to_another_file_system_during_its_probe_stays_readable() {
-    assert_readable_after_move("archive");
-}
-
-/// `output_directory` is relative to the testbed's directory.
-fn assert_readable_after_move(output_directory: &str) {
+fn the_agent_changes_no_entry_of_a_file_before_its_receipt() {
     let (mut testbed, mounts) = create_overlay_testbed();
-    let (spool, path) = (&mounts[0].directory, mounts[0].directory.join("report"));
-    let output_directory = testbed.directory().join(output_directory);
-    fs::create_dir(&output_directory).unwrap();
-    start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=3s"));
-    wait_until("the log", || spool.join(".trenza-synced").exists());
-    fs::write(&path, "content").unwrap();
-    wait_until("the probe", || path.is_symlink());
-    let moved_path = output_directory.join("report");
-    let link_path = spool.join(path.read_link().unwrap());
-    run_successfully(Command::new("mv").args([&path, &moved_path]));
-    wait_until("the end of the probe", || !link_path.exists());
-    assert!(moved_path.exists(), "the moved file is a dangling link");
-    assert_eq!(fs::read(moved_path).unwrap(), b"content");
-}
-
-#[test]
-#[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the hard link is a dangling symbolic link")]
-fn a_hard_link_that_is_made_outside_the_spool_during_the_probe_stays_readable() {
-    let (mut testbed, mounts) = create_overlay_testbed();
-    let spool = mounts[0].directory.join("spool");
-    let (path, archive_path) = (spool.join("report"), mounts[0].directory.join("archive"));
-    fs::create_dir(&spool).unwrap();
-    let config = toml::toml! { spool_directory = "outbox/spool" };
-    testbed.agents[0].merge_config(config).unwrap();
-    start_traced_agent(&mut testbed, &create_injector("linkat", "delay_enter=3s"));
-    wait_until("the log", || spool.join(".trenza-synced").exists());
-    fs::write(&path, "content").unwrap();
-    wait_until("the probe", || path.is_symlink());
-    let link_path = spool.join(path.read_link().unwrap());
-    fs::hard_link(&path, &archive_path).unwrap();
-    wait_until("the end of the probe", || !link_path.exists());
-    assert!(
-        archive_path.exists(),
-        "the hard link is a dangling symbolic link"
+    let spool = &mounts[0].directory;
+    testbed.agents[0].start().unwrap();
+    run_script(spool, "printf content > report");
+    let read_entry = || {
+        let metadata = spool.join("report").symlink_metadata().unwrap();
+        (
+            metadata.ino(),
+            metadata.nlink(),
+            metadata.ctime(),
+            metadata.ctime_nsec(),
+        )
+    };
+    let initial_entry = read_entry();
+    wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
+    assert_eq!(read_entry(), initial_entry);
+    run_script(
+        spool,
+        "ln report .archive; ln report linked; mv report renamed",
     );
-    assert_eq!(fs::read(archive_path).unwrap(), b"content");
+    testbed.gateways[0].start().unwrap();
+    for name in ["linked", "renamed"] {
+        wait_until(name, || !spool.join(name).exists());
+        assert_eq!(
+            fs::read(testbed.get_upload_path(0, name)).unwrap(),
+            b"content"
+        );
+    }
+    assert_eq!(fs::read(spool.join(".archive")).unwrap(), b"content");
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_mapping_is_seen_in_a_bind_mounted_subdirectory_of_an_overlay() {
+    let (mut testbed, _mounts) = create_reachable_testbed();
+    let script = "mkdir -p 'outbox/a b/spool' view; mount --bind 'outbox/a b' view";
+    run_script(testbed.directory(), script);
+    let view = Mount {
+        image: Default::default(),
+        directory: testbed.directory().join("view"),
+    };
+    let config = toml::toml! { spool_directory = "view/spool" };
+    testbed.agents[0].merge_config(config).unwrap();
+    testbed.start().unwrap();
+    assert_mapped_write_is_saved(
+        &testbed,
+        &view.directory.join("spool"),
+        0,
+        write_content,
+        false,
+    );
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+#[should_panic(expected = "the mapped file is deleted")]
+fn a_mapping_outlasts_the_retention_if_the_upper_layer_is_out_of_reach() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    set_retention(&mut testbed, 0);
+    testbed.start().unwrap();
+    let spool = &mounts[0].directory;
+    write_through_mapping(spool, 0, write_content, false, || {
+        let is_kept = (list_retained_files(spool)
+            .into_iter()
+            .chain([spool.join("mapped")]))
+        .any(|path| fs::read(path).is_ok_and(|content| content == b"v"));
+        assert!(is_kept, "the mapped file is deleted");
+    });
 }

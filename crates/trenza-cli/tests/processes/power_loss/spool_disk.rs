@@ -14,8 +14,8 @@ use crate::spool::faults::{
     assert_feed_works, assert_saved_as_truncated, assert_spool_works, create_injector,
     start_wrapped,
 };
-use crate::spool::late_writers::{open_deleted_report, wait_for_later_release};
-use crate::spool::read_saved_files;
+use crate::spool::late_writers::{open_removed_report, wait_for_later_receipt};
+use crate::spool::{list_retained_files, read_saved_files, wait_for_saved_files};
 
 pub fn run_script(directory: &Path, script: &str) {
     run_successfully(
@@ -226,8 +226,8 @@ fn a_write_after_the_removal_is_saved_without_space_for_a_copy() {
     let (mut testbed, mount) = start_spool_testbed();
     reduce_free_space(&mount.directory);
     testbed.gateways[0].start().unwrap();
-    let mut writer = open_deleted_report(&mount.directory, "old", || ());
-    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    let wait_for_check = || wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    let mut writer = open_removed_report(&mount.directory, "old", wait_for_check);
     testbed.gateways[0].kill();
     let content = "x".repeat(22 << 20);
     writer.write_all(content.as_bytes()).unwrap();
@@ -240,28 +240,26 @@ fn a_write_after_the_removal_is_saved_without_space_for_a_copy() {
 
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the write is lost")]
 fn a_write_after_the_removal_of_a_large_file_is_saved() {
     let (mut testbed, mount) = start_spool_testbed();
     testbed.gateways[0].start().unwrap();
-    let wait_for_close = || wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
-    let mut writer = open_deleted_report(&mount.directory, &"x".repeat(2 << 20), wait_for_close);
+    let wait_for_check = || wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    let mut writer = open_removed_report(&mount.directory, &"x".repeat(2 << 20), wait_for_check);
     writer.write_all(b"new").unwrap();
     drop(writer);
-    wait_for_later_release(&testbed);
-    assert!(
-        read_saved_files(&testbed).contains(&"new".to_owned()),
-        "the write is lost"
-    );
+    wait_for_later_receipt(&testbed);
+    wait_until("the second version", || {
+        read_saved_files(&testbed).contains(&"new".to_owned())
+    });
 }
 
-/// Stops the agent with `signal` after the copy of a late write has failed, and `before_stop` has run in the spool.
+/// Stops the agent with `signal` after a late write has left no space for a copy, and `before_stop` has run in the spool.
 fn assert_uncopied_write_survives(signal: Signal, before_stop: impl FnOnce(&Testbed, &Path)) {
     let (mut testbed, mount) = start_spool_testbed();
     reduce_free_space(&mount.directory);
     testbed.gateways[0].start().unwrap();
-    let mut writer = open_deleted_report(&mount.directory, "old", || ());
-    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    let wait_for_check = || wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    let mut writer = open_removed_report(&mount.directory, "old", wait_for_check);
     testbed.gateways[0].kill();
     run_script(&mount.directory, "fallocate -l 16M .second-filler");
     let content = "x".repeat(4 << 20);
@@ -275,7 +273,7 @@ fn assert_uncopied_write_survives(signal: Signal, before_stop: impl FnOnce(&Test
     }
     testbed.agents[0].kill();
     testbed.start().unwrap();
-    wait_for_later_release(&testbed);
+    wait_for_later_receipt(&testbed);
     wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
     assert!(
         read_saved_files(&testbed) == ["later", "old", &content],
@@ -290,7 +288,7 @@ fn a_write_after_the_removal_survives_a_restart_after_a_briefly_full_disk() {
     assert_uncopied_write_survives(Signal::TERM, free_space);
     assert_uncopied_write_survives(Signal::KILL, |testbed, spool| {
         free_space(testbed, spool);
-        wait_until("the copy", || {
+        wait_until("the return", || {
             testbed.agents[0]
                 .read_log()
                 .contains("has returned to the spool")
@@ -300,7 +298,90 @@ fn a_write_after_the_removal_survives_a_restart_after_a_briefly_full_disk() {
 
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the write is lost")]
 fn a_write_after_the_removal_survives_a_restart_on_a_full_disk() {
     assert_uncopied_write_survives(Signal::TERM, |_, _| ());
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn retained_files_give_their_space_to_a_producer_oldest_first() {
+    let (mut testbed, mount) = start_spool_testbed();
+    let spool = &mount.directory;
+    testbed.gateways[0].start().unwrap();
+    for name in ["first", "second", "third"] {
+        fs::write(spool.join(name), generate_bytes(5 << 20)).unwrap();
+        wait_until("the receipt", || !spool.join(name).exists());
+    }
+    wait_for_status(&testbed.agents[0], "/spool/pending_count", 0);
+    assert_eq!(list_retained_files(spool).len(), 3);
+    reduce_free_space(spool);
+    wait_for_status(&testbed.agents[0], "/spool/retained_count", 1);
+    assert!(
+        list_retained_files(spool)[0]
+            .to_string_lossy()
+            .ends_with("-third")
+    );
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_power_loss_marks_a_retained_file_only_if_it_was_written() {
+    let (mut testbed, mount) = start_spool_testbed();
+    testbed.gateways[0].start().unwrap();
+    assert_spool_works(&testbed, &mount.directory);
+    let mut writer = open_removed_report(&mount.directory, "old", || testbed.agents[0].kill());
+    writer.write_all(b"first half").unwrap();
+    run_script(&mount.directory, "sync -f .");
+    drop(writer);
+    let _mount = mount.cut_power();
+    testbed.start().unwrap();
+    wait_until("the marked version", || {
+        testbed
+            .get_upload_path(0, "report.possibly-truncated")
+            .exists()
+    });
+    wait_for_later_receipt(&testbed);
+    assert_eq!(
+        read_saved_files(&testbed),
+        ["first half", "later", "old", "probe"]
+    );
+    assert_eq!(get_status(&testbed.agents[0])["uploads"]["saved_count"], 2);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_marked_file_that_is_written_during_its_retention_keeps_its_mark() {
+    let (mut testbed, mount) = start_spool_testbed();
+    testbed.agents[0].kill();
+    run_script(&mount.directory, "printf head > recording; sync -f .");
+    let mount = mount.cut_power();
+    assert_marked_after_start(&mut testbed, "recording");
+    wait_for_later_receipt(&testbed);
+    run_script(
+        &mount.directory,
+        "printf tail | tee -a .trenza-sent/*-recording",
+    );
+    wait_for_saved_files(&testbed, &["head", "headtail", "later"]);
+    assert!(!testbed.get_upload_path(0, "recording").exists());
+}
+
+/// Without the sync, the disk is the same as if the file had never been reopened.
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_that_is_reopened_without_the_agent_is_marked_or_whole() {
+    for (sync_command, name, expected) in [
+        ("true", "recording", "closed"),
+        ("sync -f .", "recording.possibly-truncated", "closed, more"),
+    ] {
+        let (mut testbed, mount) = start_spool_testbed();
+        run_script(&mount.directory, "printf closed > recording");
+        wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
+        testbed.agents[0].kill();
+        let script = format!("printf ', more' >> recording; {sync_command}");
+        run_script(&mount.directory, &script);
+        let _mount = mount.cut_power();
+        testbed.start().unwrap();
+        wait_for_saved_files(&testbed, &[expected]);
+        assert!(testbed.get_upload_path(0, name).exists());
+    }
 }

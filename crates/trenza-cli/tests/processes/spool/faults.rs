@@ -78,7 +78,9 @@ fn a_link_in_place_of_the_removal_directory_is_not_followed() {
     let key_path = testbed.directory().join("private/key");
     fs::create_dir(key_path.parent().unwrap()).unwrap();
     fs::write(&key_path, "secret").unwrap();
-    symlink("../private", spool.join(".trenza-removing")).unwrap();
+    for name in [".trenza-removing", ".trenza-probe-0", ".trenza-sent"] {
+        symlink("../private", spool.join(name)).unwrap();
+    }
     testbed.start().unwrap();
     assert_spool_works(&testbed, &spool);
     assert_eq!(read_saved_files(&testbed), ["probe"]);

@@ -9,52 +9,40 @@ use std::path::Path;
 use rustix::process::Signal;
 use trenza_cli::testbed::Testbed;
 
-use super::{create_spool_testbed, read_saved_files};
+use super::{create_spool_testbed, read_saved_files, wait_for_saved_files};
 use crate::operations::*;
 
 fn open_after_removal() -> (Testbed, File) {
     let (mut testbed, spool) = create_spool_testbed();
     testbed.start().unwrap();
-    let writer = open_deleted_report(&spool, "old", || ());
+    let writer = open_removed_report(&spool, "old", || ());
     (testbed, writer)
 }
 
-/// Returns a writer of a deleted file. Like an unfinished `open`, `O_PATH` holds only the entry.
-pub fn open_deleted_report(spool: &Path, content: &str, before_open: impl FnOnce()) -> File {
+/// Returns a writer of a file that has left the spool. Like an unfinished `open`, `O_PATH` holds only the entry.
+pub fn open_removed_report(spool: &Path, content: &str, before_open: impl FnOnce()) -> File {
     fs::write(spool.join(".report"), content).unwrap();
     let mut options = File::options();
     options.read(true).custom_flags(libc::O_PATH);
     let entry = options.open(spool.join(".report")).unwrap();
     fs::rename(spool.join(".report"), spool.join("report")).unwrap();
-    wait_until("the deletion", || entry.metadata().unwrap().nlink() == 0);
+    wait_until("the removal", || !spool.join("report").exists());
     before_open();
     File::create(format!("/proc/self/fd/{}", entry.as_raw_fd())).unwrap()
 }
 
-/// Spools the file "later", and waits until the agent has closed it, and so checked every earlier one.
-pub fn wait_for_later_release(testbed: &Testbed) {
-    fs::write(testbed.directory().join("outbox/later"), "later").unwrap();
-    wait_until("the receipt", || {
-        testbed.get_upload_path(0, "later").exists()
-    });
-    let process_id = testbed.agents[0].process.as_ref().unwrap().0.id();
-    wait_for_close(process_id, "later");
-}
-
-/// Waits until a process has no descriptor of a file called `name`, even a deleted one.
-pub fn wait_for_close(process_id: u32, name: &str) {
-    wait_until("the file's close", || {
-        let entries = fs::read_dir(format!("/proc/{process_id}/fd")).unwrap();
-        let mut paths = entries.filter_map(|entry| entry.ok()?.path().read_link().ok());
-        !paths.any(|path| path.ends_with(name) || path.ends_with(format!("{name} (deleted)")))
-    });
+/// Spools the file "later" and waits for its receipt, which takes the agent at least two scans.
+pub fn wait_for_later_receipt(testbed: &Testbed) {
+    let path = testbed.directory().join("outbox/later");
+    fs::write(&path, "later").unwrap();
+    wait_until("the receipt", || !path.exists());
 }
 
 #[test]
 fn a_write_whose_open_began_before_the_removal_is_saved() {
     let (testbed, mut writer) = open_after_removal();
     writer.write_all(b"new ").unwrap();
-    wait_for_later_release(&testbed);
+    wait_for_later_receipt(&testbed);
     writer.write_all(b"version").unwrap();
     drop(writer);
     wait_for_status(&testbed.agents[0], "/uploads/saved_count", 3);
@@ -70,24 +58,19 @@ fn a_write_after_the_removal_survives_a_stop_just_after_its_close() {
     testbed.agents[0].send_signal(Signal::TERM).unwrap();
     assert_successful_exit(&mut testbed.agents[0]);
     testbed.agents[0].start().unwrap();
-    wait_for_later_release(&testbed);
-    assert_eq!(read_saved_files(&testbed), ["later", "new", "old"]);
+    wait_for_later_receipt(&testbed);
+    wait_for_saved_files(&testbed, &["later", "new", "old"]);
 }
 
 #[test]
-#[should_panic(expected = "the write is lost")]
 fn a_write_whose_open_began_before_the_removal_survives_a_restart() {
     let (mut testbed, mut writer) = open_after_removal();
     testbed.agents[0].kill();
     testbed.agents[0].start().unwrap();
     writer.write_all(b"new").unwrap();
     drop(writer);
-    wait_for_later_release(&testbed);
-    assert_eq!(
-        read_saved_files(&testbed),
-        ["later", "new", "old"],
-        "the write is lost"
-    );
+    wait_for_later_receipt(&testbed);
+    wait_for_saved_files(&testbed, &["later", "new", "old"]);
 }
 
 #[test]
@@ -99,6 +82,6 @@ fn a_write_through_another_link_returns_no_removed_file() {
     testbed.start().unwrap();
     wait_until("the removal", || path.metadata().unwrap().nlink() == 1);
     fs::write(&path, "new").unwrap();
-    wait_for_later_release(&testbed);
+    wait_for_later_receipt(&testbed);
     assert_eq!(read_saved_files(&testbed), ["later", "old"]);
 }

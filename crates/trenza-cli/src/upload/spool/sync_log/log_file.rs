@@ -4,7 +4,6 @@ use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::time::SystemTime;
 
 use super::records::{FileRecord, Integrity, Marks};
 use crate::upload::spool::directory::Directory;
@@ -21,7 +20,6 @@ pub type Line = (FileRecord, Integrity);
 pub struct LogContent {
     /// `None` if the first line is unreadable.
     pub cycle_id: Option<PowerCycleId>,
-    pub write_time: Option<SystemTime>,
     pub complete_files: HashMap<String, FileRecord>,
     pub withdrawn_files: HashSet<FileRecord>,
     pub marks: Marks,
@@ -45,7 +43,6 @@ pub fn read_log(directory: &Directory) -> io::Result<Option<LogContent>> {
     };
     let mut content = LogContent {
         cycle_id: read_line()?.and_then(|line| serde_json::from_slice(&line).ok()),
-        write_time: metadata.modified().ok(),
         ..LogContent::default()
     };
     while let Some(line) = read_line()? {

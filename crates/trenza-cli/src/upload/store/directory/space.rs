@@ -17,8 +17,8 @@ use tokio::task::block_in_place;
 use super::root::StoreRoot;
 use super::{cleanup, create_staged_file};
 use crate::backoff::Backoff;
+use crate::upload::Cause;
 use crate::upload::store::{Upload, WORK_PREFIX};
-use crate::upload::{Cause, SPACE_WAIT_REASON};
 
 /// A reservation leaves this many bytes to small files and directories, but no more than its own size
 /// or one part in [`MARGIN_DIVISOR`] of the file system.
@@ -108,8 +108,8 @@ impl SpaceManager {
             }
             if start_time.elapsed() > ATTEMPT_TIMEOUT {
                 let size = upload.manifest.size;
-                let error = anyhow!("waiting for {size} {SPACE_WAIT_REASON}: {error}");
-                return Err(error.context(Cause::StoreBusy));
+                let error = anyhow!("waiting for {size} bytes of space in upload_store: {error}");
+                return Err(error.context(Cause::NoSpace));
             }
             upload.heartbeat.record_progress();
             backoff.sleep().await;
