@@ -7,8 +7,8 @@ from entries import create_check, create_regression, run_entry
 ENTRIES = [
     create_check("forwarding.check_readiness_with_hung_remote_service", "the service's kernel acknowledges"),
     create_check("forwarding.check_readiness_with_hung_remote_udp_service", "services give no receipts", strict=True),
-    create_check("status.check_readiness_after_one_reconnect", "two unread requests look like a hung service", strict=True),
-    create_regression("status.check_readiness_with_hung_service_and_longer_retry"),
+    create_regression("status.check_readiness_after_one_reconnect"),
+    create_regression("status.check_status_with_hung_service_and_longer_retry"),
     create_regression("status.check_readiness_with_rejecting_service"),
     create_check("status.check_every_status_with_rejecting_service", "the client's FIN can precede the reset"),
     create_regression("status.check_readiness_with_rejecting_service_and_closed_client"),

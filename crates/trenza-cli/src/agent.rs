@@ -3,6 +3,7 @@
 mod dialer;
 mod forward;
 mod report;
+mod subscription;
 mod upload;
 
 use std::sync::Arc;
@@ -93,18 +94,22 @@ impl Agent {
             &config.state_directory,
             Role::Vehicle,
         );
-        let dial = |purpose, class| Dialer::spawn(&endpoint, purpose, class);
+        let dial = |purpose, class, target| Dialer::spawn(&endpoint, purpose, class, target);
 
         // One connection for each forward: a service that stops reading can exhaust only its own
         // connection's flow control window.
         let mut forwards = Vec::new();
         for forward in &config.forwards {
-            let dialer = dial(forward.service.as_str(), forward.class.into());
+            let dialer = dial(
+                forward.service.as_str(),
+                forward.class.into(),
+                Some(forward.into()),
+            );
             forwards.push(Forward::spawn(forward, dialer, &config.state_directory)?);
         }
         let carries_bulk = config.carries_class(ClassName::Bulk);
         let uploads = Arc::new(UploadRelay::new(
-            carries_bulk.then(|| dial("uploads", Class::Bulk)),
+            carries_bulk.then(|| dial("uploads", Class::Bulk, None)),
         ));
         let spool = (config.spool_directory.as_deref())
             .map(|directory| Spool::spawn(&config, directory, uploads.create_local_relay()))

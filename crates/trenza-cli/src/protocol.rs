@@ -1,5 +1,7 @@
 //! What the agent and the gateway say on a stream before its payload (docs/forwarding.md).
 
+mod control;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +11,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use trenza::resumable::{CODE_PEER_GONE, CODE_PEER_UNREACHABLE, StreamError};
 use trenza::{ReadError, ReadExactError, RecvStream, SendStream, WriteError};
 
+pub use self::control::ControlStream;
 use crate::config::{ClassName, Name};
 use crate::connector::protocol::InstanceId;
 use crate::upload::Manifest;
@@ -46,6 +49,8 @@ pub enum Request {
         class: ClassName,
         instance: InstanceId,
     },
+    /// The stream is the connection's [`ControlStream`], and replaces any earlier one.
+    Control { class: ClassName },
     /// The stream carries one file.
     Upload(Manifest),
     /// The next message is a [`VehicleReport`](crate::status::VehicleReport).

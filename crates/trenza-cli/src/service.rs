@@ -1,13 +1,15 @@
 //! The end of the tunnel that holds the sockets to services: a gateway, or a connector.
 
 mod delay_notices;
+mod health;
+mod monitor;
 mod plain;
 mod proxy_header;
 mod queue_delay;
 mod reachability;
 mod read_delay;
-mod request_monitor;
 mod socket_limit;
+mod state_table;
 mod udp_flow;
 
 use std::collections::HashMap;
@@ -25,15 +27,15 @@ use tokio::net::TcpStream;
 
 use self::delay_notices::NoticeHistory;
 pub use self::delay_notices::{
-    DelayNotice, DelayNotices, MAX_DISCARD_INTERVAL, NOTICE_INTERVAL, NoticeSubscription,
+    DelayNotice, DelayNotices, MAX_RETRY_DELAY, NOTICE_INTERVAL, NoticeSubscription,
 };
+use self::monitor::ServiceMonitor;
 pub use self::plain::{PlainStreams, VehicleStreamId};
 use self::proxy_header::encode_proxy_header;
-use self::queue_delay::QueueDelay;
 use self::reachability::wait_until_unreachable;
 use self::read_delay::ReadDelay;
-use self::request_monitor::{MonitoredHalf, RequestMonitor};
 use self::socket_limit::{SocketLimit, SocketPermit};
+pub use self::state_table::StateSource;
 use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::daemon::descriptors::check_descriptor;
 use crate::protocol::Refusal;
@@ -45,10 +47,6 @@ use crate::status::ServiceStatus;
 
 /// A service counts as unavailable for this long after a connection to it has failed.
 const UNAVAILABLE_DURATION: Duration = Duration::from_secs(10);
-/// A connection attempt that takes longer delays its feed.
-const MIN_CONNECT_DELAY: Duration = Duration::from_millis(250);
-/// A UDP flow that has sent nothing for this time is not delayed by its service.
-const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The limits that all streams of one vehicle share.
 pub struct Vehicle {
@@ -74,18 +72,6 @@ impl Vehicle {
         update(notices.entry(service.clone()).or_default())
     }
 
-    fn report_delay(&self, notices: &DelayNotices, service: &Name, delay: Duration) {
-        if self.update_notices(service, |history| {
-            history.admit_notice(Instant::now(), delay)
-        }) {
-            notices.publish_notice(&DelayNotice {
-                vehicle: self.name.clone(),
-                service: service.to_string(),
-                delay_ms: delay.as_millis().try_into().unwrap_or(u32::MAX),
-            });
-        }
-    }
-
     pub fn reserve_socket(&self, class: ClassName) -> Result<SocketPermit, Refusal> {
         self.sockets.try_acquire(class).ok_or(Refusal::SocketLimit)
     }
@@ -104,7 +90,7 @@ pub struct Service {
     config: ServiceConfig,
     dialer: ServiceDialer,
     pub counters: Arc<TrafficCounters>,
-    notices: Arc<DelayNotices>,
+    monitor: Arc<ServiceMonitor>,
     /// When the latest attempt to connect failed, if it did.
     failure_time: Mutex<Option<Instant>>,
 }
@@ -121,70 +107,32 @@ impl Service {
         let _permit = origin.vehicle.reserve_socket(origin.class)?;
         let record = self.counters.start_record();
         // Boxed so that the task of an idle connection keeps no room for it.
-        let (socket, header_length) = Box::pin(async {
+        let socket = Box::pin(async {
             tokio::select! {
                 biased;
                 error = wait_for_failure(send, receive) => Err(error),
                 result = self.connect_tcp(origin) => result,
-                never = self.report_connect_delay(&origin.vehicle),
+                never = self.monitor.report_connect_delay(&origin.vehicle),
                     if origin.class == ClassName::Realtime => match never {},
             }
         })
         .await?;
         // The relay closes the socket only as it completes.
         let descriptor = socket.as_raw_fd();
-        // Boxed so that the tasks of other classes keep no room for them.
+        // Boxed so that the tasks of other classes keep no room for it.
         let monitor = (origin.class == ClassName::Realtime)
-            .then(|| ReadDelay::new(&socket, header_length).ok())
+            .then(|| ReadDelay::new(&socket).ok())
             .flatten()
-            .map(|delay| Box::new(RequestMonitor::new(self, &origin.vehicle, delay)));
-        let monitor = monitor.as_deref();
-        let read_delay = monitor.map(|monitor| {
-            Box::pin(async move {
-                tokio::select! {
-                    never = monitor.take_samples() => match never {},
-                    error = self.report_read_delay(&origin.vehicle, monitor.delay.clone()) => error,
-                }
-            })
-        });
-        let send = &mut MonitoredHalf(send, monitor);
-        let receive = &mut MonitoredHalf(receive, monitor);
+            .map(|delay| Box::pin(self.monitor.monitor_tcp_flow(&origin.vehicle, delay)));
         let result = tokio::select! {
             biased;
             result = tcp::relay(socket, send, receive, &self.counters) => result,
             error = wait_until_unreachable(descriptor, origin.class) => {
                 self.record_attempt(Err(error))
             }
-            Some(error) = OptionFuture::from(read_delay) => Err(error.into()),
+            Some(never) = OptionFuture::from(monitor) => match never {},
         };
-        if let Some(monitor) = monitor {
-            monitor.record_end(result.is_ok());
-        }
         record.finish(result)
-    }
-
-    /// A program may give up before the attempt does, and then never gets a refusal.
-    async fn report_connect_delay(&self, vehicle: &Vehicle) -> Infallible {
-        let start = Instant::now();
-        tokio::time::sleep(MIN_CONNECT_DELAY).await;
-        loop {
-            let delay = vehicle.update_notices(&self.config.name, |history| {
-                history.record_pending_attempt(Instant::now(), start)
-            });
-            self.report_delay(vehicle, delay);
-            tokio::time::sleep(NOTICE_INTERVAL).await;
-        }
-    }
-
-    async fn report_read_delay(&self, vehicle: &Vehicle, mut delay: ReadDelay) -> std::io::Error {
-        loop {
-            tokio::time::sleep(NOTICE_INTERVAL).await;
-            match delay.measure_delay(Instant::now()) {
-                Ok(Duration::ZERO) => {}
-                Ok(delay) => self.report_delay(vehicle, delay),
-                Err(error) => return error,
-            }
-        }
     }
 
     /// Looks for the faults of a UDP service that cause no ICMP error.
@@ -196,26 +144,8 @@ impl Service {
     ) -> Infallible {
         tokio::select! {
             never = self.dialer.probe_hosts() => never,
-            never = self.report_queue_delay(vehicle, socket), if class == ClassName::Realtime => never,
+            never = self.monitor.monitor_udp_flow(vehicle, socket), if class == ClassName::Realtime => never,
         }
-    }
-
-    async fn report_queue_delay(&self, vehicle: &Vehicle, socket: &ServiceSocket) -> Infallible {
-        let mut queue_delay = QueueDelay::default();
-        loop {
-            tokio::time::sleep(queue_delay.choose_interval()).await;
-            let addresses = socket.get_active_addresses(FEED_IDLE_TIMEOUT);
-            match queue_delay
-                .measure_delay(Instant::now(), addresses, || socket.take_sent_datagrams())
-            {
-                Duration::ZERO => {}
-                delay => self.report_delay(vehicle, delay),
-            }
-        }
-    }
-
-    fn report_delay(&self, vehicle: &Vehicle, delay: Duration) {
-        vehicle.report_delay(&self.notices, &self.config.name, delay);
     }
 
     pub async fn connect_udp(self: &Arc<Self>, origin: &Origin) -> Result<ServiceSocket> {
@@ -242,14 +172,13 @@ impl Service {
         )?)
     }
 
-    /// Also returns the length of the PROXY header, which it has written.
-    async fn connect_tcp(&self, origin: &Origin) -> Result<(TcpStream, usize)> {
+    async fn connect_tcp(&self, origin: &Origin) -> Result<TcpStream> {
         let connection = (self.dialer).connect_tcp(&origin.vehicle.name, origin.class.into());
         let mut socket = self.record_attempt(connection.await)?;
         (origin.vehicle).update_notices(&self.config.name, NoticeHistory::record_connection);
         let header = self.build_proxy_header(origin, socket.peer_addr()?)?;
         socket.write_all(&header).await?;
-        Ok((socket, header.len()))
+        Ok(socket)
     }
 
     fn record_attempt<T>(&self, result: std::io::Result<T>) -> Result<T> {
@@ -269,6 +198,7 @@ impl Service {
         let refusal_time = self.dialer.destinations.get_refusal_time();
         let failure_time = refusal_time.max(*self.failure_time.lock().unwrap());
         failure_time.is_none_or(|time| time.elapsed() >= UNAVAILABLE_DURATION)
+            && !self.monitor.get_state().diverts_connections()
     }
 }
 
@@ -306,7 +236,7 @@ impl Services {
                         counters: previous
                             .map(|previous| Arc::clone(&previous.counters))
                             .unwrap_or_default(),
-                        notices: Arc::clone(&self.notices),
+                        monitor: ServiceMonitor::start(config, &self.notices),
                         failure_time: Mutex::default(),
                     }),
                 });
@@ -332,7 +262,7 @@ impl Services {
         })
     }
 
-    /// The services that have not refused a connection lately.
+    /// The services that have not refused a connection lately, and are neither overloaded nor unhealthy.
     pub fn list_available(&self) -> Vec<Name> {
         let services = self.list.read().unwrap();
         let available = services.iter().filter(|service| service.is_available());
@@ -347,6 +277,7 @@ impl Services {
             name: service.config.name.clone(),
             protocol: Some(service.config.protocol),
             address: service.config.address.to_string(),
+            condition: Some(service.monitor.get_condition()),
             traffic: service.counters.take_snapshot(),
             udp: (service.config.address.parse_port())
                 .filter(|_| service.config.protocol == Protocol::Udp)

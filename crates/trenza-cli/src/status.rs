@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trenza::{EndpointStats, LinkHealth, LinkStats};
+use trenza_wire::control::ServiceState;
 
 pub use self::connector::*;
 pub use self::credentials::{CredentialStatus, describe_expiry};
@@ -113,13 +114,19 @@ pub struct GatewayStatus {
 
 /// On an agent, the age of its feed. On a gateway, that of the oldest `realtime` byte that it has
 /// written and its vehicle has not acknowledged.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub struct RealtimeStatus {
     /// 0 without such a byte.
     pub age_ms: f64,
-    /// Whether the age is past 1 s plus three RTTs of the best working link, or the feed is refused.
+    /// Whether the age is past 1 s plus three RTTs of the best working link, or there is an `error`.
     pub late: bool,
     pub uses_backup: bool,
+    /// On an agent with a `realtime` forward, what is measured at the service.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub service_state: Option<ServiceState>,
+    /// Why the feed does not reach a working service, whatever its age.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
 }
 
 impl From<Option<trenza::RealtimeStatus>> for RealtimeStatus {
@@ -129,6 +136,7 @@ impl From<Option<trenza::RealtimeStatus>> for RealtimeStatus {
             age_ms: status.age.as_micros() as f64 / 1000.0,
             late: status.is_late(),
             uses_backup: status.uses_backup,
+            ..Self::default()
         }
     }
 }
@@ -236,6 +244,8 @@ pub struct ForwardStatus {
     #[serde(default)]
     pub session: SessionState,
     #[serde(default)]
+    pub service_state: ServiceState,
+    #[serde(default)]
     pub resumable: ResumableStatus,
     #[serde(flatten)]
     pub connection: ConnectionStatus,
@@ -269,10 +279,20 @@ pub struct ServiceStatus {
     /// `None` for a service behind connectors, which `address` then lists.
     pub protocol: Option<Protocol>,
     pub address: String,
+    /// `None` for a service behind connectors, each of which has its own.
+    #[serde(flatten)]
+    pub condition: Option<ServiceCondition>,
     #[serde(flatten)]
     pub traffic: Traffic,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub udp: Option<crate::relay::dialer::UdpStatus>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct ServiceCondition {
+    pub service_state: ServiceState,
+    /// Why the `health_check` fails.
+    pub health_error: Option<String>,
 }
 
 /// Counts of TCP connections or UDP streams, and of payload sent into and received from the tunnel.

@@ -50,7 +50,14 @@ def assert_feed_stays_late(agent, duration_s, max_timely_count=0):
     )
 
 
-def check_readiness_with_hung_service_and_longer_retry(has_trigger):
+def assert_no_claim_of_delivery(agent, duration_s: int) -> None:
+    for _ in range(duration_s):
+        status = agent.get_status()["realtime"]
+        assert status["late"] or status["service_state"] == "unverified", status
+        time.sleep(1)
+
+
+def check_status_with_hung_service_and_longer_retry(has_trigger):
     """A service hangs. Its client resets the first request after 3 s, and each later one after 60 s."""
     service = Service(7000, "realtime")
     testbed = Testbed([service])
@@ -69,7 +76,7 @@ def check_readiness_with_hung_service_and_longer_retry(has_trigger):
 
     start_thread(send_requests)
     time.sleep(8)
-    assert_feed_stays_late(agent, 65)
+    assert_no_claim_of_delivery(agent, 65)
 
 
 def check_readiness_with_rejecting_service(

@@ -16,6 +16,7 @@ use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId, ReadExactE
 
 pub use self::lease::Lease;
 use self::refusals::{MIN_RETURN_DELAY, Refusals};
+use super::subscription::{Target, is_diverted};
 use crate::backoff::Backoff;
 use crate::protocol::{Refusal, find_error_code};
 use crate::status::{ConnectionState, ConnectionStatus};
@@ -35,11 +36,15 @@ pub struct Dialer {
     purpose: String,
     endpoint: Endpoint,
     pub class: Class,
+    /// `None` for the uploads.
+    target: Option<Target>,
     current: watch::Sender<Option<Lease>>,
     /// The connection of `current`, for resumable streams, which need no lease.
     connection: watch::Sender<Option<Connection>>,
     /// The ID of the latest connection on which a gateway has refused the service.
     refused: watch::Sender<Option<u64>>,
+    /// The same, without the gateways that have only asked for new connections to go elsewhere.
+    failed: Mutex<Option<u64>>,
     /// The ID of the latest connection whose gateway had no connector.
     unreachable: Mutex<Option<u64>>,
     /// The ID of the latest connection on which a gateway has announced a connector.
@@ -49,12 +54,19 @@ pub struct Dialer {
 
 impl Dialer {
     /// Starts the task that dials and redials.
-    pub fn spawn(endpoint: &Endpoint, purpose: &str, class: Class) -> Arc<Self> {
+    pub fn spawn(
+        endpoint: &Endpoint,
+        purpose: &str,
+        class: Class,
+        target: Option<Target>,
+    ) -> Arc<Self> {
         let dialer = Arc::new(Self {
             purpose: purpose.to_owned(),
             endpoint: endpoint.clone(),
             class,
+            target,
             refused: watch::Sender::new(None),
+            failed: Mutex::default(),
             unreachable: Mutex::default(),
             announced: watch::Sender::new(None),
             current: watch::Sender::new(None),
@@ -108,7 +120,14 @@ impl Dialer {
 
     /// Moves to another gateway, because that of the connection `id` cannot serve the forward.
     pub fn report_refusal(&self, id: Option<u64>) {
+        let mut failed = self.failed.lock().unwrap();
+        *failed = id.max(*failed);
         self.refused.send_modify(|latest| *latest = id.max(*latest));
+    }
+
+    /// Like a refusal, but moves only to a gateway whose service is neither overloaded nor unhealthy.
+    pub fn report_diversion(&self, id: u64) {
+        (self.refused).send_modify(|latest| *latest = Some(id).max(*latest));
     }
 
     /// Records that the gateway of the connection `id` has announced a connector.
@@ -306,7 +325,13 @@ impl Dialer {
             if let Ok(next) = self.dial(refusals, MOVE_TIMEOUT).await
                 && (next.gateway() != gateway || is_avoiding && refusals.gateways().is_empty())
             {
-                return next;
+                let has_failed = *self.failed.lock().unwrap() == Some(id);
+                match self.target.as_ref().zip(next.gateway()) {
+                    Some((target, other)) if !has_failed && is_diverted(&next, target).await => {
+                        refusals.record_refusal(Instant::now(), other);
+                    }
+                    _ => return next,
+                }
             }
         }
     }

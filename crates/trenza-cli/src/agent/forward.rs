@@ -2,6 +2,7 @@
 
 mod feed;
 mod resumable;
+mod service_state;
 mod udp_flow;
 
 use std::net::SocketAddr;
@@ -16,6 +17,7 @@ use tracing::{info, warn};
 use trenza::resumable::Client;
 
 use self::feed::{FeedFlow, FeedState};
+use self::service_state::ServiceStates;
 use super::dialer::Dialer;
 use crate::config::{ForwardConfig, Protocol};
 use crate::daemon::listener::{accept_with_retry, bind_tcp_listener};
@@ -35,6 +37,7 @@ pub struct Forward {
     plain_streams: TaskTracker,
     counters: Arc<TrafficCounters>,
     feed: Mutex<FeedState>,
+    service_states: ServiceStates,
 }
 
 impl Forward {
@@ -57,6 +60,7 @@ impl Forward {
                 plain_streams: TaskTracker::new(),
                 counters: Arc::default(),
                 feed: Mutex::default(),
+                service_states: ServiceStates::default(),
             })
         };
         let describe = || format!("cannot bind {}_listen {}", config.protocol, config.listen);
@@ -79,6 +83,7 @@ impl Forward {
             }
         }
         tokio::spawn(Arc::clone(&forward).follow_announcements());
+        tokio::spawn(Arc::clone(&forward).follow_service_states());
         Ok(forward)
     }
 
@@ -89,6 +94,7 @@ impl Forward {
             listen: self.config.listen,
             class: self.config.class,
             session: self.get_session_state(),
+            service_state: self.get_service_state(),
             resumable: self.client.stats().into(),
             connection: self.dialer.get_status(),
             traffic: self.counters.take_snapshot(),

@@ -75,6 +75,8 @@ impl Agent {
         RealtimeStatus {
             age_ms: feed.age_ms.unwrap_or(0) as f64,
             late: feed.is_failing(),
+            service_state: feed.service_state,
+            error: feed.error.clone(),
             ..transport
         }
     }

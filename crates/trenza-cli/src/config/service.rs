@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use anyhow::{Result, bail, ensure};
+use reqwest::Url;
 use serde::Deserialize;
 
 use super::{HostPort, Name, Protocol, ensure_unique, select_protocol};
@@ -18,6 +19,7 @@ pub struct ServiceConfig {
     pub proxy_protocol: bool,
     /// The local addresses from which to connect. Each has its own range of ports.
     pub source_addresses: Vec<IpAddr>,
+    pub health_check: Option<Url>,
 }
 
 /// A service that a gateway reaches through connectors.
@@ -55,6 +57,24 @@ struct ServiceTable {
     proxy_protocol: bool,
     #[serde(default)]
     source_addresses: Vec<IpAddr>,
+    health_check: Option<HttpUrl>,
+}
+
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+struct HttpUrl(Url);
+
+impl TryFrom<String> for HttpUrl {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        match Url::parse(&text) {
+            Ok(url) if matches!(url.scheme(), "http" | "https") => Ok(Self(url)),
+            _ => bail!(
+                "{text:?} must be an http or https URL, such as \"http://127.0.0.1:8080/ready\""
+            ),
+        }
+    }
 }
 
 impl ServiceTable {
@@ -67,6 +87,7 @@ impl ServiceTable {
             address,
             proxy_protocol: self.proxy_protocol,
             source_addresses: self.source_addresses,
+            health_check: self.health_check.map(|url| url.0),
         })
     }
 }
@@ -107,6 +128,10 @@ impl TryFrom<ServiceTable> for GatewayServiceConfig {
         ensure!(
             table.source_addresses.is_empty(),
             "with connectors, source_addresses belongs in connector.toml"
+        );
+        ensure!(
+            table.health_check.is_none(),
+            "with connectors, health_check belongs in connector.toml"
         );
         let name = table.name;
         Ok(Self::BehindConnectors(ConnectorServiceConfig {

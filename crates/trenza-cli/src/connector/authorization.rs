@@ -17,7 +17,7 @@ use trenza_proto::tls::PeerVerifier;
 use crate::config::Name;
 use crate::protocol::Refusal;
 use crate::relay::poll_budget::PollBudget;
-use crate::service::{MAX_DISCARD_INTERVAL, Vehicle};
+use crate::service::{MAX_RETRY_DELAY, Vehicle};
 
 /// How often expired certificates are noticed, and unused entries removed.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -152,7 +152,7 @@ impl Authorizer {
                 if Arc::strong_count(vehicle) > 1 {
                     *use_time = Instant::now();
                 }
-                use_time.elapsed() < MAX_DISCARD_INTERVAL
+                use_time.elapsed() < MAX_RETRY_DELAY
             });
             (
                 state.verifier.clone(),

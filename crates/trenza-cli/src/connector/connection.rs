@@ -49,6 +49,9 @@ async fn serve_stream(
         confirms_vehicle,
     } = match read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await? {
         GatewayRequest::Watch => return announce_services(&context, &mut stream).await,
+        GatewayRequest::Control => {
+            match Box::pin(context.services.notices.states.export_states(stream)).await? {}
+        }
         GatewayRequest::Relay(header) => header,
     };
     let chain = certificates

@@ -49,6 +49,8 @@ pub struct InstanceId(#[serde(with = "hex")] pub [u8; 8]);
 pub enum GatewayRequest {
     /// The connector answers with an [`Announcement`], and with another at each change.
     Watch,
+    /// The stream is the connection's [`ControlStream`](crate::protocol::ControlStream).
+    Control,
     /// The rest of the stream is that of a vehicle's stream.
     Relay(RelayHeader),
 }

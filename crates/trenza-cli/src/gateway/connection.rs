@@ -1,5 +1,7 @@
 //! Serves the streams of one agent connection.
 
+mod control;
+
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -37,6 +39,8 @@ struct Session {
     plain_service: Mutex<Option<Name>>,
     /// Announces the connector that the latest refused session request has lacked.
     announcement_task: Mutex<Option<AbortOnDropHandle<()>>>,
+    /// Serves the control stream. It is not among `streams`, because it must not delay a `Retire`.
+    control_task: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
 /// Serves `connection` until it closes or the agent retires it.
@@ -60,6 +64,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         notices: OnceLock::new(),
         plain_service: Mutex::default(),
         announcement_task: Mutex::default(),
+        control_task: Mutex::default(),
         limits: node.fleet.register_connection(name.as_str()),
         node,
         connection,
@@ -116,6 +121,10 @@ impl Session {
                 self.apply_class(&mut stream, ClassName::Bulk);
                 return Box::pin(self.serve_upload(manifest, stream)).await;
             }
+            Ok(Request::Control { class }) => {
+                self.apply_class(&mut stream, class);
+                return self.start_control_stream(stream);
+            }
             Ok(Request::Retire) => {
                 self.streams.close();
                 return;
@@ -141,6 +150,19 @@ impl Session {
             }
             None => debug!(vehicle, error = description, "stream aborted"),
         }
+    }
+
+    fn start_control_stream(&self, stream: Stream) {
+        let (node, vehicle) = (Arc::clone(&self.node), self.limits.vehicle.name.clone());
+        let task = tokio::spawn(async move {
+            let Err(error) = control::serve_stream(&node, &vehicle, stream).await;
+            debug!(
+                vehicle,
+                error = format!("{error:#}"),
+                "control stream ended"
+            );
+        });
+        *self.control_task.lock().unwrap() = Some(AbortOnDropHandle::new(task));
     }
 
     /// Announces each reload that gives `plain_service` a connector.

@@ -10,6 +10,7 @@ mod silence_notice;
 mod window_budget;
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, RwLock, Weak};
 use std::time::Duration;
 
@@ -116,6 +117,17 @@ impl ConnectorServices {
         self.find_service(name).is_some()
     }
 
+    /// The address of the connector that would get a new session of `vehicle_name`.
+    pub fn select_address(&self, name: &Name, vehicle_name: &str) -> Option<SocketAddr> {
+        let connector = self.find_service(name)?.select_connector(vehicle_name);
+        Some(connector.ok()?.address())
+    }
+
+    /// Signals each reload, and each change of a connector's state.
+    pub fn watch_changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
     /// Waits until the service `name` has a connector for the sessions of `vehicle_name`, or is removed.
     /// Returns whether it had to wait.
     pub async fn wait_for_connector(&self, name: &Name, vehicle_name: &str) -> bool {
@@ -213,6 +225,7 @@ impl ConnectorServices {
         let describe = |service: &Arc<ConnectorService>| ServiceStatus {
             name: service.config.name.clone(),
             protocol: None,
+            condition: None,
             address: Vec::from_iter(service.config.connectors.iter().map(HostPort::as_str))
                 .join(", "),
             traffic: service.counters.take_snapshot(),

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, SocketAddr};
 
 use bytes::{Buf, BufMut};
-use socket2::{Domain, Socket, Type};
+use socket2::{Socket, Type};
 
 /// From linux/sock_diag.h.
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
@@ -22,11 +22,23 @@ const INET_DIAG_SKMEMINFO: u16 = 7;
 const SKMEMINFO_LENGTH: usize = 4 + 9 * 4;
 /// The state of the socket that the kernel finds if only the port matches.
 const TCP_LISTEN: u8 = 10;
+/// From net/flow.h. It is the same in every network namespace.
+const LOOPBACK_IFINDEX: u32 = 1;
 
 /// The bytes from `local` that the socket at `peer` has received and its program has not read.
-/// Fails if that socket is not in this network namespace.
-pub fn count_peer_unread_bytes(local: SocketAddr, peer: SocketAddr) -> io::Result<u64> {
-    let reply = send_request(&encode_request(libc::IPPROTO_TCP, 0, [peer, local]))?;
+/// Fails if that socket is not in this network namespace. A socket with `SO_BINDTODEVICE` is found
+/// only with its `interface_index`, and others with any.
+pub fn count_peer_unread_bytes(
+    local: SocketAddr,
+    peer: SocketAddr,
+    interface_index: u32,
+) -> io::Result<u64> {
+    let reply = send_request(&encode_request(
+        libc::IPPROTO_TCP,
+        0,
+        [peer, local],
+        interface_index,
+    ))?;
     match reply[STATE_OFFSET] {
         TCP_LISTEN => Err(ErrorKind::NotFound.into()),
         _ => Ok((&reply[QUEUE_OFFSET..]).get_u32_ne().into()),
@@ -37,7 +49,7 @@ pub fn count_peer_unread_bytes(local: SocketAddr, peer: SocketAddr) -> io::Resul
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct DatagramQueue {
     /// Includes the kernel's overhead.
-    pub allocated_bytes: u32,
+    pub unread_bytes: u32,
     pub drop_count: u32,
 }
 
@@ -48,29 +60,29 @@ pub struct SentDatagrams {
     pub payload_bytes: u64,
 }
 
-/// The queue that gets the datagrams from `local` to `peer`, and how many of its allocated bytes are
-/// unread. Fails if it is not in this network namespace.
+/// The queue that gets the datagrams from `local` to `peer`. Fails if it is not in this network namespace.
 pub fn read_peer_datagram_queue(
     local: SocketAddr,
     peer: SocketAddr,
-) -> io::Result<(DatagramQueue, u32)> {
+    interface_index: u32,
+) -> io::Result<DatagramQueue> {
     // Unlike that for TCP, the lookup for UDP takes the sender's address first (`udp_dump_one`).
     let extensions = 1 << (INET_DIAG_SKMEMINFO - 1);
     let reply = send_request(&encode_request(
         libc::IPPROTO_UDP,
         extensions,
         [local, peer],
+        interface_index,
     ))?;
     let mut attributes = &reply[ATTRIBUTES_OFFSET..];
     while let Some(mut attribute) = attributes.get(..SKMEMINFO_LENGTH) {
         let length = usize::from(attribute.get_u16_ne()).max(1);
         if attribute.get_u16_ne() == INET_DIAG_SKMEMINFO {
-            let [allocated_bytes, .., drop_count] = [(); 9].map(|()| attribute.get_u32_ne());
-            let queue = DatagramQueue {
-                allocated_bytes,
+            let [.., drop_count] = [(); 9].map(|()| attribute.get_u32_ne());
+            return Ok(DatagramQueue {
+                unread_bytes: (&reply[QUEUE_OFFSET..]).get_u32_ne(),
                 drop_count,
-            };
-            return Ok((queue, (&reply[QUEUE_OFFSET..]).get_u32_ne()));
+            });
         }
         attributes = attributes
             .get(length.next_multiple_of(4)..)
@@ -79,14 +91,20 @@ pub fn read_peer_datagram_queue(
     Err(ErrorKind::NotFound.into())
 }
 
-/// Whether `address` belongs to this network namespace. The lookup of a UDP socket does not check
-/// that, and finds any that is bound to the wildcard address and the same port.
-pub fn is_local_address(address: SocketAddr) -> io::Result<bool> {
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-    // The route to a local address has that address as its source.
-    socket.connect(&address.into())?;
-    let source = std::net::UdpSocket::from(socket).local_addr()?;
-    Ok(source.ip().to_canonical().is_loopback() || source.ip() == address.ip())
+/// The index of the interface that has `ip`, if that is in this network namespace. The lookup of a
+/// UDP socket does not check this, and finds any that is bound to the wildcard address and the port.
+pub fn find_local_interface(ip: IpAddr) -> Option<u32> {
+    let ip = ip.to_canonical();
+    if ip.is_loopback() || ip.is_unspecified() {
+        return Some(LOOPBACK_IFINDEX);
+    }
+    let entry = nix::ifaddrs::getifaddrs().ok()?.find(|entry| {
+        entry.address.is_some_and(|address| match ip {
+            IpAddr::V4(ip) => address.as_sockaddr_in().is_some_and(|each| each.ip() == ip),
+            IpAddr::V6(ip) => (address.as_sockaddr_in6()).is_some_and(|each| each.ip() == ip),
+        })
+    })?;
+    nix::net::if_::if_nametoindex(entry.interface_name.as_str()).ok()
 }
 
 /// Returns a reply of at least [`ATTRIBUTES_OFFSET`] bytes.
@@ -103,7 +121,12 @@ fn send_request(request: &[u8]) -> io::Result<Vec<u8>> {
     is_found.then_some(reply).ok_or(ErrorKind::NotFound.into())
 }
 
-fn encode_request(protocol: libc::c_int, extensions: u8, addresses: [SocketAddr; 2]) -> Vec<u8> {
+fn encode_request(
+    protocol: libc::c_int,
+    extensions: u8,
+    addresses: [SocketAddr; 2],
+    interface_index: u32,
+) -> Vec<u8> {
     let mut request = Vec::new();
     request.put_u32_ne(REQUEST_LENGTH);
     request.put_u16_ne(SOCK_DIAG_BY_FAMILY);
@@ -125,8 +148,8 @@ fn encode_request(protocol: libc::c_int, extensions: u8, addresses: [SocketAddr;
             IpAddr::V6(ip) => ip.to_bits(),
         });
     }
-    // Any interface, and `INET_DIAG_NOCOOKIE`.
-    request.put_u32(0);
+    request.put_u32_ne(interface_index);
+    // `INET_DIAG_NOCOOKIE`.
     request.put_u64(u64::MAX);
     request
 }
@@ -143,11 +166,11 @@ mod tests {
         for address in ["127.0.0.1:0", "[::1]:0"] {
             let [client, server] = [(); 2].map(|()| std::net::UdpSocket::bind(address).unwrap());
             let [local, peer] = [&client, &server].map(|socket| socket.local_addr().unwrap());
-            assert!(is_local_address(peer).unwrap());
-            let read_queue = || read_peer_datagram_queue(local, peer).unwrap().0;
+            let index = find_local_interface(peer.ip()).unwrap();
+            let read_queue = || read_peer_datagram_queue(local, peer, index).unwrap();
             client.send_to(&[0; 100], peer).unwrap();
             server.peek(&mut [0]).unwrap();
-            assert!(read_queue().allocated_bytes >= 100);
+            assert!(read_queue().unread_bytes >= 100);
             server.recv(&mut [0]).unwrap();
             assert_eq!(read_queue(), DatagramQueue::default());
             socket2::SockRef::from(&server)
@@ -160,7 +183,7 @@ mod tests {
         }
     }
 
-    /// The premise of journal/unread-requests-of-ended-connections.md.
+    /// This is why a feed with one connection for each message is unverified.
     #[test]
     fn a_request_stays_readable_but_has_no_count_after_a_reset_or_both_fins() {
         for is_reset in [false, true] {
@@ -178,7 +201,7 @@ mod tests {
                 server.shutdown(std::net::Shutdown::Write).unwrap();
             }
             drop(client);
-            let has_no_count = || count_peer_unread_bytes(local, peer).unwrap_or(0) == 0;
+            let has_no_count = || count_peer_unread_bytes(local, peer, 0).unwrap_or(0) == 0;
             crate::testbed::wait_for("no count", || Ok(has_no_count().then_some(()))).unwrap();
             server.read_exact(&mut [0; 7]).unwrap();
         }
@@ -194,8 +217,8 @@ mod tests {
             client.write_all(&[0; 100]).unwrap();
             let mut server = listener.accept().unwrap().0;
             server.read_exact(&mut [0; 30]).unwrap();
-            assert_eq!(count_peer_unread_bytes(local, peer).unwrap(), 70);
-            assert!(count_peer_unread_bytes((local.ip(), 1).into(), peer).is_err());
+            assert_eq!(count_peer_unread_bytes(local, peer, 0).unwrap(), 70);
+            assert!(count_peer_unread_bytes((local.ip(), 1).into(), peer, 0).is_err());
         }
     }
 }

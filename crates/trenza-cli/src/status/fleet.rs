@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
+use trenza_wire::control::ServiceState;
 
 use super::{VehicleLinkStatus, VehicleReport};
 
@@ -46,6 +47,15 @@ impl VehicleStatus {
     pub fn get_feed_age_ms(&self) -> Option<u64> {
         let report = self.report.as_ref().filter(|_| self.state.is_current())?;
         report.feed.age_ms
+    }
+
+    /// Whether the vehicle has an active feed, and nothing shows that its service reads it.
+    pub fn is_unverified(&self) -> bool {
+        let state = self
+            .report
+            .as_ref()
+            .and_then(|each| each.feed.service_state);
+        self.get_feed_age_ms().is_some() && state == Some(ServiceState::Unverified)
     }
 
     /// For how long packets have arrived since the next report was due.

@@ -9,6 +9,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 use strum::VariantArray;
+use trenza_wire::control::ServiceState;
 
 use super::{
     AgentStatus, ConnectionState, ConnectorStatus, CredentialStatus, GatewayStatus, LinkState,
@@ -36,7 +37,7 @@ const TRANSPORT: &[Definition<TransportStatus>] = &[
 #[rustfmt::skip]
 const REALTIME: &[Definition<super::RealtimeStatus>] = &[
     ("realtime_age_seconds", Gauge, "Age of the oldest unconfirmed realtime byte", |r| r.age_ms / 1000.0),
-    ("realtime_late", Gauge, "1 if that age is past the recovery bound, or the feed is refused", |r| r.late.into()),
+    ("realtime_late", Gauge, "1 if that age is past the recovery bound, or the feed's service fails", |r| r.late.into()),
     ("realtime_uses_backup", Gauge, "1 if a backup link carries that data", |r| r.uses_backup.into()),
 ];
 
@@ -119,6 +120,10 @@ const SPOOL: &[Definition<super::SpoolStatus>] = &[
 #[rustfmt::skip]
 const READY: &[Definition<Status>] = &[("ready", Gauge, "1 if /readyz succeeds", |s| s.is_ready().into())];
 const VEHICLES: &[Definition<usize>] = &[("vehicles", Gauge, "Vehicles", |n| *n as f64)];
+#[rustfmt::skip]
+const UNVERIFIED_VEHICLES: &[Definition<usize>] = &[("vehicles_unverified", Gauge, "Vehicles whose feed has no measurement at its service", |n| *n as f64)];
+#[rustfmt::skip]
+const SERVICE_STATE: &[Definition<bool>] = &[("service_state", Gauge, "1 for the state that is measured at the service", |is_set| (*is_set).into())];
 const LINKS: &[Definition<usize>] = &[("links", Gauge, "Links of all vehicles", |n| *n as f64)];
 #[rustfmt::skip]
 const STALLS: &[Definition<u64>] = &[("vehicle_stalls", Counter, "Times that a vehicle lost every link", |n| *n as f64)];
@@ -170,6 +175,7 @@ impl MetricWriter<'_> {
             FORWARD,
             states.map(|(labels, f)| (labels, &f.connection.state)),
         )?;
+        self.write_service_states((forwards.clone()).map(|(labels, f)| (labels, f.service_state)))?;
         let streams = forwards.clone();
         self.write(RESUMABLE, streams.map(|(labels, f)| (labels, &f.resumable)))?;
         self.write(TRAFFIC, forwards.map(|(labels, f)| (labels, &f.traffic)))?;
@@ -183,6 +189,8 @@ impl MetricWriter<'_> {
             VEHICLES,
             counts.map(|(state, count)| (build_label("state", state), count)),
         )?;
+        let unverified = vehicles.clone().filter(|vehicle| vehicle.is_unverified());
+        self.write_unlabelled(UNVERIFIED_VEHICLES, &unverified.count())?;
         let counts = LinkState::VARIANTS.iter().map(|state| {
             let connected = vehicles
                 .clone()
@@ -223,14 +231,32 @@ impl MetricWriter<'_> {
     }
 
     fn write_services(&mut self, services: &[ServiceStatus]) -> fmt::Result {
-        let services = services.iter();
-        let udp_services = (services.clone())
-            .filter_map(|s| Some((build_label("service", &s.name), s.udp.as_ref()?)));
+        let services = services
+            .iter()
+            .map(|s| (build_label("service", &s.name), s));
+        let states = (services.clone())
+            .filter_map(|(labels, s)| Some((labels, s.condition.as_ref()?.service_state)));
+        self.write_service_states(states)?;
+        let udp_services =
+            (services.clone()).filter_map(|(labels, s)| Some((labels, s.udp.as_ref()?)));
         self.write(UDP, udp_services)?;
-        self.write(
-            TRAFFIC,
-            services.map(|s| (build_label("service", &s.name), &s.traffic)),
-        )
+        self.write(TRAFFIC, services.map(|(labels, s)| (labels, &s.traffic)))
+    }
+
+    /// Writes one series for each possible state, so that none appears or vanishes at a change.
+    fn write_service_states(
+        &mut self,
+        states: impl Iterator<Item = (Labels, ServiceState)>,
+    ) -> fmt::Result {
+        let series = states.flat_map(|(labels, current)| {
+            ServiceState::VARIANTS.iter().map(move |state| {
+                (
+                    [labels.clone(), build_label("state", state)].concat(),
+                    *state == current,
+                )
+            })
+        });
+        self.write(SERVICE_STATE, series)
     }
 
     fn write_unlabelled<T>(&mut self, definitions: &[Definition<T>], source: &T) -> fmt::Result {

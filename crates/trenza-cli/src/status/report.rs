@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Deserializer, Serialize};
+use trenza_wire::control::ServiceState;
 
 use super::LinkState;
 use crate::config::Name;
@@ -73,6 +74,9 @@ pub struct FeedStatus {
     /// Why the feed cannot reach its service although a gateway answers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+    /// What is measured at the service. `None` without a `realtime` forward.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub service_state: Option<ServiceState>,
 }
 
 impl FeedStatus {

@@ -52,6 +52,7 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
             forward.class.to_string(),
             forward.session.to_string(),
             format_connection(&forward.connection),
+            forward.service_state.to_string(),
         ];
         [&cells[..], &format_traffic(&forward.traffic)].concat()
     });
@@ -81,7 +82,7 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
     vec![
         format_table("LINK,STATE,RTT,LOSS,CAPACITY,SENT,RECEIVED,FAILURES", links),
         format_table(
-            &format!("FORWARD,LISTEN,CLASS,SESSION,STATE,{TRAFFIC_COLUMNS}"),
+            &format!("FORWARD,LISTEN,CLASS,SESSION,STATE,SERVICE,{TRAFFIC_COLUMNS}"),
             forwards,
         ),
         format_table("MONTH,LINK,SENT,RECEIVED", usage),
@@ -92,20 +93,21 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
 }
 
 fn format_realtime(realtime: &super::RealtimeStatus) -> String {
-    format!(
-        "Realtime: oldest undelivered byte {:.0} ms{}{}",
-        realtime.age_ms,
-        if realtime.late {
-            ", past the bound"
-        } else {
-            ""
-        },
-        if realtime.uses_backup {
-            ", on a backup link"
-        } else {
-            ""
-        },
-    )
+    let mut parts = vec![format!(
+        "Realtime: oldest undelivered byte {:.0} ms",
+        realtime.age_ms
+    )];
+    parts.extend(match &realtime.error {
+        Some(error) => Some(format!("late ({error})")),
+        None => realtime.late.then(|| "past the bound".into()),
+    });
+    parts.extend(realtime.uses_backup.then(|| "on a backup link".into()));
+    parts.extend(
+        realtime
+            .service_state
+            .map(|state| format!("service {state}")),
+    );
+    parts.join(", ")
 }
 
 /// Why links are down and connections are absent. Connections often share one cause, listed once.
@@ -190,6 +192,7 @@ fn format_services(services: &[ServiceStatus]) -> String {
         let cells = [
             service.name.to_string(),
             format!("{key} {}", service.address),
+            (service.condition.as_ref()).map_or("-".into(), |each| each.service_state.to_string()),
         ];
         [&cells[..], &format_traffic(&service.traffic)].concat()
     });
@@ -197,7 +200,17 @@ fn format_services(services: &[ServiceStatus]) -> String {
         let warnings = service.udp.iter().flat_map(|udp| &udp.warnings);
         warnings.map(|warning| format!("\nWarning: service {}: {warning}", service.name))
     });
-    format_table(&format!("SERVICE,ADDRESS,{TRAFFIC_COLUMNS}"), rows) + &String::from_iter(warnings)
+    let mut text = format_table(&format!("SERVICE,ADDRESS,STATE,{TRAFFIC_COLUMNS}"), rows);
+    text.extend(services.iter().filter_map(|service| {
+        let error = service.condition.as_ref()?.health_error.as_ref()?;
+        let error = error.replace(char::is_control, " ");
+        Some(format!(
+            "\nService {}: health_check fails: {error}",
+            service.name
+        ))
+    }));
+    text.extend(warnings);
+    text
 }
 
 fn format_connection(connection: &ConnectionStatus) -> String {

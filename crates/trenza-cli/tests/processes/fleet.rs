@@ -4,6 +4,7 @@ mod browser;
 mod causes;
 mod discovery;
 mod failed_services;
+mod health_checks;
 mod idle_feeds;
 mod machine_pauses;
 mod measured_feed;

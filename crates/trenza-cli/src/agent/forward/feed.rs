@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::OptionFuture;
 use tokio::net::TcpStream;
 use trenza::Connection;
+use trenza_wire::control::ServiceState;
 
 use self::input::SocketInput;
 use self::marker::FeedMarker;
@@ -43,6 +44,9 @@ pub struct FeedSample {
     pub is_connected: bool,
     /// Why the service cannot be reached although the gateway answers.
     pub error: Option<String>,
+    pub service_state: ServiceState,
+    /// Whether the forward has recent or unconfirmed input.
+    pub is_active: bool,
 }
 
 #[derive(Default)]
@@ -255,9 +259,14 @@ impl Forward {
                 true => Some(self.describe_missing_session()),
                 false => error,
             };
+            let service_state = self.get_service_state();
+            let is_unhealthy = service_state == ServiceState::Unhealthy;
+            let error = error.or(is_unhealthy.then(|| "the service's health_check fails".into()));
             FeedSample {
                 age,
                 sent_bytes,
+                service_state,
+                is_active: feed.progress.is_active(now),
                 is_connected: has_lasted(&mut feed.connected_time, is_connected),
                 error: error.map(|error| format!("{}: {error}", self.config.service)),
             }

@@ -107,6 +107,9 @@ impl Monitor {
         feed.late_in_backend = self.is_late_in_backend;
         feed.has_unknown_cause =
             feed.late && !feed.late_in_backend && !(is_connected && is_late_on_links);
+        // An unused forward must not hide what is known about the others.
+        let worst = (feeds.iter()).min_by_key(|feed| (!feed.is_active, feed.service_state));
+        feed.service_state = worst.map(|feed| feed.service_state);
         feed.error = feeds.into_iter().find_map(|feed| feed.error);
 
         let links = links.into_iter().zip(&agent.config.links).zip(&self.links);

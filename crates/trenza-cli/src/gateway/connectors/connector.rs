@@ -25,7 +25,7 @@ use crate::connector::protocol::{
 };
 use crate::protocol::{Stream, read_message};
 use crate::relay::udp;
-use crate::service::DelayNotice;
+use crate::service::{DelayNotice, StateSource};
 use crate::status::{ConnectionState, RemoteConnectorStatus};
 
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
@@ -217,7 +217,11 @@ impl Monitor {
             .dial(Class::Standard, &Traffic::Resumable)
             .await?;
         connection.set_default_class(Class::Realtime);
+        let states = &self.dialer.settings.notices.states;
+        let source = StateSource::Connector(self.dialer.address);
         let result = tokio::select! {
+            // A connector without a control stream still works, and its services are unverified.
+            Ok(never) = states.import_states(&connection, source) => match never {},
             result = self.read_announcements(&connection) => result,
             result = self.detect_stalls(&connection) => result,
         };

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use trenza_wire::control::ServiceState;
+
 use super::Registration;
 use super::clock_offset::ClockOffset;
 use super::link_activity::{LinkActivity, SILENCE_TIMEOUT_MS};
@@ -193,6 +195,8 @@ fn describe_delay(status: &VehicleStatus, report: &VehicleReport) -> String {
         "the gateway's answers do not reach it".into()
     } else if names.is_empty() {
         "no link that may carry the feed works".into()
+    } else if report.feed.service_state == Some(ServiceState::Blocked) {
+        "the links deliver, but the service does not read".into()
     } else if report.feed.late_in_backend {
         "the links deliver, but the connector or service does not confirm".into()
     } else if report.feed.has_unknown_cause {

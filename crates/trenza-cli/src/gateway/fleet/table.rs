@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use trenza_wire::control::ServiceState;
+
 use crate::status::{NodeStatus, VehicleState, VehicleStatus};
 
 /// A node writes each of its vehicles' status at least this often. Reports come slightly sooner.
@@ -214,6 +216,13 @@ pub fn compute_current_status(
             .ok()
             .or(feed.age_ms);
         feed.late = true;
+    }
+    // A report that says nothing about the service makes no claim about it.
+    if let Some(report) = &mut status.report
+        && report.feed.age_ms.is_some()
+        && report.feed.service_state.is_none()
+    {
+        Arc::make_mut(report).feed.service_state = Some(ServiceState::Unverified);
     }
     if !status.state.is_current() {
         (status.receive_bits_per_s, status.send_bits_per_s) = (0, 0);

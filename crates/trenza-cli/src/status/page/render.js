@@ -42,6 +42,13 @@ function describeFeed(vehicle) {
   return feed.age_ms === null ? "feed idle" : `feed ${formatDelay(feed.age_ms)} old`;
 }
 
+// The feed's age ends at the last hop that confirms it, so a row says if nothing is known beyond that.
+function describeService(vehicle) {
+  const feed = isCurrent(vehicle) ? vehicle.report?.feed : undefined;
+  const isShown = feed?.age_ms !== null && ["unverified", "overloaded"].includes(feed?.service_state);
+  return isShown ? `service ${feed.service_state}` : "";
+}
+
 // A backup link is probed rarely, so it may have failed since its last answer.
 function describeAnswer(link, reportAgeMs) {
   if (link.answer_age_ms === undefined) return "";
@@ -115,6 +122,7 @@ export function renderVehicle(vehicle, nowMs, isOpen) {
     createElement("b", "name", vehicle.name),
     createElement("span", "state", state, duration),
     createElement("span", "feed", describeFeed(vehicle)),
+    createElement("small", "service", describeService(vehicle)),
     createElement("span", "reasons", reasons.join("\n")),
     createElement("span", "links", ...links.map((link) => renderLink(link, nowMs - vehicle.report_time_ms))),
   );

@@ -27,6 +27,10 @@ pub fn format_nodes(nodes: &[NodeStatus]) -> String {
 pub fn format_vehicles(vehicles: &[VehicleStatus]) -> String {
     let counts = count_vehicles(vehicles.iter()).map(|(state, count)| format!("{count} {state}"));
     let mut summary = format!("Vehicles: {}", Vec::from_iter(counts).join(", "));
+    let unverified_count = vehicles.iter().filter(|each| each.is_unverified()).count();
+    if unverified_count > 0 {
+        summary += &format!("; {unverified_count} with an unverified service");
+    }
     if vehicles.len() > MAX_VEHICLE_ROWS {
         summary += &format!(" (the worst {MAX_VEHICLE_ROWS} follow; --json lists all)");
     }
@@ -36,10 +40,16 @@ pub fn format_vehicles(vehicles: &[VehicleStatus]) -> String {
             .iter()
             .filter(|link| vehicle.state.is_current() && link.is_working());
         let links = links.map(|link| format!("{} {} ms", link.name, link.rtt_ms));
+        let report = vehicle
+            .report
+            .as_ref()
+            .filter(|_| vehicle.state.is_current());
+        let service_state = report.and_then(|report| report.feed.service_state);
         vec![
             vehicle.name.clone(),
             format!("{} {} s", vehicle.state, vehicle.state_duration_s),
             (vehicle.get_feed_age_ms()).map_or("-".into(), |age_ms| format!("{age_ms} ms")),
+            service_state.map_or("-".into(), |state| state.to_string()),
             vehicle.node_id.to_string(),
             vehicle.stall_count.to_string(),
             Vec::from_iter(links).join(", "),
@@ -47,7 +57,7 @@ pub fn format_vehicles(vehicles: &[VehicleStatus]) -> String {
         ]
     });
     let table = format_table(
-        "VEHICLE,STATE,FEED AGE,NODE,STALLS,WORKING LINKS,REASONS",
+        "VEHICLE,STATE,FEED AGE,SERVICE,NODE,STALLS,WORKING LINKS,REASONS",
         rows,
     );
     format!("{summary}\n{table}").trim_end().into()

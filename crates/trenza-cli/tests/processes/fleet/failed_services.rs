@@ -15,6 +15,12 @@ fn is_agent_late(testbed: &Testbed) -> bool {
     get_status(&testbed.agents[0])["realtime"]["late"] == true
 }
 
+fn wait_for_service_state(testbed: &Testbed, expected: &str) {
+    wait_for_status(&testbed.agents[0], "/realtime/service_state", expected);
+    let pointer = "/vehicles/0/report/feed/service_state";
+    wait_for_status(&testbed.gateways[0], pointer, expected);
+}
+
 fn assert_late_while_unread(testbed: &Testbed) {
     let monitor = testbed.connect(0, Service::Monitor).unwrap();
     // No buffer fills at this rate.
@@ -24,12 +30,14 @@ fn assert_late_while_unread(testbed: &Testbed) {
     });
     wait_until("a late feed", || is_agent_late(testbed));
     wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "late");
+    wait_for_service_state(testbed, "blocked");
     let mut server = monitor.server;
     server.set_nonblocking(true).unwrap();
     let _reader = Task::spawn(Duration::from_millis(10), move || {
         let _ = server.read(&mut [0; 4096]);
     });
     wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "healthy");
+    wait_for_service_state(testbed, "reading");
 }
 
 #[test]
@@ -54,6 +62,7 @@ fn one_unread_request_is_no_late_feed() {
     sleep(Duration::from_secs(6));
     wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "healthy");
     assert!(!is_agent_late(&testbed));
+    wait_for_service_state(&testbed, "unverified");
 }
 
 #[test]
@@ -99,35 +108,28 @@ fn a_udp_feed_is_late_while_its_service_does_not_read() {
             while socket.recv(&mut [0]).is_ok() {}
         }));
         wait_until("readiness", || feed.is_agent_ready());
+        wait_for_service_state(&feed.testbed, "reading");
     }
 }
 
 #[test]
-fn a_feed_with_a_connection_for_each_message_is_late_only_while_none_is_read() {
+fn a_feed_with_a_connection_for_each_message_is_late_while_each_is_reset_unread() {
     let testbed = start_clean_testbed(1, 1);
-    let mut open_sockets = Vec::new();
-    let mut send_message = |fault: &str| {
+    let send_message = |is_reading: bool| {
         let mut client = testbed.dial(0, Service::Monitor).unwrap();
         let mut server = testbed.accept(Service::Monitor).unwrap();
         client.write_all(b"sample").unwrap();
         server.peek(&mut [0]).unwrap();
-        if fault == "close" {
-            server.shutdown(Shutdown::Write).unwrap();
-            sleep(Duration::from_millis(400));
-        }
         drop(client);
         sleep(Duration::from_millis(200));
-        match fault {
-            "none" => assert_eq!(server.read_to_end(&mut Vec::new()).unwrap(), 6),
-            "reset" => drop(server),
-            _ => open_sockets.push(server),
+        if is_reading {
+            assert_eq!(server.read_to_end(&mut Vec::new()).unwrap(), 6);
         }
+        drop(server);
         is_agent_late(&testbed)
     };
-    for fault in ["close", "reset", "hang"] {
-        wait_until(fault, || send_message(fault));
-        wait_until("a timely feed", || (0..10).all(|_| !send_message("none")));
-    }
+    wait_until("a late feed", || send_message(false));
+    wait_until("a timely feed", || (0..10).all(|_| !send_message(true)));
 }
 
 /// Replaces the monitor by one with a connection for each message, and the service by one that
@@ -175,25 +177,26 @@ fn wait_for_fin(socket: &TcpStream) {
     unsafe { libc::poll(&raw mut entry, 1, 5000) };
 }
 
-fn assert_lasting_readiness(feed: &MeasuredFeed, expected: bool) {
+fn assert_lasting_unverified_readiness(feed: &MeasuredFeed) {
     let mut start = Instant::now();
-    wait_until(&format!("12 s with readiness {expected}"), || {
-        if feed.is_agent_ready() != expected {
+    wait_until("12 s of readiness with an unverified service", || {
+        let state = get_status(&feed.testbed.agents[0])["realtime"]["service_state"].take();
+        if !feed.is_agent_ready() || state != "unverified" {
             start = Instant::now();
         }
+        sleep(Duration::from_millis(100));
         start.elapsed() > Duration::from_secs(12)
     });
 }
 
-fn check_readiness_with_half_closing_service(waits_for_fin: bool, reading_phases: &[bool]) {
+fn check_status_with_half_closing_service(waits_for_fin: bool) {
     std::thread::scope(|scope| {
-        let mut threads = Vec::new();
         for route in [Route::DIRECT_TCP, Route::CONNECTOR_TCP] {
             for times_ms in [[300, 0], [300, 100], [3500, 0]] {
                 let [interval, close_delay] = times_ms.map(Duration::from_millis);
                 let check_readiness = move || {
                     let mut feed = MeasuredFeed::start(route, 1, |_| {});
-                    for &is_reading in reading_phases {
+                    for is_reading in [true, false] {
                         start_half_closing_service(
                             &mut feed,
                             interval,
@@ -201,85 +204,44 @@ fn check_readiness_with_half_closing_service(waits_for_fin: bool, reading_phases
                             is_reading,
                             waits_for_fin,
                         );
-                        assert_lasting_readiness(&feed, is_reading);
+                        assert_lasting_unverified_readiness(&feed);
                     }
                 };
                 let builder = std::thread::Builder::new().name(format!("{route:?}, {times_ms:?}"));
-                threads.push(builder.spawn_scoped(scope, check_readiness).unwrap());
+                builder.spawn_scoped(scope, check_readiness).unwrap();
             }
-        }
-        // The scope would replace the panic's message, which `should_panic` checks.
-        for thread in threads {
-            thread
-                .join()
-                .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         }
     });
 }
 
 #[test]
-fn a_feed_is_late_while_its_clients_await_replies_from_a_hung_service() {
+fn a_hung_service_whose_clients_send_one_request_each_is_unverified() {
     let testbed = start_clean_testbed(1, 1);
     let mut open_sockets = Vec::new();
-    let mut send_request = |fault: &str| {
-        let mut client = testbed.dial(0, Service::Monitor).unwrap();
-        let mut server = testbed.accept(Service::Monitor).unwrap();
-        client.write_all(b"sample").unwrap();
-        server.peek(&mut [0]).unwrap();
-        if fault == "none" {
-            server.read_exact(&mut [0; 6]).unwrap();
+    for (timeout_ms, is_reset) in [(100, true), (1500, true), (1000, false)] {
+        for _ in 0..5000 / timeout_ms {
+            let mut client = testbed.dial(0, Service::Monitor).unwrap();
+            let server = testbed.accept(Service::Monitor).unwrap();
+            client.write_all(b"sample").unwrap();
+            server.peek(&mut [0]).unwrap();
+            sleep(Duration::from_millis(timeout_ms));
+            let status = get_status(&testbed.agents[0]);
+            assert_eq!(status["realtime"]["service_state"], "unverified");
+            (socket2::SockRef::from(&client).set_linger(Some(Duration::ZERO))).unwrap();
+            open_sockets.extend((!is_reset).then_some(client));
+            open_sockets.push(server);
         }
-        sleep(Duration::from_secs(1));
-        match fault {
-            "abort" => (socket2::SockRef::from(&client).set_linger(Some(Duration::ZERO))).unwrap(),
-            _ => open_sockets.push(client),
-        }
-        open_sockets.push(server);
-        get_status(&testbed.agents[0])["realtime"]["age_ms"].as_f64() > Some(3000.0)
-    };
-    for fault in ["hang", "abort"] {
-        wait_until(fault, || send_request(fault));
-        wait_until("a timely feed", || {
-            !send_request("none") && !is_agent_late(&testbed)
-        });
     }
 }
 
 #[test]
-#[should_panic(expected = "the feed of a hung service is timely")]
-fn known_issue_a_feed_is_late_while_its_clients_reset_early_at_a_hung_service() {
-    let testbed = start_clean_testbed(1, 1);
-    let mut open_sockets = Vec::new();
-    for _ in 0..100 {
-        let mut client = testbed.dial(0, Service::Monitor).unwrap();
-        let server = testbed.accept(Service::Monitor).unwrap();
-        client.write_all(b"sample").unwrap();
-        server.peek(&mut [0]).unwrap();
-        sleep(Duration::from_millis(100));
-        (socket2::SockRef::from(&client).set_linger(Some(Duration::ZERO))).unwrap();
-        open_sockets.push(server);
-    }
-    let age_ms = get_status(&testbed.agents[0])["realtime"]["age_ms"].as_f64();
-    assert!(
-        age_ms > Some(5000.0),
-        "the feed of a hung service is timely"
-    );
+fn a_service_that_half_closes_before_its_client_is_unverified() {
+    check_status_with_half_closing_service(true);
 }
 
 #[test]
-fn a_feed_is_late_throughout_while_its_service_half_closes_and_does_not_read() {
-    check_readiness_with_half_closing_service(true, &[true, false, true]);
-}
-
-#[test]
-fn a_feed_is_ready_while_its_service_half_closes_after_the_client_and_reads() {
-    check_readiness_with_half_closing_service(false, &[true]);
-}
-
-#[test]
-#[should_panic(expected = "12 s with readiness false")]
-fn known_issue_a_feed_is_late_while_its_service_half_closes_unread_after_the_client() {
-    check_readiness_with_half_closing_service(false, &[true, false, true]);
+fn a_service_that_half_closes_after_its_client_is_unverified() {
+    check_status_with_half_closing_service(false);
 }
 
 #[test]

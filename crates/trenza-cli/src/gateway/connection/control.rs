@@ -1,0 +1,57 @@
+//! A gateway's end of an agent's control stream.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+
+use anyhow::{Result, ensure};
+use trenza_wire::control::{Message, Subject};
+
+use crate::config::Name;
+use crate::gateway::Node;
+use crate::protocol::{ControlStream, Stream};
+use crate::service::StateSource;
+
+/// Bounds the memory that one stream can make a gateway use.
+const MAX_SUBSCRIPTION_COUNT: usize = 256;
+
+/// Sends the state of each service to which `vehicle` subscribes, and of its feed, at each change.
+pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<Infallible> {
+    let mut control = ControlStream::start(stream).await?;
+    let (table, connectors) = (&node.services.notices.states, &node.connector_services);
+    let (mut subscriber, mut route_changes) =
+        (table.create_subscriber(), connectors.watch_changes());
+    let list_subjects =
+        |service: &Name| [None, Some(vehicle)].map(|name| Subject::new(service.as_str(), name));
+    let (mut services, mut sent_states) = (Vec::new(), HashMap::new());
+    loop {
+        tokio::task::consume_budget().await;
+        tokio::select! {
+            result = control.receive_message() => {
+                let Message::Subscribe { service } = result? else { continue };
+                ensure!(
+                    services.len() < MAX_SUBSCRIPTION_COUNT,
+                    "a control stream has more than {MAX_SUBSCRIPTION_COUNT} subscriptions"
+                );
+                let service = Name::try_from(service)?;
+                for subject in list_subjects(&service) {
+                    subscriber.add_subject(Some(subject));
+                }
+                services.push(service);
+            }
+            _ = subscriber.wait_for_changes() => {}
+            result = route_changes.changed() => result?,
+        }
+        for service in &services {
+            let destination = match connectors.has_service(service) {
+                true => (connectors.select_address(service, vehicle)).map(StateSource::Connector),
+                false => Some(StateSource::Local),
+            };
+            for subject in list_subjects(service) {
+                let state = table.get_state(&subject, destination);
+                if sent_states.insert(subject.clone(), state) != Some(state) {
+                    (control.send_message(&Message::State { subject, state })).await?;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Measures one service, and publishes the results.
+//!
+//! Invariant: a state other than `unverified` rests on a measurement, and no measurement delays,
+//! changes or ends a flow.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+use tracing::{info, warn};
+use trenza_wire::control::{ServiceState, Subject};
+
+use super::queue_delay::QueueDelay;
+use super::read_delay::ReadDelay;
+use super::state_table::{Publisher, StateSource};
+use super::{DelayNotice, DelayNotices, NOTICE_INTERVAL, Vehicle, health};
+use crate::config::{Name, ServiceConfig};
+use crate::relay::udp::ServiceSocket;
+use crate::status::ServiceCondition;
+
+/// A connection attempt that takes longer delays its feed.
+const MIN_CONNECT_DELAY: Duration = Duration::from_millis(250);
+/// A UDP flow that has sent nothing for this time is not delayed by its service.
+const FEED_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// What one sample shows about a flow's bytes at its service.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Measurement {
+    #[default]
+    Unknown,
+    Read,
+    /// They have been unread for this time.
+    Unread(Duration),
+}
+
+pub struct ServiceMonitor {
+    name: Name,
+    subject: Subject,
+    notices: Arc<DelayNotices>,
+    conditions: Mutex<Conditions>,
+    _health_task: Option<AbortOnDropHandle<()>>,
+}
+
+struct Conditions {
+    /// The latest verdict of the `health_check`.
+    health: Option<Result<(), String>>,
+    is_overloaded: bool,
+    publisher: Publisher,
+}
+
+impl Conditions {
+    fn get_state(&self) -> ServiceState {
+        match self.health {
+            Some(Err(_)) => ServiceState::Unhealthy,
+            _ if self.is_overloaded => ServiceState::Overloaded,
+            Some(Ok(())) => ServiceState::Healthy,
+            None => ServiceState::Unverified,
+        }
+    }
+}
+
+impl ServiceMonitor {
+    /// Runs the service's `health_check`, if it has one, on the current runtime.
+    pub fn start(config: &ServiceConfig, notices: &Arc<DelayNotices>) -> Arc<Self> {
+        let monitor = Arc::new_cyclic(|monitor: &Weak<Self>| Self {
+            name: config.name.clone(),
+            subject: Subject::new(config.name.as_str(), None),
+            notices: Arc::clone(notices),
+            conditions: Mutex::new(Conditions {
+                health: None,
+                is_overloaded: false,
+                publisher: notices.states.create_publisher(StateSource::Local),
+            }),
+            _health_task: config.health_check.clone().map(|url| {
+                let monitor = monitor.clone();
+                AbortOnDropHandle::new(tokio::spawn(health::run_checks(url, move |verdict| {
+                    if let Some(monitor) = monitor.upgrade() {
+                        monitor.record_health(verdict);
+                    }
+                })))
+            }),
+        });
+        // The first state replaces that of the service's previous configuration.
+        monitor.set_overloaded(false);
+        monitor
+    }
+
+    /// While `is_overloaded` holds, new connections go to another instance of the service.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.update_conditions(|conditions| conditions.is_overloaded = is_overloaded);
+    }
+
+    pub fn get_state(&self) -> ServiceState {
+        self.conditions.lock().unwrap().get_state()
+    }
+
+    pub fn get_condition(&self) -> ServiceCondition {
+        let conditions = self.conditions.lock().unwrap();
+        ServiceCondition {
+            service_state: conditions.get_state(),
+            health_error: conditions.health.clone().and_then(Result::err),
+        }
+    }
+
+    /// Runs beside a connection attempt. A program may give up first, and then never gets a refusal.
+    pub async fn report_connect_delay(&self, vehicle: &Vehicle) -> Infallible {
+        let start = Instant::now();
+        sleep(MIN_CONNECT_DELAY).await;
+        loop {
+            let delay = vehicle.update_notices(&self.name, |history| {
+                history.record_pending_attempt(Instant::now(), start)
+            });
+            self.report_delay(vehicle, delay);
+            sleep(NOTICE_INTERVAL).await;
+        }
+    }
+
+    /// Runs beside the relay of a connection. One that ends before the first sample costs nothing.
+    pub async fn monitor_tcp_flow(&self, vehicle: &Vehicle, mut delay: ReadDelay) -> Infallible {
+        let take_sample = || (delay.take_sample(Instant::now()), NOTICE_INTERVAL);
+        self.monitor_flow(vehicle, take_sample).await
+    }
+
+    pub async fn monitor_udp_flow(&self, vehicle: &Vehicle, socket: &ServiceSocket) -> Infallible {
+        let mut delay = QueueDelay::default();
+        let take_sample = || {
+            let addresses = socket.get_active_addresses(FEED_IDLE_TIMEOUT);
+            let measurement =
+                delay.take_sample(Instant::now(), addresses, || socket.take_sent_datagrams());
+            (measurement, delay.choose_interval())
+        };
+        self.monitor_flow(vehicle, take_sample).await
+    }
+
+    /// `take_sample` also returns the time until the next sample.
+    async fn monitor_flow(
+        &self,
+        vehicle: &Vehicle,
+        mut take_sample: impl FnMut() -> (Measurement, Duration),
+    ) -> Infallible {
+        sleep(NOTICE_INTERVAL).await;
+        let subject = Subject::new(self.name.as_str(), Some(&vehicle.name));
+        let mut publisher = self.notices.states.create_publisher(StateSource::Local);
+        loop {
+            let (measurement, interval) = take_sample();
+            if let Measurement::Unread(delay) = measurement {
+                self.report_delay(vehicle, delay);
+            }
+            let state = match (self.get_state(), measurement) {
+                (ServiceState::Unhealthy, _) => ServiceState::Unhealthy,
+                (_, Measurement::Unread(_)) => ServiceState::Blocked,
+                (ServiceState::Healthy, _) => ServiceState::Healthy,
+                (_, Measurement::Read) => ServiceState::Reading,
+                (state, Measurement::Unknown) => state,
+            };
+            publisher.set_state(&subject, Some(state));
+            sleep(interval).await;
+        }
+    }
+
+    fn record_health(&self, verdict: Result<()>) {
+        let (service, verdict) = (self.name.as_str(), verdict.map_err(|e| format!("{e:#}")));
+        self.update_conditions(|conditions| {
+            let previous = conditions.health.as_ref().map(Result::is_ok);
+            match conditions.health.insert(verdict) {
+                Ok(()) if previous != Some(true) => info!(service, "health_check passes"),
+                Err(error) if previous != Some(false) => {
+                    warn!(service, %error, "health_check fails")
+                }
+                _ => {}
+            }
+        });
+    }
+
+    fn update_conditions(&self, update: impl FnOnce(&mut Conditions)) {
+        let mut conditions = self.conditions.lock().unwrap();
+        update(&mut conditions);
+        let state = conditions.get_state();
+        conditions.publisher.set_state(&self.subject, Some(state));
+    }
+
+    fn report_delay(&self, vehicle: &Vehicle, delay: Duration) {
+        if vehicle.update_notices(&self.name, |history| {
+            history.admit_notice(Instant::now(), delay)
+        }) {
+            self.notices.publish_notice(&DelayNotice {
+                vehicle: vehicle.name.clone(),
+                service: self.name.to_string(),
+                delay_ms: delay.as_millis().try_into().unwrap_or(u32::MAX),
+            });
+        }
+    }
+}

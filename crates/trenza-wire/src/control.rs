@@ -1,0 +1,255 @@
+//! The control stream: typed signals between an agent and a gateway, or a gateway and a connector.
+//!
+//! Invariant: each direction begins with its sender's capabilities, and a receiver skips every
+//! message, field and capability that it does not know. A release can therefore add any of them.
+//!
+//! A message is a JSON object after its length, a 32-bit big-endian integer.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// Longest message in bytes, without its length prefix.
+pub const MAX_MESSAGE_LENGTH: usize = 16 << 10;
+
+/// A group of messages that a process handles.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Capability {
+    /// [`Message::Subscribe`] and [`Message::State`].
+    ServiceStates,
+    /// A capability of a later release.
+    #[serde(other)]
+    Unknown,
+}
+
+/// One signal.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case", tag = "type")]
+pub enum Message {
+    /// The first message of each direction.
+    Hello {
+        /// What the sender handles.
+        capabilities: BTreeSet<Capability>,
+    },
+    /// An agent asks for the state of a service, and of its own feed to that service. A connector
+    /// sends all states without it.
+    Subscribe {
+        /// The service's name.
+        service: String,
+    },
+    /// Replaces the previous state of `subject`.
+    State {
+        /// What the state describes.
+        subject: Subject,
+        /// `None` if the sender has no such service or feed.
+        state: Option<ServiceState>,
+    },
+    /// A message of a later release. [`Decoder`] never returns it.
+    #[serde(other)]
+    Unknown,
+}
+
+impl Message {
+    /// Returns the message with its length prefix.
+    pub fn encode(&self) -> Vec<u8> {
+        let json = serde_json::to_vec(self).expect("every message has a JSON form");
+        [&(json.len() as u32).to_be_bytes(), &json[..]].concat()
+    }
+}
+
+/// What a [`ServiceState`] describes.
+#[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct Subject {
+    /// The service's name.
+    pub service: String,
+    /// With a name, the subject is that vehicle's open `realtime` flows. Without one, it is the
+    /// instance of the service that would get a new connection.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vehicle: Option<String>,
+}
+
+impl Subject {
+    /// Copies both names.
+    pub fn new(service: &str, vehicle: Option<&str>) -> Self {
+        Self {
+            service: service.to_owned(),
+            vehicle: vehicle.map(str::to_owned),
+        }
+    }
+}
+
+/// What has been measured at a service, worst first.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    Deserialize,
+    Eq,
+    Ord,
+    PartialEq,
+    PartialOrd,
+    Serialize,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantArray,
+)]
+#[serde(from = "String", rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum ServiceState {
+    /// Its `health_check` fails.
+    Unhealthy,
+    /// It has left the feed's bytes unread.
+    Blocked,
+    /// Connections arrive faster than it accepts them.
+    Overloaded,
+    /// Nothing shows whether it reads. A state of a later release is decoded as this one.
+    #[default]
+    Unverified,
+    /// Its socket is on the measuring host, and has been read.
+    Reading,
+    /// Its `health_check` passes.
+    Healthy,
+}
+
+impl ServiceState {
+    /// Whether new connections should go to another instance of the service, if there is one.
+    pub fn diverts_connections(self) -> bool {
+        matches!(self, Self::Unhealthy | Self::Overloaded)
+    }
+}
+
+impl From<String> for ServiceState {
+    fn from(name: String) -> Self {
+        name.parse().unwrap_or_default()
+    }
+}
+
+/// Why a control stream cannot continue.
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    /// The length prefix exceeds [`MAX_MESSAGE_LENGTH`].
+    #[error("control message length {0} exceeds the limit of {MAX_MESSAGE_LENGTH} bytes")]
+    TooLong(usize),
+    /// The message is no JSON object with a `type`, or a known type has invalid fields.
+    #[error("invalid control message")]
+    Invalid(#[from] serde_json::Error),
+    /// The first message is not [`Message::Hello`], or a later one is.
+    #[error("a control stream must have exactly one hello, as its first message")]
+    HelloOrder,
+}
+
+/// Splits one direction of a control stream into messages.
+#[derive(Default)]
+pub struct Decoder {
+    buffer: Vec<u8>,
+    /// The length of the decoded start of `buffer`.
+    offset: usize,
+    has_hello: bool,
+}
+
+impl Decoder {
+    /// Adds received bytes. Call it only after [`decode_message`](Self::decode_message) has returned
+    /// `None`, so that the buffer holds at most one message beside `bytes`.
+    pub fn push_bytes(&mut self, bytes: &[u8]) {
+        self.buffer.drain(..std::mem::take(&mut self.offset));
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    /// Returns the next known message, or `None` if that needs more bytes.
+    pub fn decode_message(&mut self) -> Result<Option<Message>, DecodeError> {
+        while let Some((prefix, rest)) = self.buffer[self.offset..].split_first_chunk() {
+            let length = u32::from_be_bytes(*prefix) as usize;
+            if length > MAX_MESSAGE_LENGTH {
+                return Err(DecodeError::TooLong(length));
+            }
+            let Some(json) = rest.get(..length) else {
+                break;
+            };
+            let message = serde_json::from_slice(json)?;
+            if matches!(message, Message::Hello { .. }) == self.has_hello {
+                return Err(DecodeError::HelloOrder);
+            }
+            self.has_hello = true;
+            self.offset += prefix.len() + length;
+            if message != Message::Unknown {
+                return Ok(Some(message));
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use strum::VariantArray;
+
+    use super::*;
+
+    const HELLO: &str = r#"{"type":"hello","capabilities":["service_states","sites"]}"#;
+
+    fn decode_texts(texts: &[&str]) -> Result<Vec<Message>, DecodeError> {
+        let mut decoder = Decoder::default();
+        for text in texts {
+            decoder.push_bytes(&(text.len() as u32).to_be_bytes());
+            decoder.push_bytes(text.as_bytes());
+        }
+        std::iter::from_fn(|| decoder.decode_message().transpose()).collect()
+    }
+
+    #[test]
+    fn the_additions_of_a_later_release_are_skipped() {
+        let messages = decode_texts(&[
+            HELLO,
+            r#"{"type":"site","name":"east","nodes":[1,2]}"#,
+            r#"{"type":"state","subject":{"service":"a","port":1},"state":"paused","age_ms":1}"#,
+        ]);
+        let expected = [
+            Message::Hello {
+                capabilities: [Capability::ServiceStates, Capability::Unknown].into(),
+            },
+            Message::State {
+                subject: Subject::new("a", None),
+                state: Some(ServiceState::Unverified),
+            },
+        ];
+        assert_eq!(messages.unwrap(), expected);
+    }
+
+    #[test]
+    fn invalid_streams_are_errors() {
+        for texts in [&[r#"{"type":"site"}"#][..], &[HELLO, HELLO]] {
+            assert!(matches!(decode_texts(texts), Err(DecodeError::HelloOrder)));
+        }
+        for text in ["", "{}", r#"{"type":"subscribe"}"#] {
+            let result = decode_texts(&[HELLO, text]);
+            assert!(matches!(result, Err(DecodeError::Invalid(_))), "{text}");
+        }
+        let mut decoder = Decoder::default();
+        decoder.push_bytes(&[0xff; 4]);
+        let result = decoder.decode_message();
+        assert!(matches!(result, Err(DecodeError::TooLong(_))));
+    }
+
+    #[test]
+    fn any_segmentation_gives_the_same_messages() {
+        let mut expected = decode_texts(&[HELLO]).unwrap();
+        expected.extend(ServiceState::VARIANTS.iter().map(|state| Message::State {
+            subject: Subject::new("monitor", Some("ambulance-001")),
+            state: Some(*state),
+        }));
+        let bytes = Vec::from_iter(expected.iter().flat_map(Message::encode));
+        for seed in 0..200 {
+            let mut rng = rand::rngs::StdRng::seed_from_u64(seed);
+            let (mut decoder, mut messages, mut rest) = (Decoder::default(), vec![], &bytes[..]);
+            while !rest.is_empty() {
+                let length = rest.len().min(rng.next_u32() as usize % 150);
+                decoder.push_bytes(rest.split_off(..length).unwrap());
+                messages.extend(std::iter::from_fn(|| decoder.decode_message().unwrap()));
+            }
+            assert_eq!(messages, expected, "seed {seed}");
+        }
+    }
+}
