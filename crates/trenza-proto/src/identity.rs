@@ -4,9 +4,10 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use x509_parser::asn1_rs::{Tag, UniversalString};
 use x509_parser::nom::Parser;
 use x509_parser::prelude::{
-    ASN1Time, FromDer, GeneralName, X509Certificate, X509CertificateParser,
+    ASN1Time, AttributeTypeAndValue, FromDer, GeneralName, X509Certificate, X509CertificateParser,
 };
 
 const EPOCH: UnixTime = UnixTime::since_unix_epoch(Duration::ZERO);
@@ -33,6 +34,7 @@ impl PeerIdentity {
 
     /// The certificate's common name, or else its first DNS name, or else the empty string.
     /// Of several common names it is the one at an end of the subject, or empty if that is ambiguous.
+    /// A malformed common name also gives the empty string, since many certificates may share a DNS name.
     /// The issuer chose it: escape it before using it in a path, a label or a log line.
     pub fn name(&self) -> &str {
         &self.name
@@ -136,10 +138,10 @@ fn find_name(certificate: &CertificateDer<'_>) -> Option<String> {
         let ends = [attributes[0], attributes[attributes.len() - 1]];
         names.retain(|name| ends.iter().any(|end| std::ptr::eq(*end, *name)));
         let [name] = names[..] else { return None };
-        return name.as_str().ok().map(str::to_owned);
+        return decode_directory_string(name);
     }
-    if let Some(Ok(name)) = names.first().map(|name| name.as_str()) {
-        return Some(name.to_owned());
+    if let Some(name) = names.first() {
+        return decode_directory_string(name);
     }
     let certificate = parse_certificate(certificate)?;
     let extension = certificate.subject_alternative_name().ok()??;
@@ -151,4 +153,55 @@ fn find_name(certificate: &CertificateDer<'_>) -> Option<String> {
             GeneralName::DNSName(name) => Some((*name).to_owned()),
             _ => None,
         })
+}
+
+/// Decodes each choice of `DirectoryString` (RFC 5280 section 4.1.2.4), and the ASCII string types.
+fn decode_directory_string(attribute: &AttributeTypeAndValue<'_>) -> Option<String> {
+    let value = attribute.attr_value();
+    match value.tag() {
+        Tag::BmpString if value.data.len().is_multiple_of(2) => {
+            Some(value.as_bmpstring().ok()?.string())
+        }
+        Tag::UniversalString => Some(UniversalString::try_from(value).ok()?.string()),
+        // OpenSSL writes and reads this type as ISO 8859-1.
+        Tag::TeletexString => Some(value.data.iter().copied().map(char::from).collect()),
+        _ => attribute.as_str().ok().map(str::to_owned),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{CertificateParams, DnType, DnValue, KeyPair};
+
+    use super::*;
+
+    const NAME: &str = "ambulance_001";
+
+    fn create_certificate(common_name: DnValue) -> Vec<u8> {
+        let mut parameters = CertificateParams::new(["fleet.example".to_owned()]).unwrap();
+        (parameters.distinguished_name).push(DnType::CommonName, common_name);
+        let certificate = parameters.self_signed(&KeyPair::generate().unwrap());
+        certificate.unwrap().der().to_vec()
+    }
+
+    #[test]
+    fn every_directory_string_type_gives_the_common_name() {
+        for value in [
+            DnValue::Utf8String(NAME.into()),
+            DnValue::BmpString(NAME.try_into().unwrap()),
+            DnValue::TeletexString(NAME.try_into().unwrap()),
+            DnValue::UniversalString(NAME.try_into().unwrap()),
+        ] {
+            let identity = PeerIdentity::new(vec![create_certificate(value.clone()).into()]);
+            assert_eq!(identity.name(), NAME, "{value:?}");
+        }
+    }
+
+    #[test]
+    fn a_malformed_common_name_is_not_replaced_by_a_dns_name() {
+        let mut der = create_certificate(DnValue::Utf8String(NAME.into()));
+        let index = (der.windows(NAME.len())).rposition(|bytes| bytes == NAME.as_bytes());
+        der[index.unwrap()] = 0xff;
+        assert_eq!(PeerIdentity::new(vec![der.into()]).name(), "");
+    }
 }
