@@ -74,7 +74,7 @@ impl CredentialStatus {
             describe_expiry(self.expires_in_s)
         )];
         if self.ignores_system_clock {
-            lines.push("The system clock is implausible, and is ignored for certificates".into());
+            lines.push("The system clock is implausible, and is ignored for certificates; their expiry is unverified".into());
         }
         for ExpiringPeer { name, expires_in_s } in &self.expiring_peers {
             lines.push(format!(

@@ -1,6 +1,7 @@
 //! `trenza cert` and `trenza check`, and revocation and rotation on running processes.
 
 mod files;
+mod formats;
 mod reload;
 mod revocation;
 mod roles;

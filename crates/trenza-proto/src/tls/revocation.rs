@@ -167,8 +167,12 @@ impl RevocationList {
     fn is_later_than(&self, other: &Self) -> bool {
         self.has_same_issuer(other)
             && self.distribution_point == other.distribution_point
-            && self.number > other.number
-            && self.this_update >= other.this_update
+            && match (&self.number, &other.number) {
+                (Some(number), Some(other_number)) => {
+                    number > other_number && self.this_update >= other.this_update
+                }
+                _ => self.this_update > other.this_update,
+            }
     }
 }
 

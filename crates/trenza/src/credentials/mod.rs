@@ -16,6 +16,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
+use rustls::sign::CertifiedKey;
 use tokio::sync::watch;
 use trenza_proto::tls::build_client_tls;
 
@@ -37,7 +38,7 @@ pub(crate) use settings::TlsSettings;
 pub struct CredentialFiles {
     /// The authorities that issue the peers' certificates.
     pub ca: PathBuf,
-    /// This endpoint's certificate, then any intermediate ones.
+    /// This endpoint's certificate and any intermediate ones, in any order.
     pub certificate: PathBuf,
     /// The certificate's private key.
     pub private_key: PathBuf,
@@ -156,10 +157,20 @@ impl CredentialFiles {
     fn read_identity(
         &self,
     ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), EndpointError> {
-        Ok((
-            read_sections(&self.certificate, "CERTIFICATE")?,
-            read_sections(&self.private_key, "PRIVATE KEY")?.remove(0),
-        ))
+        let mut chain: Vec<CertificateDer<'_>> = read_sections(&self.certificate, "CERTIFICATE")?;
+        let key: PrivateKeyDer<'_> =
+            read_sections(&self.private_key, pem::PRIVATE_KEY_LABEL)?.remove(0);
+        // TLS requires the owner's certificate first (RFC 8446 section 4.4.2), and some tools write it last.
+        let has_key = |certificate: &CertificateDer<'static>| {
+            let provider = rustls::crypto::aws_lc_rs::default_provider();
+            CertifiedKey::from_der(vec![certificate.clone()], key.clone_key(), &provider).is_ok()
+        };
+        if chain.len() > 1
+            && let Some(index) = chain.iter().position(has_key)
+        {
+            chain[..=index].reverse();
+        }
+        Ok((chain, key))
     }
 
     fn read_own_lists(&self) -> Result<Vec<CertificateRevocationListDer<'static>>, EndpointError> {

@@ -8,6 +8,7 @@ use rustls::pki_types::pem::PemObject;
 use crate::EndpointError;
 
 pub(super) const REVOCATION_LIST_LABEL: &str = "X509 CRL";
+pub(super) const PRIVATE_KEY_LABEL: &str = "PRIVATE KEY";
 /// Every certificate, key and revocation list in DER format has this byte, and text does not.
 const DER_OBJECT_IDENTIFIER_TAG: u8 = 0x06;
 /// Longer than any number in explanatory text, and shorter than a full line (RFC 7468 section 2).
@@ -37,6 +38,13 @@ fn parse_sections<T: PemObject>(contents: &[u8], label: &str) -> Result<Vec<T>, 
         return Err(format!(
             "UTF-16 text where a {label} in ASCII or UTF-8 is expected"
         ));
+    }
+    // The markers of RFC 7468 section 11 and RFC 1421 section 4.6.1.1.
+    let is_encrypted = ["BEGIN ENCRYPTED PRIVATE KEY", "4,ENCRYPTED"]
+        .iter()
+        .any(|marker| text.contains(marker));
+    if label == PRIVATE_KEY_LABEL && is_encrypted && T::from_pem_slice(text.as_bytes()).is_err() {
+        return Err("the key is encrypted; remove its passphrase with `openssl pkey`".into());
     }
     // The parser's message may quote a line of the file, which may be key material.
     let sections = (T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>())

@@ -47,16 +47,24 @@ fn a_revocation_outlasts_an_older_list_a_missing_one_and_restarts() {
 
 #[test]
 fn a_later_list_lifts_a_hold() {
-    check_lifted_hold("");
+    check_lifted_hold("", true);
+}
+
+#[test]
+fn a_later_list_without_a_number_lifts_a_hold() {
+    check_lifted_hold("", false);
 }
 
 #[test]
 fn a_later_list_lifts_a_hold_although_it_omits_another_entry() {
-    check_lifted_hold("R\t200101000000Z\t190101000000Z\t1234\tunknown\t/CN=expired\n");
+    check_lifted_hold(
+        "R\t200101000000Z\t190101000000Z\t1234\tunknown\t/CN=expired\n",
+        true,
+    );
 }
 
 /// The first list has a hold and the entries of `index`, an OpenSSL database. The second has none.
-fn check_lifted_hold(index: &str) {
+fn check_lifted_hold(index: &str, has_numbers: bool) {
     let mut testbed = create_clean_testbed(1, 1, 200);
     create_openssl_authority(&testbed, "other", "-subj /CN=Other");
     let options =
@@ -69,6 +77,10 @@ fn check_lifted_hold(index: &str) {
         &read_files(&testbed, &["pki/ca.pem", "other/ca.pem"]),
     );
     replace_file(&testbed, "other/index", index);
+    if !has_numbers {
+        let config = read_files(&testbed, &["other/openssl.cnf"]).replace("crlnumber=number\n", "");
+        replace_file(&testbed, "other/openssl.cnf", &config);
+    }
     let publish_list = |testbed: &Testbed| {
         run_openssl_authority(testbed, "other", "-gencrl -crldays 1 -out ca.crl");
         replace_file(
@@ -86,6 +98,10 @@ fn check_lifted_hold(index: &str) {
     testbed.gateways[0].start().unwrap();
     assert_vehicle_revoked(&mut testbed);
     replace_file(&testbed, "other/index", "");
+    if !has_numbers {
+        // `thisUpdate` has a resolution of one second.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
     publish_list(&testbed);
     testbed.start().unwrap();
     testbed.connect(0, Service::Monitor).unwrap();
