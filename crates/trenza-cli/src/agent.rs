@@ -50,7 +50,9 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let fixed_keys = FixedKeys::read(&arguments.file.config, &["gateways"])?;
     arguments.prepare_process()?;
     // The allocator's huge pages save CPU time on a gateway, but only cost an agent memory.
-    rustix::thread::disable_transparent_huge_pages(true)?;
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        info!(%error, "prctl(PR_SET_THP_DISABLE) failed");
+    }
     let mut signals = Signals::register()?;
     let agent = Agent::start(config, |client| client.key_log = arguments.key_log)?;
     let endpoint = &agent.endpoint;

@@ -22,6 +22,10 @@ pub fn run(path: &Path) -> Result<()> {
                 (crate::upload::ensure_spool_support().context("key spool_directory"))
                     .with_context(describe)?;
             }
+            if config.links.iter().any(|link| link.interface.is_some()) {
+                (trenza::ensure_interface_support().context("key links.interface"))
+                    .with_context(describe)?;
+            }
             (config.tls, config.state_directory, Role::Vehicle)
         }
         AnyConfig::Connector(config) => (config.tls, config.state_directory, Role::Connector),
@@ -118,8 +122,7 @@ fn check_credentials(
     let describe_lists = || {
         let path = files.revocation_list.as_deref().unwrap_or(Path::new(""));
         format!(
-            "key tls.revocation_list: {} must hold version 2 lists, each with a CRL number and \
-             signed by its issuer",
+            "key tls.revocation_list: {} must hold version 2 lists, each signed by its issuer",
             path.display()
         )
     };

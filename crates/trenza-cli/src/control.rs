@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tokio::net::{UnixListener, UnixStream};
 use tracing::{debug, warn};
@@ -44,21 +44,38 @@ pub trait ControlHandler: StatusSource {
     ) -> impl Future<Output = Result<()>> + Send;
 }
 
-/// The listening socket. It holds an exclusive lock on the state directory.
-pub struct ControlListener {
-    /// With its inode number. `None` while the disk has no space for it.
-    socket: Option<(UnixListener, u64)>,
-    locked_directory: File,
-}
+/// The listening socket, unless the state directory's disk has failed, which must stop no feed.
+pub struct ControlListener(Option<DirectoryListener>);
 
 impl ControlListener {
     /// Creates and locks `state_directory`, and replaces the socket of an earlier process.
     pub fn bind(state_directory: &Path) -> Result<Self> {
-        Self::bind_in(state_directory)
-            .with_context(|| format!("state_directory {}", state_directory.display()))
+        match DirectoryListener::bind(state_directory) {
+            Err(error) if trenza::is_disk_fault(&error) => {
+                warn!(?state_directory, %error, "running without state_directory and control.sock");
+                Ok(Self(None))
+            }
+            result => (result.map(Some).map(Self))
+                .with_context(|| format!("state_directory {}", state_directory.display())),
+        }
     }
 
-    fn bind_in(state_directory: &Path) -> Result<Self> {
+    pub async fn serve(self, handler: Arc<impl ControlHandler>) {
+        if let Some(listener) = self.0 {
+            listener.serve(handler).await;
+        }
+    }
+}
+
+/// Holds an exclusive lock on the state directory.
+struct DirectoryListener {
+    /// With its inode number. `None` while the disk is not writable.
+    socket: Option<(UnixListener, u64)>,
+    locked_directory: File,
+}
+
+impl DirectoryListener {
+    fn bind(state_directory: &Path) -> io::Result<Self> {
         let mut builder = std::fs::DirBuilder::new();
         builder
             .recursive(true)
@@ -66,16 +83,14 @@ impl ControlListener {
             .create(state_directory)?;
         let directory = File::open(state_directory)?;
         match directory.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("in use by another trenza process"),
+            Err(TryLockError::WouldBlock) => {
+                return Err(io::Error::other("in use by another trenza process"));
+            }
             result => result?,
         }
         let socket = match bind_socket(&directory) {
-            // A full spool or store may share the disk, and only a running process frees it.
-            Err(error)
-                if [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded]
-                    .contains(&error.kind()) =>
-            {
-                warn!(%error, "cannot create control.sock until state_directory has space");
+            Err(error) if trenza::is_disk_fault(&error) => {
+                warn!(%error, "cannot create control.sock until state_directory is writable");
                 None
             }
             result => Some(result?),
@@ -87,7 +102,7 @@ impl ControlListener {
     }
 
     /// Also binds the socket again if it is removed or replaced, as by a restore of the directory.
-    pub async fn serve(mut self, handler: Arc<impl ControlHandler>) {
+    async fn serve(mut self, handler: Arc<impl ControlHandler>) {
         loop {
             self.socket = tokio::select! {
                 never = self.accept_clients(&handler) => match never {},

@@ -18,7 +18,7 @@ use clap::Args;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing::{info, warn};
-use trenza::{QlogDirectory, QlogLimits, TransportConfig};
+use trenza::{EndpointError, QlogDirectory, QlogLimits, TransportConfig};
 
 use self::logging::LogArguments;
 pub use self::logging::flush_log;
@@ -52,10 +52,16 @@ pub fn build_transport_config(qlog_directory: Option<&Path>) -> Result<Transport
     };
     let variable = std::env::var_os("QLOGDIR").filter(|value| !value.is_empty());
     if let Some(path) = variable.as_deref().map(Path::new).or(qlog_directory) {
-        let sink = QlogDirectory::open(path, QlogLimits::default())
-            .context("cannot open the qlog directory")?;
-        transport.qlog = Some(Arc::new(sink));
-        info!(?path, "writing qlog traces");
+        match QlogDirectory::open(path, QlogLimits::default()) {
+            Ok(sink) => {
+                transport.qlog = Some(Arc::new(sink));
+                info!(?path, "writing qlog traces");
+            }
+            Err(EndpointError::File { error, .. }) if trenza::is_disk_fault(&error) => {
+                warn!(?path, %error, "cannot write qlog traces");
+            }
+            Err(error) => return Err(error).context("cannot open the qlog directory"),
+        }
     }
     Ok(transport)
 }
@@ -72,7 +78,10 @@ impl DaemonArguments {
             current: maximum,
             maximum,
         };
-        setrlimit(Resource::Nofile, limit).context("cannot raise RLIMIT_NOFILE")
+        if let Err(error) = setrlimit(Resource::Nofile, limit) {
+            warn!(%error, "cannot raise RLIMIT_NOFILE");
+        }
+        Ok(())
     }
 }
 

@@ -47,11 +47,12 @@ pub use credentials::{
 pub use endpoint::Endpoint;
 pub use error::EndpointError;
 pub use events::{ConnectionEvent, Events};
-pub use network::{CustomLink, InterfaceStatus};
+pub use network::{CustomLink, InterfaceStatus, ensure_interface_support};
 pub use pause_guard::{ConfirmationError, PauseGuard};
 #[doc(inline)]
 pub use qlog::{QlogDirectory, QlogLimits};
 pub use receipt::ReceiptError;
+pub use secret::is_disk_fault;
 pub use stream::{
     ReadExactError, ReadToEndError, ReceiptReader, ReceiptSender, RecvStream, SendStream,
     StreamSink,

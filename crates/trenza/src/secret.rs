@@ -11,7 +11,8 @@ const FILE_NAME: &str = "endpoint-secret";
 /// Precedes the secret's 32 bytes, and names the format's version.
 const HEADER: &[u8] = b"trenza secret 1\n";
 
-/// Reads the secret in `state_directory`, creating both if needed. Without a directory it is random.
+/// Reads the secret in `state_directory`, creating both if needed. Without a directory, or if its disk
+/// has failed, the secret is random, and peers only take longer to notice the next restart.
 pub(crate) fn load_secret(state_directory: Option<&Path>) -> Result<[u8; 32], EndpointError> {
     let Some(directory) = state_directory else {
         return Ok(rand::random());
@@ -23,7 +24,25 @@ pub(crate) fn load_secret(state_directory: Option<&Path>) -> Result<[u8; 32], En
         }
         result => result,
     }
-    .map_err(|error| EndpointError::from_file(&path, error))
+    .or_else(|error| {
+        if !is_disk_fault(&error) {
+            return Err(EndpointError::from_file(&path, error));
+        }
+        tracing::warn!(?path, %error, "using a secret that ends with this process");
+        Ok(rand::random())
+    })
+}
+
+/// Whether `error` means a full, read-only or damaged disk, as opposed to a wrong path or permission.
+#[doc(hidden)]
+pub fn is_disk_fault(error: &io::Error) -> bool {
+    use libc::{EBADMSG, EIO, EUCLEAN};
+    matches!(error.raw_os_error(), Some(EBADMSG | EIO | EUCLEAN))
+        || matches!(
+            // `tempfile` keeps only the kind of an error.
+            error.kind(),
+            ErrorKind::QuotaExceeded | ErrorKind::ReadOnlyFilesystem | ErrorKind::StorageFull
+        )
 }
 
 fn read_secret(path: &Path) -> io::Result<[u8; 32]> {

@@ -289,11 +289,24 @@ pub(super) fn create_socket(
         LinkSource::Address(ip) => socket
             .bind(&SocketAddr::new(ip.to_canonical(), 0).into())
             .map_err(|error| describe_error(format_args!("source address {ip}"), error))?,
-        LinkSource::Interface(name) => {
-            socket.bind_device(Some(find_short_name(name)?.as_bytes()))?
-        }
+        LinkSource::Interface(name) => bind_device(&socket, &find_short_name(name)?)?,
     }
     Ok(socket)
+}
+
+fn bind_device(socket: &Socket, name: &str) -> io::Result<()> {
+    (socket.bind_device(Some(name.as_bytes()))).map_err(|error| match error.kind() {
+        io::ErrorKind::PermissionDenied => describe_error(
+            format_args!("SO_BINDTODEVICE needs Linux 5.7 or CAP_NET_RAW"),
+            error,
+        ),
+        _ => describe_error(format_args!("SO_BINDTODEVICE"), error),
+    })
+}
+
+/// Fails if the kernel does not let this process use a [`LinkSource::Interface`].
+pub fn ensure_interface_support() -> io::Result<()> {
+    bind_device(&Socket::new(Domain::IPV4, Type::DGRAM, None)?, "lo")
 }
 
 /// The index and the addresses of a running interface.

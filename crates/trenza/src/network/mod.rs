@@ -27,7 +27,7 @@ use crate::{LinkConfig, LinkHealth, LinkStats};
 
 pub use custom::CustomLink;
 use interface::Interface;
-pub use interface::InterfaceStatus;
+pub use interface::{InterfaceStatus, ensure_interface_support};
 pub use lookup::resolve_host;
 pub(crate) use resolver::{GatewayEntry, Resolver, parse_gateways};
 use source_port::PORT_SEARCH_INTERVAL;
