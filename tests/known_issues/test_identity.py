@@ -8,7 +8,6 @@ ENTRIES = [
     create_check("credentials.check_expired_gateway_with_unset_clock", "the gateway's stated time is trusted", strict=True),
     create_check("credentials.check_dial_to_address_from_vehicle", "gateways learn their peers from vehicles", strict=True),
     create_check("credentials.check_shared_certificate_without_coverage", "the silent process is taken for dead"),
-    create_check("forwarding.check_connector_behind_rejecting_filter", "the filter looks like a crash"),
     create_check("resets.check_new_node_id_in_copied_directory", "the original may be alive"),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
     create_check("resets.check_reset_to_released_peer_during_drain", "the released end needs a new attachment", marks=[NEEDS_RELEASE]),

@@ -18,8 +18,9 @@ use trenza::{Endpoint, EndpointError, ServerConfig};
 use trenza_proto::tls::{PeerRoles, PeerVerifier};
 
 use self::authorization::Authorizer;
-use self::node_id::load_node_id;
+use self::node_id::derive_node_id;
 use self::protocol::{CLOSE_CODE_STOPPING, InstanceId, adapt_transport};
+use crate::boot_id::read_boot_id;
 use crate::check::monitor_credentials;
 use crate::config::{Config, ConnectorConfig, FixedKeys, Role};
 use crate::control::{ControlHandler, ControlListener};
@@ -115,7 +116,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
 fn build_server_config(config: &ConnectorConfig, key_log: bool) -> Result<ServerConfig> {
     let defaults = ServerConfig::new(config.listen, config.tls.to_credential_files());
     Ok(ServerConfig {
-        node_id: load_node_id(&config.state_directory, config.listen),
+        node_id: derive_node_id(&config.state_directory, &read_boot_id()),
         roles: PeerRoles::GatewayToConnector,
         state_directory: Some(config.state_directory.clone()),
         worker_count: (config.workers).map_or(defaults.worker_count, |count| count.get().into()),

@@ -1,4 +1,7 @@
 //! One connector address, and what the gateway knows about the process there.
+//!
+//! Invariant: an ICMP error, which anyone on the path can send, never ends a process that is heard.
+//! It ends a silent one only once its connection has timed out, or another connector can take over.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -17,7 +20,9 @@ use tracing::{info, warn};
 use trenza::{Class, Connection, ConnectionError};
 
 use super::confirmation::Responders;
-use super::dialer::{CONNECT_TIMEOUT, ConnectorDialer, DialSettings, Traffic};
+use super::dialer::{
+    CONNECT_TIMEOUT, ConnectorDialer, DialSettings, SharedAddress, Traffic, WatchedInstance,
+};
 use crate::backoff::Backoff;
 use crate::config::Name;
 use crate::connector::protocol::{
@@ -53,6 +58,12 @@ pub struct Preference {
     is_listed: bool,
 }
 
+impl Preference {
+    pub fn accepts_sessions(self) -> bool {
+        self.is_responsive && self.has_service
+    }
+}
+
 /// Keeps a connection on which the connector announces itself.
 struct Monitor {
     dialer: Arc<ConnectorDialer>,
@@ -71,6 +82,8 @@ struct State {
     is_silent: bool,
     /// Whether the process was heard after an ICMP error for its port, as behind a firewall's `reject`.
     has_false_icmp_errors: bool,
+    /// Whether another connector of one of its services has answered during the stall.
+    has_replacement: bool,
     /// Whether the latest lookup of the connector's name lacked this address.
     is_unlisted: bool,
     latest_instance: Option<InstanceId>,
@@ -147,6 +160,10 @@ impl Connector {
                 is_listed: !state.is_unlisted,
             })
         })
+    }
+
+    pub fn record_replacement(&self) {
+        (self.monitor).update_state(|state| state.has_replacement = state.is_stalled);
     }
 
     pub fn set_listed(&self, is_listed: bool) {
@@ -244,6 +261,10 @@ impl Monitor {
             self.update_state(|state| {
                 if state.latest_instance != Some(announcement.instance) {
                     self.end_instance(state);
+                    *self.dialer.watched.lock().unwrap() = WatchedInstance {
+                        instance: Some(announcement.instance),
+                        mismatch_time: None,
+                    };
                 }
                 state
                     .ended_instances
@@ -271,7 +292,9 @@ impl Monitor {
                 state.is_silent =
                     stall_start.is_some_and(|time| time.elapsed() >= LIVENESS_TIMEOUT);
                 state.has_false_icmp_errors &= is_stalled;
+                state.has_replacement &= is_stalled;
             });
+            self.check_for_shared_address(silence_start);
             // The other datagrams are heartbeats, which carry nothing.
             for notice in DelayNotice::read_all(connection) {
                 self.dialer.settings.notices.publish_notice(&notice);
@@ -279,6 +302,19 @@ impl Monitor {
             if is_stalled {
                 self.check_port(Some((connection, silence_start))).await?;
             }
+        }
+    }
+
+    /// Reports another process at the address, if the watched one was heard well after it. After a
+    /// restart, only packets that were already under way could still arrive.
+    fn check_for_shared_address(&self, receive_time: Instant) {
+        let mut watched = self.dialer.watched.lock().unwrap();
+        let is_confirmed = |time: &mut Instant| *time + LIVENESS_TIMEOUT < receive_time;
+        if watched.mismatch_time.take_if(is_confirmed).is_some() {
+            drop(watched);
+            let error = SharedAddress.to_string();
+            warn!(address = %self.dialer.address, "{error}");
+            self.update_state(|state| state.last_error = Some(error));
         }
     }
 
@@ -296,6 +332,10 @@ impl Monitor {
             sleep_until(silence_start + LIVENESS_TIMEOUT).await;
             if get_receive_time(connection) > previous_time {
                 self.update_state(|state| state.has_false_icmp_errors = true);
+                return Ok(());
+            }
+            // A filter can cause the same errors, and a reset would give the streams no other route.
+            if !self.state.lock().unwrap().has_replacement {
                 return Ok(());
             }
         }

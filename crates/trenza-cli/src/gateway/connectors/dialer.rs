@@ -1,4 +1,7 @@
 //! A gateway's connections to one connector address.
+//!
+//! Invariant: the workers' connections reach the process that the gateway watches, since attachments
+//! are routed by its instance ID.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -6,8 +9,9 @@ use std::sync::{Arc, Mutex};
 use std::thread::ThreadId;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, timeout};
 use trenza::{
     Class, ClientConfig, Connection, CredentialSource, Endpoint, LinkConfig, LinkSource,
     PeerIdentity, TransportConfig,
@@ -16,7 +20,10 @@ use trenza_proto::tls::PeerRoles;
 
 use super::window_budget::SMALL_STREAM_WINDOW;
 use crate::config::Name;
-use crate::connector::protocol::adapt_transport;
+use crate::connector::protocol::{
+    Announcement, GatewayRequest, InstanceId, MAX_MESSAGE_LENGTH, adapt_transport,
+};
+use crate::protocol::{Stream, read_message};
 use crate::service::DelayNotices;
 
 /// Covers a handshake that loses two packets.
@@ -39,7 +46,22 @@ pub struct ConnectorDialer {
     pub address: SocketAddr,
     pub settings: Arc<DialSettings>,
     slots: Mutex<HashMap<SlotKey, Arc<Slot>>>,
+    pub watched: Mutex<WatchedInstance>,
 }
+
+#[derive(Default)]
+pub struct WatchedInstance {
+    pub instance: Option<InstanceId>,
+    /// When a worker's connection first reached another instance, until that is reported.
+    pub mismatch_time: Option<Instant>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "several connectors answer at this address; list each one's own address in connectors, \
+     not that of a load balancer"
+)]
+pub struct SharedAddress;
 
 /// Locked during a dial.
 type Slot = tokio::sync::Mutex<Option<Connection>>;
@@ -69,6 +91,7 @@ impl ConnectorDialer {
             address,
             settings: Arc::clone(settings),
             slots: Mutex::default(),
+            watched: Mutex::default(),
         })
     }
 
@@ -119,9 +142,28 @@ impl ConnectorDialer {
         let dialer = Arc::clone(self);
         let dial = async move {
             let connection = dialer.dial(Class::Realtime, &traffic).await?;
+            timeout(CONNECT_TIMEOUT, dialer.check_instance(&connection)).await??;
             Ok(slot.insert(connection).clone())
         };
         tokio::spawn(dial).await?
+    }
+
+    async fn check_instance(&self, connection: &Connection) -> Result<()> {
+        if self.watched.lock().unwrap().instance.is_none() {
+            return Ok(());
+        }
+        let mut stream = Stream::open(connection, &GatewayRequest::Watch).await?;
+        let announcement: Announcement =
+            read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await?;
+        let mut watched = self.watched.lock().unwrap();
+        if watched.instance != Some(announcement.instance) {
+            watched.mismatch_time.get_or_insert_with(Instant::now);
+            bail!(
+                "another process than the watched connector answers at {}",
+                self.address
+            );
+        }
+        Ok(())
     }
 
     /// Closes the workers' connections, which aborts the streams on them.

@@ -78,7 +78,7 @@ fn a_restart_resets_old_connections_and_a_copy_of_a_live_node_resets_none() {
 }
 
 #[test]
-fn a_rebooted_connector_resets_old_connections_and_a_copy_resets_none() {
+fn a_restarted_connector_resets_old_connections_and_a_copy_resets_none() {
     let mut testbed = create_clean_testbed(2, 1, 200);
     testbed.add_connectors(2).unwrap();
     let socket = UdpSocket::bind((testbed.ip(), 0)).unwrap();
@@ -101,7 +101,7 @@ fn a_rebooted_connector_resets_old_connections_and_a_copy_resets_none() {
             .args([&original, &copy]),
     );
     testbed.connectors[0].kill();
-    // After a reboot, this file counts as absent.
+    // The resets must not depend on this file, which a full disk may lack.
     std::fs::remove_file(original.join("server-process")).unwrap();
     for (index, expects_reset) in [(0, true), (1, false)] {
         testbed.connectors[index].start().unwrap();

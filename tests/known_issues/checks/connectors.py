@@ -1,0 +1,99 @@
+"""What a gateway concludes about the process at a connector's address."""
+
+import select
+import time
+from pathlib import Path
+
+from flows import start_flows, wait_until
+from testbed import (
+    CONNECTOR_PORT,
+    Daemon,
+    Service,
+    Testbed,
+    add_filter_rule,
+    drop_packets,
+    require_condition,
+    run_shell,
+)
+
+SERVICE = Service(7000, "realtime", has_connector=True)
+
+
+def find_active_connector(testbed: Testbed) -> Daemon:
+    [active] = [
+        each
+        for each in testbed.connectors
+        if each.get_status()["services"][0]["active_count"]
+    ]
+    return active
+
+
+def check_connectors_behind_one_address(has_trigger: bool) -> None:
+    """The log and the status say that a balancer gives a gateway's connections to different connectors."""
+    testbed = Testbed([SERVICE], connector_count=2, is_started=False)
+    targets = f"0 : 127.5.0.1, 1 : 127.5.0.{2 if has_trigger else 1}"
+    run_shell(
+        "nft 'add table ip balancer; add chain ip balancer output { type nat hook output priority 0; }; "
+        f"add rule ip balancer output ip daddr 127.5.0.9 dnat to numgen inc mod 2 map {{ {targets} }}'"
+    )
+    [gateway] = testbed.gateways
+    gateway.config["services"][0]["connectors"] = [f"127.5.0.9:{CONNECTOR_PORT}"]
+    for daemon in [*testbed.connectors, gateway]:
+        daemon.start_process()
+    testbed.start_agent()
+    testbed.assert_new_connection(SERVICE, 30)
+
+    def is_reported() -> bool:
+        texts = [
+            str(gateway.get_status()["connectors"][0]["last_error"]),
+            Path("gateway-0.log").read_text(),
+        ]
+        return all("several connectors answer" in text for text in texts)
+
+    assert bool(wait_until(is_reported, 30 if has_trigger else 3)) == has_trigger
+
+
+def check_crash_beside_another_connector(has_trigger: bool) -> None:
+    """With a connector that can take over, an ICMP error ends a crashed one before its connection times out."""
+    testbed = Testbed([SERVICE], connector_count=2 if has_trigger else 1)
+    testbed.start_agent()
+    vehicle_socket, _service_socket = testbed.open_connection(SERVICE)
+    find_active_connector(testbed).stop_process()
+    assert select.select([vehicle_socket], [], [], 30)[0], "the vehicle got no reset"
+    log = Path("gateway-0.log")
+    require_condition(
+        lambda: "no process listens" in log.read_text(), "report of the closed port"
+    )
+    first_error = next(
+        line for line in log.read_text().splitlines() if "connector unreachable" in line
+    )
+    assert ("no process listens" in first_error) == has_trigger, first_error
+
+
+def assert_feed_uses_third_gateway(connector_count: int, verdict: str) -> None:
+    """For 10 s, a filter applies `verdict` to two gateways' packets to the feed's connector, and drops its own."""
+    testbed = Testbed([SERVICE], gateway_count=3, connector_count=connector_count)
+    testbed.start_agent()
+    flows = start_flows(testbed.open_connection(SERVICE))
+    host = find_active_connector(testbed).config["listen"].split(":")[0]
+    group_ids = ", ".join(
+        str(gateway.group_id) for gateway in testbed.rank_gateways()[:2]
+    )
+    add_filter_rule(
+        "output", f"meta skgid {{ {group_ids} }} ip daddr {host} ct mark set 1"
+    )
+    time.sleep(1)
+    drop_packets(f"ct mark 1 udp sport {CONNECTOR_PORT}")
+    add_filter_rule("input", f"ct mark 1 udp dport {CONNECTOR_PORT} {verdict}")
+    time.sleep(10)
+    assert not any(flow.error for flow in flows), "the feed was reset"
+
+
+def check_rejecting_filter_before_two_gateways(has_trigger: bool) -> None:
+    """A feed continues through a third gateway, although the other two get ICMP errors."""
+    assert_feed_uses_third_gateway(1, "reject" if has_trigger else "drop")
+
+
+def check_rejecting_filter_beside_another_connector(has_trigger: bool) -> None:
+    """It does so too if those two gateways reach another connector of the service."""
+    assert_feed_uses_third_gateway(2, "reject" if has_trigger else "drop")
