@@ -1,7 +1,7 @@
 """Open bugs and regression checks of UDP forwards."""
 
 import pytest
-from entries import create_check, create_regression, run_entry
+from entries import create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
@@ -14,7 +14,7 @@ ENTRIES = [
     create_regression("udp.check_udp_share_of_busy_vehicle"),
     create_regression("udp.check_udp_reply_from_another_port"),
     create_regression("udp.check_udp_reply_from_link_local_address"),
-    create_check("forwarding.check_udp_flow_on_silent_address", "the flow is taken for a one-way flow", strict=True),
+    create_regression("forwarding.check_udp_flow_on_silent_address"),
 ]
 # fmt: on
 

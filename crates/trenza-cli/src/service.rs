@@ -232,7 +232,8 @@ impl Services {
                             &config.address,
                             &config.source_addresses,
                             &self.udp_sources,
-                        ),
+                        )
+                        .with_reply_timeout(config.reply_timeout),
                         counters: previous
                             .map(|previous| Arc::clone(&previous.counters))
                             .unwrap_or_default(),

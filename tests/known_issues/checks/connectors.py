@@ -72,9 +72,13 @@ def check_crash_beside_another_connector(has_trigger: bool) -> None:
 
 def assert_feed_uses_third_gateway(connector_count: int, verdict: str) -> None:
     """For 10 s, a filter applies `verdict` to two gateways' packets to the feed's connector, and drops its own."""
-    testbed = Testbed([SERVICE], gateway_count=3, connector_count=connector_count)
+    idle_service = Service(7001, has_connector=True)
+    testbed = Testbed(
+        [SERVICE, idle_service], gateway_count=3, connector_count=connector_count
+    )
     testbed.start_agent()
     flows = start_flows(testbed.open_connection(SERVICE))
+    idle_sockets = testbed.open_connection(idle_service)
     host = find_active_connector(testbed).config["listen"].split(":")[0]
     group_ids = ", ".join(
         str(gateway.group_id) for gateway in testbed.rank_gateways()[:2]
@@ -87,6 +91,12 @@ def assert_feed_uses_third_gateway(connector_count: int, verdict: str) -> None:
     add_filter_rule("input", f"ct mark 1 udp dport {CONNECTOR_PORT} {verdict}")
     time.sleep(10)
     assert not any(flow.error for flow in flows), "the feed was reset"
+    assert not select.select(idle_sockets, [], [], 0)[0], (
+        "the idle connection was reset"
+    )
+    idle_sockets[0].sendall(b"request")
+    idle_sockets[1].settimeout(30)
+    assert idle_sockets[1].recv(100) == b"request"
 
 
 def check_rejecting_filter_before_two_gateways(has_trigger: bool) -> None:

@@ -303,7 +303,9 @@ def check_udp_flow_on_silent_address(has_trigger):
     )
     Path("hosts").write_text("".join(f"{host} {service.host}\n" for host in hosts))
     run_shell("mount --bind hosts /etc/hosts")
-    testbed = Testbed([service])
+    testbed = Testbed([service], is_started=False)
+    testbed.gateways[0].config["services"][0]["reply_timeout_ms"] = 3000
+    testbed.gateways[0].start_process()
 
     def answer_requests(listener):
         while True:

@@ -1,6 +1,8 @@
 //! The `[[services]]` tables of `gateway.toml` and `connector.toml`.
 
 use std::net::IpAddr;
+use std::num::NonZeroU32;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use reqwest::Url;
@@ -15,6 +17,8 @@ pub struct ServiceConfig {
     pub name: Name,
     pub protocol: Protocol,
     pub address: HostPort,
+    /// The time within which a UDP service answers. Flows leave an address that does not.
+    pub reply_timeout: Option<Duration>,
     /// Whether the service receives a PROXY protocol v2 header with the vehicle's name.
     pub proxy_protocol: bool,
     /// The local addresses from which to connect. Each has its own range of ports.
@@ -52,6 +56,7 @@ struct ServiceTable {
     name: Name,
     tcp: Option<HostPort>,
     udp: Option<HostPort>,
+    reply_timeout_ms: Option<NonZeroU32>,
     connectors: Option<Vec<HostPort>>,
     #[serde(default)]
     proxy_protocol: bool,
@@ -78,13 +83,26 @@ impl TryFrom<String> for HttpUrl {
 }
 
 impl ServiceTable {
+    fn parse_reply_timeout(&self) -> Result<Option<Duration>> {
+        let Some(value) = self.reply_timeout_ms else {
+            return Ok(None);
+        };
+        ensure!(
+            self.udp.is_some(),
+            "reply_timeout_ms = {value} needs the key udp"
+        );
+        Ok(Some(Duration::from_millis(value.get().into())))
+    }
+
     /// `address_keys` names the alternative keys in an error.
     fn into_direct(self, address_keys: &str) -> Result<ServiceConfig> {
+        let reply_timeout = self.parse_reply_timeout()?;
         let (protocol, address) = select_protocol(self.tcp, self.udp, address_keys)?;
         Ok(ServiceConfig {
             name: self.name,
             protocol,
             address,
+            reply_timeout,
             proxy_protocol: self.proxy_protocol,
             source_addresses: self.source_addresses,
             health_check: self.health_check.map(|url| url.0),
@@ -109,6 +127,7 @@ impl TryFrom<ServiceTable> for GatewayServiceConfig {
     type Error = anyhow::Error;
 
     fn try_from(table: ServiceTable) -> Result<Self> {
+        table.parse_reply_timeout()?;
         let address_keys = "tcp, udp and connectors";
         let Some(connectors) = table.connectors else {
             return table.into_direct(address_keys).map(Self::Direct);

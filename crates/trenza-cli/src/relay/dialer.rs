@@ -100,6 +100,11 @@ impl ServiceDialer {
         }
     }
 
+    pub fn with_reply_timeout(mut self, reply_timeout: Option<Duration>) -> Self {
+        self.destinations = Arc::new(Destinations::new(reply_timeout));
+        self
+    }
+
     /// Returns a socket that is connected to the best address of the service, and that address.
     pub async fn connect_udp(
         &self,

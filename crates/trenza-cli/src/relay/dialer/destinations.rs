@@ -1,6 +1,6 @@
 //! What all sockets of a UDP service have learned about its addresses
 //! (journal/udp-refusal-evidence-per-socket.md). Missing replies are no evidence, since a flow may
-//! be one-way (journal/udp-moves-without-a-fault.md).
+//! be one-way, unless the service has a `reply_timeout` (journal/udp-moves-without-a-fault.md).
 
 use std::net::SocketAddr;
 use std::sync::Mutex;
@@ -13,6 +13,11 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// How long the refusal of an address that the name no longer lists is kept for its open flows.
 const UNLISTED_TIMEOUT: Duration = Duration::from_secs(600);
+/// The `reply_timeout` runs from this unanswered send, so that one lost datagram moves nothing.
+const MIN_UNANSWERED_COUNT: u32 = 3;
+/// How long flows do not move to an address whose replies have timed out. Each move takes a source
+/// port, and the previous one is reusable after this time.
+const REPLY_RETRY_DELAY: Duration = Duration::from_secs(120);
 
 /// The addresses of a service, best first.
 #[derive(Default)]
@@ -22,6 +27,8 @@ pub struct Destinations {
     is_monitored: AtomicBool,
     /// The time of the latest error at which every address had refused for [`REFUSAL_TIMEOUT`].
     refusal_time: Mutex<Option<Instant>>,
+    /// The time within which the service answers, if its configuration states one.
+    reply_timeout: Option<Duration>,
 }
 
 struct Destination {
@@ -35,6 +42,11 @@ struct Destination {
     /// The end of the latest round of probes, if that has found its host silent.
     silence_time: Option<Instant>,
     socket_count: usize,
+    /// The sends since the latest reply or `reply_timeout`.
+    unanswered_count: u32,
+    reply_deadline: Option<Instant>,
+    /// When `reply_timeout` last expired, unless a reply has arrived since.
+    reply_timeout_time: Option<Instant>,
 }
 
 /// It ends at a reply, or when a send has caused no error for `error_interval`.
@@ -98,6 +110,13 @@ impl SocketHistory {
 }
 
 impl Destinations {
+    pub fn new(reply_timeout: Option<Duration>) -> Self {
+        Self {
+            reply_timeout,
+            ..Self::default()
+        }
+    }
+
     /// Applies the current `addresses` of the service's name, and returns them in the order to try.
     pub fn rank_addresses(&self, now: Instant, addresses: &[SocketAddr]) -> Vec<SocketAddr> {
         self.update_list(now, |list| {
@@ -143,6 +162,10 @@ impl Destinations {
             if let Some(period) = &mut destination.refusal {
                 period.next_send.get_or_insert(now);
             }
+            destination.unanswered_count = destination.unanswered_count.saturating_add(1);
+            if destination.unanswered_count == MIN_UNANSWERED_COUNT {
+                destination.reply_deadline = self.reply_timeout.map(|timeout| now + timeout);
+            }
         });
     }
 
@@ -151,6 +174,8 @@ impl Destinations {
         self.update_destination(now, history.address, |destination| {
             (destination.refusal, destination.reply_time) = (None, Some(now));
             destination.silence_time = None;
+            (destination.unanswered_count, destination.reply_deadline) = (0, None);
+            destination.reply_timeout_time = None;
         });
     }
 
@@ -224,7 +249,12 @@ impl Destinations {
             };
             let is_due = |period: RefusalPeriod| now - period.last_error >= RETRY_DELAY;
             let is_silent = own.is_some_and(|own| own.silence_time >= Some(history.check_time));
-            match (new_refusal.is_some() || is_silent) && best.refusal.is_none_or(is_due) {
+            let is_unanswered = own
+                .is_some_and(|own| own.reply_timeout_time >= Some(history.check_time))
+                && (best.reply_timeout_time).is_none_or(|time| now - time >= REPLY_RETRY_DELAY);
+            match (new_refusal.is_some() || is_silent || is_unanswered)
+                && best.refusal.is_none_or(is_due)
+            {
                 true => Verdict::Move,
                 false => Verdict::Stay,
             }
@@ -270,6 +300,12 @@ impl Destinations {
                 (period.next_send).is_some_and(|time| now - time >= period.error_interval)
             });
         }
+        let is_overdue = |each: &Destination| each.reply_deadline.is_some_and(|time| time <= now);
+        while let Some(index) = list.iter().position(is_overdue) {
+            (list[index].unanswered_count, list[index].reply_deadline) = (0, None);
+            list[index].reply_timeout_time = Some(now);
+            list[index..].rotate_left(1);
+        }
         let result = update(&mut list);
         let is_monitored = list.len() > 1 || list.iter().any(|first| first.refusal.is_some());
         self.is_monitored.store(is_monitored, Relaxed);
@@ -288,6 +324,9 @@ fn find_or_insert(list: &mut Vec<Destination>, address: SocketAddr) -> usize {
             reply_time: None,
             silence_time: None,
             socket_count: 0,
+            unanswered_count: 0,
+            reply_deadline: None,
+            reply_timeout_time: None,
         });
         list.len() - 1
     })

@@ -10,8 +10,16 @@ enum Response {
 /// Sends every 100 ms for 60 s to a service with `address_count` addresses. `respond` gets the time
 /// in ms and the address's index. Returns the time of each move, and that of the failure.
 fn run_flow(address_count: u16, respond: impl Fn(u64, u16) -> Response) -> (Vec<u64>, Option<u64>) {
+    run_flow_with(Destinations::default(), address_count, respond)
+}
+
+fn run_flow_with(
+    destinations: Destinations,
+    address_count: u16,
+    respond: impl Fn(u64, u16) -> Response,
+) -> (Vec<u64>, Option<u64>) {
     let addresses = Vec::from_iter((0..address_count).map(|index| ([127, 0, 0, 1], index).into()));
-    let (start, destinations) = (Instant::now(), Destinations::default());
+    let start = Instant::now();
     let connect = |now| SocketHistory::new(now, destinations.rank_addresses(now, &addresses)[0]);
     let (mut history, mut move_times_ms) = (connect(start), Vec::new());
     for time_ms in (0..60_000).step_by(100) {
@@ -102,15 +110,30 @@ fn a_one_way_flow_stays_after_a_handshake_of_ten_exchanges() {
     assert!(run_flow(2, respond).0.is_empty(), "the flow has moved");
 }
 
-/// A known issue: the packets are those of a one-way flow after its handshake.
-#[test]
-#[should_panic = "has stayed"]
-fn requests_leave_an_address_that_falls_silent() {
-    let respond = |time_ms, index| match (time_ms, index) {
-        (1000.., 0) => Response::Nothing,
-        _ => Response::Reply,
+/// The times of a flow's moves between two addresses, with a `reply_timeout` of 1 s.
+fn list_moves_with_reply_timeout(has_reply: impl Fn(u64, u16) -> bool) -> Vec<u64> {
+    let respond = |time_ms, index| match has_reply(time_ms, index) {
+        true => Response::Reply,
+        false => Response::Nothing,
     };
-    assert!(!run_flow(2, respond).0.is_empty(), "the flow has stayed");
+    run_flow_with(Destinations::new(Some(Duration::from_secs(1))), 2, respond).0
+}
+
+/// Without a `reply_timeout`, the packets are those of a one-way flow after its handshake.
+#[test]
+fn requests_leave_an_address_that_falls_silent() {
+    let moves = list_moves_with_reply_timeout(|time_ms, index| time_ms < 1000 || index == 1);
+    assert_eq!(moves, [2200]);
+}
+
+#[test]
+fn a_silence_below_the_reply_timeout_moves_no_flow() {
+    assert!(list_moves_with_reply_timeout(|time_ms, _| time_ms % 1000 == 0).is_empty());
+}
+
+#[test]
+fn a_flow_does_not_alternate_between_two_silent_addresses() {
+    assert_eq!(list_moves_with_reply_timeout(|_, _| false), [1200]);
 }
 
 #[test]
