@@ -24,3 +24,15 @@ With two gateways, a killed connector that returned with another `node_id` had i
 The open bug needs a copied secret and someone who reads the backend's packets, and a new `endpoint-secret` ends it.
 
 An independent check of the store fixes, by a model, showed that this does not rule out a fix. A connector could take a random `node_id`, and also reset for node 0 during one idle timeout after that first start, as `set_previous_node_id` allows. That would bound the exposure without the delay. It was not tried.
+
+## The record is gone
+
+The first table's objection was wrong. A rebooted connector has nothing to reset, because gateways give up its connections after 5 s. The `node_id` is therefore now a hash of the boot ID
+and the state directory's device and inode. A restart keeps all three. A copy, of whatever age, has another inode, and a cloned disk another boot ID. Nothing is written, and `connector-node` is ignored.
+At the upgrade, `server-process` names the predecessor's `node_id`.
+
+A configured `node_id` was considered. A clone copies the configuration too, and the default would stay unsafe.
+
+**Cost.** A host that reboots in under 5 s, or a state directory that is replaced during a restart, delays the vehicles' resets to that timeout. One pair of copies in 65,536 has equal IDs.
+
+**Tests.** `a_copy_of_an_earlier_releases_directory_gets_another_node_id`, `a_restart_keeps_the_node_id_and_a_cloned_disk_gets_another`, `a_restarted_connector_resets_old_connections_and_a_copy_resets_none`.

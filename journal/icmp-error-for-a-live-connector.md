@@ -33,3 +33,28 @@ not built: it needs a further open port without authentication.
 
 A second check, by a model, agrees by reasoning. During such a filter no packet of the connector arrives, so a reset within a second of a crash and
 survival of 3 s exclude each other. A TCP connection would not settle it either, since a filter can reject that with a reset.
+
+## The error now ends a connector only if another can take over
+
+A fast reset helps a feed only if its next connection has somewhere to go. Without another connector, delivery resumes when the connector is back, and the new instance ID then
+resets the old streams anyway. So the error now only stops new sessions, and the streams end through their own rule: no gateway has reached the connector for 15 s.
+
+Two gateways on loopback, SIGKILL of the connector, three runs each; seconds from the crash:
+
+| Case | Reset, before | Reset, now | New connection, before | Now |
+| --- | --- | --- | --- | --- |
+| Restart after 1 s | 0.5 to 0.9 | 1.2 to 1.3 | 1.2 to 1.3 | 1.2 to 1.3 |
+| Restart after 9 s | 0.6 | 9.6 to 9.9 | 9.2 to 9.3 | 9.6 to 9.9 |
+| Restart after 30 s | Not run | 20.6 | Not run | 30.5 to 30.6 |
+| A second connector | 0.6 to 1.1 | 0.6 to 0.9 | Not measured | Not measured |
+
+| Tried | Result |
+| --- | --- |
+| Ending the instance once its connection has timed out, after 5 s | The reset came after 5.8 to 7.1 s, and a filter of 3 s was survived. But idle streams were reset in 1 of 3 runs of a 10 s filter, although a third gateway reached the connector |
+| Ignoring the error until the timeout | New connections would join the dead process's session for 5 s, and lose their messages. Found by reasoning; `message_during_connector_outage` covers it |
+| Never ending an instance on an error | Not built: a feed would stop for 20 s beside a healthy connector |
+
+**What remains.** With a second connector, a filter in front of a vehicle's two gateways still resets idle streams that a third gateway could carry, because the agent asks no third one
+after two reports: `rejecting_filter_beside_another_connector`.
+
+**Tests.** `connector_behind_rejecting_filter`, `rejecting_filter_before_two_gateways`, `crash_beside_another_connector`.

@@ -35,3 +35,13 @@ One lost fragment moved every flow, and 5% loss restarted five flows 39 times in
 **Test.** `lost_ipv6_fragments_do_not_restart_a_flow`.
 
 [Probes of the host](udp-flow-on-a-silent-host.md) later gave evidence for some silent addresses.
+
+## The setting was built
+
+`reply_timeout_ms` declares that a service answers. Its timer starts at the third send without a reply from that address, to any flow. The default is unchanged, since the two cases above still have equal packets.
+With 3,000 ms, 100 of the last 100 requests and 10 of 10 new sources were answered after a filter began to drop the datagrams for one of two addresses.
+
+If every address is silent, flows would move at each timeout, and each move takes a source port for 120 s: 40 ports for each flow, which its vehicle then [owns](udp-port-ownership.md).
+So no flow moves to an address that has timed out in the last 120 s and not replied since.
+
+**Tests.** `udp_flow_on_silent_address`, `requests_leave_an_address_that_falls_silent`, `a_flow_does_not_alternate_between_two_silent_addresses`.

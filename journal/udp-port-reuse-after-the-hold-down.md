@@ -44,3 +44,5 @@ An independent check, by a model, points out that this assumes a finite pool tha
 That needs an IPv6 prefix that is routed to the node, or 127.0.0.0/8 for a local service, and an assignment that outlasts restarts. It is not built, and cannot be the default for a remote IPv4 service.
 
 A service excludes it by ending a subscription that is not renewed within 120 s, as it must behind any NAT.
+
+The listening and its tests were later replaced by [port ownership](udp-port-ownership.md).

@@ -21,3 +21,5 @@ Flows still wait up to 1.5 s just after a start, after such a scan, and beyond 2
 
 **Tests.** In `socket_addresses::port_reuse`: `flows_wait_for_no_port_check_after_a_restart_or_for_a_new_address`, `a_flow_takes_an_unused_port_of_another_block_instead_of_waiting_for_a_check`
 and `a_port_check_counts_towards_the_deadline_and_no_other_senders_datagram_is_a_reply`.
+
+The listening and its tests were later replaced by [port ownership](udp-port-ownership.md).

@@ -1,14 +1,18 @@
 """Regression checks of what a gateway concludes about its connectors."""
 
 import pytest
-from entries import create_regression, run_entry
+from entries import create_check, create_regression, run_entry
 
 ENTRIES = [
     create_regression("forwarding.check_connector_behind_rejecting_filter"),
     create_regression("connectors.check_connectors_behind_one_address"),
     create_regression("connectors.check_crash_beside_another_connector"),
     create_regression("connectors.check_rejecting_filter_before_two_gateways"),
-    create_regression("connectors.check_rejecting_filter_beside_another_connector"),
+    create_regression("connectors.check_message_during_connector_outage"),
+    create_check(
+        "connectors.check_rejecting_filter_beside_another_connector",
+        "the agent believes two gateways, and asks no third",
+    ),
 ]
 
 

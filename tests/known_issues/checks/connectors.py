@@ -1,10 +1,12 @@
 """What a gateway concludes about the process at a connector's address."""
 
 import select
+import signal
+import socket
 import time
 from pathlib import Path
 
-from flows import start_flows, wait_until
+from flows import wait_until
 from testbed import (
     CONNECTOR_PORT,
     Daemon,
@@ -70,15 +72,13 @@ def check_crash_beside_another_connector(has_trigger: bool) -> None:
     assert ("no process listens" in first_error) == has_trigger, first_error
 
 
-def assert_feed_uses_third_gateway(connector_count: int, verdict: str) -> None:
-    """For 10 s, a filter applies `verdict` to two gateways' packets to the feed's connector, and drops its own."""
-    idle_service = Service(7001, has_connector=True)
-    testbed = Testbed(
-        [SERVICE, idle_service], gateway_count=3, connector_count=connector_count
-    )
+def assert_streams_use_third_gateway(connector_count: int, verdict: str) -> None:
+    """For 10 s, a filter applies `verdict` to two gateways' packets to a connector, and drops its answers."""
+    services = [SERVICE, Service(7001, has_connector=True)]
+    testbed = Testbed(services, gateway_count=3, connector_count=connector_count)
     testbed.start_agent()
-    flows = start_flows(testbed.open_connection(SERVICE))
-    idle_sockets = testbed.open_connection(idle_service)
+    connections = [testbed.open_connection(service) for service in services]
+    time.sleep(3)
     host = find_active_connector(testbed).config["listen"].split(":")[0]
     group_ids = ", ".join(
         str(gateway.group_id) for gateway in testbed.rank_gateways()[:2]
@@ -90,20 +90,36 @@ def assert_feed_uses_third_gateway(connector_count: int, verdict: str) -> None:
     drop_packets(f"ct mark 1 udp sport {CONNECTOR_PORT}")
     add_filter_rule("input", f"ct mark 1 udp dport {CONNECTOR_PORT} {verdict}")
     time.sleep(10)
-    assert not any(flow.error for flow in flows), "the feed was reset"
-    assert not select.select(idle_sockets, [], [], 0)[0], (
-        "the idle connection was reset"
-    )
-    idle_sockets[0].sendall(b"request")
-    idle_sockets[1].settimeout(30)
-    assert idle_sockets[1].recv(100) == b"request"
+    for sockets in connections:
+        assert not select.select(sockets, [], [], 0)[0], "a connection was reset"
+        sockets[0].sendall(b"request")
+        sockets[1].settimeout(30)
+        assert sockets[1].recv(100) == b"request"
 
 
 def check_rejecting_filter_before_two_gateways(has_trigger: bool) -> None:
-    """A feed continues through a third gateway, although the other two get ICMP errors."""
-    assert_feed_uses_third_gateway(1, "reject" if has_trigger else "drop")
+    """Idle streams continue through a third gateway, although the other two get ICMP errors."""
+    assert_streams_use_third_gateway(1, "reject" if has_trigger else "drop")
 
 
 def check_rejecting_filter_beside_another_connector(has_trigger: bool) -> None:
-    """It does so too if those two gateways reach another connector of the service."""
-    assert_feed_uses_third_gateway(2, "reject" if has_trigger else "drop")
+    """They do so too if those two gateways reach another connector of the service."""
+    assert_streams_use_third_gateway(2, "reject" if has_trigger else "drop")
+
+
+def check_message_during_connector_outage(has_trigger: bool) -> None:
+    """A message that is written and closed 3 s after a connector's crash waits for the next process."""
+    testbed = Testbed([SERVICE], gateway_count=2)
+    testbed.start_agent()
+    _connection = testbed.open_connection(SERVICE)
+    testbed.connectors[0].stop_process(
+        signal.SIGKILL if has_trigger else signal.SIGTERM
+    )
+    time.sleep(3)
+    with socket.create_connection(("127.3.0.1", SERVICE.port)) as client:
+        client.sendall(b"message")
+    time.sleep(1)
+    testbed.connectors[0].start_process()
+    listener = testbed.listeners[SERVICE]
+    assert select.select([listener], [], [], 20)[0], "the message was lost"
+    assert listener.accept()[0].recv(100) == b"message"

@@ -306,7 +306,8 @@ impl ConnectorServices {
                 .map(|service| service.list_connectors())
                 .unwrap_or_default();
             let preference = current.get_preference(name);
-            !connectors.iter().any(|other| Arc::ptr_eq(other, current))
+            preference.is_none()
+                || !connectors.iter().any(|other| Arc::ptr_eq(other, current))
                 || connectors
                     .iter()
                     .any(|other| other.get_preference(name) > preference)

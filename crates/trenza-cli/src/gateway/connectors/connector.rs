@@ -1,7 +1,8 @@
 //! One connector address, and what the gateway knows about the process there.
 //!
 //! Invariant: an ICMP error, which anyone on the path can send, never ends a process that is heard.
-//! It ends a silent one only once its connection has timed out, or another connector can take over.
+//! It ends a silent one only if another connector can take over. Otherwise its streams try every
+//! gateway, and end when none has reached it (journal/icmp-error-for-a-live-connector.md).
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -82,7 +83,9 @@ struct State {
     is_silent: bool,
     /// Whether the process was heard after an ICMP error for its port, as behind a firewall's `reject`.
     has_false_icmp_errors: bool,
-    /// Whether another connector of one of its services has answered during the stall.
+    /// Whether an ICMP error has arrived in the stall, and no packet since. New streams then wait.
+    is_port_closed: bool,
+    /// Whether another connector of one of its services has answered since this one last did.
     has_replacement: bool,
     /// Whether the latest lookup of the connector's name lacked this address.
     is_unlisted: bool,
@@ -147,10 +150,10 @@ impl Connector {
         self.inspect_state(|state| state.latest_instance.filter(|_| state.is_silent))
     }
 
-    /// `None` without a connection.
+    /// `None` without a connection, or while its port seems closed.
     pub fn get_preference(&self, service: &Name) -> Option<Preference> {
         self.inspect_state(|state| {
-            Some(Preference {
+            (!state.is_port_closed).then_some(Preference {
                 is_responsive: !state.is_stalled,
                 has_service: state
                     .announcement
@@ -163,7 +166,9 @@ impl Connector {
     }
 
     pub fn record_replacement(&self) {
-        (self.monitor).update_state(|state| state.has_replacement = state.is_stalled);
+        (self.monitor).update_state(|state| {
+            state.has_replacement = state.is_stalled || state.announcement.is_none();
+        });
     }
 
     pub fn set_listed(&self, is_listed: bool) {
@@ -217,6 +222,7 @@ impl Monitor {
                 if was_connected || state.last_error != error {
                     warn!(address = %self.dialer.address, error, "connector unreachable");
                 }
+                state.is_port_closed = false;
                 (state.is_stalled, state.is_silent, state.last_error) = (false, false, error);
             });
             if start.elapsed() >= MAX_REDIAL_DELAY {
@@ -293,6 +299,7 @@ impl Monitor {
                     stall_start.is_some_and(|time| time.elapsed() >= LIVENESS_TIMEOUT);
                 state.has_false_icmp_errors &= is_stalled;
                 state.has_replacement &= is_stalled;
+                state.is_port_closed &= is_stalled && silence_start.elapsed() >= LIVENESS_TIMEOUT;
             });
             self.check_for_shared_address(silence_start);
             // The other datagrams are heartbeats, which carry nothing.
@@ -334,12 +341,14 @@ impl Monitor {
                 self.update_state(|state| state.has_false_icmp_errors = true);
                 return Ok(());
             }
-            // A filter can cause the same errors, and a reset would give the streams no other route.
-            if !self.state.lock().unwrap().has_replacement {
-                return Ok(());
-            }
         }
-        self.update_state(|state| self.end_instance(state));
+        if self.state.lock().unwrap().has_replacement {
+            self.update_state(|state| self.end_instance(state));
+        } else if connection.is_some() {
+            // A filter can cause the same errors, and the connection may outlast it.
+            self.update_state(|state| state.is_port_closed = true);
+            return Ok(());
+        }
         bail!("no process listens on its port");
     }
 

@@ -1,0 +1,32 @@
+# UDP source ports have owners
+
+**Problem.** A used port went to any vehicle after 120 s and [1.5 s of silence](udp-port-reuse-after-the-hold-down.md). Silence proves nothing, so a late datagram could reach another vehicle.
+The listening also lost data: once 8,000 flows had ended, and with them the process's quarter of the ports, 400 of 800 new flows' requests missed a deadline of 1.2 s.
+
+**Decision.** A port belongs to its vehicle for an hour, and nothing listens. All 800 requests arrive. [The manual](../docs/udp.md#source-ports) has the rules.
+The options below were rejected by reasoning, and not built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How processes share a pool | Each new flow reads the table in `/dev/shm`, and its bound socket locks the entry | `flock`, with which a paused gateway blocks its neighbour's flows. An index in each process, which other processes' claims would outdate |
+| The table's format | The earlier column of times stays, so a released process respects the ownerships. Owners follow, XORed with the time | A plain owner column: after a released process had used the port, the entry would still name the previous vehicle |
+| A power loss | Each process saves its next 256 free ports in advance. After a reboot, nobody gets those for an hour | A sync before each flow, which makes feeds depend on the disk. Ports derived from the vehicle's name, which overlap at 2,400 vehicles |
+| Time across a reboot | Each recorded ownership starts again | The wall clock, which may be wrong at a boot |
+| A neighbour that does not return after a reboot | Each process also saves the others' ports, a second later | A shared directory, which the units cannot write |
+| The share | Four guaranteed ports, and at most as many further ones as their part has left | A fixed limit: 11 ports for each of 2,400 vehicles would stop one DNS client. Half of the free ports alone: 15 busy vehicles would take all |
+| Which own port comes first | The latest one past its hold-down. After a burst of 1,000, one flow a second keeps 121 ports | The oldest, which keeps all 1,000 |
+| Records without owners | Open ports are held for an hour. Others keep their 120 s, and are taken last | An hour for all, which would stop an upgraded node that has used every port |
+
+**Cost.** A gateway's whole CPU time for a new flow was 0.54 to 0.79 ms in the `dev` profile, against 0.39 to 0.54 ms in the previous release build, on three cores of a busy virtual machine.
+Above 17,000 owned ports, where the share needs exact counts, it was 1.4 to 1.9 ms. With 25,000 owned ports the file had 4 MB, and a start took 0.14 s.
+
+A released and a new gateway on one address, an upgrade after a crash, and a rollback gave 560 flows 560 different ports out of 1,000.
+
+**Limits.** A datagram that is over an hour late has the addresses of a reply to the port's next flow. A reboot without a writable state directory leaves nothing to tell used ports from unused ones.
+
+## Replies from another port
+
+A connected socket never sees them, so nothing could say why a TFTP client got no answer. An unconnected one would let any host fill its buffer. The socket is now connected to the service's host with port 0,
+and each send names the destination. A send and a receive on loopback took 4.21 to 4.28 µs, against 3.80 to 4.16 µs (three alternating runs).
+
+**Tests.** `relay::udp::ports`, and `tests/known_issues/test_udp.py`.
