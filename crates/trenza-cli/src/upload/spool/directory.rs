@@ -42,8 +42,9 @@ impl From<&Metadata> for FileState {
     }
 }
 
-/// A directory's entries. The state is `None` if `stat` fails, as for a damaged inode.
-pub type Listing = Vec<(OsString, Option<FileState>)>;
+/// The state is `None` if `stat` fails, as for a damaged inode.
+pub type ListedEntry = (OsString, Option<FileState>);
+pub type Listing = Vec<ListedEntry>;
 
 /// Stays the same directory when another is mounted or renamed over its path.
 pub struct Directory {
@@ -180,15 +181,19 @@ impl Directory {
     }
 
     pub fn list_entries(&self) -> io::Result<Listing> {
-        let mut entries = Listing::new();
-        for entry in fs::read_dir(self.join("."))? {
-            let entry = entry?;
-            match entry.metadata() {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                result => entries.push((entry.file_name(), result.as_ref().ok().map(Into::into))),
-            }
-        }
-        Ok(entries)
+        self.read_entries()?.collect()
+    }
+
+    /// Like [`Self::list_entries`], but in constant memory.
+    pub fn read_entries(&self) -> io::Result<impl Iterator<Item = io::Result<ListedEntry>>> {
+        let read_entry = |entry: fs::DirEntry| match entry.metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            result => Some((entry.file_name(), result.as_ref().ok().map(Into::into))),
+        };
+        Ok(
+            fs::read_dir(self.join("."))?
+                .filter_map(move |entry| entry.map(read_entry).transpose()),
+        )
     }
 }
 

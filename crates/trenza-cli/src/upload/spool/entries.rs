@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::directory::Listing;
 use crate::status::SpoolStatus;
 use crate::upload::source::Fingerprint;
 
@@ -28,72 +27,77 @@ struct Entry {
     last_failure_time: Option<Instant>,
     /// Of an upload that has released its slot.
     store_failure_count: u32,
+    /// Whether two scans have found this version.
+    is_stable: bool,
+    /// Whether the present scan has found it.
+    is_listed: bool,
 }
 
 impl Entry {
-    fn new(fingerprint: Fingerprint, state: EntryState) -> Self {
+    fn new(fingerprint: Fingerprint) -> Self {
         Self {
             fingerprint,
-            state,
+            state: EntryState::Waiting,
             last_failure_time: None,
             store_failure_count: 0,
+            is_stable: false,
+            is_listed: true,
         }
     }
 }
 
-/// Never locked during disk I/O, because the thread of the feeds reads the status.
+/// Never locked during disk I/O, because the thread of the feeds reads the status. The entries are
+/// boxed, because a table that grows for a backlog otherwise leaves megabytes of earlier copies.
 #[derive(Default)]
-pub struct Entries(Mutex<HashMap<OsString, Entry>>);
+pub struct Entries(Mutex<HashMap<Box<OsStr>, Box<Entry>>>);
 
 impl Entries {
     pub fn get_status(&self) -> SpoolStatus {
         let entries = self.0.lock().unwrap();
-        let is_failed = |entry: &&Entry| matches!(entry.state, EntryState::Failed { .. });
+        let failed_entries =
+            (entries.values()).filter(|entry| matches!(entry.state, EntryState::Failed { .. }));
         let sizes = entries.values().map(|entry| entry.fingerprint.size);
         SpoolStatus {
             pending_count: entries.len(),
             pending_bytes: sizes.fold(0, u64::saturating_add),
-            failed_count: entries.values().filter(is_failed).count(),
+            failed_count: failed_entries.count(),
             ..SpoolStatus::default()
         }
     }
 
-    /// Returns the files that are unchanged since the last call with their sizes, oldest first.
-    /// Those that have failed come last and take turns, so that they cannot take all slots for ever.
-    pub fn update(&self, files: Listing) -> Vec<(OsString, u64)> {
-        // The upload reports why a file has no metadata.
-        let files: HashMap<_, _> = (files.into_iter())
-            .map(|(name, state)| {
-                (
-                    name,
-                    state.map(|state| state.fingerprint).unwrap_or_default(),
-                )
-            })
-            .collect();
+    /// Records that the present scan has found this version of a file.
+    pub fn record_file(&self, name: &OsStr, fingerprint: Fingerprint) {
         let mut entries = self.0.lock().unwrap();
-        entries.retain(|name, entry| {
-            entry.state == EntryState::Uploading || files.get(name) == Some(&entry.fingerprint)
+        match entries.get_mut(name) {
+            Some(entry) if entry.fingerprint == fingerprint => {
+                entry.is_stable |= !std::mem::replace(&mut entry.is_listed, true);
+            }
+            Some(entry) if entry.state == EntryState::Uploading => {}
+            _ => drop(entries.insert(name.into(), Box::new(Entry::new(fingerprint)))),
+        }
+    }
+
+    /// Returns the files that are unchanged since the last scan with their sizes, oldest first.
+    /// Those that have failed come last and take turns, so that they cannot take all slots for ever.
+    pub fn finish_scan(&self) -> Vec<(OsString, u64)> {
+        let mut entries = self.0.lock().unwrap();
+        entries.retain(|_, entry| {
+            std::mem::take(&mut entry.is_listed) || entry.state == EntryState::Uploading
         });
         let now = Instant::now();
         let mut ready = Vec::with_capacity(entries.len());
-        for (name, fingerprint) in files {
-            let Some(entry) = entries.get(&name) else {
-                entries.insert(name, Entry::new(fingerprint, EntryState::Waiting));
-                continue;
-            };
-            match entry.state {
-                EntryState::Uploading => {}
-                EntryState::Failed { retry_time } if now < retry_time => {}
-                _ => ready.push((
-                    (entry.last_failure_time, fingerprint.modified),
-                    name,
-                    fingerprint.size,
-                )),
-            }
-        }
-        drop(entries);
-        ready.sort_unstable();
-        (ready.into_iter().map(|(_, name, size)| (name, size))).collect()
+        ready.extend(entries.iter().filter(|(_, entry)| match entry.state {
+            EntryState::Waiting => entry.is_stable,
+            EntryState::Uploading => false,
+            EntryState::Failed { retry_time } => retry_time <= now,
+        }));
+        ready.sort_unstable_by_key(|(name, entry)| {
+            (entry.last_failure_time, entry.fingerprint.modified, *name)
+        });
+        (ready
+            .into_iter()
+            .map(|(name, entry)| (name.into(), entry.fingerprint.size)))
+        .collect()
     }
 
     pub fn get_fingerprint(&self, name: &OsStr) -> Option<Fingerprint> {
@@ -143,7 +147,7 @@ mod tests {
     #[test]
     fn a_failed_file_competes_for_a_slot_again() {
         let (entries, name) = (Entries::default(), OsStr::new("scan"));
-        entries.update([(name.to_owned(), None)].into_iter().collect());
+        entries.record_file(name, Fingerprint::default());
         let retry_time = Instant::now();
         entries.set_state(name, EntryState::Failed { retry_time });
         assert!(entries.has_failed_recently(name, retry_time));

@@ -31,6 +31,8 @@ use crate::upload::source::{FileChanged, SourceFile};
 
 /// A larger batch shares one `syncfs`, which also waits for every other program's dirty pages.
 const MAX_FSYNC_BATCH_SIZE: usize = 8;
+/// Bounds the memory for the records of one sync.
+const MAX_SYNC_BATCH_SIZE: usize = 512;
 const MIN_REWRITE_THRESHOLD: usize = 1024;
 
 /// No change fails for want of a writable log, since uploads must continue to free a full disk.
@@ -39,7 +41,8 @@ pub struct SyncLog {
     directory: Arc<Directory>,
     spool_path: String,
     cycle_id: PowerCycleId,
-    complete_files: HashMap<String, FileState>,
+    /// Boxed, so that the growth of the table copies little.
+    complete_files: HashMap<String, Box<FileState>>,
     marks: Marks,
     has_unlogged_marks: bool,
     failed_sync_count: usize,
@@ -84,7 +87,7 @@ impl SyncLog {
             let file = FileRecord::new(name, state);
             let record = content.complete_files.get(&file.name);
             match state.filter(|state| record.is_some_and(|record| record.describes(state))) {
-                Some(state) => drop(complete_files.insert(file.name, state)),
+                Some(state) => drop(complete_files.insert(file.name, Box::new(state))),
                 None if content.marks.matches(&file) => marks.insert(file),
                 None if !has_all_marks && !withdrawn_files.contains(&file) => marks.insert(file),
                 None => {}
@@ -153,16 +156,17 @@ impl SyncLog {
         self.withdraw_records(self.find_changed_files(names));
     }
 
-    /// Like [`Self::withdraw_changed_files`], but logs the finished ones again. A file whose upload
-    /// waits for coverage would otherwise have no record after the removal of a hard link.
-    pub fn renew_changed_records(&mut self, names: impl IntoIterator<Item: AsRef<OsStr>>) {
-        self.sync_files(&self.find_changed_files(names));
+    /// Whether `name` is logged in another state than `state`, and so needs [`Self::sync_files`] even
+    /// while its upload waits for coverage.
+    pub fn has_other_version(&self, name: &OsStr, state: Option<FileState>) -> bool {
+        let logged_state = name.to_str().and_then(|name| self.complete_files.get(name));
+        (logged_state.zip(state)).is_some_and(|(logged_state, state)| **logged_state != state)
     }
 
     fn find_changed_files(&self, names: impl IntoIterator<Item: AsRef<OsStr>>) -> Vec<String> {
         let find_changed = |name: &OsStr| {
             let (name, state) = self.complete_files.get_key_value(name.to_str()?)?;
-            (self.directory.read_state(name)? != *state).then(|| name.clone())
+            (self.directory.read_state(name)? != **state).then(|| name.clone())
         };
         let names = names.into_iter();
         names
@@ -173,20 +177,23 @@ impl SyncLog {
     /// Syncs the files that have no record, and logs those that no process is writing.
     pub fn sync_files(&mut self, names: impl IntoIterator<Item: AsRef<OsStr>> + Clone) {
         self.withdraw_changed_files(names.clone());
-        let read_unlogged = |name: &OsStr| {
-            let name = (name.to_str()).filter(|name| !self.complete_files.contains_key(*name))?;
-            let state = self.directory.read_state(name)?;
-            let is_marked = self.marks.matches(&FileRecord::new(name, Some(state)));
-            (state.is_regular && !is_marked).then(|| (name.to_owned(), state))
-        };
-        let names = names.into_iter();
-        let files: HashMap<_, _> = names
-            .filter_map(|name| read_unlogged(name.as_ref()))
-            .collect();
-        if !files.is_empty() {
+        let mut names = names.into_iter();
+        loop {
+            let files = (names.by_ref()).filter_map(|name| self.read_unlogged_file(name.as_ref()));
+            let files: HashMap<_, _> = files.take(MAX_SYNC_BATCH_SIZE).collect();
+            if files.is_empty() {
+                return;
+            }
             let lines = self.sync_finished_files(files);
             let _ = self.append(&lines);
         }
+    }
+
+    fn read_unlogged_file(&self, name: &OsStr) -> Option<(String, FileState)> {
+        let name = (name.to_str()).filter(|name| !self.complete_files.contains_key(*name))?;
+        let state = self.directory.read_state(name)?;
+        let is_marked = self.marks.matches(&FileRecord::new(name, Some(state)));
+        (state.is_regular && !is_marked).then(|| (name.to_owned(), state))
     }
 
     /// Like [`Self::sync_files`], for every file including hidden and temporary ones.
@@ -233,13 +240,13 @@ impl SyncLog {
 
     /// Ignores the ctime, which the log does not store.
     fn is_complete(&self, name: &str, state: Option<FileState>) -> bool {
-        let logged_state = self.complete_files.get(name).copied();
+        let logged_state = self.complete_files.get(name).map(|state| **state);
         state.is_some() && FileRecord::new(name, logged_state) == FileRecord::new(name, state)
     }
 
     fn withdraw_records(&mut self, names: impl IntoIterator<Item = String>) {
         let withdraw = |name| {
-            let state = self.complete_files.remove(&name)?;
+            let state = *self.complete_files.remove(&name)?;
             Some((FileRecord::new(name, Some(state)), Integrity::Withdrawn))
         };
         let lines: Vec<_> = names.into_iter().filter_map(withdraw).collect();
@@ -273,7 +280,7 @@ impl SyncLog {
                 self.failed_sync_count += 1;
             // After the sync, because inotify reports a close just before the kernel completes it.
             } else if new_state == Some(state) && source.ensure_finished().is_ok() {
-                self.complete_files.insert(name, state);
+                self.complete_files.insert(name, Box::new(state));
                 lines.push((file, Integrity::Complete));
             }
         }
@@ -306,16 +313,17 @@ impl SyncLog {
 
     /// Drops the records of files that were removed.
     fn rewrite(&mut self) -> io::Result<LogFile> {
-        let files = list_all_files(&self.directory)?.into_iter();
-        let names: HashSet<_> = files.map(|(name, _)| name).collect();
-        (self.complete_files).retain(|name, _| names.contains(OsStr::new(name)));
+        self.complete_files.retain(|name, _| {
+            let result = self.directory.join(name).symlink_metadata();
+            !result.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+        });
         let complete_lines = (self.complete_files.iter())
-            .map(|(name, state)| (FileRecord::new(name, Some(*state)), Integrity::Complete));
+            .map(|(name, state)| (FileRecord::new(name, Some(**state)), Integrity::Complete));
         let mark_lines = (self.marks.get_records().iter())
             .map(|record| (record.clone(), Integrity::PossiblyTruncated));
-        let lines: Vec<_> = complete_lines.chain(mark_lines).collect();
-        self.rewrite_threshold = 2 * lines.len() + MIN_REWRITE_THRESHOLD;
-        let file = LogFile::create(&self.directory, &self.cycle_id, &lines)?;
+        let lines = complete_lines.chain(mark_lines);
+        let file = LogFile::create(&self.directory, &self.cycle_id, lines)?;
+        self.rewrite_threshold = 2 * file.line_count + MIN_REWRITE_THRESHOLD;
         self.has_unlogged_marks = false;
         Ok(file)
     }

@@ -124,7 +124,6 @@ impl Uploader {
         let (slots, mut uploads) = (UploadSlots::default(), JoinSet::new());
         uploads.spawn(Arc::clone(&self.retention).run_check_loop());
         while self.directory.is_at(&self.settings.path) {
-            while uploads.try_join_next().is_some() {}
             let uploader = Arc::clone(self);
             let scan = spawn_blocking(move || uploader.scan()).await;
             let ready_files = scan.map_err(Into::into).flatten().unwrap_or_else(|error| {
@@ -141,6 +140,8 @@ impl Uploader {
             let mut assigned_files = pin!(slots.assign_slots(ready_files));
             // Without coverage every slot stays taken, and scans must still update the status.
             while let Ok(Some((name, slot))) = timeout_at(next_scan, assigned_files.next()).await {
+                // A finished task keeps its memory until it is joined, and thousands can end between two scans.
+                while uploads.try_join_next().is_some() {}
                 waiting_names.remove(&name);
                 self.entries.set_state(&name, EntryState::Uploading);
                 let uploader = Arc::clone(self);
@@ -163,17 +164,29 @@ impl Uploader {
 
     /// Updates the entries, and returns the files that are ready with their sizes, oldest first.
     fn scan(&self) -> Result<Vec<(OsString, u64)>> {
-        let mut files = self.directory.list_entries()?;
-        // The watchers miss writes through a mapping, hard links, and files from before the start.
-        let names = files.iter().map(|(name, _)| name);
-        self.sync_log.lock().unwrap().renew_changed_records(names);
-        files.retain(|(name, state)| {
+        let mut changed_names = Vec::new();
+        for entry in self.directory.read_entries()? {
+            let (name, state) = entry?;
             // ext4 has this directory at its root.
             let is_lost_and_found =
                 name == "lost+found" && state.is_some_and(|state| !state.is_regular);
-            !is_lost_and_found && !self.settings.temporary_names.contains(name)
-        });
-        let ready_files = self.entries.update(files);
+            if !is_lost_and_found && !self.settings.temporary_names.contains(&name) {
+                // The upload reports why a file has no metadata.
+                let fingerprint = state.map(|state| state.fingerprint).unwrap_or_default();
+                self.entries.record_file(&name, fingerprint);
+            }
+            if self
+                .sync_log
+                .lock()
+                .unwrap()
+                .has_other_version(&name, state)
+            {
+                changed_names.push(name);
+            }
+        }
+        let ready_files = self.entries.finish_scan();
+        // The watchers miss writes through a mapping, hard links, and files from before the start.
+        self.sync_log.lock().unwrap().sync_files(&changed_names);
         let ready_names = ready_files.iter().map(|(name, _)| name);
         self.sync_log.lock().unwrap().sync_files(ready_names);
         self.flush_log();

@@ -83,7 +83,8 @@ impl<T> Entry<T> {
 
 /// Decides when each retained file, which the caller describes by a `T`, is checked and deleted.
 pub struct Schedule<T> {
-    entries: BTreeMap<FileId, Entry<T>>,
+    /// Boxed, because ascending keys leave half of each node unused.
+    entries: BTreeMap<FileId, Box<Entry<T>>>,
     next_id: FileId,
 }
 
@@ -105,7 +106,7 @@ impl<T: Clone> Schedule<T> {
             phase: Phase::Unverified,
         };
         self.next_id += 1;
-        self.entries.insert(self.next_id, entry);
+        self.entries.insert(self.next_id, Box::new(entry));
         self.next_id
     }
 

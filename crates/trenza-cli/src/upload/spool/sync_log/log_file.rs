@@ -1,8 +1,9 @@
 //! Reads and writes the log's file (docs/stored-formats.md).
 
+use std::borrow::Borrow;
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Permissions};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use super::records::{FileRecord, Integrity, Marks};
@@ -70,7 +71,11 @@ pub struct LogFile {
 
 impl LogFile {
     /// Replaces the log atomically.
-    pub fn create(directory: &Directory, id: &PowerCycleId, lines: &[Line]) -> io::Result<Self> {
+    pub fn create(
+        directory: &Directory,
+        id: &PowerCycleId,
+        lines: impl Iterator<Item = Line>,
+    ) -> io::Result<Self> {
         // Producers can write here, so an existing entry may be a link to one of the agent's files.
         let temporary_path = directory.join(TEMPORARY_LOG_NAME);
         let _ = fs::remove_file(&temporary_path);
@@ -85,15 +90,14 @@ impl LogFile {
         Ok(log)
     }
 
-    pub fn append(mut self, lines: &[Line]) -> io::Result<Self> {
-        let mut bytes = Vec::new();
+    pub fn append(mut self, lines: impl IntoIterator<Item: Borrow<Line>>) -> io::Result<Self> {
+        let mut writer = BufWriter::new(&self.file);
         for line in lines {
-            serde_json::to_writer(&mut bytes, line)?;
-            bytes.push(b'\n');
+            serde_json::to_writer(&mut writer, line.borrow())?;
+            writer.write_all(b"\n")?;
+            self.line_count += 1;
         }
-        self.file.write_all(&bytes)?;
-        self.file.sync_data()?;
-        self.line_count += lines.len();
+        writer.into_inner()?.sync_data()?;
         Ok(self)
     }
 

@@ -183,7 +183,8 @@ fn records_of_removed_files_do_not_accumulate() {
     let state = log.directory.read_state(LOG_NAME).unwrap();
     for (indexes, expected_line_count) in [(0..1000, 1001), (1000..2000, 1)] {
         let create_line = |index: usize| {
-            log.complete_files.insert(index.to_string(), state);
+            log.complete_files
+                .insert(index.to_string(), Box::new(state));
             let record = FileRecord::new(index.to_string(), Some(state));
             (record, Integrity::Complete)
         };
@@ -206,4 +207,40 @@ fn a_marked_file_that_is_written_again_from_its_start_keeps_its_mark() {
     log.flush().unwrap();
     fs::rename(fixture.join("report.tmp"), fixture.join("report")).unwrap();
     assert!(is_marked(&mut log, "report"));
+}
+
+/// 6558d14 and 6fe6360 wrote the first form, and c840116 the second.
+#[test]
+fn the_logs_of_earlier_releases_keep_the_names_of_complete_files() {
+    let overlay = r#","overlay":{"init_start_time":1,"root_mount_id":2,"mount_id":3}"#;
+    for (overlay, has_birth_times) in [("", false), (overlay, true)] {
+        let fixture = Fixture::create();
+        fs::create_dir(fixture.join(".trenza-removing")).unwrap();
+        let mut text =
+            format!(r#"{{"boot_id":"0","disk_sequence":null,"mount_sequence":null{overlay}}}"#);
+        for (path, integrity) in [
+            ("logged", "complete"),
+            ("reopened", "withdrawn"),
+            ("marked", "possibly_truncated"),
+            (".trenza-removing/saved", "withdrawn"),
+        ] {
+            fixture.create_file(path);
+            let state = FileState::from(&fixture.join(path).metadata().unwrap());
+            let (size, modified) = (state.fingerprint.size, state.fingerprint.modified);
+            let mut record = serde_json::json!({"name": path.rsplit('/').next(), "size": size, "modified": modified});
+            if has_birth_times {
+                record["created"] = serde_json::json!(state.birth_time);
+            }
+            text += &format!("\n[{record},\"{integrity}\"]");
+        }
+        fs::write(fixture.join(LOG_NAME), text).unwrap();
+        let mut log = fixture.open_log();
+        fs::rename(
+            fixture.join(".trenza-removing/saved"),
+            fixture.join("saved"),
+        )
+        .unwrap();
+        let marks = ["logged", "saved", "reopened", "marked"].map(|name| is_marked(&mut log, name));
+        assert_eq!(marks, [false, false, true, true]);
+    }
 }
