@@ -249,6 +249,21 @@ fn ten_thousand_small_files_are_saved_in_bounded_memory() {
     measure_upload(create_small_files, send_files);
 }
 
+/// Unlike the total, the growth does not depend on the size of the build's code.
+#[test]
+fn ten_thousand_spooled_files_add_at_most_16_mib() {
+    let testbed = start_direct_testbed(|testbed| {
+        let config = toml! { spool_directory = "outbox" };
+        testbed.agents[0].merge_config(config).unwrap();
+    });
+    let paths = create_small_files(testbed.directory());
+    spool_files(&testbed, &paths[..1]);
+    let initial_mib = get_peak_memory_mib(&testbed.agents[0]);
+    spool_files(&testbed, &paths[1..]);
+    let growth_mib = get_peak_memory_mib(&testbed.agents[0]) - initial_mib;
+    assert!(growth_mib <= 16, "growth_mib = {growth_mib}");
+}
+
 #[test]
 #[ignore = "a measurement; its duration depends on the disk's fsync time"]
 fn ten_thousand_spooled_files_are_saved_in_bounded_memory() {

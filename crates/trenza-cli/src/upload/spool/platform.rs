@@ -28,6 +28,9 @@ pub fn ensure_spool_support() -> Result<()> {
     // SAFETY: the call takes no pointer. Its number depends on the architecture.
     unsafe { libc::sync_file_range(INVALID_DESCRIPTOR, 0, 0, 0) };
     ensure_call_exists("sync_file_range")?;
+    // SAFETY: this command takes an integer argument.
+    unsafe { libc::fcntl(INVALID_DESCRIPTOR, libc::F_SETLEASE, libc::F_RDLCK) };
+    ensure_call_exists("F_SETLEASE of fcntl")?;
     std::os::unix::net::UnixStream::pair().context("the spool needs socketpair(2)")?;
     let setting = fs_err::read_to_string(LEASE_SETTING_PATH)
         .context("the spool needs procfs and fcntl(F_SETLEASE)")?;

@@ -126,13 +126,18 @@ impl Uploader {
         while self.directory.is_at(&self.settings.path) {
             let uploader = Arc::clone(self);
             let scan = spawn_blocking(move || uploader.scan()).await;
-            let ready_files = scan.map_err(Into::into).flatten().unwrap_or_else(|error| {
+            let scan = scan.map_err(Into::into).flatten();
+            let is_scanned = scan.is_ok();
+            let ready_files = scan.unwrap_or_else(|error| {
                 warn!(%error, "cannot scan spool_directory");
                 Vec::new()
             });
             let interval = SCAN_INTERVAL.max(SCAN_INTERVAL_PER_FILE * ready_files.len() as u32);
             let next_scan = Instant::now() + interval;
-            *self.next_scan_time.lock().unwrap() = next_scan;
+            // Scans that keep failing become overdue, which the status reports.
+            if is_scanned {
+                *self.next_scan_time.lock().unwrap() = next_scan;
+            }
             let large_files = (ready_files.iter()).filter(|(name, size)| {
                 *size > PART_LENGTH && !self.entries.has_failed_recently(name, Instant::now())
             });

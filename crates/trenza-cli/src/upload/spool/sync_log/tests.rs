@@ -209,7 +209,7 @@ fn a_marked_file_that_is_written_again_from_its_start_keeps_its_mark() {
     assert!(is_marked(&mut log, "report"));
 }
 
-/// 6558d14 and 6fe6360 wrote the first form, and c840116 the second.
+/// 6558d14 and 6fe6360 wrote the first form, and c840116 the second. Only c840116 withdrew records.
 #[test]
 fn the_logs_of_earlier_releases_keep_the_names_of_complete_files() {
     let overlay = r#","overlay":{"init_start_time":1,"root_mount_id":2,"mount_id":3}"#;
@@ -228,7 +228,7 @@ fn the_logs_of_earlier_releases_keep_the_names_of_complete_files() {
             let state = FileState::from(&fixture.join(path).metadata().unwrap());
             let (size, modified) = (state.fingerprint.size, state.fingerprint.modified);
             let mut record = serde_json::json!({"name": path.rsplit('/').next(), "size": size, "modified": modified});
-            if has_birth_times {
+            if has_birth_times || integrity == "withdrawn" {
                 record["created"] = serde_json::json!(state.birth_time);
             }
             text += &format!("\n[{record},\"{integrity}\"]");
