@@ -32,6 +32,8 @@ use crate::upload::{Manifest, UploadReceiver};
 const BACKGROUND_THREAD_COUNT: usize = 4;
 /// Bounds the wait at a stop for those threads, which may block in a name lookup.
 const TASK_DROP_TIMEOUT: Duration = Duration::from_millis(500);
+/// The last part of a drain, in which the streams that were opened just before it can finish.
+const STOPPING_DURATION: Duration = Duration::from_secs(2);
 
 /// What all connections of a node share.
 struct Node {
@@ -44,6 +46,10 @@ struct Node {
     reloads: watch::Sender<()>,
     /// Holds a token for each open connection.
     connections: TaskTracker,
+    /// Holds a token for each stream that carries a user's data.
+    flows: TaskTracker,
+    /// Becomes true in the last phase of a drain.
+    is_stopping: watch::Sender<bool>,
 }
 
 struct Gateway {
@@ -115,6 +121,8 @@ async fn serve(
         uploads: UploadReceiver::open(config.upload_store.as_ref(), &config.state_directory)?,
         reloads: watch::Sender::default(),
         connections: TaskTracker::new(),
+        flows: TaskTracker::new(),
+        is_stopping: watch::Sender::default(),
     });
     node.replace_services(&config.services);
     let handler_node = Arc::clone(&node);
@@ -266,7 +274,12 @@ impl Gateway {
         self.endpoint.start_draining();
         self.node.connections.close();
         let timeout = Duration::from_secs(timeout_s.into());
-        let _ = tokio::time::timeout(timeout, self.node.connections.wait()).await;
+        let deadline = tokio::time::Instant::now() + timeout;
+        self.node.flows.close();
+        let flow_timeout = timeout.saturating_sub(STOPPING_DURATION);
+        let _ = tokio::time::timeout(flow_timeout, self.node.flows.wait()).await;
+        self.node.is_stopping.send_replace(true);
+        let _ = tokio::time::timeout_at(deadline, self.node.connections.wait()).await;
     }
 }
 

@@ -45,6 +45,9 @@ pub enum Message {
         /// `None` if the sender has no such service or feed.
         state: Option<ServiceState>,
     },
+    /// A draining gateway is about to exit, and takes no further streams. Until then, it serves an
+    /// agent that no other gateway accepts.
+    Stopping,
     /// A message of a later release. [`Decoder`] never returns it.
     #[serde(other)]
     Unknown,

@@ -1,5 +1,6 @@
 //! Keeps one QUIC connection established, so that no forwarded connection waits for a handshake.
 
+mod drain;
 mod lease;
 mod refusals;
 
@@ -14,6 +15,7 @@ use tracing::{info, warn};
 use trenza::resumable::{Client, ClientConfig};
 use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId, ReadExactError};
 
+use self::drain::DrainState;
 pub use self::lease::Lease;
 use self::refusals::{MIN_RETURN_DELAY, Refusals};
 use super::subscription::{Target, is_diverted};
@@ -49,6 +51,7 @@ pub struct Dialer {
     unreachable: Mutex<Option<u64>>,
     /// The ID of the latest connection on which a gateway has announced a connector.
     announced: watch::Sender<Option<u64>>,
+    drain: DrainState,
     last_error: Mutex<Option<ConnectionError>>,
 }
 
@@ -71,6 +74,7 @@ impl Dialer {
             announced: watch::Sender::new(None),
             current: watch::Sender::new(None),
             connection: watch::Sender::new(None),
+            drain: DrainState::default(),
             last_error: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&dialer).run_dial_loop());
@@ -79,9 +83,7 @@ impl Dialer {
 
     /// Returns a pinned lease on the connection that new streams use, waiting for one if there is none.
     pub async fn acquire(&self) -> Result<Lease> {
-        let is_usable = |connection: &Connection| {
-            connection.close_reason().is_none() && !connection.is_draining()
-        };
+        let is_usable = |connection: &Connection| self.is_usable(connection);
         let result = timeout(ACQUIRE_TIMEOUT, self.wait_for_lease(is_usable)).await;
         result.map(Lease::pin).map_err(|_| self.describe_timeout())
     }
@@ -172,19 +174,32 @@ impl Dialer {
     async fn run_dial_loop(self: Arc<Self>) {
         let mut backoff = Backoff::new(MAX_REDIAL_DELAY);
         let mut refusals = Refusals::new(Instant::now());
+        let (mut previous, mut was_short) = (None, false);
         loop {
-            match self.dial(&mut refusals, FALLBACK_DELAY).await {
-                Ok(connection) => {
-                    let start = Instant::now();
-                    self.offer_connections(connection, &mut refusals).await;
-                    if start.elapsed() >= MAX_REDIAL_DELAY {
-                        backoff.reset();
-                        continue;
-                    }
+            let connect = async {
+                if was_short {
+                    backoff.sleep().await;
                 }
-                Err(error) => self.record_error(error),
+                loop {
+                    match self.dial(&mut refusals, FALLBACK_DELAY).await {
+                        Ok(connection) => return connection,
+                        Err(error) => self.record_error(error),
+                    }
+                    self.drain.dial_failures.notify_waiters();
+                    backoff.sleep().await;
+                }
+            };
+            let connection = tokio::select! {
+                biased;
+                never = self.offer_draining_connection(previous) => match never {},
+                connection = connect => connection,
+            };
+            let start = Instant::now();
+            previous = Some(self.offer_connections(connection, &mut refusals).await);
+            was_short = start.elapsed() < MAX_REDIAL_DELAY;
+            if !was_short {
+                backoff.reset();
             }
-            backoff.sleep().await;
         }
     }
 
@@ -213,20 +228,19 @@ impl Dialer {
     }
 
     /// Hands out leases on `connection`, and on those that replace it after refusals, until one
-    /// closes or is draining.
+    /// closes or is draining. Returns that one's lease.
     async fn offer_connections(
         self: &Arc<Self>,
         mut connection: Connection,
         refusals: &mut Refusals<GatewayId>,
-    ) {
+    ) -> Lease {
         let (purpose, mut previous) = (&self.purpose, None);
-        loop {
+        let lease = loop {
             info!(purpose, gateway = connection.gateway_name(), "connected");
             let lease = Lease::new(connection.clone());
-            self.current.send_replace(Some(lease.clone()));
-            self.connection.send_replace(Some(connection.clone()));
+            self.publish_lease(Some(&lease));
             tokio::select! {
-                () = lease.connection.draining() => break,
+                () = lease.connection.draining() => break lease,
                 next = self.dial_replacement(&lease, previous, refusals) => connection = next,
             }
             let id = Some(lease.connection.id());
@@ -235,9 +249,8 @@ impl Dialer {
                 let end_time = refusals.get_next_move_time();
                 tokio::spawn(Arc::clone(self).watch_previous_gateway(lease, end_time));
             }
-        }
-        self.current.send_replace(None);
-        self.connection.send_replace(None);
+        };
+        self.publish_lease(None);
         match connection.close_reason() {
             Some(error) => self.record_error(error),
             None => info!(
@@ -246,6 +259,12 @@ impl Dialer {
                 "the connection is draining"
             ),
         }
+        lease
+    }
+
+    fn publish_lease(&self, lease: Option<&Lease>) {
+        self.current.send_replace(lease.cloned());
+        (self.connection).send_replace(lease.map(|lease| lease.connection.clone()));
     }
 
     /// Keeps the replaced `lease` until `end_time`, since its gateway may get a connector before the

@@ -35,6 +35,8 @@ pub struct GatewayStates {
     pub service: Option<ServiceState>,
     /// That of the vehicle's open `realtime` flows.
     pub feed: Option<ServiceState>,
+    /// Whether the gateway has sent [`Message::Stopping`].
+    pub is_stopping: bool,
 }
 
 impl GatewayStates {
@@ -71,6 +73,10 @@ impl Subscription {
                         Some(_) => self.states.feed = state,
                         None => self.states.service = state,
                     }
+                    return Ok(self.states);
+                }
+                Message::Stopping => {
+                    self.states.is_stopping = true;
                     return Ok(self.states);
                 }
                 _ => {}

@@ -202,6 +202,7 @@ impl Session {
     }
 
     async fn serve_upload(&self, manifest: Manifest, stream: Stream) {
+        let _token = self.node.flows.token();
         let (name, budget) = (&self.limits.vehicle.name, &self.limits.upload_budget);
         (self.node.uploads)
             .receive(name, budget, manifest, stream)
@@ -229,6 +230,8 @@ impl Session {
     async fn serve_service(&self, request: Box<Request>, stream: &mut Stream) -> Result<()> {
         let (name, class) = request.get_target().context(Refusal::InvalidRequest)?;
         self.apply_class(stream, class);
+        let _token =
+            (!matches!(*request, Request::Session { .. })).then(|| self.node.flows.token());
         let origin = self.find_origin(class)?;
         if class == ClassName::Realtime && !matches!(*request, Request::Attach { .. }) {
             let (notices, vehicle) = (&self.node.services.notices, Some(&*origin.vehicle.name));

@@ -4,6 +4,7 @@ mod certificate_time;
 mod connector;
 mod crash;
 mod demo;
+mod drain;
 mod emulate;
 mod fleet;
 mod gateway_choice;

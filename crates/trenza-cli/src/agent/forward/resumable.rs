@@ -154,8 +154,7 @@ impl Forward {
         let mut connections = self.dialer.watch_connection();
         loop {
             let connection = connections.borrow_and_update().clone();
-            let connection =
-                connection.filter(|each| each.close_reason().is_none() && !each.is_draining());
+            let connection = connection.filter(|each| self.dialer.is_usable(each));
             tokio::select! {
                 biased;
                 result = self.client.wait_for_session(connection.as_ref()) => return result,

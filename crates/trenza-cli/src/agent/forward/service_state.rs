@@ -39,13 +39,19 @@ impl Forward {
     pub(super) async fn follow_service_states(self: Arc<Self>) {
         let mut connections = self.dialer.watch_connection();
         connections.mark_changed();
+        let mut latest_id = None;
         while connections.changed().await.is_ok() {
             let Some(connection) = connections.borrow_and_update().clone() else {
                 continue;
             };
+            // The dialer may publish a draining connection a second time.
+            if latest_id.replace(connection.id()) == Some(connection.id()) {
+                continue;
+            }
             let forward = Arc::clone(&self);
             tokio::spawn(async move {
                 let Err(error) = forward.follow_gateway(&connection).await;
+                forward.dialer.report_serving(connection.id(), false);
                 debug!(error = format!("{error:#}"), "control stream ended");
                 (forward.service_states.0.lock().unwrap()).remove(&connection.id());
             });
@@ -61,6 +67,7 @@ impl Forward {
                 result = subscription.wait_for_change() => states = result?,
                 () = tokio::time::sleep(DIVERSION_INTERVAL), if previous.diverts_connections() => {}
             }
+            (self.dialer).report_serving(connection.id(), !states.is_stopping);
             let entry = (connection.clone(), states);
             (self.service_states.0.lock().unwrap()).insert(connection.id(), entry);
             // An idle forward adds no handshake to an overload, and tries only once to leave a failed service.

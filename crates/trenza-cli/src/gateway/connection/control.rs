@@ -23,6 +23,8 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
     let list_subjects =
         |service: &Name| [None, Some(vehicle)].map(|name| Subject::new(service.as_str(), name));
     let (mut services, mut sent_states) = (Vec::new(), HashMap::new());
+    let mut is_stopping = node.is_stopping.subscribe();
+    is_stopping.mark_changed();
     loop {
         tokio::task::consume_budget().await;
         tokio::select! {
@@ -39,6 +41,11 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
                 services.push(service);
             }
             _ = subscriber.wait_for_changes() => {}
+            Ok(()) = is_stopping.changed() => {
+                if *is_stopping.borrow() {
+                    control.send_message(&Message::Stopping).await?;
+                }
+            }
             result = route_changes.changed() => result?,
         }
         for service in &services {
