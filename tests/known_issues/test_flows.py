@@ -1,11 +1,11 @@
 """Open bugs and regression checks of many flows and random schedules."""
 
 import pytest
-from entries import create_check, create_lab_run, run_entry
+from entries import create_lab_run, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
-    create_check("stalls.check_feed_beside_open_transfers", "a feed with a backlog waits like a transfer"),
+    create_regression("stalls.check_feed_beside_open_transfers"),
     create_lab_run("weakening_link", "explore 20089054 20005102 20069338", "stalls when a link's rate or RTT changes"),
     create_lab_run("crash_or_partition", "explore 20084182 20031185", "stalls after a crash or a partition"),
     create_lab_run("outages_and_rebindings", "explore 20089500 20030322", "stalls after outages and rebindings"),

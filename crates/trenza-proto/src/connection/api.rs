@@ -86,7 +86,6 @@ impl ConnectionRef<'_> {
         self.connection
             .streams
             .set_send_window((rate as f32 * period.as_secs_f32()) as u64);
-        self.connection.streams.set_send_rate(rate);
         self.connection.account_memory(self.context);
         self.connection.streams.write(self.context.now, id, data)
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::stream::quantum::{MAX_SHORT_BACKLOG, MIN_QUANTUM, PACKET_LENGTH, ShortCredit};
 use crate::{Class, ConnectionHandle, Instant};
 
 /// A waiting class's credit for each byte of a higher class: over 5% of the link even while three classes
@@ -32,11 +33,13 @@ struct ClassQueue {
     waiters: VecDeque<(ConnectionHandle, u32)>,
     backlog: u64,
     credit: u32,
+    short_credit: ShortCredit,
     /// Bytes sent, decaying over `LOAD_PERIOD`.
     recent_bytes: f32,
 }
 
 /// Strict priority between classes, with a minimum share for each, and round robin within one.
+/// As among streams, short backlogs get up to a quarter of a class's bytes out of turn.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct SendQueue {
     classes: [ClassQueue; 4],
@@ -47,7 +50,17 @@ impl SendQueue {
     pub(crate) fn push(&mut self, class: Class, connection: ConnectionHandle, backlog: u64) {
         let backlog = u32::try_from(backlog).unwrap_or(u32::MAX);
         let queue = &mut self.classes[class.index()];
-        queue.waiters.push_back((connection, backlog));
+        // A waiter that needs under half of the mean number of packets goes first, within that share.
+        let is_short = u64::from(backlog) <= MAX_SHORT_BACKLOG
+            && 2 * PACKET_LENGTH.max(backlog.into()) * (queue.waiters.len() as u64) < queue.backlog;
+        if is_short && queue.short_credit.is_available() {
+            queue
+                .short_credit
+                .spend(u64::from(backlog).clamp(MIN_QUANTUM, PACKET_LENGTH));
+            queue.waiters.push_front((connection, backlog));
+        } else {
+            queue.waiters.push_back((connection, backlog));
+        }
         queue.backlog += u64::from(backlog);
     }
 
@@ -88,6 +101,7 @@ impl SendQueue {
             .for_each(|queue| queue.recent_bytes *= decay);
         let (served, lower) = self.classes[class.index()..].split_at_mut(1);
         served[0].recent_bytes += length as f32;
+        served[0].short_credit.earn(length as u64);
         served[0].credit = served[0].credit.saturating_sub(length as u32);
         if class == Class::Realtime && served[0].recent_bytes < MAX_RESERVED_RATE * LOAD_PERIOD {
             return;
@@ -141,7 +155,38 @@ impl SendQueue {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+
+    #[test]
+    fn short_backlogs_pass_long_ones_with_at_most_a_quarter_of_the_bytes() {
+        let class = Class::Standard;
+        for seed in 0..100 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let (long_count, short_length) = (rng.random_range(2..300), rng.random_range(1..1200));
+            let (mut queue, mut passed_bytes) = (SendQueue::default(), 0);
+            let create_handle = |slot| ConnectionHandle { slot, serial: 0 };
+            (0..long_count).for_each(|slot| queue.push(class, create_handle(slot), 1 << 20));
+            for slot in 0..long_count {
+                // Each packet is followed by the arrival of a new short backlog.
+                loop {
+                    let sender = queue.pop(class).unwrap().slot;
+                    let length = if sender == slot { 1200 } else { short_length };
+                    queue.on_sent(Instant::ZERO, class, length, 1 << 20, Duration::ZERO);
+                    queue.push(class, create_handle(u32::MAX), short_length as u64);
+                    if sender == slot {
+                        break;
+                    }
+                    assert_eq!(sender, u32::MAX, "seed {seed}");
+                    passed_bytes += length;
+                }
+            }
+            let expected_bytes = 1..=400 * long_count as usize + 1200;
+            assert!(expected_bytes.contains(&passed_bytes), "seed {seed}");
+        }
+    }
 
     #[test]
     fn video_passes_a_backlog_only_when_a_satellite_link_starts_to_carry_data() {

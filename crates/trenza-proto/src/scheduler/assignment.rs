@@ -7,6 +7,7 @@ use crate::link::LinkId;
 use crate::packet::Packet;
 use crate::path::PathTable;
 use crate::recovery::SentFrame;
+use crate::stream::quantum::{MIN_QUANTUM, compute_quantum};
 use crate::stream::{ChunkRequest, SentStreamFrame, Streams};
 use crate::{Class, ClassSet, ConnectionHandle, ConnectionStats, PathId};
 
@@ -30,6 +31,8 @@ pub(crate) struct SendOpportunity {
     pub(crate) link: LinkId,
     class: Class,
     ranking: Ranking,
+    /// The most pending stream bytes in a packet. A packet that is not full ends the turn.
+    quantum: u64,
 }
 
 /// The kinds of data that the next packet of a turn gets.
@@ -96,12 +99,33 @@ impl Scheduler<'_> {
             .paths
             .iter_mut()
             .position(|path| path.take_turn(link, class))?;
+        let now = context.now;
+        let ranking = Ranking::for_data(now, self.paths, &context.links, class);
+        // The connection has left the queue of `link`, and may still wait in the others.
+        let compute_share = |id: LinkId| {
+            let other = context.links.get(id)?;
+            let rate = (other.queue).compute_available_rate(now, class, other.congestion.rate());
+            let waiter_count = other.queue.waiter_count(class) + usize::from(id == link);
+            Some(rate as u64 / waiter_count.max(1) as u64)
+        };
+        if self.streams.has_competing_streams() {
+            let choices = ranking.choices().iter();
+            let shares = choices.filter_map(|choice| compute_share(choice.link));
+            self.streams.set_send_rate(shares.sum());
+        }
+        let own = context.links.get(link)?;
+        // An overloaded gateway is limited by packets, which a quantum would multiply.
+        let quantum = match own.queue.waiter_count(class) == 0 || own.overload.lasts_beyond(now) {
+            true => u64::MAX,
+            false => compute_quantum(compute_share(link)?, 1),
+        };
         Some(SendOpportunity {
             path_index,
             path: self.paths.get(path_index)?.id(),
             link,
             class,
-            ranking: Ranking::for_data(context.now, self.paths, &context.links, class),
+            ranking,
+            quantum,
         })
     }
 
@@ -172,14 +196,20 @@ impl Scheduler<'_> {
             && !self.is_mirror_path(turn.path_index, class)
         {
             let repeat = self.select_repeat_count(context, &turn.ranking, class);
-            while let Some(written) = self.streams.write_chunk(
-                ChunkRequest {
-                    class,
-                    skip,
-                    repeat,
-                },
-                &mut packet.writer,
-            ) {
+            let mut deficit = turn.quantum;
+            while deficit >= MIN_QUANTUM / 2
+                && let Some(written) = self.streams.write_chunk(
+                    ChunkRequest {
+                        class,
+                        skip,
+                        repeat,
+                        deficit,
+                    },
+                    &mut packet.writer,
+                )
+            {
+                deficit =
+                    deficit.saturating_sub((written.chunk.length - written.repeated_bytes).into());
                 stats.add(written.count_bytes());
                 packet
                     .frames

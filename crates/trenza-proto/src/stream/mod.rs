@@ -10,6 +10,7 @@ mod map;
 mod mirror;
 mod pages;
 mod prefetch;
+pub(crate) mod quantum;
 mod queue;
 mod reading;
 mod receive_buffer;

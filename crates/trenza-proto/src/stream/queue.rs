@@ -1,25 +1,20 @@
-//! The order in which the streams of a class send.
+//! The order in which the streams of a class send: deficit round robin.
+//!
+//! Invariant: among streams without a deadline or lost data, each sends one quantum before any other gets
+//! a second turn. Beside the turns, the stream with the shortest backlog gets up to a quarter of the
+//! bytes, so that a feed that needs more than an equal share does not wait like a transfer.
+//! See `journal/deficit-round-robin.md`.
 
 use std::collections::BTreeSet;
-use std::num::NonZeroU32;
 
+use super::quantum::{MAX_SHORT_BACKLOG, MIN_QUANTUM, PACKET_LENGTH, ShortCredit, compute_quantum};
 use super::send_half::SendHalf;
 use crate::{Class, ClassSet, StreamId};
 
-/// A turn lasts for at most 1/2,000 s, which is one packet up to about 20 Mbit/s. On faster links, a
-/// turn for each packet would wake the reader and the writer for each packet (journal/tunnel.md).
-const MIN_TURNS_PER_SECOND: u32 = 2000;
-/// Turns are shorter if all streams would otherwise not get this many.
-const MIN_ROUNDS_PER_SECOND: u32 = 4;
-const MAX_TURN_LENGTH: u32 = 16 << 10;
-/// A stream that has once sent all its bytes waits for at most this many turns of streams that have
-/// not, so that hundreds of new streams do not stall an open feed.
-const MAX_NEW_STREAM_TURNS: u64 = 8;
-/// For a busy stream, that limit grows by this many turns for each packet that open streams send in a
-/// round, or many would starve the new ones.
-const TURNS_PER_OPEN_STREAM: u64 = 2;
-/// An open stream is busy while it has more than about one packet to send.
-const BUSY_THRESHOLD_BYTES: u64 = 1200;
+/// A turn of several packets lasts for at most 1/2,000 s. Above about 20 Mbit/s, a turn for each packet
+/// would wake the reader and the writer for each packet (journal/tunnel.md).
+const MIN_TURNS_PER_SECOND: u64 = 2000;
+const MAX_TURN_LENGTH: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 enum Group {
@@ -29,13 +24,15 @@ enum Group {
     Deadline,
     /// The other streams, in turn.
     RoundRobin,
+    /// A second entry for the streams of `RoundRobin` with a short backlog, shortest first.
+    Shortest,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 struct Position {
     class: Class,
     group: Group,
-    /// The deadline in nanoseconds, or the number of the turn.
+    /// The deadline in nanoseconds, the number of the turn, or the backlog.
     rank: u64,
 }
 
@@ -43,32 +40,35 @@ struct Position {
 #[derive(Debug, Default)]
 pub(super) struct QueueEntry {
     position: Option<Position>,
-    /// The low bits of the turn for which the stream waited before it got lost data, until it sends a frame.
-    suspended_turn: Option<NonZeroU32>,
     pending_count: u64,
-    /// Bytes sent in the current turn.
-    turn_length: u16,
+    /// Bytes sent in the current turn, with the balance of the previous one. The deficit is what they
+    /// leave of the quantum.
+    turn_length: i16,
+    /// The stream has an entry in [`Group::Shortest`].
+    is_short: bool,
     /// The stream was predicted to miss its deadline.
     pub is_late: bool,
-    /// The stream has once sent all that it had.
-    has_drained: bool,
 }
 
 impl QueueEntry {
-    /// The bytes of an open stream's next packet, or 0 for a new stream.
-    fn get_open_bytes(&self) -> u32 {
-        u32::from(self.has_drained) * self.pending_count.min(BUSY_THRESHOLD_BYTES) as u32
+    fn list_positions(&self) -> [Option<Position>; 2] {
+        let by_backlog = |position| Position {
+            group: Group::Shortest,
+            rank: self.pending_count,
+            ..position
+        };
+        [
+            self.position,
+            self.position.filter(|_| self.is_short).map(by_backlog),
+        ]
     }
+}
 
-    /// The turns that an open stream waits for, if all of them send `open_bytes` in a round. The wait of a
-    /// message grows with its length: small ones go first. Those of feeds wait a quarter as long.
-    fn count_waiting_turns(&self, class: Class, open_bytes: u32) -> u64 {
-        let packet_count = u64::from(open_bytes) / BUSY_THRESHOLD_BYTES;
-        let turn_count = TURNS_PER_OPEN_STREAM * packet_count * u64::from(self.get_open_bytes())
-            / BUSY_THRESHOLD_BYTES;
-        let is_feed = class == Class::Realtime && self.pending_count <= BUSY_THRESHOLD_BYTES;
-        MAX_NEW_STREAM_TURNS.max(if is_feed { turn_count / 4 } else { turn_count })
-    }
+/// Why a stream sends the next frame.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Selection {
+    InTurn,
+    ShortestBacklog,
 }
 
 /// The streams that have something to send.
@@ -76,9 +76,9 @@ impl QueueEntry {
 pub(super) struct SendQueue {
     streams: BTreeSet<(Position, StreamId)>,
     backlogs: [u64; Class::ALL.len()],
-    /// By class, the sum of [`QueueEntry::get_open_bytes`].
-    open_bytes: [u32; Class::ALL.len()],
-    /// Bytes per second of the working links.
+    short_credits: [ShortCredit; Class::ALL.len()],
+    stream_count: u32,
+    /// The connection's share of its links, in bytes per second.
     pub send_rate: u32,
     turn_count: u64,
     /// Bit `n` is set if `Class::ALL[n]` last served a stream with a deadline. Such streams
@@ -91,28 +91,63 @@ impl SendQueue {
         self.backlogs[class.index()]
     }
 
+    pub fn stream_count(&self) -> usize {
+        self.stream_count as usize
+    }
+
     pub fn pending_classes(&self) -> ClassSet {
         let classes = Class::ALL.into_iter();
         classes.filter(|class| self.backlog(*class) > 0).collect()
     }
 
-    /// The streams of `class` in the order in which they send next.
+    /// The streams of `class` in the order of their turns.
     pub fn iter(&self, class: Class) -> impl DoubleEndedIterator<Item = StreamId> {
+        let groups = self.list_groups(class).into_iter();
+        groups.flat_map(move |group| self.iter_group(class, group))
+    }
+
+    /// The stream of `class` that sends next.
+    pub fn select_stream(&self, class: Class) -> Option<(StreamId, Selection)> {
+        if self.stream_count == 1 {
+            let (position, id) = self.streams.first()?;
+            return (position.class == class).then_some((*id, Selection::InTurn));
+        }
+        let find_first = |group| Some((group, self.iter_group(class, group).next()?));
+        let (group, id) = self.list_groups(class).into_iter().find_map(find_first)?;
+        if group == Group::RoundRobin
+            && self.short_credits[class.index()].is_available()
+            && let Some((_, id)) = find_first(Group::Shortest)
+        {
+            return Some((id, Selection::ShortestBacklog));
+        }
+        Some((id, Selection::InTurn))
+    }
+
+    /// The bytes that are left of the stream's turn, or `u64::MAX` if it may fill the packet.
+    pub fn get_deficit(&self, half: &SendHalf, selection: Selection) -> u64 {
+        if self.stream_count == 1 || selection != Selection::InTurn || half.deadline().is_some() {
+            return u64::MAX;
+        }
+        match self.compute_quantum() {
+            PACKET_LENGTH.. => u64::MAX,
+            // The quantum may have shrunk during the turn.
+            quantum => (quantum.saturating_sub_signed(half.queue_entry.turn_length.into()))
+                .max(MIN_QUANTUM / 2),
+        }
+    }
+
+    fn compute_quantum(&self) -> u64 {
+        let rate = u64::from(self.send_rate);
+        let limit = (rate / MIN_TURNS_PER_SECOND).clamp(PACKET_LENGTH, MAX_TURN_LENGTH);
+        compute_quantum(rate, self.stream_count()).min(limit)
+    }
+
+    fn list_groups(&self, class: Class) -> [Group; 3] {
         let mut groups = [Group::Retransmission, Group::Deadline, Group::RoundRobin];
         if self.served_deadline & (1 << class.index()) != 0 {
             groups.swap(1, 2);
         }
         groups
-            .into_iter()
-            .flat_map(move |group| self.iter_group(class, group))
-    }
-
-    /// The first of [`SendQueue::iter`], without a search if only one stream is queued.
-    pub fn first(&self, class: Class) -> Option<StreamId> {
-        match self.streams.first()? {
-            (position, id) if self.streams.len() == 1 => (position.class == class).then_some(*id),
-            _ => self.iter(class).next(),
-        }
     }
 
     /// The stream with a deadline that sends next in `class`, apart from retransmissions.
@@ -146,60 +181,68 @@ impl SendQueue {
     }
 
     /// Like [`SendQueue::update`] after the stream has sent a frame, which may end its turn.
-    pub fn record_frame(&mut self, id: StreamId, half: &mut SendHalf) {
+    pub fn record_frame(&mut self, id: StreamId, half: &mut SendHalf, selection: Selection) {
         self.served_deadline &= !(1 << half.class.index());
         self.served_deadline |= u8::from(half.deadline().is_some()) << half.class.index();
-        let stream_count = self.streams.len() as u32;
-        let turn_rate = MIN_TURNS_PER_SECOND.max(MIN_ROUNDS_PER_SECOND * stream_count);
+        if self.stream_count == 1 {
+            return self.update(id, half);
+        }
         let entry = &mut half.queue_entry;
-        entry.suspended_turn = None;
-        let turn_length = u32::from(entry.turn_length)
-            + (entry.pending_count).saturating_sub(half.buffer.pending_count()) as u32;
-        entry.turn_length = match turn_length < MAX_TURN_LENGTH.min(self.send_rate / turn_rate) {
-            true => turn_length as u16,
-            false => 0,
+        let length = entry.pending_count - half.buffer.pending_count();
+        let credit = &mut self.short_credits[half.class.index()];
+        let mut turn_length = i64::from(entry.turn_length);
+        match selection {
+            Selection::InTurn => turn_length += length as i64,
+            Selection::ShortestBacklog => credit.spend(length),
+        }
+        credit.earn(length);
+        let quantum = self.compute_quantum();
+        let deficit = quantum as i64 - turn_length;
+        // A smaller deficit is not worth a frame, and is carried over to the next turn.
+        let has_turn_ended = deficit < MIN_QUANTUM as i64 / 2;
+        entry.turn_length = match has_turn_ended {
+            true if quantum < PACKET_LENGTH => -deficit.max(0) as i16,
+            true => 0,
+            false => turn_length as i16,
         };
-        let has_turn_ended = entry.turn_length == 0 && stream_count > 1;
         self.reposition_stream(id, half, has_turn_ended);
     }
 
     fn reposition_stream(&mut self, id: StreamId, half: &mut SendHalf, has_turn_ended: bool) {
-        let previous = half.queue_entry.position;
+        let previous_positions @ [previous, _] = half.queue_entry.list_positions();
         if let Some(position) = previous {
             self.backlogs[position.class.index()] -= half.queue_entry.pending_count;
-            self.open_bytes[position.class.index()] -= half.queue_entry.get_open_bytes();
+            self.stream_count -= 1;
         }
         let pending_count = half.buffer.pending_count();
         self.backlogs[half.class.index()] += pending_count;
-        half.queue_entry.pending_count = pending_count;
-        self.open_bytes[half.class.index()] += half.queue_entry.get_open_bytes();
+        self.stream_count += u32::from(pending_count > 0);
 
         let kept = previous.filter(|_| !has_turn_ended);
         let position = (pending_count > 0).then(|| self.select_position(half, kept));
-        if position != previous {
-            half.queue_entry.suspended_turn = match previous.zip(position) {
-                Some((old, new))
-                    if (old.group, new.group) == (Group::RoundRobin, Group::Retransmission) =>
-                {
-                    NonZeroU32::new(old.rank as u32)
+        let entry = &mut half.queue_entry;
+        (entry.position, entry.pending_count) = (position, pending_count);
+        entry.turn_length *= i16::from(position.is_some());
+        // An only stream is next in turn anyway.
+        entry.is_short = self.stream_count > 1
+            && pending_count <= MAX_SHORT_BACKLOG
+            && position.is_some_and(|position| position.group == Group::RoundRobin);
+        for (old, new) in previous_positions.into_iter().zip(entry.list_positions()) {
+            if old != new {
+                if let Some(old) = old {
+                    self.streams.remove(&(old, id));
                 }
-                _ => None,
-            };
-            if let Some(previous) = previous {
-                self.streams.remove(&(previous, id));
-            }
-            self.streams.extend(position.map(|position| (position, id)));
-            if self.streams.is_empty() {
-                // Frees the root node, which an idle connection would otherwise keep.
-                self.streams.clear();
+                self.streams.extend(new.map(|new| (new, id)));
             }
         }
-        half.queue_entry.has_drained |= previous.is_some() && position.is_none();
-        half.queue_entry.position = position;
+        if previous.is_some() && self.streams.is_empty() {
+            // Frees the root node, which an idle connection would otherwise keep.
+            self.streams.clear();
+        }
     }
 
     fn select_position(&mut self, half: &SendHalf, previous: Option<Position>) -> Position {
-        let (is_late, latest_turn) = (half.queue_entry.is_late, self.turn_count);
+        let is_late = half.queue_entry.is_late;
         let group = match half.deadline() {
             Some(_) if is_late => Group::Deadline,
             _ if half.buffer.pending_count() > half.buffer.unsent_count() => Group::Retransmission,
@@ -209,34 +252,13 @@ impl SendQueue {
         let rank = match (half.deadline(), previous) {
             (Some(deadline), _) if is_late => u64::MAX - deadline.as_nanos(),
             (Some(deadline), _) if group == Group::Deadline => deadline.as_nanos(),
-            (_, Some(previous)) if previous.group == group => previous.rank,
-            // The bytes of a stall probe count as lost for a moment, which must not postpone the turn.
-            _ => (half.queue_entry.suspended_turn).map_or_else(
-                || self.assign_turn(half, group),
-                |turn| latest_turn - u64::from((latest_turn as u32).wrapping_sub(turn.get())),
-            ),
+            (_, Some(previous)) if previous.group != Group::Deadline => previous.rank,
+            _ => {
+                self.turn_count += 1;
+                self.turn_count
+            }
         };
         let class = half.class;
         Position { class, group, rank }
-    }
-
-    fn assign_turn(&mut self, half: &SendHalf, group: Group) -> u64 {
-        let (class, mut rank) = (half.class, self.turn_count + 1);
-        if self.streams.len() as u64 > MAX_NEW_STREAM_TURNS {
-            // Turns are counted in each group, so that those of another leave no gaps in this one.
-            let bound = |rank| (Position { class, group, rank }, StreamId(rank));
-            let entries = self.streams.range(bound(0)..=bound(u64::MAX));
-            let mut ranks = entries.map(|(position, _)| position.rank);
-            if let Some(first_rank) = ranks.next() {
-                rank = ranks.next_back().unwrap_or(first_rank) + 1;
-                if half.queue_entry.has_drained {
-                    let open_bytes = self.open_bytes[class.index()];
-                    rank = rank
-                        .min(first_rank + half.queue_entry.count_waiting_turns(class, open_bytes));
-                }
-            }
-        }
-        self.turn_count = self.turn_count.max(rank);
-        rank
     }
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::credit::SendCredit;
+use super::quantum::limit_length;
 use super::queue::QueueEntry;
 use super::{Chunk, ChunkRequest, SendBuffer, WriteError, WrittenChunk};
 use crate::wire::Writer;
@@ -13,6 +14,8 @@ use crate::{Class, Instant, StreamId};
 const MAX_REPEATED_BYTES: u64 = 600;
 /// Type, stream ID, offset and length of a STREAM frame.
 const MAX_HEADER_LENGTH: u64 = 1 + 8 + 8 + 2;
+/// With less room in the packet, a longer frame waits for the next one instead of being split.
+const MIN_SPLIT_ROOM: u64 = 32;
 
 /// The bytes that a frame may repeat: only what the `pending` bytes leave of `room`.
 pub(super) fn compute_repetition_room(pending: &Range<u64>, room: usize) -> u64 {
@@ -147,7 +150,12 @@ impl SendHalf {
         request: ChunkRequest,
         writer: &mut Writer<'_>,
     ) -> Option<WrittenChunk> {
-        let pending = self.buffer.find_pending(request.skip)?;
+        let mut pending = self.buffer.find_pending(request.skip)?;
+        let length = limit_length(pending.end - pending.start, request.deficit);
+        if (writer.remaining() as u64) < length.min(MIN_SPLIT_ROOM) {
+            return None;
+        }
+        pending.end = pending.start + length;
         let is_extension = pending.start >= self.buffer.sent_offset();
         let start = if is_extension && request.skip == 0 && request.repeat > 0 {
             self.find_repetition_start(&pending, request.repeat, writer.remaining())

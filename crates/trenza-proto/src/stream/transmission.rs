@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::control::Control;
+use super::queue::Selection;
 use super::send_half::SendState;
 use super::{Chunk, ChunkRequest, SentStreamFrame, StreamEvent, Streams, WrittenChunk};
 use crate::wire::Writer;
@@ -28,10 +29,28 @@ impl Streams {
         request: ChunkRequest,
         writer: &mut Writer<'_>,
     ) -> Option<WrittenChunk> {
-        let (id, skip) = self.select_stream(request, writer.remaining())?;
+        if request.skip >= self.queue.backlog(request.class) {
+            return None;
+        }
+        let ((id, skip), selection) = match request.skip {
+            0 => {
+                let (id, selection) = self.queue.select_stream(request.class)?;
+                ((id, 0), selection)
+            }
+            _ => (
+                self.skip_streams(request, writer.remaining())?,
+                Selection::InTurn,
+            ),
+        };
         let half = &mut self.table.streams.get_mut(&id)?.send;
-        let written = half.write_pending(id, ChunkRequest { skip, ..request }, writer)?;
-        self.queue.record_frame(id, half);
+        let deficit = request.deficit.min(self.queue.get_deficit(half, selection));
+        let request = ChunkRequest {
+            skip,
+            deficit,
+            ..request
+        };
+        let written = half.write_pending(id, request, writer)?;
+        self.queue.record_frame(id, half, selection);
         self.budget
             .record_backlog(half.class, self.queue.backlog(half.class));
         if self.budget.resume_stream_writer(half) {
@@ -112,17 +131,11 @@ impl Streams {
         }
     }
 
-    /// The stream to send from, and how many of its pending bytes to skip.
-    fn select_stream(&self, request: ChunkRequest, room: usize) -> Option<(StreamId, u64)> {
+    /// The stream that a slower path sends from, and how many of its pending bytes to skip.
+    fn skip_streams(&self, request: ChunkRequest, room: usize) -> Option<(StreamId, u64)> {
         let ChunkRequest {
             class, mut skip, ..
         } = request;
-        if skip >= self.queue.backlog(class) {
-            return None;
-        }
-        if skip == 0 {
-            return Some((self.queue.first(class)?, 0));
-        }
         let count_pending = |id| Some(self.table.streams.get(&id)?.send.buffer.pending_count());
         for id in self.queue.iter(class).take(MAX_SKIPPED_STREAMS) {
             match skip.checked_sub(count_pending(id)?) {

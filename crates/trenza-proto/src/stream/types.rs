@@ -130,6 +130,8 @@ pub struct ChunkRequest {
     pub skip: u64,
     /// The number of preceding unacknowledged chunks to include again.
     pub repeat: u8,
+    /// The bytes that are left of the connection's turn on the link.
+    pub deficit: u64,
 }
 
 /// A STREAM frame that was written. Bytes that are neither new nor repeated are retransmitted.

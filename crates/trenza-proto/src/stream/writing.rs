@@ -137,7 +137,12 @@ impl Streams {
         self.budget.set_send_window(bytes);
     }
 
-    /// Sets the bytes per second that decide the length of a stream's turn.
+    /// Whether several streams have data to send.
+    pub(crate) fn has_competing_streams(&self) -> bool {
+        self.queue.stream_count() > 1
+    }
+
+    /// Sets the bytes per second that the streams share, which decide their quantum.
     pub fn set_send_rate(&mut self, rate: u64) {
         self.queue.send_rate = rate.try_into().unwrap_or(u32::MAX);
     }

@@ -4,6 +4,7 @@ mod buffers;
 mod coalescing;
 mod flow_control;
 mod model;
+mod round_robin;
 mod scheduling;
 mod states;
 
@@ -64,6 +65,7 @@ impl Peer {
                     class,
                     skip,
                     repeat,
+                    deficit: u64::MAX,
                 };
                 while let Some(written) = self.streams.write_chunk(request, writer) {
                     frames.push(SentStreamFrame::Data(written.chunk));

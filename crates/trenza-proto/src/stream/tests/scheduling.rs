@@ -7,6 +7,7 @@ fn write_chunk(peer: &mut Peer, skip: u64, repeat: u8) -> WrittenChunk {
         class: Class::Video,
         skip,
         repeat,
+        deficit: u64::MAX,
     };
     let mut packet = [0; 1200];
     peer.streams
@@ -17,6 +18,7 @@ fn write_chunk(peer: &mut Peer, skip: u64, repeat: u8) -> WrittenChunk {
 /// A client with `stream_count` streams that each have `length` bytes to send.
 fn create_sender(stream_count: usize, length: usize) -> Peer {
     let [mut client, _] = create_peers(&TransportConfig::default());
+    client.streams.set_send_rate(2_000_000);
     for _ in 0..stream_count {
         let id = client.open(Class::Video);
         client
@@ -37,7 +39,7 @@ fn list_senders<const N: usize>(peer: &mut Peer) -> [u64; N] {
 
 #[test]
 fn streams_take_turns_after_retransmissions() {
-    let mut client = create_sender(3, 10_000);
+    let mut client = create_sender(3, 30_000);
     let lost = write_chunk(&mut client, 0, 0).chunk;
     assert_eq!(list_senders(&mut client), [1, 2, 0]);
     client.streams.on_lost(SentStreamFrame::Data(lost));
@@ -51,9 +53,9 @@ fn turns_are_longer_on_a_fast_link_unless_a_round_would_take_too_long() {
     for (stream_count, rate, expected) in [
         (2, 2_000_000, [0, 1, 0, 1, 0, 1]),
         (2, 6_000_000, [0, 0, 0, 1, 1, 1]),
-        (1000, 6_000_000, [0, 0, 1, 1, 2, 2]),
+        (400, 6_000_000, [0, 0, 1, 1, 2, 2]),
     ] {
-        let mut client = create_sender(stream_count, 10_000);
+        let mut client = create_sender(stream_count, 30_000);
         client.streams.set_send_rate(rate);
         assert_eq!(list_senders(&mut client), expected);
     }
@@ -66,6 +68,7 @@ fn blocked_writers_resume_singly_until_their_class_has_no_backlog() {
         ..TransportConfig::default()
     };
     let [mut client, mut server] = create_peers(&config);
+    client.streams.set_send_rate(2_000_000);
     let ids = [(); 200].map(|()| client.open(Class::Video));
     let blocked_ids: Vec<_> = ids.into_iter().filter(|id| client.fill(*id) == 0).collect();
     let count_resumed = |client: &mut Peer| {
@@ -249,84 +252,8 @@ fn repeated_stall_probe_adds_a_byte_after_the_previous_one_and_an_unsent_byte() 
 }
 
 #[test]
-fn an_open_stream_passes_hundreds_of_new_ones_and_starves_none() {
-    let mut client = create_sender(1, 100);
-    write_chunk(&mut client, 0, 0);
-    let mut ids = Vec::from_iter((0..400).map(|_| client.open(Class::Video)));
-    ids.push(get_id(0));
-    for id in ids {
-        let length = if id == get_id(0) { 16_000 } else { 2000 };
-        (client.streams.write(Instant::ZERO, id, &vec![0; length])).unwrap();
-    }
-    let senders: [u64; 100] = list_senders(&mut client);
-    assert!(senders.windows(10).all(|turns| turns.contains(&0)));
-    let new_senders = Vec::from_iter(senders.into_iter().filter(|index| *index != 0));
-    assert!(
-        new_senders.len() >= 80 && new_senders.is_sorted(),
-        "{senders:?}"
-    );
-}
-
-#[test]
-fn new_streams_get_most_turns_beside_many_busy_open_ones() {
-    let mut client = create_sender(100, 100);
-    list_senders::<100>(&mut client);
-    for index in 0..100 {
-        (client
-            .streams
-            .write(Instant::ZERO, get_id(index), &[0; 8000]))
-        .unwrap();
-    }
-    for _ in 0..300 {
-        let id = client.open(Class::Video);
-        client.streams.write(Instant::ZERO, id, &[0; 300]).unwrap();
-    }
-    let senders: [u64; 550] = list_senders(&mut client);
-    assert_eq!(senders.iter().filter(|index| **index >= 100).count(), 300);
-}
-
-#[test]
-fn many_open_streams_with_small_messages_pass_hundreds_of_new_ones() {
-    let mut client = create_sender(70, 60);
-    list_senders::<70>(&mut client);
-    for _ in 0..300 {
-        let id = client.open(Class::Video);
-        client.streams.write(Instant::ZERO, id, &[0; 2000]).unwrap();
-    }
-    for index in 0..70 {
-        (client.streams.write(Instant::ZERO, get_id(index), &[0; 60])).unwrap();
-    }
-    let senders: [u64; 80] = list_senders(&mut client);
-    assert_eq!(senders.iter().filter(|index| **index < 70).count(), 70);
-}
-
-#[test]
-fn open_request_loops_leave_new_streams_a_fifth_of_the_turns() {
-    let mut client = create_sender(100, 100);
-    list_senders::<100>(&mut client);
-    for _ in 0..150 {
-        let id = client.open(Class::Video);
-        client.streams.write(Instant::ZERO, id, &[0; 5000]).unwrap();
-    }
-    let write_request = |client: &mut Peer, id| {
-        (client.streams.write(Instant::ZERO, id, &[0; 1000])).unwrap();
-    };
-    (0..100).for_each(|index| write_request(&mut client, get_id(index)));
-    let mut new_turn_count = 0;
-    for _ in 0..500 {
-        let chunk = write_chunk(&mut client, 0, 0).chunk;
-        (client.streams).on_acknowledged(client.now, SentStreamFrame::Data(chunk));
-        match chunk.id < get_id(100) {
-            true => write_request(&mut client, chunk.id),
-            false => new_turn_count += 1,
-        }
-    }
-    assert!(new_turn_count >= 100, "{new_turn_count} of 500 turns");
-}
-
-#[test]
 fn a_stall_probe_does_not_postpone_the_streams_turn() {
-    let mut client = create_sender(3, 5000);
+    let mut client = create_sender(3, 30_000);
     let range = ProbeRange {
         head_length: 24,
         continued_length: None,
