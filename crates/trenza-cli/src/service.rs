@@ -228,6 +228,11 @@ impl Services {
                     Ok(previous) if previous.config == *config => previous,
                     previous => Arc::new(Service {
                         config: config.clone(),
+                        monitor: ServiceMonitor::start(
+                            config,
+                            &self.notices,
+                            previous.as_ref().ok().map(|each| &each.monitor),
+                        ),
                         dialer: ServiceDialer::new(
                             &config.address,
                             &config.source_addresses,
@@ -237,7 +242,6 @@ impl Services {
                         counters: previous
                             .map(|previous| Arc::clone(&previous.counters))
                             .unwrap_or_default(),
-                        monitor: ServiceMonitor::start(config, &self.notices),
                         failure_time: Mutex::default(),
                     }),
                 });

@@ -4,10 +4,11 @@
 //! changes or ends a flow.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use reqwest::Url;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
@@ -17,7 +18,7 @@ use super::queue_delay::QueueDelay;
 use super::read_delay::ReadDelay;
 use super::state_table::{Publisher, StateSource};
 use super::{DelayNotice, DelayNotices, NOTICE_INTERVAL, Vehicle, health};
-use crate::config::{Name, ServiceConfig};
+use crate::config::{HostPort, Name, ServiceConfig};
 use crate::relay::udp::ServiceSocket;
 use crate::status::ServiceCondition;
 
@@ -38,20 +39,26 @@ pub enum Measurement {
 
 pub struct ServiceMonitor {
     name: Name,
+    address: HostPort,
     subject: Subject,
     notices: Arc<DelayNotices>,
     conditions: Mutex<Conditions>,
-    _health_task: Option<AbortOnDropHandle<()>>,
 }
 
 struct Conditions {
-    /// The latest verdict of the `health_check`.
+    /// The `health_check`, and its task.
+    check: Option<(Url, AbortOnDropHandle<()>)>,
+    /// The latest verdict of `check`.
     health: Option<Result<(), String>>,
     is_overloaded: bool,
     publisher: Publisher,
 }
 
 impl Conditions {
+    fn get_url(&self) -> Option<&Url> {
+        self.check.as_ref().map(|(url, _)| url)
+    }
+
     fn get_state(&self) -> ServiceState {
         match self.health {
             Some(Err(_)) => ServiceState::Unhealthy,
@@ -63,28 +70,35 @@ impl Conditions {
 }
 
 impl ServiceMonitor {
-    /// Runs the service's `health_check`, if it has one, on the current runtime.
-    pub fn start(config: &ServiceConfig, notices: &Arc<DelayNotices>) -> Arc<Self> {
-        let monitor = Arc::new_cyclic(|monitor: &Weak<Self>| Self {
-            name: config.name.clone(),
-            subject: Subject::new(config.name.as_str(), None),
-            notices: Arc::clone(notices),
-            conditions: Mutex::new(Conditions {
-                health: None,
-                is_overloaded: false,
-                publisher: notices.states.create_publisher(StateSource::Local),
+    /// Runs the service's `health_check`, if it has one, on the current runtime. A reload that keeps
+    /// the address continues the `previous` monitor, so that open flows follow the new check.
+    pub fn start(
+        config: &ServiceConfig,
+        notices: &Arc<DelayNotices>,
+        previous: Option<&Arc<Self>>,
+    ) -> Arc<Self> {
+        let monitor = match previous.filter(|previous| previous.address == config.address) {
+            Some(previous) => Arc::clone(previous),
+            None => Arc::new(Self {
+                name: config.name.clone(),
+                address: config.address.clone(),
+                subject: Subject::new(config.name.as_str(), None),
+                notices: Arc::clone(notices),
+                conditions: Mutex::new(Conditions {
+                    check: None,
+                    health: None,
+                    is_overloaded: false,
+                    publisher: notices.states.create_publisher(StateSource::Local),
+                }),
             }),
-            _health_task: config.health_check.clone().map(|url| {
-                let monitor = monitor.clone();
-                AbortOnDropHandle::new(tokio::spawn(health::run_checks(url, move |verdict| {
-                    if let Some(monitor) = monitor.upgrade() {
-                        monitor.record_health(verdict);
-                    }
-                })))
-            }),
+        };
+        monitor.update_conditions(|conditions| {
+            if conditions.get_url() != config.health_check.as_ref() {
+                let start_check = |url: &Url| (url.clone(), monitor.spawn_check(url.clone()));
+                conditions.check = config.health_check.as_ref().map(start_check);
+                conditions.health = None;
+            }
         });
-        // The first state replaces that of the service's previous configuration.
-        monitor.set_overloaded(false);
         monitor
     }
 
@@ -161,9 +175,23 @@ impl ServiceMonitor {
         }
     }
 
-    fn record_health(&self, verdict: Result<()>) {
+    fn spawn_check(self: &Arc<Self>, url: Url) -> AbortOnDropHandle<()> {
+        let monitor = Arc::downgrade(self);
+        let checks = health::run_checks(url.clone(), move |verdict| {
+            if let Some(monitor) = monitor.upgrade() {
+                monitor.record_health(&url, verdict);
+            }
+        });
+        AbortOnDropHandle::new(tokio::spawn(checks))
+    }
+
+    fn record_health(&self, url: &Url, verdict: Result<()>) {
         let (service, verdict) = (self.name.as_str(), verdict.map_err(|e| format!("{e:#}")));
         self.update_conditions(|conditions| {
+            // A task that a reload has aborted may still be running.
+            if conditions.get_url() != Some(url) {
+                return;
+            }
             let previous = conditions.health.as_ref().map(Result::is_ok);
             match conditions.health.insert(verdict) {
                 Ok(()) if previous != Some(true) => info!(service, "health_check passes"),
