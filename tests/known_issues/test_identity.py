@@ -1,12 +1,12 @@
 """Open bugs and regression checks of identities and resets."""
 
 import pytest
-from entries import NEEDS_RELEASE, create_check, run_entry
+from entries import NEEDS_RELEASE, create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
     create_check("credentials.check_expired_gateway_with_unset_clock", "the gateway's stated time is trusted", strict=True),
-    create_check("credentials.check_dial_to_address_from_vehicle", "gateways learn their peers from vehicles", strict=True),
+    create_regression("credentials.check_dial_to_address_from_vehicle"),
     create_check("credentials.check_shared_certificate_without_coverage", "the silent process is taken for dead"),
     create_check("resets.check_new_node_id_in_copied_directory", "the original may be alive"),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),

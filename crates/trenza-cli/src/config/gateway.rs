@@ -22,7 +22,7 @@ pub struct GatewayConfig {
     /// Off by default; see [`trenza::ServerConfig::xdp_interface`].
     pub xdp_interface: Option<String>,
     pub metrics_listen: Option<SocketAddr>,
-    /// The nodes of the fleet view. Without it, they are learned from the vehicles.
+    /// The nodes of the fleet view. Without it, they are those in the state directory's `nodes.json`.
     pub peers: Option<Vec<HostPort>>,
     pub qlog_directory: Option<PathBuf>,
     pub upload_store: Option<StoreLocation>,

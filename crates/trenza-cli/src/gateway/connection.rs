@@ -13,7 +13,7 @@ use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection};
 
 use super::Node;
 use super::connectors::UdpFlowRoutes;
-use super::fleet::{VehicleLimits, is_plausible_gateway};
+use super::fleet::VehicleLimits;
 use crate::config::{ClassName, Name};
 use crate::connector::protocol::{Certificate, RelayHeader};
 use crate::protocol::{MAX_MESSAGE_LENGTH, Refusal, Request, Stream, is_agent_stop, read_message};
@@ -210,12 +210,8 @@ impl Session {
     }
 
     async fn receive_report(&self, stream: &mut Stream) -> Result<()> {
-        let mut report: Box<VehicleReport> =
+        let report: Box<VehicleReport> =
             read_message(&mut stream.receive, MAX_REPORT_LENGTH).await?;
-        let source = self.find_origin(ClassName::Standard)?.address.ip();
-        report
-            .gateways
-            .retain(|address| is_plausible_gateway(*address, source));
         self.node
             .fleet
             .record_report(&self.limits.vehicle.name, report);

@@ -2,7 +2,6 @@
 
 mod clock_offset;
 mod cluster;
-mod discovery;
 mod link_activity;
 mod local_vehicle;
 mod refusals;
@@ -11,7 +10,7 @@ mod table;
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, LazyLock, Mutex, Once};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tokio::sync::Semaphore;
@@ -19,7 +18,6 @@ use tracing::{info, warn};
 use trenza::{LinkStats, PeerIdentity};
 
 pub use self::cluster::Cluster;
-pub use self::discovery::is_plausible_gateway;
 use self::link_activity::SILENCE_TIMEOUT_MS;
 use self::local_vehicle::{LocalVehicle, SampleContext};
 use self::refusals::Refusals;
@@ -80,8 +78,9 @@ pub struct Fleet {
     sample_state: Mutex<SampleState>,
     table: Mutex<Table>,
     refusals: Mutex<Refusals>,
-    /// Whether `peers` is empty.
+    /// Whether this node has no peers.
     is_isolated: AtomicBool,
+    missing_peers_warning: Once,
     file: StateFile,
     stall_count: AtomicU64,
 }
@@ -117,6 +116,7 @@ impl Fleet {
             registrations: Mutex::default(),
             local_vehicles: Mutex::default(),
             table: Mutex::new(table),
+            missing_peers_warning: Once::new(),
             file,
             stall_count: AtomicU64::default(),
         }
@@ -151,6 +151,14 @@ impl Fleet {
     }
 
     pub fn record_report(&self, name: &str, report: Box<VehicleReport>) {
+        if report.gateways.len() > 1 && self.is_isolated.load(Relaxed) {
+            self.missing_peers_warning.call_once(|| {
+                warn!(
+                    vehicle = name,
+                    "a vehicle lists several gateways; set peers to see the other nodes' vehicles"
+                );
+            });
+        }
         if let Some(registration) = self.registrations.lock().unwrap().get_mut(name) {
             registration.has_stopped = report.stopping;
             registration.new_report = Some((read_clock_ms(), report));

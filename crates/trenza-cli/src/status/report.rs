@@ -11,8 +11,8 @@ use crate::config::Name;
 
 /// Longest report in bytes. It holds 16 links with the longest names and reasons.
 pub const MAX_REPORT_LENGTH: u32 = 24 << 10;
-/// The most gateway addresses in a report, and the most that a gateway learns from all reports.
-pub const MAX_GATEWAY_COUNT: usize = 32;
+/// The most gateway addresses in a report.
+const MAX_GATEWAY_COUNT: usize = 32;
 /// Longest name or reason, in characters.
 const MAX_TEXT_LENGTH: usize = 160;
 

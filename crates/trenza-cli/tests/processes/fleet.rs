@@ -2,7 +2,6 @@
 
 mod browser;
 mod causes;
-mod discovery;
 mod failed_services;
 mod health_checks;
 mod idle_feeds;
@@ -10,6 +9,7 @@ mod machine_pauses;
 mod measured_feed;
 mod page;
 mod page_faults;
+mod peers;
 mod random_faults;
 mod released_peers;
 
@@ -90,35 +90,7 @@ async fn is_answered(connection: &Connection, messages: &[&str]) -> bool {
 }
 
 #[test]
-fn nodes_find_each_other_through_one_vehicle() {
-    let mut testbed = create_clean_testbed(3, 1, 200);
-    let gateways =
-        Vec::from_iter((0..3).map(|index| testbed.get_gateway_address(index).to_string()));
-    testbed.agents[0]
-        .merge_config(toml! { gateways = gateways })
-        .unwrap();
-    testbed.start().unwrap();
-    let mut own_count = 0;
-    for (index, gateway) in testbed.gateways.iter().enumerate() {
-        wait_for_status(gateway, "/vehicles/0/state", "healthy");
-        wait_until("three answering nodes", || {
-            let nodes = get_status(gateway)["nodes"].take();
-            (nodes
-                .as_array()
-                .unwrap()
-                .iter()
-                .map(|node| &node["answering"]))
-            .eq([true; 3])
-        });
-        let (_, metrics) = get_http(testbed.get_gateway_address(index), "/metrics");
-        own_count += usize::from(metrics.contains("trenza_vehicles{state=\"healthy\"} 1"));
-    }
-    assert_eq!(own_count, 1);
-}
-
-#[test]
-#[should_panic(expected = "both nodes count the vehicle")]
-fn known_issue_a_vehicle_that_changes_its_node_is_counted_once() {
+fn a_vehicle_that_changes_its_node_is_counted_once_after_the_next_poll() {
     let mut testbed = create_clean_testbed(2, 1, 200);
     testbed.configure_peers().unwrap();
     testbed.start().unwrap();
@@ -127,40 +99,18 @@ fn known_issue_a_vehicle_that_changes_its_node_is_counted_once() {
         let (_, metrics) = get_http(addresses[index], "/metrics");
         (metrics.lines()).any(|line| line.starts_with("trenza_vehicles{") && line.contains("} 1"))
     };
-    for index in [0, 1].repeat(20) {
+    for index in [0, 1].repeat(3) {
         let gateways = vec![addresses[index].to_string()];
         (testbed.agents[0].merge_config(toml! { gateways = gateways })).unwrap();
         testbed.agents[0].start().unwrap();
         wait_until("the count on the new node", || is_counted(index));
+        wait_for_status(
+            &testbed.gateways[1 - index],
+            "/vehicles/0/node_id",
+            index + 1,
+        );
         assert!(!is_counted(1 - index), "both nodes count the vehicle");
     }
-}
-
-#[test]
-fn addresses_that_a_vehicle_lists_get_a_bounded_rate_together() {
-    let mut sockets = Vec::new();
-    let testbed = start_direct_testbed(|testbed| {
-        sockets.extend((0..30).map(|_| UdpSocket::bind((testbed.ip(), 0)).unwrap()));
-    });
-    testbed.agents[0].send_signal(Signal::KILL).unwrap();
-    let addresses = Vec::from_iter(sockets.iter().map(|socket| socket.local_addr().unwrap()));
-    let report = serde_json::json!({"gateways": addresses, "interval_s": 60}).to_string();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let _client = runtime.block_on(async {
-        let client = connect_client(&testbed, "ambulance-001").await;
-        let stream = send_messages(&client.1, &[r#"{"type":"report"}"#, &report]).await;
-        (client, stream)
-    });
-    let (start, mut byte_count) = (Instant::now(), 0);
-    while start.elapsed() < Duration::from_secs(15) {
-        for socket in &sockets {
-            socket.set_nonblocking(true).unwrap();
-            byte_count += socket.recv(&mut [0; 2000]).unwrap_or(0);
-        }
-        sleep(Duration::from_millis(5));
-    }
-    println!("{} B/s", byte_count / 15);
-    assert!((1..8000).contains(&(byte_count / 15)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,8 @@
 //! Each node polls every other for its vehicles, on the port and with the certificate that it has
 //! for vehicles. No traffic depends on this.
+//!
+//! Invariant: a node dials only the addresses in `peers` or in its own state directory, never one
+//! that a vehicle or another node names.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -11,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, info, warn};
 use trenza::{
@@ -20,13 +23,12 @@ use trenza::{
 };
 
 use super::clock_offset::ClockOffset;
-use super::discovery::{ListedAddresses, select_addresses};
 use super::{Fleet, read_clock_ms};
 use crate::backoff::Backoff;
 use crate::config::{GatewayConfig, HostPort};
 use crate::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
 use crate::state_file::StateFile;
-use crate::status::{MAX_GATEWAY_COUNT, NodeStatus, VehicleStatus};
+use crate::status::{NodeStatus, VehicleStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,25 +36,15 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DATA_AGE: Duration = Duration::from_secs(3);
 /// Either end closes the connection after this time without a message.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_REDIAL_DELAY: Duration = Duration::from_secs(8);
-/// The least time between dials of all the addresses that vehicles list and that never answered.
-const UNVERIFIED_DIAL_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a missing node has to answer at a confirmed address before unconfirmed ones are dialled.
-const SEARCH_DELAY: Duration = Duration::from_secs(4);
 /// Holds the whole table of about 100,000 vehicles.
 const MAX_UPDATE_LENGTH: u32 = 256 << 20;
 /// The server name in the handshake. [`PeerRoles::Cluster`] compares certificates instead.
 const SERVER_NAME: &str = "gateway";
 
-#[derive(Deserialize, Serialize)]
+#[derive(Default, Deserialize, Serialize)]
 struct PollRequest {
-    /// What the sender's vehicles list, for a node that has no vehicle yet.
+    /// Its presence marks the message as a poll. It is sent empty, and its content is ignored.
     gateways: Vec<SocketAddr>,
-    /// The rest of that list, which may hold the sender's own address.
-    #[serde(default)]
-    unconfirmed_gateways: Vec<SocketAddr>,
-    /// As in the sender's updates. Release 6fe6360 sends none.
-    instance: Option<u64>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -68,28 +60,13 @@ struct Update<Vehicle> {
 struct PeerState {
     /// The node's ID and the time of its latest answer.
     answer: Option<(u16, Instant)>,
-    /// The process that has answered last.
-    instance: Option<u64>,
     is_own_address: bool,
     error: Option<String>,
 }
 
 struct Peer {
     state: Arc<Mutex<PeerState>>,
-    is_rare: bool,
     _task: AbortOnDropHandle<()>,
-}
-
-#[derive(Default)]
-struct Addresses {
-    /// The `peers` key, which replaces the others.
-    configured: Option<Vec<HostPort>>,
-    from_vehicles: ListedAddresses,
-    from_peer: Vec<SocketAddr>,
-    /// The latest poll on each connection, with the time of its arrival.
-    polls: BTreeMap<u64, (Instant, PollRequest)>,
-    /// Since when a node has been known to exist without having been found.
-    missing_node_time: Option<Instant>,
 }
 
 pub struct Cluster {
@@ -100,11 +77,10 @@ pub struct Cluster {
     verifier: OnceLock<watch::Receiver<PeerVerifier>>,
     /// Runs the exchange with the other nodes.
     runtime: Handle,
-    addresses: Mutex<Addresses>,
+    /// The nodes that an earlier release has found and recorded. They are the default of `peers`.
+    recorded_addresses: BTreeSet<String>,
+    addresses: Mutex<BTreeSet<String>>,
     peers: Mutex<BTreeMap<String, Peer>>,
-    /// The addresses at which another node has answered, also to earlier processes, newest first.
-    verified_addresses: watch::Sender<Vec<String>>,
-    next_unverified_dial: tokio::sync::Mutex<Instant>,
 }
 
 impl Cluster {
@@ -114,14 +90,7 @@ impl Cluster {
         fleet: &Arc<Fleet>,
         runtime: Handle,
     ) -> Arc<Self> {
-        let (file, saved_addresses) = StateFile::open(config.state_directory.join("nodes.json"));
-        let (verified_addresses, mut changes) = watch::channel::<Vec<String>>(saved_addresses);
-        runtime.spawn(async move {
-            while changes.changed().await.is_ok() {
-                let addresses = changes.borrow_and_update().clone();
-                file.save(addresses).await;
-            }
-        });
+        let (_, recorded_addresses) = StateFile::open(config.state_directory.join("nodes.json"));
         let cluster = Arc::new(Self {
             fleet: Arc::clone(fleet),
             instance: rand::random(),
@@ -130,8 +99,7 @@ impl Cluster {
             runtime,
             addresses: Mutex::default(),
             peers: Mutex::default(),
-            verified_addresses,
-            next_unverified_dial: Instant::now().into(),
+            recorded_addresses,
         });
         cluster.set_peers(config);
         cluster
@@ -151,9 +119,22 @@ impl Cluster {
     }
 
     pub fn set_peers(&self, config: &GatewayConfig) {
-        self.addresses.lock().unwrap().configured = config.peers.clone();
-        let is_isolated = config.peers.as_ref().is_some_and(Vec::is_empty);
-        self.fleet.is_isolated.store(is_isolated, Relaxed);
+        let addresses = match &config.peers {
+            Some(peers) => peers.iter().map(HostPort::to_string).collect(),
+            None => self.recorded_addresses.clone(),
+        };
+        if config.peers.is_none() && !addresses.is_empty() {
+            warn!(
+                ?addresses,
+                "peers is not set, so this node polls only those in nodes.json"
+            );
+        }
+        if config.peers.is_some() {
+            // `peers = []` is a choice, and needs no warning.
+            self.fleet.missing_peers_warning.call_once(|| ());
+        }
+        self.fleet.is_isolated.store(addresses.is_empty(), Relaxed);
+        *self.addresses.lock().unwrap() = addresses;
     }
 
     /// This node, which listens on `listen`, and each other node once.
@@ -168,8 +149,7 @@ impl Cluster {
         for (address, peer) in &*self.peers.lock().unwrap() {
             let state = peer.state.lock().unwrap();
             let data_age = state.answer.map(|(_, time)| time.elapsed());
-            let is_hidden = state.is_own_address || (peer.is_rare && state.answer.is_none());
-            nodes.extend((!is_hidden).then(|| NodeStatus {
+            nodes.extend((!state.is_own_address).then(|| NodeStatus {
                 node_id: state.answer.map(|(node_id, _)| node_id),
                 address: address.clone(),
                 answering: data_age.is_some_and(|age| age < MAX_DATA_AGE),
@@ -207,14 +187,13 @@ impl Cluster {
         verifier.verify_cluster_node(&identity.certificates, verifier.current_time()?)?;
         let (mut send, mut receive) = timeout(MESSAGE_TIMEOUT, connection.accept_bi()).await??;
         let (node_id, mut version) = (self.fleet.node_id, None);
-        let poller_id = rand::random();
         while let Ok(request) = timeout(
             MESSAGE_TIMEOUT,
             read_message(&mut receive, MAX_MESSAGE_LENGTH),
         )
         .await
         {
-            self.record_poll(poller_id, request?);
+            let PollRequest { .. } = request?;
             let vehicles = self
                 .fleet
                 .table
@@ -233,123 +212,28 @@ impl Cluster {
         Ok(())
     }
 
-    fn record_poll(&self, poller_id: u64, mut request: PollRequest) {
-        request.gateways.truncate(MAX_GATEWAY_COUNT);
-        request.unconfirmed_gateways.truncate(MAX_GATEWAY_COUNT);
-        let mut addresses = self.addresses.lock().unwrap();
-        if !request.gateways.is_empty() {
-            addresses.from_peer.clone_from(&request.gateways);
-        }
-        if request.instance != Some(self.instance) {
-            addresses.polls.insert(poller_id, (Instant::now(), request));
-        }
-    }
-
-    fn record_verified_address(&self, address: &str) {
-        self.verified_addresses.send_if_modified(|addresses| {
-            let is_new = !addresses.iter().any(|known| known == address);
-            if is_new {
-                addresses.insert(0, address.to_owned());
-                addresses.truncate(MAX_GATEWAY_COUNT);
-            }
-            is_new
-        });
-    }
-
     /// Keeps one task for each address.
     fn update_peers(self: &Arc<Self>) {
-        let vehicles = self.fleet.table.lock().unwrap().list_vehicles();
-        let mut addresses = self.addresses.lock().unwrap();
-        addresses.from_vehicles = select_addresses(&vehicles, &self.verified_addresses.borrow());
-        let candidates = self.select_candidates(&mut addresses);
-        let expected: BTreeSet<_> = match (
-            &addresses.configured,
-            &addresses.from_vehicles.addresses[..],
-        ) {
-            (Some(configured), _) => configured.iter().map(ToString::to_string).collect(),
-            (None, []) => addresses
-                .from_peer
-                .iter()
-                .map(ToString::to_string)
-                .collect(),
-            (None, listed) => listed.iter().map(ToString::to_string).collect(),
-        };
-        let is_configured = addresses.configured.is_some();
+        let addresses = self.addresses.lock().unwrap();
         let mut peers = self.peers.lock().unwrap();
-        peers.retain(|address, _| expected.contains(address) || candidates.contains(address));
-        for address in expected.union(&candidates).cloned() {
-            let mut rare_addresses = addresses.from_vehicles.rare_addresses.iter();
-            let is_rare = !expected.contains(&address)
-                || (!is_configured && rare_addresses.any(|rare| rare.to_string() == address));
-            let peer = peers.entry(address.clone()).or_insert_with(|| {
+        peers.retain(|address, _| addresses.contains(address));
+        for address in &*addresses {
+            peers.entry(address.clone()).or_insert_with(|| {
                 let state = Arc::default();
-                let task = Arc::clone(self).follow_peer(address, is_configured, Arc::clone(&state));
+                let task = Arc::clone(self).follow_peer(address.clone(), Arc::clone(&state));
                 Peer {
                     state,
-                    is_rare,
                     _task: AbortOnDropHandle::new(tokio::spawn(task)),
                 }
             });
-            peer.is_rare = is_rare;
         }
     }
 
-    /// The addresses that a missing node may have: all that this node's and its pollers' vehicles list.
-    fn select_candidates(&self, addresses: &mut Addresses) -> BTreeSet<String> {
-        (addresses.polls).retain(|_, (time, _)| time.elapsed() < MAX_DATA_AGE);
-        let is_missing = addresses.configured.is_none() && self.has_missing_node(addresses);
-        let start_time = addresses.missing_node_time.unwrap_or_else(Instant::now);
-        addresses.missing_node_time = is_missing.then_some(start_time);
-        if !is_missing || start_time.elapsed() < SEARCH_DELAY {
-            return BTreeSet::new();
-        }
-        (addresses.polls.values())
-            .flat_map(|(_, poll)| poll.gateways.iter().chain(&poll.unconfirmed_gateways))
-            .chain(&addresses.from_vehicles.unconfirmed_addresses)
-            .map(ToString::to_string)
-            .collect()
-    }
-
-    /// Whether an authenticated node exists that has answered at none of the polled addresses.
-    fn has_missing_node(&self, addresses: &Addresses) -> bool {
-        let (mut found_instances, mut answering_instances) = (BTreeSet::new(), BTreeSet::new());
-        // A node's second address accounts for no other node.
-        let mut duplicate_count = 0;
-        for peer in self.peers.lock().unwrap().values() {
-            let state = peer.state.lock().unwrap();
-            if (state.instance).is_some_and(|instance| !found_instances.insert(instance)) {
-                duplicate_count += 1;
-            }
-            if (state.answer).is_some_and(|(_, time)| time.elapsed() < MAX_DATA_AGE) {
-                answering_instances.extend(state.instance);
-            }
-        }
-        let pollers = addresses.polls.values().map(|(_, poll)| poll.instance);
-        let polling_instances = BTreeSet::from_iter(pollers.clone().flatten());
-        // Release 6fe6360 polls anonymously, and has saved other nodes' vehicles without their addresses.
-        let anonymous_count = pollers.filter(Option::is_none).count();
-        let node_ids = addresses.from_vehicles.node_ids.iter();
-        let other_node_count = node_ids.filter(|id| **id != self.fleet.node_id).count();
-        !polling_instances.is_subset(&found_instances)
-            || anonymous_count > answering_instances.difference(&polling_instances).count()
-            || other_node_count + duplicate_count > self.verified_addresses.borrow().len()
-    }
-
-    async fn follow_peer(
-        self: Arc<Self>,
-        address: String,
-        is_configured: bool,
-        state: Arc<Mutex<PeerState>>,
-    ) {
-        let mut backoff = Backoff::new(MAX_REDIAL_DELAY);
-        let (mut endpoint, mut is_verified) = (None, is_configured);
+    async fn follow_peer(self: Arc<Self>, address: String, state: Arc<Mutex<PeerState>>) {
+        let (mut backoff, mut endpoint) = (Backoff::new(POLL_INTERVAL), None);
         loop {
             let poll = async {
-                if !is_verified {
-                    self.wait_for_dial_turn().await;
-                }
                 let connection = self.dial_peer(&address, &mut endpoint).await?;
-                is_verified = true;
                 self.poll_peer(&address, &connection, &state, &mut backoff)
                     .await
             };
@@ -364,21 +248,8 @@ impl Cluster {
                     error, "a node does not answer; the fleet view is incomplete"
                 );
             }
-            // A node that has restarted is not shown as absent for the rest of a long delay.
-            let max_delay = if is_verified {
-                POLL_INTERVAL
-            } else {
-                MAX_REDIAL_DELAY
-            };
-            let _ = timeout(max_delay, backoff.sleep()).await;
+            backoff.sleep().await;
         }
-    }
-
-    /// Limits what vehicles can make this node send to addresses of their choice.
-    async fn wait_for_dial_turn(&self) {
-        let mut next_time = self.next_unverified_dial.lock().await;
-        sleep_until(*next_time).await;
-        *next_time = Instant::now() + UNVERIFIED_DIAL_INTERVAL;
     }
 
     async fn dial_peer(
@@ -415,15 +286,7 @@ impl Cluster {
         let (mut send, mut receive) = connection.open_bi().await?;
         let mut clock_offset = ClockOffset::default();
         loop {
-            let request = {
-                let listed = &self.addresses.lock().unwrap().from_vehicles;
-                PollRequest {
-                    gateways: listed.addresses.clone(),
-                    unconfirmed_gateways: listed.unconfirmed_addresses.clone(),
-                    instance: Some(self.instance),
-                }
-            };
-            write_message(&mut send, &request).await?;
+            write_message(&mut send, &PollRequest::default()).await?;
             let update = timeout(
                 MESSAGE_TIMEOUT,
                 read_message(&mut receive, MAX_UPDATE_LENGTH),
@@ -441,13 +304,11 @@ impl Cluster {
             (self.fleet.table.lock().unwrap()).merge_vehicles(update.vehicles, offset_ms);
             let answered = PeerState {
                 answer: Some((node_id, Instant::now())),
-                instance: Some(update.instance),
                 ..PeerState::default()
             };
             let previous = std::mem::replace(&mut *state.lock().unwrap(), answered);
             if previous.answer.is_none() || previous.error.is_some() {
                 info!(address, node_id, "a node answers");
-                self.record_verified_address(address);
             }
             backoff.reset();
             sleep(POLL_INTERVAL).await;

@@ -31,7 +31,7 @@ pub struct SampleContext {
     pub now_ms: i64,
     /// Whether this process was paused too recently to tell a vehicle's silence from its own.
     pub has_paused: bool,
-    /// Whether `peers` is empty, so that this node does not see the reports that others get.
+    /// Whether this node has no peers, so that it does not see the reports that others get.
     pub is_isolated: bool,
 }
 

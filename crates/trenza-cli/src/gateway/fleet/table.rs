@@ -174,7 +174,7 @@ fn inherit_report(new: VehicleStatus, old: &VehicleStatus) -> VehicleStatus {
 pub struct ClusterView<'a> {
     pub node_id: u16,
     pub nodes: &'a [NodeStatus],
-    /// Whether `peers` is empty.
+    /// Whether this node has no peers.
     pub is_isolated: bool,
 }
 

@@ -91,9 +91,9 @@ async fn every_node_shows_the_states_that_a_released_agent_reports() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_released_node_is_found_by_its_polls_and_its_vehicles_are_listed() {
-    let mut testbed = discovery::start_fleet_without_first_node(3);
-    testbed.gateways[0].kill();
+async fn a_released_node_gets_answers_and_its_vehicles_are_listed() {
+    let mut testbed = create_cluster(2, 1);
+    testbed.gateways[1].start().unwrap();
     let text = load_messages()
         .to_string()
         .replace("ambulance-", "released-");
@@ -109,13 +109,8 @@ async fn a_released_node_is_found_by_its_polls_and_its_vehicles_are_listed() {
     });
     let (_endpoint, connection) = connect_node(&testbed).await;
     let (mut send, mut receive) = connection.open_bi().await.unwrap();
-    tokio::spawn(async move {
-        while write_json(&mut send, &messages["poll"]).await.is_ok()
-            && read_json(&mut receive).await.is_ok()
-        {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
-    });
+    write_json(&mut send, &messages["poll"]).await.unwrap();
+    assert_eq!(read_json(&mut receive).await.unwrap()["node_id"], 2);
     for (index, expected) in ["healthy", "offline", "stalled"].into_iter().enumerate() {
         wait_until(expected, || {
             let vehicle = find_vehicle(&testbed.gateways[1], &format!("released-00{}", index + 1));

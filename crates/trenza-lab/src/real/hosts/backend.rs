@@ -85,6 +85,7 @@ pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> 
         store_directory: &store_directory,
         ticket_secret: settings.ticket_secret,
         connectors: &settings.connector_addresses,
+        peers: &settings.node_addresses,
     };
     let node = installation.configure_gateway(&application.plan, &options, &services)?;
 

@@ -44,6 +44,7 @@ pub struct GatewayOptions<'a> {
     pub store_directory: &'a Path,
     pub ticket_secret: [u8; 32],
     pub connectors: &'a [SocketAddr],
+    pub peers: &'a [SocketAddr],
 }
 
 /// Where one process of the lab keeps the files of the programs that it runs.
@@ -67,6 +68,7 @@ impl Installation {
             node_id = (i64::from(options.node_index))
             upload_store = (format_path(options.store_directory)?)
             ticket_secret_file = "ticket-secret"
+            peers = (format_addresses(options.peers))
         };
         if let Some(count) = options.worker_count {
             config.insert("workers".into(), i64::try_from(count)?.into());
