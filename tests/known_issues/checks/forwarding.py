@@ -1,7 +1,6 @@
 """TCP and UDP forwards without a fault of a link."""
 
 import contextlib
-import http.client
 import itertools
 import math
 import socket
@@ -349,51 +348,6 @@ def check_connector_behind_rejecting_filter(has_trigger):
     run_shell("nft delete table ip faults")
     time.sleep(6)
     assert not any(flow.error for flow in flows), "the feed was reset"
-
-
-def assert_unready_after_20_s(send_message):
-    def is_ready():
-        with contextlib.suppress(OSError):
-            send_message()
-        connection = http.client.HTTPConnection("127.0.0.1", 9500)
-        connection.request("GET", "/readyz")
-        return connection.getresponse().status == 200
-
-    end_time = time.monotonic() + 20
-    assert wait_until(lambda: not is_ready() and time.monotonic() > end_time, 25), (
-        "/readyz is still 200"
-    )
-
-
-def create_feed_service(protocol, is_remote):
-    # The translation hides the service's socket from the gateway, as another host would.
-    run_shell(
-        "nft 'add table ip translation; "
-        "add chain ip translation output { type nat hook output priority -100; }; "
-        f"add rule ip translation output ip daddr 127.4.0.9 dnat to {SERVICE_HOST}'"
-    )
-    host = "127.4.0.9" if is_remote else SERVICE_HOST
-    return Service(7000, "realtime", protocol=protocol, host=host)
-
-
-def check_readiness_with_hung_remote_service(has_trigger):
-    """An agent is not ready once its feed's service on another host has read nothing for 20 s."""
-    service = create_feed_service("tcp", has_trigger)
-    testbed = Testbed([service])
-    testbed.start_agent(metrics_listen="127.0.0.1:9500")
-    vehicle_socket, _service_socket = testbed.open_connection(service)
-    assert_unready_after_20_s(lambda: vehicle_socket.send(bytes(10)))
-
-
-def check_readiness_with_hung_remote_udp_service(has_trigger):
-    """An agent is not ready once its feed's UDP service on another host has read nothing for 20 s."""
-    service = create_feed_service("udp", has_trigger)
-    testbed = Testbed([service])
-    testbed.start_agent(metrics_listen="127.0.0.1:9500")
-    source = bind_udp_socket(("127.0.0.1", 0))
-    assert_unready_after_20_s(
-        lambda: source.sendto(bytes(100), ("127.3.0.1", service.port))
-    )
 
 
 def check_pause_during_udp_open(has_trigger):

@@ -5,9 +5,9 @@ import socket
 import struct
 import time
 
-from flows import SEND_TIME, start_thread, wait_until
+from flows import SEND_TIME, start_thread
 from relay import Link
-from testbed import Service, Testbed
+from testbed import SERVICE_HOST, Service, Testbed, run_shell
 
 
 def check_readiness_after_one_reconnect(has_trigger):
@@ -36,25 +36,63 @@ def check_readiness_after_one_reconnect(has_trigger):
     )
 
 
-def assert_feed_stays_late(agent, duration_s, max_timely_count=0):
-    def is_late():
-        return agent.get_status()["realtime"]["late"]
-
-    wait_until(is_late, 10)
-    timely_count = 0
-    for _ in range(duration_s):
-        timely_count += not is_late()
-        time.sleep(1)
-    assert timely_count <= max_timely_count, (
-        f"{timely_count} of {duration_s} statuses are not late"
-    )
-
-
 def assert_no_claim_of_delivery(agent, duration_s: int) -> None:
     for _ in range(duration_s):
         status = agent.get_status()["realtime"]
         assert status["late"] or status["service_state"] == "unverified", status
         time.sleep(1)
+
+
+def create_feed_service(protocol, is_remote):
+    # The translation hides the service's socket from the gateway, as another host would.
+    run_shell(
+        "nft 'add table ip translation; "
+        "add chain ip translation output { type nat hook output priority -100; }; "
+        f"add rule ip translation output ip daddr 127.4.0.9 dnat to {SERVICE_HOST}'"
+    )
+    host = "127.4.0.9" if is_remote else SERVICE_HOST
+    return Service(7000, "realtime", protocol=protocol, host=host)
+
+
+def assert_hung_service_state(agent, send_message, is_remote: bool) -> None:
+    """Only a local service's hang can be measured. A remote one must never seem to read."""
+    for _ in range(40):
+        send_message()
+        time.sleep(0.25)
+        status = agent.get_status()["realtime"]
+        assert not is_remote or status["service_state"] == "unverified", status
+    assert status["late"] != is_remote, status
+
+
+def check_status_with_hung_remote_service(has_trigger):
+    """A feed is unverified while its service on another host reads nothing."""
+    service = create_feed_service("tcp", has_trigger)
+    testbed = Testbed([service])
+    agent = testbed.start_agent()
+    client, _server = testbed.open_connection(service)
+    assert_hung_service_state(agent, lambda: client.send(bytes(10)), has_trigger)
+
+
+def check_status_with_hung_remote_udp_service(has_trigger):
+    """Likewise for UDP."""
+    service = create_feed_service("udp", has_trigger)
+    testbed = Testbed([service])
+    agent = testbed.start_agent()
+    client = socket.socket(type=socket.SOCK_DGRAM)
+    client.connect(("127.3.0.1", service.port))
+    assert_hung_service_state(agent, lambda: client.send(bytes(100)), has_trigger)
+
+
+def check_status_with_hung_device_bound_service(has_trigger):
+    """A hung local service is noticed although its socket has SO_BINDTODEVICE."""
+    service = Service(7000, "realtime")
+    testbed = Testbed([service])
+    if has_trigger:
+        listener = testbed.listeners[service]
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+    agent = testbed.start_agent()
+    client, _server = testbed.open_connection(service)
+    assert_hung_service_state(agent, lambda: client.send(bytes(10)), is_remote=False)
 
 
 def check_status_with_hung_service_and_longer_retry(has_trigger):
@@ -79,9 +117,7 @@ def check_status_with_hung_service_and_longer_retry(has_trigger):
     assert_no_claim_of_delivery(agent, 65)
 
 
-def check_readiness_with_rejecting_service(
-    has_trigger, rtt_ms=30, max_timely_count=10, client_mode="read"
-):
+def check_status_with_rejecting_service(has_trigger, rtt_ms=30, client_mode="read"):
     """A service answers each message with an error, half-closes, and closes without reading it."""
     service = Service(7000, "realtime")
     testbed = Testbed([service])
@@ -114,22 +150,22 @@ def check_readiness_with_rejecting_service(
     start_thread(reject_requests)
     start_thread(send_requests)
     time.sleep(5)
-    assert_feed_stays_late(agent, 30, max_timely_count)
+    assert_no_claim_of_delivery(agent, 30)
 
 
-def check_readiness_with_rejecting_service_and_closed_client(has_trigger):
+def check_status_with_rejecting_service_and_closed_client(has_trigger):
     """Likewise if the client closes without waiting for a response."""
-    check_readiness_with_rejecting_service(has_trigger, client_mode="close")
+    check_status_with_rejecting_service(has_trigger, client_mode="close")
 
 
-def check_readiness_with_rejecting_service_and_half_closed_client(has_trigger):
+def check_status_with_rejecting_service_and_half_closed_client(has_trigger):
     """Likewise if the client half-closes before it reads the response."""
-    check_readiness_with_rejecting_service(has_trigger, client_mode="half_close")
+    check_status_with_rejecting_service(has_trigger, client_mode="half_close")
 
 
 def check_every_status_with_rejecting_service(has_trigger):
-    """No status is timely, although a busy host can delay a reset by more than this RTT."""
-    check_readiness_with_rejecting_service(has_trigger, rtt_ms=2, max_timely_count=0)
+    """Likewise although a busy host can delay a reset by more than this RTT."""
+    check_status_with_rejecting_service(has_trigger, rtt_ms=2)
 
 
 def check_status_of_timely_udp_bursts(has_trigger):

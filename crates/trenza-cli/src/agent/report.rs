@@ -1,5 +1,6 @@
 //! Sends the vehicle's reports to the gateway that has its feed.
 
+mod drop_meter;
 mod feed_history;
 mod monitor;
 mod usage;
@@ -316,6 +317,7 @@ fn has_changed(old: &VehicleReport, new: &VehicleReport) -> bool {
             report.feed.late,
             report.feed.age_ms.is_some(),
             report.feed.error.is_some(),
+            report.warnings.len(),
             report.stall_count,
             links,
         )

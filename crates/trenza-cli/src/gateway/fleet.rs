@@ -5,6 +5,7 @@ mod cluster;
 mod link_activity;
 mod local_vehicle;
 mod refusals;
+mod restart_stall;
 mod table;
 
 use std::collections::HashMap;

@@ -32,6 +32,12 @@ pub struct VehicleStatus {
     /// While the feed is late, the time from which its age counts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub feed_time_ms: Option<i64>,
+    /// When the agent made its latest report or heartbeat.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub evidence_time_ms: Option<i64>,
+    /// When the feed stopped, if the end of the agent's previous process has interrupted it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub interruption_time_ms: Option<i64>,
     pub state_time_ms: i64,
     /// When the node last received a packet from the vehicle.
     pub packet_time_ms: i64,
@@ -56,6 +62,13 @@ impl VehicleStatus {
             .as_ref()
             .and_then(|each| each.feed.service_state);
         self.get_feed_age_ms().is_some() && state == Some(ServiceState::Unverified)
+    }
+
+    /// The start of the stall that lasted at the time of the report. It may have begun on another node.
+    pub fn find_stall_start(&self) -> Option<i64> {
+        let stall = self.report.as_ref()?.stalls.first();
+        let ongoing = stall.filter(|stall| stall.age_ms == stall.duration_ms)?;
+        Some(self.report_time_ms? - ongoing.age_ms.cast_signed())
     }
 
     /// For how long packets have arrived since the next report was due.
@@ -92,7 +105,7 @@ pub enum VehicleState {
     /// Its node does not answer, it has left its node, or its report is overdue.
     #[default]
     Unknown,
-    /// Some link does not work, or its certificate expires soon.
+    /// Some link does not work or is slow, its report has a warning, or its certificate expires soon.
     Degraded,
     Healthy,
     /// Its agent has shut down cleanly.

@@ -13,6 +13,7 @@ use crate::config::Name;
 pub const MAX_REPORT_LENGTH: u32 = 24 << 10;
 /// The most gateway addresses in a report.
 const MAX_GATEWAY_COUNT: usize = 32;
+const MAX_WARNING_COUNT: usize = 8;
 /// Longest name or reason, in characters.
 const MAX_TEXT_LENGTH: usize = 160;
 
@@ -43,7 +44,10 @@ pub struct VehicleReport {
     /// The gateway moves them to [`VehicleStatus::links`](super::VehicleStatus::links).
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<VehicleLinkStatus>,
-    /// Stalls since the agent started.
+    /// Faults of forwards that make no feed late.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
+    /// Stalls since the agent started. A gateway adds one that spans the start.
     pub stall_count: u64,
     /// The latest of them, newest first.
     pub stalls: Vec<Stall>,
@@ -77,6 +81,20 @@ pub struct FeedStatus {
     /// What is measured at the service. `None` without a `realtime` forward.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub service_state: Option<ServiceState>,
+    /// Whether this process of the agent has continued a feed from its start.
+    pub resumption: Resumption,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resumption {
+    /// No feed came soon after the start, so a later one is new.
+    #[default]
+    Absent,
+    /// No byte has been confirmed in time yet.
+    Pending,
+    /// The [`uptime_ms`](VehicleReport::uptime_ms) at which the feed was first timely.
+    UptimeMs(u64),
 }
 
 impl FeedStatus {
@@ -145,6 +163,8 @@ impl VehicleReport {
         let stall_ages_ms = self.stalls.iter_mut().map(|stall| &mut stall.age_ms);
         (times_ms.chain(stall_ages_ms)).for_each(|time_ms| *time_ms = MAX_TIME_MS.min(*time_ms));
         self.feed.error.iter_mut().for_each(sanitize_text);
+        self.warnings.truncate(MAX_WARNING_COUNT);
+        self.warnings.iter_mut().for_each(sanitize_text);
         for link in &mut self.links {
             sanitize_text(&mut link.name);
             link.reason.iter_mut().for_each(sanitize_text);

@@ -2,6 +2,7 @@
 
 mod browser;
 mod causes;
+mod degradation;
 mod failed_services;
 mod health_checks;
 mod idle_feeds;

@@ -44,6 +44,8 @@ pub struct FeedSample {
     pub is_connected: bool,
     /// Why the service cannot be reached although the gateway answers.
     pub error: Option<String>,
+    /// A recent fault that does not delay the feed now.
+    pub warning: Option<String>,
     pub service_state: ServiceState,
     /// Whether the forward has recent or unconfirmed input.
     pub is_active: bool,
@@ -53,6 +55,8 @@ pub struct FeedSample {
 pub(super) struct FeedState {
     flows: HashMap<u64, FlowState>,
     next_flow_id: u64,
+    /// The datagrams from programs. Unlike the other fields, it is kept for every class.
+    datagram_count: u64,
     progress: Progress,
     service_delay: ServiceDelay,
     /// Only for TCP.
@@ -205,7 +209,19 @@ impl Forward {
     }
 
     pub(super) fn record_datagram(&self) {
-        self.update_feed(|feed| feed.progress.last_input_time = Some(Instant::now()));
+        let mut feed = self.feed.lock().unwrap();
+        feed.datagram_count += 1;
+        if self.config.class == ClassName::Realtime {
+            feed.progress.last_input_time = Some(Instant::now());
+        }
+    }
+
+    /// How many datagrams a UDP forward has received from programs, and how many it has dropped.
+    pub fn count_datagrams(&self) -> Option<(u64, u64)> {
+        (self.config.protocol == Protocol::Udp).then(|| {
+            let dropped_count = self.counters.take_snapshot().dropped_datagram_count;
+            (self.feed.lock().unwrap().datagram_count, dropped_count)
+        })
     }
 
     fn track_flow(&self, input: Input) -> FeedFlow<'_> {
@@ -265,6 +281,12 @@ impl Forward {
             FeedSample {
                 age,
                 sent_bytes,
+                warning: (feed.progress.has_repeated_resets(now)).then(|| {
+                    format!(
+                        "{}: its connections were reset repeatedly",
+                        self.config.service
+                    )
+                }),
                 service_state,
                 is_active: feed.progress.is_active(now),
                 is_connected: has_lasted(&mut feed.connected_time, is_connected),

@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::status::{FeedStatus, Stall};
+use crate::status::{FeedStatus, Resumption, Stall};
 
 const MAX_STALL_COUNT: usize = 5;
 /// The feed's age is the maximum of this period, so that a feed near the bound does not flap.
 const AGE_WINDOW: Duration = Duration::from_secs(3);
 /// A feed that has sent nothing for this time has no age.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A program whose feed a restart of the agent has interrupted sends again within this time.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A confirmation follows the delivery by up to an RTT and this time, which includes the sampling.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(600);
@@ -28,6 +30,9 @@ pub struct FeedHistory {
     /// Newest first.
     stalls: VecDeque<Range<Instant>>,
     pub stall_count: u64,
+    first_activity: Option<Instant>,
+    /// `None` while it is pending.
+    resumption: Option<Resumption>,
 }
 
 impl FeedHistory {
@@ -47,6 +52,7 @@ impl FeedHistory {
         self.samples.push_back((now, age, age > bound));
         if std::mem::replace(&mut self.sent_bytes, sent_bytes) != sent_bytes || !age.is_zero() {
             self.last_activity = Some(now);
+            self.first_activity.get_or_insert(now);
         }
         if rtt.is_some() {
             self.last_coverage = Some(now);
@@ -78,6 +84,23 @@ impl FeedHistory {
             late: self.samples.iter().any(|(.., is_late)| *is_late),
             ..FeedStatus::default()
         }
+    }
+
+    /// `feed` is the status of the latest sample, with its error.
+    pub fn update_resumption(&mut self, uptime: Duration, feed: &FeedStatus) -> Resumption {
+        let confirmed_time = self.samples.back().map(|(time, age, _)| *time - *age);
+        // The first bytes are young at first, even if nothing delivers them.
+        let min_time = self
+            .first_activity
+            .map(|time| time + CONFIRMATION_DELAY / 2);
+        if self.resumption.is_none() && !feed.is_failing() {
+            self.resumption = match min_time {
+                Some(_) => (confirmed_time > min_time)
+                    .then_some(Resumption::UptimeMs(uptime.as_millis() as u64)),
+                None => (uptime > RESUMPTION_TIMEOUT).then_some(Resumption::Absent),
+            };
+        }
+        self.resumption.unwrap_or(Resumption::Pending)
     }
 
     pub fn list_stalls(&self, now: Instant) -> Vec<Stall> {

@@ -1,17 +1,19 @@
 //! Samples the vehicle's links and feed, and keeps what its reports say.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use trenza::{InterfaceTraffic, LinkHealth, LinkStats};
 
+use super::drop_meter::{DatagramCounts, DropMeter};
 use super::feed_history::FeedHistory;
 use super::usage::UsageMeter;
 use crate::agent::Agent;
 use crate::config::{ClassName, LinkConfig};
 use crate::relay::read_boot_time;
 use crate::status::{
-    AgentLinkStatus, CredentialStatus, LinkState, LinkUsage, MonthlyUsage, VehicleLinkStatus,
-    VehicleReport,
+    AgentLinkStatus, CredentialStatus, LinkState, LinkStatus, LinkUsage, MonthlyUsage,
+    VehicleLinkStatus, VehicleReport,
 };
 
 /// The time constant of the links' average rates.
@@ -20,6 +22,12 @@ const RATE_PERIOD: Duration = Duration::from_secs(2);
 const MAX_UNLOADED_RTT: Duration = Duration::from_millis(750);
 /// Below this factor, an RTT is within the bound of the unloaded one anyway.
 const RTT_RISE_FACTOR: u32 = 3;
+/// Twice the RTT of a geostationary link. A link that stays above it for [`SLOW_LINK_DELAY`] is slow.
+const SLOW_RTT_MS: f64 = 1500.0;
+const SLOW_LINK_DELAY: Duration = Duration::from_secs(3);
+/// A link that fails this often within [`FAILURE_WINDOW`] is unstable, even between its failures.
+const MIN_UNSTABLE_FAILURE_COUNT: usize = 3;
+const FAILURE_WINDOW: Duration = Duration::from_secs(15);
 
 pub struct Monitor {
     pub usage: UsageMeter,
@@ -31,6 +39,8 @@ pub struct Monitor {
     start_time: Duration,
     sample_time: Instant,
     links: Vec<LinkRecord>,
+    /// One for each forward.
+    drop_meters: Vec<DropMeter>,
 }
 
 #[derive(Default)]
@@ -42,9 +52,41 @@ struct LinkRecord {
     receive_time: Option<Instant>,
     /// The least RTT since the link came up. It replaces a recent minimum that includes a standing queue.
     least_rtt: Option<Duration>,
+    /// Since when the smoothed RTT has been above [`SLOW_RTT_MS`].
+    slow_time: Option<Instant>,
+    /// The transport's total at the latest sample, and the recent samples at which it had risen.
+    failure_count: u64,
+    failure_times: VecDeque<Instant>,
 }
 
 impl LinkRecord {
+    /// Records a sample, and returns why the link is of little use even while it answers.
+    fn describe_weakness(&mut self, now: Instant, link: &LinkStatus) -> Option<String> {
+        self.slow_time = (link.rtt_ms > SLOW_RTT_MS).then(|| self.slow_time.unwrap_or(now));
+        self.failure_times
+            .retain(|time| now - *time < FAILURE_WINDOW);
+        if std::mem::replace(&mut self.failure_count, link.failure_count) < link.failure_count {
+            self.failure_times.push_back(now);
+        }
+        if self
+            .slow_time
+            .is_some_and(|time| now - time >= SLOW_LINK_DELAY)
+        {
+            return Some(format!(
+                "slow, with an RTT of {:.1} s",
+                link.rtt_ms / 1000.0
+            ));
+        }
+        // After a steep rise of its RTT, a link keeps failing, and its smoothed RTT stays low.
+        let count = self.failure_times.len();
+        (count >= MIN_UNSTABLE_FAILURE_COUNT).then(|| {
+            format!(
+                "slow or unstable, with {count} failures in {} s",
+                FAILURE_WINDOW.as_secs()
+            )
+        })
+    }
+
     /// Returns the link's RTT without a standing queue. `min_rtt` is its recent minimum.
     fn update_unloaded_rtt(&mut self, min_rtt: Duration) -> Duration {
         let least_rtt = min_rtt.min(self.least_rtt.unwrap_or(min_rtt));
@@ -75,6 +117,7 @@ impl Monitor {
             start_time: read_boot_time(),
             sample_time: now,
             links: Vec::new(),
+            drop_meters: Vec::new(),
         }
     }
 
@@ -110,13 +153,21 @@ impl Monitor {
         // An unused forward must not hide what is known about the others.
         let worst = (feeds.iter()).min_by_key(|feed| (!feed.is_active, feed.service_state));
         feed.service_state = worst.map(|feed| feed.service_state);
-        feed.error = feeds.into_iter().find_map(|feed| feed.error);
+        feed.error = feeds.iter().find_map(|feed| feed.error.clone());
+        let uptime = read_boot_time() - self.start_time;
+        feed.resumption = self.history.update_resumption(uptime, &feed);
+        let mut warnings = self.describe_drops(now, agent);
+        warnings.extend(feeds.into_iter().filter_map(|feed| feed.warning));
 
-        let links = links.into_iter().zip(&agent.config.links).zip(&self.links);
+        let links = links
+            .into_iter()
+            .zip(&agent.config.links)
+            .zip(&mut self.links);
         let credentials = CredentialStatus::from(credentials);
         VehicleReport {
-            uptime_ms: Some((read_boot_time() - self.start_time).as_millis() as u64),
+            uptime_ms: Some(uptime.as_millis() as u64),
             feed,
+            warnings,
             links: links
                 .map(|((status, config), record)| summarize_link(now, status, config, record))
                 .collect(),
@@ -126,6 +177,26 @@ impl Monitor {
             certificate_expires_soon: credentials.expires_soon,
             ..VehicleReport::default()
         }
+    }
+
+    fn describe_drops(&mut self, now: Instant, agent: &Agent) -> Vec<String> {
+        (self.drop_meters).resize_with(agent.forwards.len(), DropMeter::default);
+        let forwards = agent.forwards.iter().zip(&agent.config.forwards);
+        let meters = forwards.zip(&mut self.drop_meters);
+        Vec::from_iter(meters.filter_map(|((forward, config), meter)| {
+            let (input_count, dropped_count) = forward.count_datagrams()?;
+            let percent = meter.record_counts(
+                now,
+                DatagramCounts {
+                    input_count,
+                    dropped_count,
+                },
+            )?;
+            Some(format!(
+                "{}: {percent}% of its datagrams expire or are dropped",
+                config.service
+            ))
+        }))
     }
 
     /// The unloaded RTT of the best working link that may carry the feed, to any gateway.
@@ -185,13 +256,14 @@ fn summarize_link(
     now: Instant,
     status: AgentLinkStatus,
     config: &LinkConfig,
-    record: &LinkRecord,
+    record: &mut LinkRecord,
 ) -> VehicleLinkStatus {
     let receive_time = record.receive_time.filter(|_| config.backup);
     let reason = status.get_error().or(match status.link.state {
         LinkState::Healthy | LinkState::Suspect => None,
         _ => Some("no answer from the gateway"),
     });
+    let weakness = record.describe_weakness(now, &status.link);
     VehicleLinkStatus {
         name: status.name.to_string(),
         // A link is suspect for a few round trips, which a report would show for seconds.
@@ -199,7 +271,7 @@ fn summarize_link(
             LinkState::Suspect => LinkState::Healthy,
             state => state,
         },
-        reason: reason.map(Into::into),
+        reason: reason.map(Into::into).or(weakness),
         backup: status.link.backup,
         optional: config.optional,
         bars_feed: !carries_feed(config),
@@ -214,6 +286,32 @@ fn summarize_link(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_lasting_long_rtt_or_repeated_failures_are_a_weakness() {
+        let (start, mut record) = (Instant::now(), LinkRecord::default());
+        for (second, rtt_ms, failure_count, expected) in [
+            (0, 700.0, 0, None),
+            (10, 2800.0, 0, None),
+            (13, 2800.0, 1, Some("slow, with an RTT of 2.8 s")),
+            (14, 60.0, 2, None),
+            (
+                16,
+                60.0,
+                3,
+                Some("slow or unstable, with 3 failures in 15 s"),
+            ),
+            (28, 60.0, 0, None),
+        ] {
+            let link = LinkStatus {
+                rtt_ms,
+                failure_count,
+                ..LinkStatus::default()
+            };
+            let weakness = record.describe_weakness(start + Duration::from_secs(second), &link);
+            assert_eq!(weakness.as_deref(), expected);
+        }
+    }
 
     #[test]
     fn the_unloaded_rtt_follows_a_longer_path_and_not_a_standing_queue() {

@@ -7,12 +7,13 @@ use trenza_wire::control::ServiceState;
 use super::Registration;
 use super::clock_offset::ClockOffset;
 use super::link_activity::{LinkActivity, SILENCE_TIMEOUT_MS};
+use super::restart_stall::{add_restart_stall, find_interruption};
 use super::table::{
     OVERDUE_REPORT_REASON, REFRESH_INTERVAL_MS, REPORT_RETENTION_MS, SILENCE_REASON,
 };
 use crate::status::{
-    LinkStatus, MAX_TIME_MS, VehicleLinkStatus, VehicleReport, VehicleState, VehicleStatus,
-    describe_expiry,
+    LinkStatus, MAX_TIME_MS, Resumption, VehicleLinkStatus, VehicleReport, VehicleState,
+    VehicleStatus, describe_expiry,
 };
 
 /// A report that is overdue by this time no longer describes the vehicle.
@@ -47,6 +48,8 @@ pub struct LocalVehicle {
     evidence_time_ms: i64,
     /// How many messages in a row have seemed delayed although they call the feed timely.
     delayed_count: u32,
+    /// The row of the agent's previous process, until the first report of the new one has a time.
+    previous_row: Option<Arc<VehicleStatus>>,
 }
 
 impl LocalVehicle {
@@ -87,6 +90,7 @@ impl LocalVehicle {
             status.links = self.link_activity.describe_links().into();
         }
 
+        status.evidence_time_ms = status.report.as_ref().map(|_| self.evidence_time_ms);
         status.feed_time_ms = find_feed_time(now_ms, status, self.evidence_time_ms);
         let (state, reasons) = classify_vehicle(context, status, registration.has_stopped);
         let has_changed = (state, &reasons) != (status.state, &status.reasons)
@@ -96,7 +100,9 @@ impl LocalVehicle {
             return None;
         }
         if state != status.state {
-            let late_time_ms = find_late_start(status).filter(|_| state == VehicleState::Late);
+            let late_time_ms = status
+                .find_stall_start()
+                .filter(|_| state == VehicleState::Late);
             status.state_time_ms = late_time_ms.unwrap_or(status.packet_time_ms);
             let is_stall = state == VehicleState::Stalled;
             status.stall_count = status.stall_count.saturating_add(is_stall.into());
@@ -129,9 +135,13 @@ impl LocalVehicle {
         if previous.is_none() {
             (self.clock_offset, self.evidence_time_ms, self.delayed_count) = Default::default();
         }
-        if let Some(row) = get_row()
-            && let Some(known) = row.report.clone().filter(is_same_process)
-            && previous.is_none_or(|previous| previous.sequence < known.sequence)
+        let Some(row) = get_row() else { return };
+        let Some(known) = row.report.clone().filter(is_same_process) else {
+            self.previous_row = Some(row);
+            return;
+        };
+        self.status.interruption_time_ms = row.interruption_time_ms;
+        if previous.is_none_or(|previous| previous.sequence < known.sequence)
             && let Some((time_ms, uptime_ms)) = row.report_time_ms.zip(known.uptime_ms)
         {
             self.record_evidence(time_ms, uptime_ms, false);
@@ -144,6 +154,16 @@ impl LocalVehicle {
             self.record_evidence(arrival_ms, uptime_ms, !report.feed.late)
         });
         let status = &mut self.status;
+        if let Some(row) = self.previous_row.take() {
+            let restart_time_ms = time_ms - report.uptime_ms.unwrap_or(0).cast_signed();
+            // This node's own status has later heartbeats than its row, which is refreshed rarely.
+            let is_newer = status.evidence_time_ms > row.evidence_time_ms.max(row.report_time_ms);
+            let previous = if is_newer { &*status } else { &*row };
+            status.interruption_time_ms = find_interruption(previous, restart_time_ms);
+        }
+        if let Some(start_ms) = status.interruption_time_ms {
+            add_restart_stall(&mut report, time_ms, start_ms);
+        }
         status.links = std::mem::take(&mut report.links).into();
         status.stall_count = report.stall_count;
         status.packet_time_ms = status.packet_time_ms.max(arrival_ms);
@@ -173,17 +193,12 @@ fn find_feed_time(now_ms: i64, status: &VehicleStatus, evidence_time_ms: i64) ->
     let report = status.report.as_ref()?;
     let age_ms = report.feed.age_ms?.cast_signed();
     if report.feed.late {
-        return Some(status.report_time_ms? - age_ms);
+        let is_interrupted = report.feed.resumption == Resumption::Pending;
+        let interruption_time_ms = status.interruption_time_ms.filter(|_| is_interrupted);
+        return interruption_time_ms.or(Some(status.report_time_ms? - age_ms));
     }
     let is_overdue = report.uptime_ms.is_some() && now_ms - evidence_time_ms > HEARTBEAT_TIMEOUT_MS;
     is_overdue.then_some(evidence_time_ms)
-}
-
-/// The start of the stall that the report describes, which may have begun on another node.
-fn find_late_start(status: &VehicleStatus) -> Option<i64> {
-    let stall = status.report.as_ref()?.stalls.first();
-    let ongoing = stall.filter(|stall| stall.age_ms == stall.duration_ms)?;
-    Some(status.report_time_ms? - ongoing.age_ms.cast_signed())
 }
 
 /// Why the feed of a vehicle whose report says so is late.
@@ -247,6 +262,7 @@ fn classify_vehicle(
     if has_link && working_links.clone().all(|link| link.backup) {
         reasons.push(format!("only the backup works: {}", list_names()));
     }
+    reasons.extend(report.iter().flat_map(|report| &report.warnings).cloned());
     let links = status.links.iter().filter(|link| !link.optional);
     reasons
         .extend(links.filter_map(|link| Some(format!("{}: {}", link.name, link.reason.as_ref()?))));

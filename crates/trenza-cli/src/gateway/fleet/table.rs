@@ -47,7 +47,12 @@ impl Table {
                 &mut status.packet_time_ms,
                 &mut status.update_time_ms,
             ];
-            let optional_times = [&mut status.report_time_ms, &mut status.feed_time_ms];
+            let optional_times = [
+                &mut status.report_time_ms,
+                &mut status.feed_time_ms,
+                &mut status.evidence_time_ms,
+                &mut status.interruption_time_ms,
+            ];
             for time_ms in times
                 .into_iter()
                 .chain(optional_times.into_iter().flatten())
@@ -166,6 +171,8 @@ fn inherit_report(new: VehicleStatus, old: &VehicleStatus) -> VehicleStatus {
         links: Arc::clone(&old.links),
         report: old.report.clone(),
         report_time_ms: old.report_time_ms,
+        evidence_time_ms: old.evidence_time_ms,
+        interruption_time_ms: old.interruption_time_ms,
         ..new
     }
 }

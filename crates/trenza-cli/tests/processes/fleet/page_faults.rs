@@ -1,10 +1,25 @@
 //! The fleet page shows nothing as current that is not.
 
+use trenza_cli::testbed::{Feed, FeedRate, Service};
 use trenza_emulator::Direction;
 
 use super::browser::Browser;
 use crate::operations::*;
 use crate::support::start_testbed;
+
+#[test]
+fn a_feed_is_marked_only_while_its_service_is_unverified() {
+    let testbed = start_clean_testbed(1, 1);
+    let browser = Browser::start();
+    browser.open_page(testbed.get_gateway_address(0));
+    wait_until("the mark", || {
+        testbed.connect(0, Service::Monitor).unwrap();
+        browser.list_texts(".service") == ["service unverified"]
+    });
+    let monitor = testbed.connect(0, Service::Monitor).unwrap();
+    let _feed = Feed::start(&monitor.client, &monitor.server, FeedRate::MONITOR).unwrap();
+    wait_until("no mark", || browser.list_texts(".service") == [""]);
+}
 
 #[test]
 fn old_figures_are_dated_or_hidden() {

@@ -4,14 +4,13 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crate::protocol::Refusal;
-use crate::relay::dialer::CONNECT_TIMEOUT;
 
 /// A program that has more to send does so within this time, after a reset too.
 const INPUT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A gateway confirms bytes before it knows whether the service takes them. A stream that follows
-/// a refusal therefore has to outlast the refused one by this time.
+/// a refusal therefore has to last for this time and an RTT.
 const REFUSAL_MARGIN: Duration = Duration::from_secs(1);
-/// A stream that was refused after a longer time had reached its service.
+/// A UDP stream that was refused after a longer time had reached its service.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(12);
 /// Resets that are further apart are separate faults.
 const MAX_RESET_INTERVAL: Duration = Duration::from_secs(12);
@@ -60,7 +59,7 @@ struct Failure {
     start_time: Instant,
     time: Instant,
     cause: FailureCause,
-    /// The longest that one of the successive streams took to fail.
+    /// The longest that ICMP errors took to refuse one of the successive UDP streams.
     refusal_delay: Duration,
     /// When a later stream was first seen to carry the feed.
     resume_time: Option<Instant>,
@@ -69,6 +68,15 @@ struct Failure {
 }
 
 impl Failure {
+    /// Whether ICMP errors have caused it, which only further datagrams and time can repeat.
+    fn is_udp_refusal(&self, is_udp: bool) -> bool {
+        is_udp
+            && matches!(
+                self.cause,
+                FailureCause::Refused(Refusal::ServiceUnreachable)
+            )
+    }
+
     /// Records the latest input, and returns whether the datagrams since `resume_time` would have
     /// caused a refusal by `now`.
     fn has_passed_datagrams(&mut self, now: Instant, input_time: Option<Instant>) -> bool {
@@ -106,6 +114,8 @@ pub struct Progress {
     reset_time: Option<Instant>,
     /// The same for a connection that its program had finished, unless another has completed since.
     pub finished_reset_time: Option<Instant>,
+    /// When a connection was last reset soon after the previous one.
+    repeated_reset_time: Option<Instant>,
 }
 
 /// Updates `reset_time`, and returns whether the reset is a repetition. Those of connections that one
@@ -133,6 +143,10 @@ impl Progress {
                 FailureCause::Abandoned | FailureCause::Expired
             )
         })
+    }
+
+    pub fn has_repeated_resets(&self, now: Instant) -> bool {
+        (self.repeated_reset_time).is_some_and(|time| now - time < MAX_RESET_INTERVAL)
     }
 
     /// The agent's previous process has reset the feed.
@@ -180,20 +194,13 @@ impl Progress {
             return;
         }
         let cause = self.detect_repeated_reset(now, cause, lifetime);
+        if let FailureCause::RepeatedReset = cause {
+            self.repeated_reset_time = Some(now);
+        }
         let previous = self.failure.as_ref();
         let previous = previous.filter(|failure| now - failure.time < INPUT_TIMEOUT);
         let times = previous.map(|failure| failure.start_time).into_iter();
         let start_time = times.chain(self.oldest_arrival).min().unwrap_or(now);
-        // A TCP stream is refused this late if its service's host is silent. The next stream is then
-        // refused only at the timeout of its connection attempt.
-        let is_host_silent = matches!(cause, FailureCause::Refused(Refusal::ServiceUnreachable))
-            && !self.is_udp
-            && lifetime > CONNECT_TIMEOUT / 2;
-        let lifetime = if is_host_silent {
-            CONNECT_TIMEOUT + self.rtt
-        } else {
-            lifetime
-        };
         let refusal_delay = (previous.map(|failure| failure.refusal_delay))
             .max(Some(lifetime).filter(|lifetime| *lifetime <= MAX_REFUSAL_DELAY));
         self.record_wait(now, Some(start_time));
@@ -278,12 +285,13 @@ impl Progress {
         }
         let is_recent = now - failure.time < INPUT_TIMEOUT;
         let is_resolved = match (failure.resume_time, failure.cause) {
+            (Some(time), _) if failure.is_udp_refusal(flows.is_udp) => {
+                (!has_input || failure.has_passed_datagrams(now, self.last_input_time))
+                    && now - time > failure.refusal_delay.max(UDP_REFUSAL_DELAY) + REFUSAL_MARGIN
+            }
+            // A connection attempt that takes longer is measured where it is made.
             (Some(time), FailureCause::Refused(_) | FailureCause::RepeatedReset) => {
-                let min_delay = UDP_REFUSAL_DELAY * u32::from(flows.is_udp);
-                let is_tested = !flows.is_udp
-                    || !has_input
-                    || failure.has_passed_datagrams(now, self.last_input_time);
-                is_tested && now - time > failure.refusal_delay.max(min_delay) + REFUSAL_MARGIN
+                now - time > REFUSAL_MARGIN + self.rtt
             }
             (Some(_), _) => true,
             (None, _) if flows.is_udp => !has_input,
@@ -365,7 +373,7 @@ mod tests {
     }
 
     #[test]
-    fn a_refusal_lasts_until_a_later_stream_outlasts_the_refused_one() {
+    fn a_refusal_lasts_until_a_later_stream_has_outlasted_the_margin() {
         let (start, mut progress) = (Instant::now(), Progress::default());
         let get_time = |seconds| start + Duration::from_secs(seconds);
         let cause = FailureCause::Refused(Refusal::ServiceUnreachable);
@@ -374,8 +382,8 @@ mod tests {
             (5, 5, true),
             (99, 0, true),
             (100, 0, true),
-            (110, 0, true),
-            (112, 0, false),
+            (101, 0, true),
+            (102, 0, false),
         ] {
             let flows = Observation {
                 latest_open_time: (second >= 100).then(|| get_time(100)),
@@ -406,12 +414,7 @@ mod tests {
     #[test]
     fn a_program_that_only_reads_ends_a_refusal() {
         assert!(!is_failing_after_refusal(0, 2));
-    }
-
-    #[test]
-    fn the_refusal_of_an_established_stream_outlasts_the_next_connection_attempt() {
-        assert!(is_failing_after_refusal(3600, 10));
-        assert!(!is_failing_after_refusal(3600, 12));
+        assert!(!is_failing_after_refusal(10, 2));
     }
 
     #[test]
