@@ -32,6 +32,9 @@ pub fn run(path: &Path) -> Result<()> {
         AnyConfig::Gateway(config) => {
             config.load_ticket_secret().with_context(describe)?;
             config.ensure_features().with_context(describe)?;
+            (config.upload_store.iter())
+                .try_for_each(crate::upload::ensure_store_support)
+                .with_context(describe)?;
             (config.tls, config.state_directory, Role::Gateway)
         }
     };

@@ -33,9 +33,9 @@ enum Command {
     Send(upload::send_command::SendArguments),
     /// Log the spool's finished files as complete, so that a reboot does not mark them as truncated.
     SyncSpool(config::ConfigArgument),
-    /// Mark the mount points that hide an earlier copy of a gateway's store. Needs root.
-    #[command(hide = true)]
-    MarkHiddenStores(config::ConfigArgument),
+    /// Begin a gateway's directory store, or adopt a copy of it.
+    #[command(subcommand)]
+    Store(upload::store_command::StoreCommand),
     /// Show the state of the running agent, gateway or connector.
     Status(status::command::StatusArguments),
     /// Create, issue and revoke certificates.
@@ -75,7 +75,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Agent(arguments) => run_on_main_thread(agent::run(&arguments)),
         Command::Send(arguments) => run_on_main_thread(upload::send_command::run(&arguments)),
         Command::SyncSpool(argument) => upload::sync_spool(&argument.config),
-        Command::MarkHiddenStores(argument) => upload::mark_hidden_stores(&argument.config),
+        Command::Store(command) => run_on_main_thread(upload::store_command::run(&command)),
         Command::Status(arguments) => run_on_main_thread(status::command::run(&arguments)),
         Command::Cert(arguments) => cert::run(&arguments),
         Command::Check(argument) => check::run(&argument.config),

@@ -26,7 +26,7 @@ use crate::control::{ControlHandler, ControlListener};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
 use crate::service::Services;
 use crate::status::{GatewayStatus, ServiceStatus, Status, StatusSource, http};
-use crate::upload::{Manifest, UploadReceiver};
+use crate::upload::{Manifest, UploadReceiver, start_store_query};
 
 /// Threads for status and metrics, which must not delay the endpoint's workers.
 const BACKGROUND_THREAD_COUNT: usize = 4;
@@ -104,6 +104,7 @@ async fn serve(
     let credentials = CredentialSource::Channel(receiver);
     let (expiring_peers, connector_channels) = mpsc::unbounded_channel();
     let services = Services::new(&config.state_directory, config.node_id);
+    let store_claims = start_store_query(&config, credentials.clone());
     let node = Arc::new(Node {
         services: Arc::clone(&services),
         connector_services: ConnectorServices::new(
@@ -116,9 +117,19 @@ async fn serve(
             },
             &server_config.limits,
         ),
-        cluster: Cluster::new(&config, credentials, &fleet, cluster_runtime.clone()),
+        cluster: Cluster::new(
+            &config,
+            credentials,
+            &fleet,
+            &store_claims,
+            cluster_runtime.clone(),
+        ),
         fleet: Arc::clone(&fleet),
-        uploads: UploadReceiver::open(config.upload_store.as_ref(), &config.state_directory)?,
+        uploads: UploadReceiver::open(
+            config.upload_store.as_ref(),
+            &config.state_directory,
+            &store_claims,
+        ),
         reloads: watch::Sender::default(),
         connections: TaskTracker::new(),
         flows: TaskTracker::new(),

@@ -312,6 +312,9 @@ pub struct UploadStatus {
     pub saved_count: u64,
     pub saved_bytes: u64,
     pub failed_attempt_count: u64,
+    /// On a gateway, why its store refuses uploads.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store_error: Option<String>,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]

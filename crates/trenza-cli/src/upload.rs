@@ -14,6 +14,8 @@ mod slots;
 mod source;
 mod spool;
 mod store;
+pub mod store_command;
+mod store_query;
 mod transfer;
 
 use std::fmt::Display;
@@ -24,7 +26,8 @@ pub use self::counters::UploadCounters;
 pub use self::receiver::UploadReceiver;
 pub use self::sender::LocalRelay;
 pub use self::spool::{NamePattern, OwnDirectories, Spool, ensure_spool_support, sync_spool};
-pub use self::store::mark_hidden_stores;
+pub use self::store::{StoreClaim, StoreClaims, ensure_store_support};
+pub use self::store_query::start_store_query;
 
 /// A file is saved, and resumed, in parts of this many bytes. Part of the stored format.
 const PART_LENGTH: u64 = 1 << 20;
@@ -88,8 +91,6 @@ enum Cause {
     Rejected,
     #[error("the transfer was interrupted")]
     Interrupted,
-    #[error("the store is busy")]
-    StoreBusy,
     #[error("other uploads have filled the store")]
     NoSpace,
 }

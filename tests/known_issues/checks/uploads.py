@@ -44,10 +44,11 @@ def check_wrong_bind_mount_on_one_node(has_trigger):
     require_condition(record_path.exists, "first record")
     run_shell("cp -a store backup")
     if has_trigger:
-        first_record = record_path.read_text()
         require_condition(lambda: os.system("umount view") == 0, "unmount")
         run_shell("mount --bind backup view")
-        require_condition(lambda: record_path.read_text() != first_record, "adoption")
+        require_condition(
+            lambda: "it is a copy" in Path("gateway-0.log").read_text(), "refusal"
+        )
     # The other node verifies its store again after this time.
     time.sleep(3)
     (SPOOL / "second").write_text("second")

@@ -55,6 +55,7 @@ const UPLOADS: &[Definition<UploadStatus>] = &[
     ("uploads_saved", Counter, "Receipts", |u| u.saved_count as f64),
     ("uploads_saved_bytes", Counter, "Size of the files with a receipt", |u| u.saved_bytes as f64),
     ("uploads_failed_attempts", Counter, "Attempts without a receipt", |u| u.failed_attempt_count as f64),
+    ("upload_store_unavailable", Gauge, "1 while a gateway's store refuses uploads", |u| u.store_error.is_some().into()),
 ];
 
 #[rustfmt::skip]

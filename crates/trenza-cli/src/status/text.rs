@@ -231,8 +231,9 @@ fn format_traffic(traffic: &Traffic) -> [String; 4] {
 }
 
 fn format_uploads(uploads: &UploadStatus) -> String {
+    let error = (uploads.store_error.as_ref()).map_or(String::new(), |error| format!("\n{error}"));
     format!(
-        "Uploads: {} active, {} saved ({}), {} failed attempts",
+        "Uploads: {} active, {} saved ({}), {} failed attempts{error}",
         uploads.active_count,
         uploads.saved_count,
         DecimalBytes(uploads.saved_bytes),

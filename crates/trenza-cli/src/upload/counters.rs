@@ -35,6 +35,7 @@ impl UploadCounters {
             saved_count: self.saved_count.load(Relaxed),
             saved_bytes: self.saved_bytes.load(Relaxed),
             failed_attempt_count: self.failed_attempt_count.load(Relaxed),
+            store_error: None,
         }
     }
 }

@@ -45,13 +45,10 @@ impl MountTable {
         (self.find_mount(path)).is_some_and(|mount| mount.is_whole && mount.mount_point == path)
     }
 
-    /// Whether `path`, which has no symbolic links, is absent or has nothing mounted on it. Kernels
-    /// before 5.8 report no mount ID, and every existing directory then counts as mounted.
-    pub fn is_unmounted(&self, path: &Path) -> bool {
-        match self.find_mount(path) {
-            Some(mount) => mount.mount_point != path,
-            None => path.try_exists().is_ok_and(|exists| !exists),
-        }
+    /// Whether something is mounted on `path`, which has no symbolic links.
+    pub fn is_mounted(&self, path: &Path) -> bool {
+        path.parent().is_none()
+            || (self.find_mount(path)).is_some_and(|mount| mount.mount_point == path)
     }
 
     /// For `path` on the overlay `mount_id`: the overlay's `upperdir`, and the path relative to that.
@@ -65,13 +62,23 @@ impl MountTable {
         ))
     }
 
-    /// The mount that holds `path`. Skips bind mounts of a directory onto itself, which sandboxes
-    /// create, and which make a bare mount point look mounted.
+    /// The mount that holds `path`, which has no symbolic links. Skips bind mounts of a directory onto
+    /// itself, which sandboxes create, and which make a bare mount point look mounted.
     fn find_mount(&self, path: &Path) -> Option<&Mount> {
-        let status = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
         let find_by_id = |id| self.0.iter().find(|mount| mount.id == id);
-        let has_id = status.stx_mask & StatxFlags::MNT_ID.bits() != 0;
-        let mut mount = find_by_id(has_id.then_some(status.stx_mnt_id)?)?;
+        let list_candidates =
+            || (self.0.iter()).filter(|mount| path.starts_with(&mount.mount_point));
+        // A path lookup enters the child mount that is nearest to the root, which hides the others.
+        let get_depth = |mount: &&Mount| mount.mount_point.as_os_str().len();
+        let mut mount = list_candidates()
+            .filter(|mount| mount.id == mount.parent_id || find_by_id(mount.parent_id).is_none())
+            .min_by_key(get_depth)?;
+        while let Some(child) = list_candidates()
+            .filter(|child| child.parent_id == mount.id && child.id != mount.id)
+            .min_by_key(get_depth)
+        {
+            mount = child;
+        }
         while !mount.is_whole
             && let Some(parent) = find_by_id(mount.parent_id)
             && parent.id != mount.id

@@ -15,7 +15,7 @@ use tracing::{debug, info, warn};
 
 use super::name::validate_file;
 use super::sender_check::{SenderCheck, confirm_vehicle, wait_for_other_sender};
-use super::store::Store;
+use super::store::{Store, StoreClaims};
 use super::transfer::{Progress, Transfer};
 use super::{Cause, FailureKind, Manifest, Reply, UploadCounters, compute_buffer_cost};
 use crate::config::StoreLocation;
@@ -30,7 +30,8 @@ const GROWING_WINDOW_COUNT: usize = 4;
 const WINDOW_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct UploadReceiver {
-    store: Option<Store>,
+    /// The error says why the configured store cannot work in this process.
+    store: Option<Result<Store, String>>,
     counters: UploadCounters,
     window_slots: Semaphore,
     /// The files that are being received, with the IDs of their connections. Each further attempt notifies.
@@ -38,21 +39,34 @@ pub struct UploadReceiver {
 }
 
 impl UploadReceiver {
-    /// Without a `location`, every upload fails.
-    pub fn open(location: Option<&StoreLocation>, state_directory: &Path) -> Result<Self> {
-        let store = location
-            .map(|location| Store::open(location, state_directory))
-            .transpose();
-        Ok(Self {
-            store: store.context("upload_store")?,
+    /// Never fails, because feeds need no store. Without a usable `location`, every upload fails.
+    pub fn open(
+        location: Option<&StoreLocation>,
+        state_directory: &Path,
+        claims: &Arc<StoreClaims>,
+    ) -> Self {
+        let store = location.map(|location| {
+            Store::open(location, state_directory, claims)
+                .map_err(|error| format!("upload_store is unusable: {error:#}"))
+                .inspect_err(|error| warn!(error, "this process refuses all uploads"))
+        });
+        Self {
+            store,
             counters: UploadCounters::default(),
             window_slots: Semaphore::new(GROWING_WINDOW_COUNT),
             active_files: Mutex::default(),
-        })
+        }
     }
 
     pub fn get_status(&self) -> UploadStatus {
-        self.counters.take_snapshot()
+        let store_error = self.store.as_ref().and_then(|store| match store {
+            Ok(store) => store.get_error(),
+            Err(error) => Some(error.clone()),
+        });
+        UploadStatus {
+            store_error,
+            ..self.counters.take_snapshot()
+        }
     }
 
     /// Receives the file on `stream` and answers with a receipt or a failure. It never blocks, and
@@ -93,9 +107,7 @@ impl UploadReceiver {
             Err(error) => {
                 let description = format!("{error:#}");
                 let kind = match error.downcast_ref() {
-                    Some(Cause::Interrupted | Cause::StoreBusy | Cause::NoSpace) => {
-                        FailureKind::Interrupted
-                    }
+                    Some(Cause::Interrupted | Cause::NoSpace) => FailureKind::Interrupted,
                     Some(Cause::Rejected) => FailureKind::Rejected,
                     None => FailureKind::NotStored,
                 };
@@ -126,6 +138,7 @@ impl UploadReceiver {
         validate_file(&manifest.name, manifest.size).context(Cause::Rejected)?;
         // This is no rejection of the file: the agent then tries another gateway.
         let store = (self.store.as_ref()).context("the gateway has no upload_store")?;
+        let store = store.as_ref().map_err(|error| anyhow!("{error}"))?;
         // Waiting here would leave unread data that blocks the connection's other uploads.
         let _budget = (budget
             .try_acquire_many(compute_buffer_cost(manifest.size))

@@ -1,6 +1,7 @@
 //! The upload store, which nodes share without a coordinator (docs/stored-formats.md,
 //! journal/upload-store.md).
 
+mod claim;
 mod directory;
 mod heartbeat;
 mod isolation;
@@ -20,6 +21,8 @@ use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 
+pub use self::claim::{StoreClaim, StoreClaims};
+pub use self::directory::Adoption;
 use self::directory::DirectoryStore;
 use self::heartbeat::Heartbeat;
 pub use self::isolation::forward_wakes;
@@ -30,7 +33,7 @@ use super::sender_check::SenderCheck;
 use super::transfer::Transfer;
 use super::{Cause, Manifest, PART_LENGTH};
 use crate::backoff::Backoff;
-use crate::config::{Config, GatewayConfig, StoreLocation};
+use crate::config::StoreLocation;
 use crate::daemon::descriptors::compute_reserve;
 
 /// Holds unfinished uploads. Change the version if an earlier release would misread them.
@@ -41,7 +44,7 @@ const NAME_TAG_LENGTH: usize = 6;
 const MAX_CONFLICT_COUNT: usize = 8;
 const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(2);
 /// A first start waits this long, so that a store that answers exists once the gateway is ready.
-const ADOPTION_TIMEOUT: Duration = Duration::from_millis(500);
+const CREATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 tokio::task_local! {
     /// The check of the task's upload, for the S3 client's own retries of a conditional write.
@@ -66,18 +69,23 @@ pub struct Store {
 }
 
 impl Store {
-    /// Succeeds in any state of the store, because feeds do not need it.
-    pub fn open(location: &StoreLocation, state_directory: &Path) -> Result<Self> {
+    /// Fails only as [`ensure_store_support`] does, and not for the state of the store.
+    pub fn open(
+        location: &StoreLocation,
+        state_directory: &Path,
+        claims: &Arc<StoreClaims>,
+    ) -> Result<Self> {
         let backend = Arc::new(match location {
             StoreLocation::Directory(root) => {
-                Backend::Directory(Box::new(DirectoryStore::new(root, state_directory)))
+                directory::ensure_system_calls()?;
+                let store = DirectoryStore::new(root, state_directory, Arc::clone(claims));
+                Backend::Directory(Box::new(store))
             }
             StoreLocation::S3 { bucket, prefix } => {
                 Backend::S3(Box::new(S3Store::open(bucket, prefix)?))
             }
         });
-        let is_first_start =
-            matches!(&*backend, Backend::Directory(directory) if directory.is_first_start());
+        let is_first_start = claims.list_own_claims().is_empty();
         let runtime = match *backend {
             Backend::Directory(_) => StoreRuntime::start_isolated()?,
             Backend::S3(_) => StoreRuntime::start_with_io()?,
@@ -86,13 +94,13 @@ impl Store {
         let expiring_backend = Arc::clone(&backend);
         runtime.spawn(async move {
             if let Backend::Directory(directory) = &*expiring_backend {
-                directory.check_root();
+                directory.prepare_root();
                 let _ = check_sender.send(());
                 directory.run_maintenance().await;
             }
         });
         if is_first_start {
-            let _ = check_receiver.recv_timeout(ADOPTION_TIMEOUT);
+            let _ = check_receiver.recv_timeout(CREATION_TIMEOUT);
         }
         Ok(Self {
             backend,
@@ -100,6 +108,14 @@ impl Store {
             io_count: Arc::default(),
             stalled_attempts: Arc::default(),
         })
+    }
+
+    /// Why a directory store refuses uploads. Does not block.
+    pub fn get_error(&self) -> Option<String> {
+        match &*self.backend {
+            Backend::Directory(directory) => directory.get_error(),
+            Backend::S3(_) => None,
+        }
     }
 
     /// Whether uploads wait for the store in bursts, which would make their receive windows grow.
@@ -152,13 +168,13 @@ impl Store {
     }
 }
 
-/// `trenza mark-hidden-stores`, which the unit runs with the privileges that the gateway lacks.
-pub fn mark_hidden_stores(config_path: &Path) -> Result<()> {
-    if let Some(StoreLocation::Directory(path)) = &GatewayConfig::load(config_path)?.upload_store {
-        (directory::mark_hidden_stores(path))
-            .with_context(|| format!("upload_store {}", path.display()))?;
+/// Fails if this host or this process's environment lacks what `location` needs. Does not access the store.
+pub fn ensure_store_support(location: &StoreLocation) -> Result<()> {
+    match location {
+        StoreLocation::Directory(_) => directory::ensure_system_calls(),
+        StoreLocation::S3 { bucket, prefix } => S3Store::open(bucket, prefix).map(drop),
     }
-    Ok(())
+    .context("key upload_store")
 }
 
 /// Limits the small files that a node saves at once, so that they leave the descriptors that are

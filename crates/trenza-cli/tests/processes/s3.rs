@@ -224,9 +224,7 @@ fn s3_keeps_a_file_that_takes_the_name_during_an_assembly() {
     let (pause_sender, pauses) = mpsc::channel();
     let (testbed, server) = start_proxied_testbed(move |request_line| {
         if request_line.contains("?uploads") {
-            let (resume_sender, resume_receiver) = mpsc::channel::<()>();
-            drop(pause_sender.send(resume_sender));
-            let _ = resume_receiver.recv();
+            pause_request(&pause_sender);
         }
         None
     });
@@ -257,43 +255,36 @@ fn s3_keeps_an_abandoned_assembly_for_a_delayed_rerun_of_send() {
     assert_rerun_reuses_assembly(true);
 }
 
-/// A known issue that depends on timing, so the marker accepts both results.
+/// The sender passes the check before the first completion request, and fails that before its retry.
 #[test]
 #[ignore = "needs SeaweedFS; scripts/test runs it"]
-#[should_panic(expected = "the assembly was")]
 fn s3_keeps_an_assembly_whose_rerun_ends_between_the_sender_checks() {
-    let (testbed, _server, pauses) = start_testbed_with_paused_assemblies();
-    let (agent, gateway) = (&testbed.agents[0], &testbed.gateways[0]);
-    let wait_for_attempt = || {
-        let status = get_status(gateway);
-        wait_until("an attempt of the rerun", || {
-            get_status(gateway)["uploads"] != status["uploads"]
-        });
-    };
-    let mut command = create_send_command(&testbed, "scan.dcm", &generate_bytes(2 * MIB));
+    static ASSEMBLY_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let (pause_sender, pauses) = mpsc::channel();
+    let (testbed, server) = start_proxied_testbed(move |request_line| {
+        ASSEMBLY_COUNT.fetch_add(request_line.contains("?uploads").into(), Relaxed);
+        (is_completion(request_line) && pause_request(&pause_sender)).then_some(503)
+    });
+    let (agent, content) = (&testbed.agents[0], generate_bytes(2 * MIB));
+    let mut command = create_send_command(&testbed, "scan.dcm", &content);
     let first_run = agent.spawn_logged(&mut command).unwrap();
     let pause = pauses.recv_timeout(WAIT_TIMEOUT).unwrap();
-    drop(first_run);
-    let rerun = agent.spawn_logged(&mut command).unwrap();
-    // The rerun's backoff reaches its maximum.
-    thread::sleep(Duration::from_secs(6));
-    wait_for_attempt();
+    drop((first_run, pauses));
+    wait_for_status(agent, "/uploads/active_count", 0);
+    // This upload follows the reset on the same connection.
+    run_successfully(&mut create_send_command(&testbed, "other", b"other"));
     drop(pause);
-    pauses.try_iter().for_each(drop);
-    wait_for_attempt();
-    thread::sleep(Duration::from_millis(300));
-    drop(rerun);
-    wait_until("the end of the attempt", || {
-        pauses.try_iter().for_each(drop);
-        get_status(gateway)["uploads"]["active_count"] == 0
-    });
-    let mut last_run = agent.spawn_logged(&mut command).unwrap();
-    wait_until("the last run's exit", || {
-        assert!(pauses.try_recv().is_err(), "the assembly was repeated");
-        last_run.0.try_wait().unwrap().is_some()
-    });
-    assert!(last_run.wait_for_exit().unwrap().success());
-    panic!("the assembly was reused in this run");
+    wait_for_status(&testbed.gateways[0], "/uploads/active_count", 0);
+    assert_eq!(server.list_keys("uploads/ambulance-001").len(), 1);
+    run_successfully(&mut command);
+    assert_eq!(ASSEMBLY_COUNT.load(Relaxed), 1, "the assembly was repeated");
+    assert!(server.read_upload("scan.dcm") == content);
+}
+
+/// Waits until the channel that it sends is dropped. Returns false if nothing receives that.
+fn pause_request(pause_sender: &mpsc::Sender<mpsc::Sender<()>>) -> bool {
+    let (resume_sender, resume_receiver) = mpsc::channel();
+    pause_sender.send(resume_sender).is_ok() && resume_receiver.recv().is_err()
 }
 
 /// Each CreateMultipartUpload request waits until the channel that it sends is dropped.
@@ -301,9 +292,7 @@ fn start_testbed_with_paused_assemblies() -> (Testbed, S3Server, mpsc::Receiver<
     let (pause_sender, pauses) = mpsc::channel();
     let (testbed, server) = start_proxied_testbed(move |request_line| {
         if request_line.contains("?uploads") {
-            let (resume_sender, resume_receiver) = mpsc::channel::<()>();
-            drop(pause_sender.send(resume_sender));
-            let _ = resume_receiver.recv();
+            pause_request(&pause_sender);
         }
         None
     });
@@ -335,6 +324,19 @@ fn assert_rerun_reuses_assembly(is_delayed: bool) {
     });
     assert!(rerun.wait_for_exit().unwrap().success());
     assert!(server.read_upload("scan.dcm") == content);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS; scripts/test runs it"]
+fn s3_saves_large_files_and_replaces_none_if_head_is_forbidden() {
+    let (testbed, server) =
+        start_proxied_testbed(|request_line| request_line.starts_with("HEAD").then_some(403));
+    let contents = [2 * MIB, 3 * MIB].map(generate_bytes);
+    for content in &contents {
+        run_successfully(&mut create_send_command(&testbed, "scan.dcm", content));
+    }
+    assert!(server.read_upload("scan.dcm") == contents[0]);
+    assert_eq!(server.list_keys("uploads").len(), 2);
 }
 
 #[test]
@@ -413,9 +415,7 @@ fn s3_retries_save_no_copy_of_a_file_that_has_grown() {
         let is_conditional = is_completion(request_line)
             || request_line == "PUT /fleet/uploads/ambulance-001/ecg.dat";
         is_conditional.then(|| {
-            let (resume_sender, resume_receiver) = mpsc::channel::<()>();
-            drop(pause_sender.send(resume_sender));
-            let _ = resume_receiver.recv();
+            pause_request(&pause_sender);
             503
         })
     });
@@ -439,27 +439,31 @@ fn s3_retries_save_no_copy_of_a_file_that_has_grown() {
 
 #[test]
 #[ignore = "needs SeaweedFS; scripts/test runs it"]
-#[should_panic(expected = "a short copy has the file's name")]
-fn s3_saves_no_copy_of_a_file_that_grows_during_the_last_write() {
+fn s3_keeps_both_versions_of_a_file_that_grows_during_the_last_write() {
     // The conditional request waits until the channel that it sends is dropped.
     let (pause_sender, pauses) = mpsc::channel();
     let (testbed, server) = start_proxied_testbed(move |request_line| {
         if request_line == "PUT /fleet/uploads/ambulance-001/ecg.dat" {
-            let (resume_sender, resume_receiver) = mpsc::channel::<()>();
-            drop(pause_sender.send(resume_sender));
-            let _ = resume_receiver.recv();
+            pause_request(&pause_sender);
         }
         None
     });
     let mut upload = Upload::start(&testbed, 0, "ecg.dat", 100).unwrap();
     let pause = pauses.recv_timeout(WAIT_TIMEOUT).unwrap();
-    std::fs::write(&upload.source_path, generate_bytes(200)).unwrap();
+    let (old_content, new_content) = (
+        std::fs::read(&upload.source_path).unwrap(),
+        generate_bytes(200),
+    );
+    std::fs::write(&upload.source_path, &new_content).unwrap();
     assert!(!upload.process.wait_for_exit().unwrap().success());
     drop((pause, pauses));
     wait_for_status(&testbed.gateways[0], "/uploads/active_count", 0);
+    run_successfully(&mut create_send_command(&testbed, "ecg.dat", &new_content));
     let keys = server.list_keys("uploads/ambulance-001");
-    assert!(
-        keys.is_empty(),
-        "a short copy has the file's name: {keys:?}"
+    let tagged_key = keys.iter().find(|key| !key.ends_with("/ecg.dat")).unwrap();
+    assert_eq!(server.read_upload("ecg.dat"), old_content);
+    assert_eq!(
+        server.read_upload(tagged_key.rsplit('/').next().unwrap()),
+        new_content
     );
 }

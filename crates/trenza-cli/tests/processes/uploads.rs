@@ -16,10 +16,17 @@ use trenza_cli::testbed::{Node, Process, Testbed, Upload};
 
 use crate::operations::*;
 
+/// Skips the files that identify a store.
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
     let files = entries.filter(|entry| entry.file_type().is_file());
-    files.map(walkdir::DirEntry::into_path).collect()
+    let is_identity = |path: &Path| {
+        path.ends_with(".trenza/store.json")
+            || path.with_file_name("").ends_with(".trenza/generations")
+    };
+    (files.map(walkdir::DirEntry::into_path))
+        .filter(|path| !is_identity(path))
+        .collect()
 }
 
 /// The most MiB that the checkpoint in the name of an unfinished file covers.

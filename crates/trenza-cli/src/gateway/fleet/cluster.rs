@@ -29,6 +29,7 @@ use crate::config::{GatewayConfig, HostPort};
 use crate::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
 use crate::state_file::StateFile;
 use crate::status::{NodeStatus, VehicleStatus};
+use crate::upload::{StoreClaim, StoreClaims};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,6 +55,8 @@ struct Update<Vehicle> {
     /// The sender's clock.
     time_ms: i64,
     vehicles: Vec<Vehicle>,
+    #[serde(default)]
+    stores: Vec<StoreClaim>,
 }
 
 #[derive(Default)]
@@ -71,6 +74,7 @@ struct Peer {
 
 pub struct Cluster {
     fleet: Arc<Fleet>,
+    store_claims: Arc<StoreClaims>,
     /// A random value by which a node recognizes an address as its own.
     instance: u64,
     credentials: CredentialSource,
@@ -88,11 +92,13 @@ impl Cluster {
         config: &GatewayConfig,
         credentials: CredentialSource,
         fleet: &Arc<Fleet>,
+        store_claims: &Arc<StoreClaims>,
         runtime: Handle,
     ) -> Arc<Self> {
         let (_, recorded_addresses) = StateFile::open(config.state_directory.join("nodes.json"));
         let cluster = Arc::new(Self {
             fleet: Arc::clone(fleet),
+            store_claims: Arc::clone(store_claims),
             instance: rand::random(),
             credentials,
             verifier: OnceLock::new(),
@@ -205,6 +211,7 @@ impl Cluster {
                 instance: self.instance,
                 time_ms: read_clock_ms(),
                 vehicles,
+                stores: self.store_claims.list_own_claims(),
             };
             write_message(&mut send, &update).await?;
         }
@@ -300,6 +307,7 @@ impl Cluster {
                 node_id != self.fleet.node_id,
                 "it has this node's node_id {node_id}"
             );
+            self.store_claims.record_answer(address, update.stores);
             let offset_ms = clock_offset.record_message(read_clock_ms(), update.time_ms);
             (self.fleet.table.lock().unwrap()).merge_vehicles(update.vehicles, offset_ms);
             let answered = PeerState {

@@ -1,14 +1,17 @@
 //! A store in a directory. A file is written once, under [`WORK_PREFIX`], and published as a hard
 //! link. These functions block, and run only on the store's own threads.
 
+mod adoption;
 mod checkpoint;
 pub mod cleanup;
 mod direct_io;
 mod generation;
-mod mounts;
+mod id_file;
+mod location;
 mod partial_file;
+mod platform;
 mod publication;
-mod restore;
+mod record;
 mod root;
 mod root_directory;
 mod share;
@@ -17,6 +20,7 @@ mod space;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
@@ -26,19 +30,23 @@ use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 use tracing::warn;
 
+pub use self::adoption::Adoption;
 use self::direct_io::write_blocks_at;
-pub use self::mounts::mark_hidden_stores;
 use self::partial_file::{PartialFile, classify_error, classify_read_error};
+pub use self::platform::ensure_system_calls;
 use self::publication::Publisher;
 use self::root::StoreRoot;
 use self::root_directory::RootDirectory;
 use self::share::Shares;
 use self::space::SpaceManager;
 use super::{
-    HashMismatch, KeyContent, Upload, WORK_PREFIX, create_small_file_slots, format_part_name,
+    HashMismatch, KeyContent, StoreClaims, Upload, WORK_PREFIX, create_small_file_slots,
+    format_part_name,
 };
 use crate::upload::transfer::Transfer;
 
+/// Every release creates it in its store.
+const METADATA_DIRECTORY: &str = ".trenza";
 const STAGED_NAME_PREFIX: &str = "staged-";
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
 /// Makes `utimensat` use the clock of the store's file system.
@@ -55,6 +63,7 @@ const CURRENT_TIMESTAMPS: Timestamps = {
 
 pub struct DirectoryStore {
     root: StoreRoot,
+    claims: Arc<StoreClaims>,
     space: SpaceManager,
     shares: Shares,
     small_file_slots: Semaphore,
@@ -63,9 +72,10 @@ pub struct DirectoryStore {
 
 impl DirectoryStore {
     /// Does not access `path`.
-    pub fn new(path: &Path, state_directory: &Path) -> Self {
+    pub fn new(path: &Path, state_directory: &Path, claims: Arc<StoreClaims>) -> Self {
         Self {
-            root: StoreRoot::new(path, state_directory),
+            root: StoreRoot::new(path, state_directory, Arc::clone(&claims)),
+            claims,
             space: SpaceManager::default(),
             shares: Shares::default(),
             small_file_slots: create_small_file_slots(),
@@ -73,33 +83,40 @@ impl DirectoryStore {
         }
     }
 
-    pub fn is_first_start(&self) -> bool {
-        !self.root.has_record()
+    /// Why uploads are refused. Does not block.
+    pub fn get_error(&self) -> Option<String> {
+        self.root.get_error()
     }
 
-    /// Adopts or verifies the store, so that a fault is logged before the first upload.
-    pub fn check_root(&self) {
-        if let Err(error) = self.root.open() {
-            warn!(%error, "uploads fail until upload_store is available");
-        }
+    /// Creates a new store. [`Self::run_maintenance`] logs a failure if it lasts.
+    pub fn prepare_root(&self) {
+        let _ = self.root.open();
     }
 
     pub async fn run_maintenance(&self) {
-        tokio::join!(self.run_expiry_loop(), self.root.watch_path());
+        self.claims.wait_for_first_query().await;
+        tokio::join!(
+            self.run_expiry_loop(),
+            self.root.watch_path(),
+            self.root.run_generation_loop()
+        );
     }
 
     async fn run_expiry_loop(&self) {
         loop {
             if let Ok(root) = self.root.open() {
                 cleanup::expire_uploads(&root.join(WORK_PREFIX), SystemTime::now());
-                self.root.renew_mount_mark();
+                id_file::renew_id_file_times(&root);
             }
             tokio::time::sleep(EXPIRY_INTERVAL).await;
+            // This renews the age of the generation's file too.
+            self.root.request_generation();
         }
     }
 
     /// Saves verified `content`, and returns the file's name in the store.
     pub async fn save_small_file(&self, upload: &Upload, content: &PutPayload) -> Result<String> {
+        self.claims.wait_for_first_query().await;
         let save = || async {
             let _slot = self.small_file_slots.acquire().await?;
             let root = self.root.open()?;
@@ -119,6 +136,7 @@ impl DirectoryStore {
 
     /// Resumes or starts the upload, and returns the file's name in the store.
     pub async fn save_large_file(&self, upload: &Upload, transfer: Transfer) -> Result<String> {
+        self.claims.wait_for_first_query().await;
         let result = match self.find_saved_name(upload).await? {
             Some(name) => Ok(name),
             None => {
@@ -219,7 +237,7 @@ impl DirectoryStore {
         on_read: &impl Fn(),
     ) -> Result<String> {
         // A consumer would otherwise get the file once for each attempt without a receipt.
-        self.root.ensure_generation(root)?;
+        self.root.ensure_pinned(root)?;
         let directory = &self.publisher.open_directory(root, upload).await?;
         let link = |key| async move {
             directory
@@ -239,7 +257,8 @@ impl DirectoryStore {
             current_root.is_same_instance(root),
             "upload_store was replaced during the upload"
         );
-        Ok(self.root.ensure_generation(&current_root)?)
+        self.root.request_generation();
+        Ok(self.root.ensure_pinned(&current_root)?)
     }
 
     fn delete_work_directory(&self, upload: &Upload) -> Result<()> {

@@ -30,7 +30,7 @@ impl StoreRuntime {
     }
 
     fn start(builder: &mut Builder) -> io::Result<Self> {
-        let nice_value = getpriority_process(None)? + NICE_INCREMENT;
+        let nice_value = getpriority_process(None).unwrap_or(0) + NICE_INCREMENT;
         let runtime = builder
             .thread_name("upload-store")
             .worker_threads(THREAD_COUNT)

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use md5::Md5;
@@ -46,7 +46,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// Beyond this count, a node aborts the oldest abandoned assembly.
 const MAX_ABANDONED_ASSEMBLY_COUNT: usize = 64;
 
-/// A multipart upload to `path` that has all verified parts under `prefix`, and no completion request yet.
+/// A multipart upload to `path` that has all verified parts under `prefix`.
 struct Assembly {
     prefix: Path,
     path: Path,
@@ -72,7 +72,10 @@ impl S3Store {
     pub fn open(bucket: &str, prefix: &Path) -> Result<Self> {
         let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
         // Sharing one provider keeps both connectors out of the requests for credentials.
-        let credentials = Arc::clone(builder.clone().build()?.credentials());
+        let default_client = builder.clone().build().context(
+            "cannot create the S3 client from the AWS_* variables and the system's CA certificates",
+        )?;
+        let credentials = Arc::clone(default_client.credentials());
         let (builder, link) = (
             builder.with_credentials(credentials),
             LinkConnector::default(),
@@ -124,8 +127,12 @@ impl S3Store {
     pub async fn save_small_file(&self, upload: &Upload, content: &PutPayload) -> Result<String> {
         let create = |key| async move {
             let _slot = self.small_file_slots.acquire().await?;
-            let (path, options) = (Path::parse(key)?, PutMode::Create.into());
-            let result = self.objects.put_opts(&path, content.clone(), options).await;
+            let path = Path::parse(key)?;
+            let write = || {
+                self.objects
+                    .put_opts(&path, content.clone(), PutMode::Create.into())
+            };
+            let result = write().await;
             // This proves the write without a read, which a consumer's removal could precede.
             if (result.as_ref()).is_ok_and(|put| is_confirmed_write(put, content)) {
                 return Ok(KeyContent::Same);
@@ -134,7 +141,11 @@ impl S3Store {
             // Any page with an ETag passes for a successful write, such as a proxy's maintenance page.
             match (is_new, self.compare_object(&path, upload).await?) {
                 (false, content) => Ok(content),
-                (true, KeyContent::Same | KeyContent::Unreadable) => Ok(KeyContent::Same),
+                (true, KeyContent::Same) => Ok(KeyContent::Same),
+                // A 403 may hide an absent key, whereas a refused second write proves the first.
+                (true, KeyContent::Unreadable) if !is_created(write().await)? => {
+                    Ok(KeyContent::Same)
+                }
                 (true, _) => bail!("S3 has accepted {path}, but does not return its content"),
             }
         };
@@ -245,36 +256,41 @@ impl S3Store {
     /// Verifies the parts under `prefix` and copies them to `key`, unless an object is there.
     async fn join_parts(&self, upload: &Upload, prefix: &Path, key: String) -> Result<KeyContent> {
         let path = Path::parse(key)?;
-        // The conditional request alone would find a taken name only after the copy.
-        match self.compare_object(&path, upload).await? {
-            KeyContent::Absent => {}
-            content => return Ok(content),
+        // The conditional request alone would find a taken name only after the copy. It has to decide
+        // after a 403, which S3 also gives for an absent key unless the policy allows every listing.
+        match self.objects.head(&path).await {
+            Err(Error::NotFound { .. } | Error::PermissionDenied { .. }) => {}
+            result => return self.compare_content(&path, result?.size, upload).await,
         }
-        let (
-            Assembly {
-                id, segment_ids, ..
-            },
-            is_reused,
-        ) = match self.take_abandoned_assembly(prefix, &path) {
+        let (assembly, is_reused) = match self.take_abandoned_assembly(prefix, &path) {
             Some(assembly) => (assembly, true),
             None => (self.create_assembly(upload, prefix, &path).await?, false),
         };
-        let completion = self
-            .conditional_objects
-            .complete_multipart(&path, &id, segment_ids);
+        let completion = (self.conditional_objects).complete_multipart(
+            &path,
+            &assembly.id,
+            assembly.segment_ids.clone(),
+        );
         let result = is_created(completion.await);
         if let Ok(true) = result {
             return Ok(KeyContent::Same);
         }
-        self.abort_assembly(&path, &id).await;
-        // A reused assembly may have expired. The object is then absent, so the caller tries again.
-        if !is_reused {
-            result?;
+        // The client checks the sender before each completion request, and a failed check stays so.
+        if result.is_err()
+            && let Err(error) = upload.sender_check.confirm_sender().await
+        {
+            self.keep_abandoned_assembly(assembly).await;
+            return Err(error);
         }
-        self.compare_object(&path, upload).await
+        self.abort_assembly(&path, &assembly.id).await;
+        match result {
+            Ok(_) => self.compare_object(&path, upload).await,
+            // A reused assembly may have expired, so the caller tries again.
+            Err(_) if is_reused => Ok(KeyContent::Absent),
+            Err(error) => Err(error),
+        }
     }
 
-    /// Fails if the sender has abandoned the attempt, and then keeps the assembly for the next one.
     async fn create_assembly(
         &self,
         upload: &Upload,
@@ -286,16 +302,15 @@ impl S3Store {
         if segment_ids.is_err() {
             self.abort_assembly(path, &id).await;
         }
-        let assembly = Assembly {
+        Ok(Assembly {
             prefix: prefix.clone(),
             path: path.clone(),
             id,
             segment_ids: segment_ids?,
-        };
-        let confirmation = upload.sender_check.confirm_sender();
-        let Err(error) = upload.heartbeat.wait_for_sender(confirmation).await else {
-            return Ok(assembly);
-        };
+        })
+    }
+
+    async fn keep_abandoned_assembly(&self, assembly: Assembly) {
         let oldest_assembly = {
             let mut assemblies = self.abandoned_assemblies.lock().unwrap();
             assemblies.push_back(assembly);
@@ -305,7 +320,6 @@ impl S3Store {
         if let Some(Assembly { path, id, .. }) = oldest_assembly {
             self.abort_assembly(&path, &id).await;
         }
-        Err(error)
     }
 
     fn take_abandoned_assembly(&self, prefix: &Path, path: &Path) -> Option<Assembly> {
@@ -373,11 +387,15 @@ impl S3Store {
     }
 
     async fn compare_object(&self, path: &Path, upload: &Upload) -> Result<KeyContent> {
-        let size = match self.objects.head(path).await {
-            Err(Error::NotFound { .. }) => return Ok(KeyContent::Absent),
-            Err(Error::PermissionDenied { .. }) => return Ok(KeyContent::Unreadable),
-            result => result?.size,
-        };
+        match self.objects.head(path).await {
+            Err(Error::NotFound { .. }) => Ok(KeyContent::Absent),
+            Err(Error::PermissionDenied { .. }) => Ok(KeyContent::Unreadable),
+            result => self.compare_content(path, result?.size, upload).await,
+        }
+    }
+
+    /// Compares the object at `path`, which has `size` bytes.
+    async fn compare_content(&self, path: &Path, size: u64, upload: &Upload) -> Result<KeyContent> {
         if size != upload.manifest.size {
             return Ok(KeyContent::Different);
         }

@@ -26,8 +26,10 @@ struct TestStore {
 impl TestStore {
     fn open(path: &Path, state_directory: TempDir) -> Self {
         let location = StoreLocation::Directory(path.into());
+        let claims = Arc::<StoreClaims>::default();
+        claims.end_first_query();
         Self {
-            store: Store::open(&location, state_directory.path()).unwrap(),
+            store: Store::open(&location, state_directory.path(), &claims).unwrap(),
             _state_directory: state_directory,
         }
     }

@@ -39,7 +39,7 @@ fn assert_original_refused(testbed: &mut Testbed) {
     replace_disk(testbed, "mount uploads.image uploads");
     run_script(testbed.directory(), "rm -rf uploads/filler*");
     let mut command = create_send_command(testbed, "refused", b"1");
-    assert_failure(&mut command, "but an earlier state of it");
+    assert_failure(&mut command, "is not the store");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use axum::extract::Request;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Redirect, Response};
 use tokio::runtime::Runtime;
-use trenza_cli::testbed::{Testbed, Upload};
+use trenza_cli::testbed::{Service, Testbed, Upload};
 
 use super::start_s3_nodes;
 use crate::operations::*;
@@ -123,7 +123,7 @@ fn a_maintenance_page_gives_no_receipt() {
 }
 
 /// Sends `abc` to a bucket that answers a write with `headers`, and whose consumer removes it at once.
-fn assert_receipt_beside_consumer<const N: usize>(headers: [(&'static str, &'static str); N]) {
+fn has_receipt_beside_consumer<const N: usize>(headers: [(&'static str, &'static str); N]) -> bool {
     let (testbed, _server) = start_with_mock(1, DEFAULT_TIMEOUT, move |method, _| async move {
         match method {
             Method::PUT => headers.into_response(),
@@ -131,12 +131,15 @@ fn assert_receipt_beside_consumer<const N: usize>(headers: [(&'static str, &'sta
         }
     });
     let output = create_send_command(&testbed, "report", b"abc").output();
-    assert!(output.unwrap().status.success(), "no receipt");
+    output.unwrap().status.success()
 }
 
 #[test]
 fn a_small_file_that_a_consumer_removes_at_once_gets_its_receipt() {
-    assert_receipt_beside_consumer([("etag", "\"900150983cd24fb0d6963f7d28e17f72\"")]);
+    assert!(has_receipt_beside_consumer([(
+        "etag",
+        "\"900150983cd24fb0d6963f7d28e17f72\""
+    )]));
 }
 
 const SSE_KMS_HEADER: (&str, &str) = ("x-amz-server-side-encryption", "aws:kms");
@@ -145,7 +148,7 @@ const SSE_KMS_HEADER: (&str, &str) = ("x-amz-server-side-encryption", "aws:kms")
 fn a_removed_file_gets_its_receipt_from_an_encrypted_bucket() {
     let sse_c_header = ("x-amz-server-side-encryption-customer-algorithm", "AES256");
     for header in [SSE_KMS_HEADER, sse_c_header] {
-        assert_receipt_beside_consumer([("etag", "\"1\""), header]);
+        assert!(has_receipt_beside_consumer([("etag", "\"1\""), header]));
     }
 }
 
@@ -167,10 +170,10 @@ fn a_maintenance_page_from_an_encrypted_bucket_gives_no_receipt() {
     wait_for_status(&testbed.gateways[0], "/uploads/saved_count", 0);
 }
 
+/// These answers equal those of a proxy that has discarded the write, so the vehicle keeps the file.
 #[test]
-#[should_panic(expected = "no receipt")]
-fn a_removed_file_gets_its_receipt_if_its_etag_is_no_md5() {
-    assert_receipt_beside_consumer([("etag", "\"1\"")]);
+fn a_removed_file_gets_no_receipt_if_nothing_confirms_its_write() {
+    assert!(!has_receipt_beside_consumer([("etag", "\"1\"")]));
 }
 
 #[test]
@@ -255,4 +258,48 @@ fn small_files_share_a_limited_number_of_connections() {
     wait_until("a write", || WRITE_COUNT.load(Relaxed) > 0);
     std::thread::sleep(Duration::from_secs(2));
     assert!(WRITE_COUNT.load(Relaxed) <= MAX_WRITE_COUNT);
+}
+
+#[test]
+fn a_write_that_only_a_403_follows_needs_a_refused_repetition_for_its_receipt() {
+    static WRITE_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let (testbed, _server) = start_with_mock(1, DEFAULT_TIMEOUT, |method, path| async move {
+        match method {
+            Method::PUT if path.ends_with("/stored") && WRITE_COUNT.fetch_add(1, Relaxed) > 0 => {
+                StatusCode::PRECONDITION_FAILED.into_response()
+            }
+            Method::PUT => describe_object(0),
+            _ => StatusCode::FORBIDDEN.into_response(),
+        }
+    });
+    run_successfully(&mut create_send_command(&testbed, "stored", b"abc"));
+    let mut command = create_send_command(&testbed, "discarded", b"abc");
+    assert_failure(&mut command, "does not return its content");
+}
+
+#[test]
+fn a_client_that_cannot_be_created_refuses_uploads_and_stops_no_feed() {
+    for (name, value) in [("AWS_TIMEOUT", "60"), ("SSL_CERT_FILE", "/dev/null")] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let environment = super::build_environment((testbed.ip(), 9).into());
+        let gateway = &mut testbed.gateways[0];
+        (gateway.merge_config(toml::toml! { upload_store = "s3://fleet/uploads" })).unwrap();
+        let [mut check, mut daemon] = ["check", "gateway"].map(|subcommand| {
+            let mut command = gateway.create_command(subcommand);
+            command
+                .env_clear()
+                .envs(environment.clone())
+                .env(name, value);
+            command
+        });
+        let reason = "cannot create the S3 client";
+        assert_failure(&mut check, reason);
+        gateway.process = Some(gateway.spawn_logged(&mut daemon).unwrap());
+        testbed.agents[0].start().unwrap();
+        testbed.connect(0, Service::Monitor).unwrap();
+        assert_failure(&mut create_send_command(&testbed, "report", b"1"), reason);
+        assert!(
+            run_successfully(&mut testbed.gateways[0].create_command("status")).contains(reason)
+        );
+    }
 }

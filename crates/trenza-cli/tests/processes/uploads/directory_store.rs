@@ -3,6 +3,9 @@
 mod capacity;
 mod faults;
 mod identity;
+mod migration;
+mod peers;
+mod platform;
 mod restores;
 mod units;
 
@@ -13,7 +16,7 @@ use std::process::Command;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Service, Testbed, Upload};
+use trenza_cli::testbed::{Node, Service, Testbed, Upload};
 
 use super::{find_upload_gateway, list_files, wait_for_parts};
 use crate::operations::*;
@@ -41,6 +44,16 @@ fn start_traced_gateway(testbed: &mut Testbed, system_call: &str, fault: &str, o
         format!("--inject={system_call}:{fault}"),
     ]);
     start_wrapped_gateway(testbed, &mut strace);
+}
+
+fn create_store_command(gateway: &Node, subcommand: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    (command.args(["store", subcommand, "--config"])).arg(gateway.config_path());
+    command
+}
+
+fn run_store_command(gateway: &Node, subcommand: &str) -> String {
+    run_successfully(&mut create_store_command(gateway, subcommand))
 }
 
 fn run_shell(testbed: &Testbed, script: &str) {
@@ -213,21 +226,6 @@ fn a_new_gateway_waits_for_a_mount_that_fstab_lists() {
     run_successfully(&mut command);
     run_beside_gateway(&testbed, "test -f 'data disk/uploads/ambulance-001/report'");
     assert!(!testbed.directory().join("data disk/uploads").exists());
-}
-
-#[test]
-fn a_store_is_recognized_after_a_copy_and_after_the_removal_of_its_content() {
-    let testbed = start_clean_testbed(1, 1);
-    let copy = "cp -a uploads copy && rm -r uploads && mv copy uploads";
-    let clear = "find uploads -mindepth 1 -delete";
-    for script in [copy, clear, copy] {
-        run_shell(&testbed, script);
-        let name = rand::random::<u64>().to_string();
-        Upload::start(&testbed, 0, &name, 100)
-            .unwrap()
-            .verify()
-            .unwrap();
-    }
 }
 
 #[test]

@@ -45,8 +45,7 @@ pub fn reclaim_space(
     now: SystemTime,
     get_shortfall: impl Fn(u64) -> u64,
 ) -> bool {
-    let own_bytes =
-        || read_entry(own_directory.to_owned(), now).map_or(0, |entry| entry.allocated_bytes);
+    let own_bytes = || measure_upload(own_directory);
     // Without a shortfall, the store has reached a limit that statvfs does not show.
     let had_shortfall = get_shortfall(own_bytes()) > 0;
     expire_uploads(work_directory, now);
@@ -97,6 +96,11 @@ pub fn measure_uploads(work_directory: &Path, own_directory: &Path, now: SystemT
         }
     }
     (active_bytes, reclaimable_bytes)
+}
+
+/// Returns the allocated bytes of the upload in `directory`.
+pub fn measure_upload(directory: &Path) -> u64 {
+    read_entry(directory.to_owned(), SystemTime::now()).map_or(0, |entry| entry.allocated_bytes)
 }
 
 fn list_entries(work_directory: &Path, now: SystemTime) -> Vec<WorkEntry> {

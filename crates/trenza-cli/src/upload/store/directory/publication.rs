@@ -171,7 +171,7 @@ impl VehicleDirectory<'_> {
             }
             Err(Errno::NOENT) => Ok(KeyContent::Absent),
             // The file system cannot exchange files, so the upload's other name gets a new entry.
-            Err(Errno::INVAL) => Ok(KeyContent::Different),
+            Err(Errno::INVAL | Errno::NOSYS) => Ok(KeyContent::Different),
             Err(error) => Err(error.into()),
         }
     }
@@ -211,7 +211,7 @@ fn is_unsynced(metadata: &Metadata) -> bool {
 }
 
 /// Reports a write error since `file` was opened, even if another process's sync has reported it.
-fn check_write_errors(file: &File) -> io::Result<()> {
+pub fn check_write_errors(file: &File) -> io::Result<()> {
     // SAFETY: the descriptor is open, and the call takes no pointer.
     let result =
         unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WAIT_BEFORE) };

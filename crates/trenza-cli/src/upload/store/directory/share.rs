@@ -1,5 +1,7 @@
-//! Keeps one vehicle from filling the store: it may add a file only if the bytes and inodes that it
-//! holds already are no more than those that stay free (journal/one-vehicle-filled-the-store.md).
+//! Keeps one vehicle from filling the store (journal/one-vehicle-filled-the-store.md).
+//!
+//! Invariant: a file is admitted only if its vehicle's earlier bytes and inodes are no more than
+//! those that stay free, and its bytes with that file are at most [`MAX_HELD_RATIO`] times as many.
 
 use std::collections::HashMap;
 use std::fs;
@@ -12,13 +14,15 @@ use anyhow::Result;
 use rustix::fs::{StatVfs, statvfs};
 use tokio::task::block_in_place;
 
-use super::cleanup::measure_uploads;
+use super::cleanup::{measure_upload, measure_uploads};
 use super::root_directory::RootDirectory;
 use super::space::get_allocated_bytes;
 use crate::upload::store::{Upload, WORK_PREFIX};
 
 /// A refusal also applies for this long to larger files, so that their retries list no directory.
 const REFUSAL_DURATION: Duration = Duration::from_secs(1);
+/// The largest file takes three quarters of the free space.
+const MAX_HELD_RATIO: u64 = 3;
 /// A vehicle with at most this many files is never refused for its inodes.
 const MIN_FILE_ALLOWANCE: u64 = 64;
 
@@ -67,7 +71,7 @@ impl Shares {
         let pending_bytes = share.pending_bytes.load(Relaxed);
         if !state.is_within_share(root, upload, pending_bytes)? {
             let reason = format!(
-                "No space left for vehicle {vehicle:?}, which holds more of upload_store than would stay free"
+                "No space left for vehicle {vehicle:?}, which would exceed its share of upload_store with {size} more bytes"
             );
             return Err(io::Error::new(ErrorKind::StorageFull, reason).into());
         }
@@ -86,8 +90,8 @@ impl ShareState {
     ) -> io::Result<bool> {
         let (statistics, size) = (statvfs(root.join(""))?, upload.manifest.size);
         let (free, total) = read_amounts(&statistics);
-        // The reservation decides on a file that does not fit, or has its space already.
-        if size > free.bytes {
+        // A file system without a size limit reports no blocks.
+        if total.bytes == 0 {
             return Ok(true);
         }
         // Unmeasured, the vehicle may hold all that is in use. The threshold rises again with the
@@ -99,7 +103,16 @@ impl ShareState {
             inodes: threshold.inodes.max(minimum.inodes / 2),
         };
         self.threshold = Some(threshold);
-        if free.bytes - size >= threshold.bytes + pending_bytes && free.inodes >= threshold.inodes {
+        let min_remaining_bytes = threshold.bytes.max(size.div_ceil(MAX_HELD_RATIO - 1));
+        if free.bytes >= size + pending_bytes + min_remaining_bytes
+            && free.inodes >= threshold.inodes
+        {
+            return Ok(true);
+        }
+        // An upload that has its whole reservation takes no more space.
+        if upload.manifest.has_several_parts()
+            && measure_upload(&root.join(upload.build_work_prefix())) >= size
+        {
             return Ok(true);
         }
         if (self.refusal).is_some_and(|(time, refused_size)| {
@@ -113,9 +126,10 @@ impl ShareState {
             bytes: free.bytes.midpoint(held_bytes),
             inodes: free.inodes.midpoint(held.inodes),
         });
-        let remaining_bytes = (free.bytes - size + reclaimable_bytes).saturating_sub(pending_bytes);
-        let is_within_share =
-            held_bytes <= remaining_bytes && held.inodes <= free.inodes.max(MIN_FILE_ALLOWANCE);
+        let remaining_bytes = (free.bytes + reclaimable_bytes).saturating_sub(size + pending_bytes);
+        let is_within_share = held_bytes.max((held_bytes + size).div_ceil(MAX_HELD_RATIO))
+            <= remaining_bytes
+            && held.inodes <= free.inodes.max(MIN_FILE_ALLOWANCE);
         if !is_within_share {
             self.refusal = Some((Instant::now(), size));
         }

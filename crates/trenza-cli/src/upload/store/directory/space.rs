@@ -27,8 +27,7 @@ const MARGIN_DIVISOR: u64 = 16;
 /// A new upload needs this many free inodes: four for its file and directories, and the rest so that
 /// the uploads in progress can publish theirs.
 const MIN_FREE_INODE_COUNT: u64 = 8;
-/// With its margin, a file of this size needs 1 MiB.
-const MIN_USABLE_SIZE: u64 = 512 << 10;
+const MIN_MARGIN: u64 = 512 << 10;
 /// A full store counts as failed once no upload has used it for this long.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(60);
 /// An attempt ends after this wait for space, because its sender may have gone.
@@ -79,7 +78,7 @@ impl SpaceManager {
     /// The caller checks the free space: an fallocate that fails first takes all of it from the other uploads.
     fn allocate_range(&self, file: &File, offset: u64, length: u64) -> io::Result<()> {
         match fallocate(file, FallocateFlags::KEEP_SIZE, offset, length) {
-            Ok(()) | Err(Errno::OPNOTSUPP) => self.record_activity(),
+            Ok(()) | Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::PERM) => self.record_activity(),
             Err(error) => return Err(error.into()),
         }
         Ok(())
@@ -163,15 +162,6 @@ fn find_last_save_time(root: &Path) -> Option<Instant> {
         .max()
 }
 
-/// Fails with ENOSPC unless the file system of `path` has room for a file of [`MIN_USABLE_SIZE`].
-pub fn check_free_space(path: &Path) -> io::Result<()> {
-    let statistics = statvfs(path)?;
-    if lacks_inodes(&statistics) || compute_shortfall(&statistics, MIN_USABLE_SIZE) > 0 {
-        return Err(Errno::NOSPC.into());
-    }
-    Ok(())
-}
-
 /// A file system without a limit reports no inodes.
 fn lacks_inodes(statistics: &StatVfs) -> bool {
     statistics.f_files != 0 && statistics.f_favail < MIN_FREE_INODE_COUNT
@@ -185,7 +175,7 @@ fn compute_shortfall(statistics: &StatVfs, missing_bytes: u64) -> u64 {
     }
     let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
     let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
-    let margin = (total_bytes / MARGIN_DIVISOR).clamp(MIN_USABLE_SIZE, MAX_MARGIN);
+    let margin = (total_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN, MAX_MARGIN);
     (missing_bytes + missing_bytes.min(margin)).saturating_sub(available_bytes)
 }
 

@@ -1,0 +1,161 @@
+//! An operator's decision that a directory is the store.
+//!
+//! Invariant: the new ID has an epoch above every known one, and names each store that it replaces
+//! as an ancestor. Gateways therefore move to it by themselves, and never back.
+
+use std::collections::BTreeSet;
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, fchown, lchown};
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use rustix::fs::CWD;
+use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::process::geteuid;
+
+use super::METADATA_DIRECTORY;
+use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_file};
+use super::location::ensure_mounted;
+use super::record::{StoreRecord, list_markers, normalize_path};
+use super::root::find_conflict;
+use super::root_directory::RootDirectory;
+use crate::upload::store::claim::{StoreClaim, StoreId};
+
+pub struct Adoption<'a> {
+    pub path: &'a Path,
+    pub state_directory: &'a Path,
+    /// A file of the gateway's user, who gets what root creates.
+    pub owner: Metadata,
+    pub peer_claims: Vec<StoreClaim>,
+}
+
+impl Adoption<'_> {
+    /// Makes the directory a new store, unless it is the store already.
+    pub fn initialize_store(&self) -> Result<StoreId> {
+        ensure_mounted(self.path)?;
+        fs_err::create_dir_all(self.path)?;
+        let (root, path) = (RootDirectory::open(self.path)?, normalize_path(self.path)?);
+        // Other nodes may continue to use the store at this node's former path.
+        let record = Some(self.read_record()).filter(|record| record.path == path);
+        let record = record.unwrap_or_default();
+        match read_id_file(&root)? {
+            IdFile::Absent => self.assign_id(&root, &record, BTreeSet::new(), 0),
+            IdFile::Valid(store)
+                if (record.pin.as_ref()).is_none_or(|pin| pin.store.is_related_to(&store))
+                    && find_conflict(&root, &store, self.list_claims(&record))?.is_none() =>
+            {
+                Ok(store)
+            }
+            _ => bail!(
+                "it has the {ID_FILE_PATH} of a copy or of another store: run `trenza store adopt` \
+                 to use it"
+            ),
+        }
+    }
+
+    /// Makes the directory the successor of the store that it was copied from, and of the pinned one.
+    pub fn adopt_store(&self) -> Result<StoreId> {
+        ensure_mounted(self.path)?;
+        let (root, record) = (RootDirectory::open(self.path)?, self.read_record());
+        ensure!(
+            root.join("").read_dir()?.next().is_some() || record.matches_directory(&root)?,
+            "it is empty: mount or restore the store; or, to begin a new one, run `trenza store init`"
+        );
+        let (mut ancestors, mut epoch) = (list_markers(&root)?, 0);
+        if let IdFile::Valid(store) | IdFile::Copied(store) = read_id_file(&root)? {
+            ancestors.extend(store.list_lineage().cloned());
+            epoch = store.epoch;
+        }
+        self.assign_id(&root, &record, ancestors, epoch)
+    }
+
+    /// These commands are the remedy for an invalid record, so it counts as absent.
+    fn read_record(&self) -> StoreRecord {
+        StoreRecord::read(self.state_directory).unwrap_or_default()
+    }
+
+    fn list_claims(&self, record: &StoreRecord) -> Vec<StoreClaim> {
+        [record.list_claims(), self.peer_claims.clone()].concat()
+    }
+
+    /// `ancestors` and `epoch` are those of the directory itself.
+    fn assign_id(
+        &self,
+        root: &RootDirectory,
+        record: &StoreRecord,
+        mut ancestors: BTreeSet<String>,
+        epoch: u64,
+    ) -> Result<StoreId> {
+        match &record.pin {
+            Some(pin) => ancestors.extend(pin.store.list_lineage().cloned()),
+            None => ancestors.extend(Some(record.marker.clone()).filter(|id| !id.is_empty())),
+        }
+        let mut store = StoreId::generate(epoch, ancestors);
+        for claim in self.list_claims(record) {
+            store.epoch = store.epoch.max(claim.store.epoch);
+            if claim.store.is_related_to(&store) {
+                store.ancestors.extend(claim.store.list_lineage().cloned());
+            }
+        }
+        ensure!(store.epoch < u64::MAX, "epoch {} is invalid", store.epoch);
+        store.epoch += 1;
+        root.create_directories(METADATA_DIRECTORY.as_ref())?;
+        root.sync_ancestors()?;
+        for path in [root.join("."), root.join(METADATA_DIRECTORY)] {
+            if self.needs_owner_change(&path.symlink_metadata()?) {
+                lchown(path, Some(self.owner.uid()), Some(self.owner.gid()))?;
+            }
+        }
+        self.change_owner(&write_id_file(root, &store, WriteMode::Replace)?)?;
+        // A gateway that is stopped now must refuse the earlier store at its next start.
+        if self.state_directory.try_exists()? {
+            let pin = StoreClaim {
+                store: store.clone(),
+                marker: (record.pin.as_ref()).map_or_else(rand::random, |pin| pin.marker),
+                generation: 0,
+            };
+            let new_record = record.with_pin(&normalize_path(self.path)?, root, pin);
+            self.change_owner(&new_record.write(self.state_directory)?)?;
+        }
+        retire_hidden_stores(&fs_err::canonicalize(self.path)?, &store);
+        Ok(store)
+    }
+
+    fn needs_owner_change(&self, metadata: &Metadata) -> bool {
+        geteuid().is_root() && metadata.uid() == 0 && self.owner.uid() != 0
+    }
+
+    fn change_owner(&self, file: &File) -> io::Result<()> {
+        if self.needs_owner_change(&file.metadata()?) {
+            fchown(file, Some(self.owner.uid()), Some(self.owner.gid()))?;
+            file.sync_all()?;
+        }
+        Ok(())
+    }
+}
+
+/// Retires each predecessor of `store` that a mount hides at `path`. A gateway without state or
+/// peers would use it while the disk is absent. This needs root, and is skipped without it.
+fn retire_hidden_stores(path: &Path, store: &StoreId) {
+    let retire_below = |ancestor: &Path| -> Result<()> {
+        // This is a private bind mount without the mounts below it (open_tree(2)).
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
+        let tree = open_tree(CWD, ancestor, flags)?;
+        let tree_path = format!("/proc/thread-self/fd/{}", tree.as_raw_fd());
+        let root = RootDirectory::open(&Path::new(&tree_path).join(path.strip_prefix(ancestor)?))?;
+        let is_predecessor = match read_id_file(&root)? {
+            IdFile::Valid(hidden_store) => store.ancestors.contains(&hidden_store.id),
+            IdFile::Absent => !list_markers(&root)?.is_disjoint(&store.ancestors),
+            IdFile::Invalid | IdFile::Copied(_) => false,
+        };
+        if is_predecessor {
+            write_id_file(&root, store, WriteMode::Retire)?;
+        }
+        Ok(())
+    };
+    for ancestor in path.ancestors().skip(1) {
+        let _ = retire_below(ancestor);
+    }
+}

@@ -1,0 +1,69 @@
+//! `trenza store`: the operator's commands for a directory store (docs/stores.md).
+
+use std::io::{Write, stderr, stdout};
+
+use anyhow::{Context, Result, bail};
+use tokio::sync::watch;
+use trenza::CredentialSource;
+
+use super::store::{Adoption, ensure_store_support};
+use super::store_query::{list_peers, query_peers};
+use crate::config::{Config, ConfigArgument, GatewayConfig, StoreLocation};
+
+#[derive(clap::Subcommand)]
+pub enum StoreCommand {
+    /// Make the directory at upload_store a new store.
+    Init(ConfigArgument),
+    /// Make a moved or restored copy the store, once it is complete. One call serves all nodes that share it.
+    Adopt(ConfigArgument),
+}
+
+pub async fn run(command: &StoreCommand) -> Result<()> {
+    let (StoreCommand::Init(argument) | StoreCommand::Adopt(argument)) = command;
+    let (config, file) = (
+        GatewayConfig::load(&argument.config)?,
+        argument.config.display(),
+    );
+    let path = match &config.upload_store {
+        Some(location @ StoreLocation::Directory(path)) => {
+            ensure_store_support(location).map(|()| path)?
+        }
+        Some(StoreLocation::S3 { .. }) => {
+            bail!("{file}: key upload_store is on S3, which needs neither init nor adopt")
+        }
+        None => bail!("{file}: key upload_store is not set"),
+    };
+    let (state_directory, addresses) = (&config.state_directory, list_peers(&config));
+    let mut peer_claims = Vec::new();
+    if !addresses.is_empty() {
+        let credentials = (config.tls.to_credential_files()).load_with_state(state_directory)?;
+        let (_publisher, receiver) = watch::channel(credentials);
+        for (address, answer) in query_peers(addresses, &CredentialSource::Channel(receiver)).await
+        {
+            match answer {
+                Ok(claims) => peer_claims.extend(claims),
+                Err(error) => writeln!(
+                    stderr(),
+                    "warning: node {address} was not reached ({error:#}); make sure that its \
+                     upload_store is this directory"
+                )?,
+            }
+        }
+    }
+    let adoption = Adoption {
+        path,
+        state_directory,
+        // The state directory may not exist before the gateway's first start.
+        owner: (state_directory.metadata())
+            .or_else(|_| fs_err::metadata(&config.tls.private_key))?,
+        peer_claims,
+    };
+    let store = match command {
+        StoreCommand::Init(_) => adoption.initialize_store(),
+        StoreCommand::Adopt(_) => adoption.adopt_store(),
+    };
+    let path = path.display();
+    let store = store.with_context(|| format!("upload_store {path}"))?;
+    let (id, epoch) = (store.id, store.epoch);
+    Ok(writeln!(stdout(), "{path} is store {id}, epoch {epoch}")?)
+}
