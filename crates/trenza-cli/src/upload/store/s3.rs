@@ -142,8 +142,10 @@ impl S3Store {
             match (is_new, self.compare_object(&path, upload).await?) {
                 (false, content) => Ok(content),
                 (true, KeyContent::Same) => Ok(KeyContent::Same),
-                // A 403 may hide an absent key, whereas a refused second write proves the first.
-                (true, KeyContent::Unreadable) if !is_created(write().await)? => {
+                // A 403 for HEAD may hide an absent key, whereas a refused second write proves the first.
+                (true, KeyContent::Unreadable)
+                    if self.objects.head(&path).await.is_ok() || !is_created(write().await)? =>
+                {
                     Ok(KeyContent::Same)
                 }
                 (true, _) => bail!("S3 has accepted {path}, but does not return its content"),
